@@ -1,0 +1,1 @@
+"""The catalog process: pick ingest, storage and query APIs."""

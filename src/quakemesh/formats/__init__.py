@@ -1,0 +1,1 @@
+"""Readers and writers of the text formats that users handle."""

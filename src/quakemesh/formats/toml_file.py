@@ -1,0 +1,29 @@
+"""Typed TOML files: component configuration and scenarios."""
+
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from quakemesh.errors import InputError
+
+StructT = TypeVar("StructT", bound=msgspec.Struct)
+
+
+def read_toml(path: Path, struct_type: type[StructT]) -> StructT:
+    """Decode `path` as `struct_type`. Relative `Path` fields are resolved against the file's directory."""
+
+    def decode_path(_field_type: type, value: str) -> Path:
+        return path.parent / Path(value).expanduser()
+
+    try:
+        return msgspec.toml.decode(path.read_text("utf-8-sig"), type=struct_type, dec_hook=decode_path)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def write_toml(path: Path, value: msgspec.Struct) -> None:
+    """Write `value` to `path`. TOML has no null, so a struct with optional fields needs `omit_defaults`."""
+    path.write_bytes(msgspec.toml.encode(value, enc_hook=str))

@@ -1,0 +1,39 @@
+"""What the state machines ask their runtime to do. No effect has to be durable before another is executed."""
+
+from dataclasses import dataclass, field
+
+from quakemesh.protocol.alerts import Certificate, EpochChange
+from quakemesh.protocol.roster import Address
+
+
+@dataclass(frozen=True, slots=True)
+class Datagram:
+    """An authenticated UDP payload for the member `peer`. `message_type` is the message's class name."""
+
+    peer: int
+    address: Address
+    payload: bytes
+    message_type: str
+
+
+@dataclass(frozen=True, slots=True)
+class Delivery:
+    """A verified and trusted alert whose version is higher than any delivered before for its event ID.
+
+    An expired alert is delivered only if it continues a warning that this receiver already delivered.
+    `warning_id` is the first event ID delivered for the same quake: it is equal across updates, merges and
+    duplicate IDs, so an output that sounds once per `warning_id` never sounds twice for one quake.
+    """
+
+    certificate: Certificate
+    warning_id: str
+
+
+@dataclass(slots=True)
+class Effects:
+    datagrams: list[Datagram] = field(default_factory=list)
+    deliveries: list[Delivery] = field(default_factory=list)
+    certificates_to_upload: list[Certificate] = field(default_factory=list)
+    """Certificates of a committee that this node belongs to. Log them and forward them to the catalog."""
+    epoch_changes: list[EpochChange] = field(default_factory=list)
+    """New links of the epoch chain, in order. Store them, and pass them all to the next boot."""

@@ -1,0 +1,1 @@
+"""The node process: sensor input, pick log, UDP transport and forwarder."""

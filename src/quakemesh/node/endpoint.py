@@ -1,0 +1,122 @@
+"""Runs the mesh state machines on a UDP socket and the event loop's timer."""
+
+import asyncio
+import contextlib
+import secrets
+import socket
+import time
+from collections.abc import AsyncIterator, Callable, Sequence
+from pathlib import Path
+from typing import Annotated, Any, cast
+
+import msgspec
+
+from quakemesh.errors import InputError
+from quakemesh.mesh.clock import Instant
+from quakemesh.mesh.effects import Datagram, Effects
+from quakemesh.mesh.mesh_node import MeshNode
+from quakemesh.node.environment import Environment
+from quakemesh.protocol.alerts import EpochChange
+from quakemesh.protocol.keys import read_signing_key
+
+_RECEIVE_BUFFER_BYTES = 2 * 1024 * 1024
+_TIMER_RESOLUTION_S = 0.001
+
+
+class MeshConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The `[mesh]` table of a node or gateway. `port` defaults to the member's port in the roster."""
+
+    network_key: str
+    roster_file: Path
+    key_file: Path
+    host: str = "0.0.0.0"
+    port: Annotated[int, msgspec.Meta(ge=0, le=65535)] | None = None
+
+
+class MeshEndpoint(asyncio.DatagramProtocol):
+    """Sends the datagrams of each `Effects` and passes the rest to `handle_effects`."""
+
+    def __init__(
+        self, node: MeshNode, environment: Environment, handle_effects: Callable[[Effects], None]
+    ) -> None:
+        self.node = node
+        self._environment = environment
+        self._handle_effects = handle_effects
+        self._loop = asyncio.get_running_loop()
+        self._send = environment.wrap_send(self._send_datagram)
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_deadline = 0.0
+
+    def read_clock(self) -> Instant:
+        return Instant(time.monotonic(), self._environment.get_wall_time())
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.DatagramTransport, transport)
+        self.execute_effects(self.node.start(self.read_clock()))
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+
+    def datagram_received(self, data: bytes, addr: tuple[str | Any, int]) -> None:
+        self.execute_effects(self.node.receive_datagram(data, addr, self.read_clock()))
+
+    def execute_effects(self, effects: Effects) -> None:
+        for datagram in effects.datagrams:
+            self._send(datagram)
+        self._schedule_timer()
+        for delivery in effects.deliveries:
+            self._environment.observer.on_delivery(delivery)
+        if effects.deliveries or effects.certificates_to_upload or effects.epoch_changes:
+            self._handle_effects(effects)
+
+    def _send_datagram(self, datagram: Datagram) -> None:
+        if not self._transport.is_closing():
+            self._transport.sendto(datagram.payload, datagram.address)
+
+    def _schedule_timer(self) -> None:
+        deadline = self.node.get_next_deadline()
+        if self._timer is not None:
+            if self._timer_deadline <= deadline:
+                return
+            self._timer.cancel()
+        self._timer_deadline = deadline
+        delay_s = max(_TIMER_RESOLUTION_S, deadline - time.monotonic())
+        self._timer = self._loop.call_later(delay_s, self._run_timers)
+
+    def _run_timers(self) -> None:
+        self._timer = None
+        try:
+            self.execute_effects(self.node.run_timers(self.read_clock()))
+        finally:
+            self._schedule_timer()
+
+
+@contextlib.asynccontextmanager
+async def open_endpoint(
+    config: MeshConfig,
+    environment: Environment,
+    handle_effects: Callable[[Effects], None],
+    epoch_changes: Sequence[EpochChange] = (),
+) -> AsyncIterator[MeshEndpoint]:
+    """Join the mesh as the roster member that owns `config.key_file`."""
+    roster = environment.read_roster(config.roster_file, config.network_key)
+    key = read_signing_key(config.key_file)
+    node_index = roster.find_index_by_key(bytes(key.verify_key))
+    if node_index is None or roster.get_member(node_index).is_revoked:
+        raise InputError(f"{config.key_file}: the key is revoked or not in the roster {config.roster_file}")
+    _, roster_port = roster.get_address(node_index) or ("", 0)
+    address = (config.host, roster_port if config.port is None else config.port)
+    node = MeshNode(roster, node_index, key, secrets.randbits(64), epoch_changes)
+    try:
+        transport, endpoint = await asyncio.get_running_loop().create_datagram_endpoint(
+            lambda: MeshEndpoint(node, environment, handle_effects), local_addr=address, family=socket.AF_INET
+        )
+    except OSError as error:
+        raise InputError(f"cannot bind UDP {address[0]}:{address[1]}: {error.strerror}") from error
+    transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES)
+    try:
+        yield endpoint
+    finally:
+        transport.close()
+        environment.observer.on_stopped(node.counters)

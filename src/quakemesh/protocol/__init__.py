@@ -1,0 +1,1 @@
+"""Wire messages, signatures, the roster and the topology derived from it."""

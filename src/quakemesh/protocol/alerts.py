@@ -1,0 +1,119 @@
+"""Alerts, the certificates that carry them, and their public JSON form."""
+
+from collections.abc import Callable
+from typing import Annotated, Any, Literal
+
+import msgspec
+
+from quakemesh.formats.timestamps import format_time
+from quakemesh.protocol.keys import Signature
+from quakemesh.protocol.picks import NodeIndex, Pick, SafeInteger, TimeMs
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Solution
+
+COMMITTEE_SIZE = 5
+EVIDENCE_COUNT_MAX = 6
+LINKED_EVENT_COUNT_MAX = 8
+
+Status = Literal["active", "merged", "cancelled"]
+EventId = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-z]{1,16}\Z")]
+Evidence = Annotated[tuple[Pick, ...], msgspec.Meta(max_length=EVIDENCE_COUNT_MAX)]
+
+
+class Alert(msgspec.Struct, frozen=True, array_like=True):
+    """One version of one event. Versions increase but are not consecutive; the highest is current."""
+
+    event_id: EventId
+    version: SafeInteger
+    status: Status
+    issued_time_ms: TimeMs
+    solution: Solution
+    evidence: Evidence
+    linked_event_ids: Annotated[tuple[EventId, ...], msgspec.Meta(max_length=LINKED_EVENT_COUNT_MAX)] = ()
+    merged_into: EventId | None = None
+    drill: bool = False
+
+    @property
+    def issued_time(self) -> float:
+        return self.issued_time_ms / 1000
+
+    @property
+    def expiry_time(self) -> float:
+        """After this time the version may update a warning already given, but never starts one."""
+        return min((pick.arrival_time for pick in self.evidence), default=self.issued_time) + PICK_AGE_S_MAX
+
+
+class Epoch(msgspec.Struct, frozen=True, array_like=True):
+    """A committee membership. An emergency epoch has the number of the regular epoch it substitutes for."""
+
+    number: SafeInteger
+    members: Annotated[tuple[NodeIndex, ...], msgspec.Meta(min_length=1, max_length=COMMITTEE_SIZE)]
+    emergency: bool = False
+
+    @property
+    def majority(self) -> int:
+        return len(self.members) // 2 + 1
+
+
+class Ballot(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """A Paxos ballot. `boot_id` keeps a restarted leader from reusing one."""
+
+    counter: SafeInteger
+    leader: NodeIndex
+    boot_id: SafeInteger
+
+
+class Vote(msgspec.Struct, frozen=True, array_like=True):
+    node_index: NodeIndex
+    signature: Signature
+
+
+Votes = Annotated[tuple[Vote, ...], msgspec.Meta(max_length=COMMITTEE_SIZE)]
+
+
+class Certificate(msgspec.Struct, frozen=True, array_like=True):
+    """An alert signed by a majority of `epoch` under one ballot."""
+
+    alert: Alert
+    epoch: Epoch
+    ballot: Ballot
+    votes: Votes
+
+
+class EpochChange(msgspec.Struct, frozen=True, array_like=True):
+    """The regular epoch `successor`, signed by a majority of the epoch before it under one ballot."""
+
+    successor: Epoch
+    ballot: Ballot
+    votes: Votes
+
+
+def build_alert_record(alert: Alert, get_node_id: Callable[[int], str]) -> dict[str, Any]:
+    """Return the public JSON object of `alert`. It contains no member's position or address."""
+    solution = alert.solution
+    return {
+        "event_id": alert.event_id,
+        "version": alert.version,
+        "status": alert.status,
+        "issued_time": format_time(alert.issued_time),
+        "expiry_time": format_time(alert.expiry_time),
+        "origin_time": format_time(solution.origin_time),
+        "latitude": round(solution.latitude, 4),
+        "longitude": round(solution.longitude, 4),
+        "depth_km": round(solution.depth_km, 1),
+        "magnitude": round(solution.magnitude, 2),
+        "horizontal_uncertainty_km": round(solution.horizontal_uncertainty_km, 1),
+        "depth_uncertainty_km": round(solution.depth_uncertainty_km, 1),
+        "magnitude_uncertainty": round(solution.magnitude_uncertainty, 2),
+        "site_count": solution.site_count,
+        "linked_event_ids": list(alert.linked_event_ids),
+        "merged_into": alert.merged_into,
+        "drill": alert.drill,
+        "evidence": [
+            {
+                "node_id": get_node_id(pick.node_index),
+                "sequence": pick.sequence,
+                "arrival_time": format_time(pick.arrival_time),
+            }
+            for pick in alert.evidence
+        ],
+    }

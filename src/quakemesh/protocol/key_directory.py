@@ -1,0 +1,47 @@
+"""The public part of the roster: node IDs and keys, without positions or addresses."""
+
+from typing import Protocol, Self
+
+import msgspec
+
+from quakemesh.errors import VerificationError
+from quakemesh.protocol.alerts import Epoch
+from quakemesh.protocol.keys import Signature, verify_value
+
+
+class KeySource(Protocol):
+    """What signature verification needs. Both `Roster` and `KeyDirectory` provide it."""
+
+    @property
+    def initial_epoch(self) -> Epoch: ...
+
+    def get_public_key(self, node_index: int) -> bytes:
+        """Raise VerificationError if `node_index` is unknown or revoked."""
+
+
+class KeyDirectory(msgspec.Struct, frozen=True, array_like=True):
+    """Both lists are indexed by node index. A revoked member's key is None."""
+
+    roster_version: int
+    initial_epoch: Epoch
+    node_ids: list[str]
+    public_keys: list[bytes | None]
+
+    @classmethod
+    def from_bytes(cls, data: bytes, network_key: bytes) -> Self:
+        """Decode and verify the output of `Roster.export_key_directory`."""
+        try:
+            directory, signature = msgspec.msgpack.decode(data, type=tuple[KeyDirectory, Signature])
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise VerificationError(f"malformed key directory: {error}") from error
+        verify_value(network_key, "key directory", directory, signature)
+        return cls(*msgspec.structs.astuple(directory))
+
+    def get_public_key(self, node_index: int) -> bytes:
+        public_key = self.public_keys[node_index] if 0 <= node_index < len(self.public_keys) else None
+        if public_key is None:
+            raise VerificationError(f"node_index {node_index} is unknown or revoked")
+        return public_key
+
+    def get_node_id(self, node_index: int) -> str:
+        return self.node_ids[node_index]

@@ -1,0 +1,46 @@
+"""Ed25519 key files and domain-separated signatures."""
+
+import os
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from nacl.exceptions import CryptoError
+from nacl.signing import SigningKey, VerifyKey
+
+from quakemesh.errors import InputError, VerificationError
+
+SIGNATURE_BYTES = 64
+Signature = Annotated[bytes, msgspec.Meta(min_length=SIGNATURE_BYTES, max_length=SIGNATURE_BYTES)]
+
+
+def write_signing_key(path: Path, key: SigningKey) -> None:
+    """Create `path`, readable by its owner only. An existing key is never overwritten."""
+    with open(path, "x", opener=lambda name, flags: os.open(name, flags, 0o600)) as key_file:
+        key_file.write(bytes(key).hex() + "\n")
+
+
+def read_signing_key(path: Path) -> SigningKey:
+    try:
+        return SigningKey(bytes.fromhex(path.read_text("utf-8-sig")))
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+    except ValueError as error:
+        raise InputError(f"{path}: expected a private key of 64 hexadecimal digits") from error
+
+
+def _encode_signed_content(domain: str, value: object) -> bytes:
+    return msgspec.msgpack.encode(("quakemesh", domain, value))
+
+
+def sign_value(key: SigningKey, domain: str, value: object) -> bytes:
+    """Sign the MessagePack encoding of `value`. The signature is invalid in any other `domain`."""
+    return key.sign(_encode_signed_content(domain, value)).signature
+
+
+def verify_value(public_key: bytes, domain: str, value: object, signature: bytes) -> None:
+    """Raise VerificationError unless `signature` came from `sign_value` with the matching private key."""
+    try:
+        VerifyKey(public_key).verify(_encode_signed_content(domain, value), signature)
+    except CryptoError as error:
+        raise VerificationError(f"invalid {domain} signature") from error

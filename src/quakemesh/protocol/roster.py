@@ -1,0 +1,228 @@
+"""The roster: every member's key, site, position and seed address, signed with the network's key.
+
+File layout: magic, header length (uint32, little-endian), MessagePack header, fixed-size records, and a
+signature of the BLAKE2b digest of everything before it. A member's record number is its `node_index`.
+Later versions only append records or change them in place, so an index always names the same member.
+"""
+
+import hashlib
+import mmap
+import struct
+from collections import Counter
+from collections.abc import Sequence
+from functools import cached_property
+from ipaddress import IPv4Address
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from nacl.signing import SigningKey
+from numpy.typing import NDArray
+
+from quakemesh.errors import InputError, VerificationError
+from quakemesh.protocol.alerts import COMMITTEE_SIZE, Epoch
+from quakemesh.protocol.key_directory import KeyDirectory
+from quakemesh.protocol.keys import SIGNATURE_BYTES, sign_value, verify_value
+from quakemesh.protocol.topology import CELL_SIZE_MAX, DISTRICT_SIZE_MAX, Topology
+from quakemesh.seismology.types import Station, StationTable
+
+ID_BYTES_MAX = 48
+GATEWAY_COUNT_MAX = 16
+
+Address = tuple[str, int]
+
+_MAGIC = b"QMROSTR1"
+_PREFIX = struct.Struct("<8sI")
+_SENSOR, _GATEWAY, _REVOKED = range(3)
+_RECORD = np.dtype(
+    [
+        ("latitude", "<f8"),
+        ("longitude", "<f8"),
+        ("elevation_m", "<f8"),
+        ("site_index", "<i8"),
+        ("public_key", "V32"),
+        ("node_id", f"S{ID_BYTES_MAX}"),
+        ("site_id", f"S{ID_BYTES_MAX}"),
+        ("host", "<u4"),
+        ("port", "<u2"),
+        ("kind", "<u2"),
+    ]
+)
+
+
+class Member(msgspec.Struct, frozen=True):
+    """A sensor node or a gateway. `address` is an IPv4 address and UDP port; a gateway's position is unused."""
+
+    station: Station
+    public_key: bytes
+    address: Address | None = None
+    is_gateway: bool = False
+    is_revoked: bool = False
+
+
+class _Header(msgspec.Struct, frozen=True):
+    version: int
+    initial_epoch: Epoch
+    cell_size_max: int
+    district_size_max: int
+    key_directory_signature: bytes
+
+
+class Roster:
+    """A verified roster. `network_key` is the network's 32-byte public key."""
+
+    def __init__(self, data: bytes | mmap.mmap, network_key: bytes) -> None:
+        if data[: len(_MAGIC)] != _MAGIC:
+            raise VerificationError(f"not a roster: expected the first bytes to be {_MAGIC.decode()}")
+        content = memoryview(data)[:-SIGNATURE_BYTES]
+        verify_value(network_key, "roster", hashlib.blake2b(content).digest(), data[-SIGNATURE_BYTES:])
+        records_offset = _PREFIX.size + _PREFIX.unpack_from(content)[1]
+        self._header = msgspec.msgpack.decode(content[_PREFIX.size : records_offset], type=_Header)
+        self._records = np.frombuffer(content[records_offset:], dtype=_RECORD)
+        self.network_key = network_key
+        self.version = self._header.version
+        self.initial_epoch = self._header.initial_epoch
+        self.stations = _view_stations(self._records)
+        self.sensor_indexes = np.flatnonzero(self._records["kind"] == _SENSOR)
+        self.gateway_indexes: list[int] = np.flatnonzero(self._records["kind"] == _GATEWAY).tolist()
+
+    def __len__(self) -> int:
+        return len(self._records)
+
+    @cached_property
+    def topology(self) -> Topology:
+        header = self._header
+        return _build_topology(
+            self._records, self.network_key, header.cell_size_max, header.district_size_max
+        )
+
+    def get_public_key(self, node_index: int) -> bytes:
+        """Raise VerificationError if `node_index` is unknown or revoked."""
+        if not 0 <= node_index < len(self._records) or self._records["kind"][node_index] == _REVOKED:
+            raise VerificationError(f"node_index {node_index} is unknown or revoked")
+        return bytes(self._records["public_key"][node_index])
+
+    def get_node_id(self, node_index: int) -> str:
+        return bytes(self._records["node_id"][node_index]).decode()
+
+    def get_address(self, node_index: int) -> Address | None:
+        port = int(self._records["port"][node_index])
+        return (str(IPv4Address(int(self._records["host"][node_index]))), port) if port else None
+
+    def get_member(self, node_index: int) -> Member:
+        latitude, longitude, elevation_m, _, key, node_id, site_id, _, _, kind = self._records[
+            node_index
+        ].item()
+        station = Station(node_id.decode(), site_id.decode(), latitude, longitude, elevation_m)
+        return Member(station, key, self.get_address(node_index), kind == _GATEWAY, kind == _REVOKED)
+
+    def find_index_by_key(self, public_key: bytes) -> int | None:
+        matches = np.flatnonzero(self._records["public_key"] == np.void(public_key))
+        return int(matches[0]) if len(matches) else None
+
+    def find_index_by_id(self, node_id: str) -> int | None:
+        matches = np.flatnonzero(self._records["node_id"] == node_id.encode())
+        return int(matches[0]) if len(matches) else None
+
+    def export_key_directory(self) -> bytes:
+        """Return the signed public part of the roster, for `KeyDirectory.from_bytes`."""
+        directory = _build_key_directory(self._records, self.version, self.initial_epoch)
+        return msgspec.msgpack.encode((directory, self._header.key_directory_signature))
+
+
+def read_roster(path: Path, network_key_hex: str) -> Roster:
+    """Memory-map and verify the roster at `path`. Replace that file by renaming, never in place."""
+    try:
+        with path.open("rb") as roster_file:
+            data = mmap.mmap(roster_file.fileno(), 0, access=mmap.ACCESS_READ)
+        return Roster(data, bytes.fromhex(network_key_hex))
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+    except ValueError as error:
+        raise InputError(f"{path}: {error} (network_key {network_key_hex!r})") from error
+
+
+def build_roster(
+    network_signing_key: SigningKey,
+    members: Sequence[Member],
+    version: int = 1,
+    initial_epoch: Epoch | None = None,
+    cell_size_max: int = CELL_SIZE_MAX,
+    district_size_max: int = DISTRICT_SIZE_MAX,
+) -> bytes:
+    """Return the content of a roster file.
+
+    `initial_epoch` anchors the chain of committee epochs. It defaults to the top of the committee ranking,
+    which is right for version 1 only: pass the previous roster's value when building a later version.
+    """
+    _validate_members(members)
+    if not 1 <= cell_size_max <= CELL_SIZE_MAX:
+        raise InputError(f"cell_size_max is {cell_size_max}; expected 1 to {CELL_SIZE_MAX}")
+    records = _build_records(members)
+    if initial_epoch is None:
+        network_key = bytes(network_signing_key.verify_key)
+        topology = _build_topology(records, network_key, cell_size_max, district_size_max)
+        initial_epoch = Epoch(0, topology.committee_ranking[:COMMITTEE_SIZE])
+    directory = _build_key_directory(records, version, initial_epoch)
+    directory_signature = sign_value(network_signing_key, "key directory", directory)
+    header = msgspec.msgpack.encode(
+        _Header(version, initial_epoch, cell_size_max, district_size_max, directory_signature)
+    )
+    content = _PREFIX.pack(_MAGIC, len(header)) + header + records.tobytes()
+    return content + sign_value(network_signing_key, "roster", hashlib.blake2b(content).digest())
+
+
+def _validate_members(members: Sequence[Member]) -> None:
+    active_members = [member for member in members if not member.is_revoked]
+    gateway_count = sum(member.is_gateway for member in active_members)
+    if gateway_count == len(active_members):
+        raise InputError("a roster needs at least one sensor node")
+    if gateway_count > GATEWAY_COUNT_MAX:
+        raise InputError(f"the roster has {gateway_count} gateways; the limit is {GATEWAY_COUNT_MAX}")
+    id_counts = Counter(member.station.node_id for member in members)
+    key_counts = Counter(member.public_key for member in members)
+    for member in members:
+        station = member.station
+        if id_counts[station.node_id] > 1:
+            raise InputError(f"node_id {station.node_id!r} occurs {id_counts[station.node_id]} times")
+        if key_counts[member.public_key] > 1:
+            raise InputError(f"node_id {station.node_id!r} shares its public key with another member")
+        for name, value in (("node_id", station.node_id), ("site_id", station.site_id)):
+            if not 1 <= len(value.encode()) <= ID_BYTES_MAX:
+                raise InputError(f"{name} {value!r} must have 1 to {ID_BYTES_MAX} bytes")
+
+
+def _build_records(members: Sequence[Member]) -> NDArray[np.void]:
+    site_indexes = StationTable.from_stations([member.station for member in members]).site_index
+    rows = []
+    for member, site_index in zip(members, site_indexes, strict=True):
+        station = member.station
+        position = (station.latitude, station.longitude, station.elevation_m, site_index)
+        identity = (member.public_key, station.node_id.encode(), station.site_id.encode())
+        host, port = member.address or ("0.0.0.0", 0)
+        kind = _REVOKED if member.is_revoked else _GATEWAY if member.is_gateway else _SENSOR
+        rows.append((*position, *identity, int(IPv4Address(host)), port, kind))
+    return np.array(rows, dtype=_RECORD)
+
+
+def _view_stations(records: NDArray[np.void]) -> StationTable:
+    return StationTable(
+        records["latitude"], records["longitude"], records["elevation_m"], records["site_index"]
+    )
+
+
+def _build_topology(
+    records: NDArray[np.void], network_key: bytes, cell_size_max: int, district_size_max: int
+) -> Topology:
+    sensor_indexes = np.flatnonzero(records["kind"] == _SENSOR)
+    seed = int.from_bytes(network_key[:8])
+    return Topology(_view_stations(records), sensor_indexes, seed, cell_size_max, district_size_max)
+
+
+def _build_key_directory(records: NDArray[np.void], version: int, initial_epoch: Epoch) -> KeyDirectory:
+    return KeyDirectory(
+        version,
+        initial_epoch,
+        [node_id.decode() for node_id in records["node_id"].tolist()],
+        [None if kind == _REVOKED else key for key, kind in records[["public_key", "kind"]].tolist()],
+    )

@@ -1,0 +1,161 @@
+"""Cells, districts and the candidate ranking of each role: a pure function of positions and a seed.
+
+Groups come from bisecting a fixed global grid until each part is small enough, so adding a node changes
+only its own cell. Rankings use rendezvous hashing, interleaved so that consecutive candidates are at
+different sites (aggregators), cells (associators) or districts (committee).
+"""
+
+from collections.abc import Iterator, Sequence
+from functools import cached_property, lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from quakemesh.seismology.types import FloatArray, IndexArray, StationTable
+
+REPLICA_COUNT = 3
+"""Active aggregators per cell, and active associators per district."""
+
+CELL_SIZE_MAX = 48
+DISTRICT_SIZE_MAX = 1536
+COMMITTEE_CANDIDATE_COUNT = 128
+_COVERAGE_RATIO = 1.6
+_GRID_DEPTH_MAX = 50  # 25 bisections per axis resolve about one meter.
+
+Ranking = tuple[int, ...]
+
+
+def _hash_indexes(indexes: IndexArray, seed: int) -> NDArray[np.uint64]:
+    """SplitMix64. The operator assigns indexes, so a member cannot choose its own rank."""
+    value = (indexes.astype(np.uint64) + np.uint64(1)) * np.uint64(0x9E3779B97F4A7C15) + np.uint64(seed)
+    value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    value = (value ^ (value >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return value ^ (value >> np.uint64(31))
+
+
+def _bisect_groups(
+    grid: IndexArray, members: IndexArray, size_max: int, depth: int = 0
+) -> Iterator[tuple[IndexArray, int]]:
+    """Yield each group of at most `size_max` of `members`, with the depth at which bisection stopped."""
+    if len(members) <= size_max:
+        if len(members):
+            yield members, depth
+    elif depth == _GRID_DEPTH_MAX:
+        for start in range(0, len(members), size_max):
+            yield members[start : start + size_max], depth
+    else:
+        is_upper = (grid[depth % 2][members] >> (_GRID_DEPTH_MAX // 2 - 1 - depth // 2)) & 1 == 1
+        yield from _bisect_groups(grid, members[~is_upper], size_max, depth + 1)
+        yield from _bisect_groups(grid, members[is_upper], size_max, depth + 1)
+
+
+class Topology:
+    """Cell and district numbers are local to one roster version and never appear on the wire."""
+
+    def __init__(
+        self,
+        stations: StationTable,
+        sensor_indexes: IndexArray,
+        seed: int = 0,
+        cell_size_max: int = CELL_SIZE_MAX,
+        district_size_max: int = DISTRICT_SIZE_MAX,
+    ) -> None:
+        self._stations = stations
+        self._seed = seed
+        self._district_size_max = district_size_max
+        self.cell_members: list[IndexArray] = []
+        self.district_cells: list[range] = []
+        self._cell_districts: list[int] = []
+        self._node_cells = np.full(len(stations.latitude), -1, dtype=np.int32)
+        degrees = np.stack([(stations.longitude + 180) % 360, stations.latitude + 90])
+        grid = (degrees / 360 * 2 ** (_GRID_DEPTH_MAX // 2)).astype(np.int64)
+        for district, (members, depth) in enumerate(_bisect_groups(grid, sensor_indexes, district_size_max)):
+            first_cell = len(self.cell_members)
+            for cell_members, _ in _bisect_groups(grid, members, cell_size_max, depth):
+                self._node_cells[cell_members] = len(self.cell_members)
+                self.cell_members.append(cell_members)
+                self._cell_districts.append(district)
+            self.district_cells.append(range(first_cell, len(self.cell_members)))
+        self.rank_aggregators = lru_cache(maxsize=4096)(self._rank_aggregators)
+        self.rank_associators = lru_cache(maxsize=1024)(self._rank_associators)
+
+    def get_cell(self, node_index: int) -> int | None:
+        """Return None for a gateway or a revoked member."""
+        cell = self._node_cells.item(node_index)
+        return None if cell < 0 else cell
+
+    def get_district(self, node_index: int) -> int | None:
+        cell = self.get_cell(node_index)
+        return None if cell is None else self._cell_districts[cell]
+
+    def get_covered_cells(self, district: int) -> list[int]:
+        """Return the cells whose picks the associators of `district` see: its own and the surrounding ones."""
+        return list(self._covered_cells[district].tolist())
+
+    def get_covered_nodes(self, district: int) -> IndexArray:
+        return np.sort(np.concatenate([self.cell_members[cell] for cell in self._covered_cells[district]]))
+
+    def get_covering_districts(self, cell: int) -> list[int]:
+        """Return the districts to which the aggregators of `cell` send summaries."""
+        return [district for district, cells in enumerate(self._covered_cells) if cell in cells]
+
+    def get_adjacent_districts(self, district: int) -> list[int]:
+        return sorted({self._cell_districts[cell] for cell in self._covered_cells[district]} - {district})
+
+    @cached_property
+    def committee_ranking(self) -> Ranking:
+        candidates = [
+            np.roll(self._order_district(district), -REPLICA_COUNT)[:COMMITTEE_CANDIDATE_COUNT]
+            for district in range(len(self.district_cells))
+        ]
+        return tuple(self._interleave_groups(candidates)[:COMMITTEE_CANDIDATE_COUNT].tolist())
+
+    def _rank_aggregators(self, cell: int) -> Ranking:
+        return tuple(self._order_cell(cell).tolist())
+
+    def _rank_associators(self, district: int) -> Ranking:
+        return tuple(self._order_district(district).tolist())
+
+    def _order_cell(self, cell: int) -> IndexArray:
+        members = self.cell_members[cell]
+        members = members[np.argsort(_hash_indexes(members, self._seed))]
+        sites = self._stations.site_index[members]
+        rank_in_site = np.tril(sites[:, None] == sites, -1).sum(axis=1)
+        return members[np.argsort(rank_in_site, kind="stable")]
+
+    def _order_district(self, district: int) -> IndexArray:
+        # The rotation moves the holders of the lower role to the end, so that a node has one role.
+        return self._interleave_groups(
+            [np.roll(self._order_cell(cell), -REPLICA_COUNT) for cell in self.district_cells[district]]
+        )
+
+    def _interleave_groups(self, groups: Sequence[IndexArray]) -> IndexArray:
+        """Return the first node of every group, then the second of every group, and so on."""
+        members = np.concatenate(groups)
+        rank_in_group = np.concatenate([np.arange(len(group)) for group in groups])
+        # A group too small to have a node without a role goes after the first nodes of the other groups.
+        is_small = np.concatenate([np.full(len(group), len(group) <= REPLICA_COUNT) for group in groups])
+        return members[np.lexsort((_hash_indexes(members, self._seed ^ 1), rank_in_group + is_small))]
+
+    @cached_property
+    def _covered_cells(self) -> list[IndexArray]:
+        # Coverage has a minimum size, so that a small district at the edge of a large network is
+        # never mistaken for a small network, in which fewer picks confirm a quake.
+        sizes = np.array([len(members) for members in self.cell_members])
+        centers = np.array([self._compute_center(members) for members in self.cell_members])
+        coverage = []
+        for cells in self.district_cells:
+            distances = -(centers @ centers[cells].T).max(axis=1)
+            distances[cells] = -np.inf
+            nearest = np.argsort(distances, kind="stable")
+            node_count = max(self._district_size_max, _COVERAGE_RATIO * sizes[cells].sum())
+            coverage.append(nearest[: np.searchsorted(np.cumsum(sizes[nearest]), node_count) + 1].copy())
+        return coverage
+
+    def _compute_center(self, members: IndexArray) -> FloatArray:
+        """Return the unit vector from the center of the Earth to the mean position of `members`."""
+        latitude = np.radians(self._stations.latitude[members].mean())
+        longitude = np.radians(self._stations.longitude[members].mean())
+        return np.array(
+            [np.cos(latitude) * np.cos(longitude), np.cos(latitude) * np.sin(longitude), np.sin(latitude)]
+        )

@@ -1,0 +1,36 @@
+"""Alert version numbers.
+
+In decimal, a version is: one digit for the status, four for the revision, and nine for the issuer.
+
+- The status comes first, so a merge outranks every update and a cancellation outranks both, even when
+  they were issued on different sides of a partition. Receivers only ever keep the highest number.
+- The issuer digits are a hash of the epoch and ballot, so two leaders that cannot reach each other do
+  not give one number to two contents.
+"""
+
+import hashlib
+
+import msgspec
+
+from quakemesh.protocol.alerts import Ballot, Epoch, Status
+
+_ISSUER_COUNT = 10**9
+_REVISION_COUNT = 10**4
+_STATUS_RANKS: dict[Status, int] = {"active": 0, "merged": 1, "cancelled": 2}
+
+
+def compute_issuer_id(epoch: Epoch, ballot: Ballot) -> int:
+    digest = hashlib.blake2b(msgspec.msgpack.encode((epoch, ballot)), digest_size=8).digest()
+    return int.from_bytes(digest) % _ISSUER_COUNT
+
+
+def compute_next_version(previous_version: int, status: Status, issuer_id: int = 0) -> int:
+    """Return the version that follows `previous_version`, which is 0 for a new event."""
+    revision = max(previous_version // _ISSUER_COUNT, _STATUS_RANKS[status] * _REVISION_COUNT) + 1
+    return revision * _ISSUER_COUNT + issuer_id
+
+
+def is_valid_version(version: int, status: Status, emergency: bool) -> bool:
+    """An emergency epoch has only the lower half of the revisions, so a regular one can always follow it."""
+    rank, revision = divmod(version // _ISSUER_COUNT, _REVISION_COUNT)
+    return rank == _STATUS_RANKS[status] and (not emergency or revision < _REVISION_COUNT // 2)

@@ -1,0 +1,1 @@
+"""Triggering, association, location and ground motion. No I/O."""

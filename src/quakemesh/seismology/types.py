@@ -1,0 +1,122 @@
+"""Values exchanged between the seismology functions and their callers.
+
+Times are Unix seconds, accelerations are m/s², and a `node_index` is a row of the network's `StationTable`.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Self
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+FloatArray = NDArray[np.float64]
+IndexArray = NDArray[np.int64]
+BoolArray = NDArray[np.bool_]
+
+PICK_AGE_S_MAX = 30.0
+"""An older pick may update the catalog but never triggers a live alert."""
+
+
+class Station(msgspec.Struct, frozen=True):
+    """One row of a stations file. A site is one building."""
+
+    node_id: str
+    site_id: str
+    latitude: float
+    longitude: float
+    elevation_m: float
+
+
+@dataclass(frozen=True, eq=False)
+class StationTable:
+    """The whole network in columns. The arrays may be read-only views of a memory-mapped roster."""
+
+    latitude: FloatArray
+    longitude: FloatArray
+    elevation_m: FloatArray
+    site_index: IndexArray
+
+    @classmethod
+    def from_stations(cls, stations: Sequence[Station]) -> Self:
+        site_indexes: dict[str, int] = {}
+        return cls(
+            np.array([station.latitude for station in stations], dtype=np.float64),
+            np.array([station.longitude for station in stations], dtype=np.float64),
+            np.array([station.elevation_m for station in stations], dtype=np.float64),
+            np.array(
+                [site_indexes.setdefault(station.site_id, len(site_indexes)) for station in stations],
+                dtype=np.int64,
+            ),
+        )
+
+
+class SampleBlock(msgspec.Struct, frozen=True):
+    """Consecutive three-axis samples. `start_time` is the time of the first one on the node's clock."""
+
+    start_time: float
+    sample_rate_hz: float
+    east: Sequence[float]
+    north: Sequence[float]
+    vertical: Sequence[float]
+
+
+class Trigger(msgspec.Struct, frozen=True):
+    """An onset reported by the picker. `frequency_hz` is the dominant frequency, or 0 if unknown."""
+
+    arrival_time: float
+    peak_amplitude: float
+    quality: float
+    frequency_hz: float = 0.0
+
+
+class AmplitudeUpdate(msgspec.Struct, frozen=True):
+    """The shaking in the first `duration_s` after the trigger that has the same `arrival_time`.
+
+    `peak_amplitude` covers the whole duration and `recent_amplitude` only its last third, so their
+    ratio separates sustained shaking from an impulse.
+    """
+
+    arrival_time: float
+    duration_s: float
+    peak_amplitude: float
+    recent_amplitude: float
+    frequency_hz: float = 0.0
+
+
+class Observation(msgspec.Struct, frozen=True, array_like=True):
+    """A pick with its latest amplitude update.
+
+    `duration_s` is 0 before the first update, and always for a row of a picks file: `peak_amplitude` is
+    then the peak when the pick was emitted, and `recent_amplitude` is unknown.
+    """
+
+    node_index: int
+    arrival_time: float
+    peak_amplitude: float
+    quality: float
+    duration_s: float = 0.0
+    recent_amplitude: float = 0.0
+    frequency_hz: float = 0.0
+
+
+class Solution(msgspec.Struct, frozen=True, array_like=True):
+    """A hypocenter and magnitude. Each uncertainty is one standard deviation."""
+
+    origin_time: float
+    latitude: float
+    longitude: float
+    depth_km: float
+    magnitude: float
+    horizontal_uncertainty_km: float
+    depth_uncertainty_km: float
+    magnitude_uncertainty: float
+    site_count: int
+
+
+class Detection(msgspec.Struct, frozen=True):
+    """A wave that passed the noise test, with the P picks associated with it in order of arrival."""
+
+    solution: Solution
+    observations: tuple[Observation, ...]

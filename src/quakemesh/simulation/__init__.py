@@ -1,0 +1,1 @@
+"""Synthetic cities, process clusters, the virtual-time network and the history checker."""

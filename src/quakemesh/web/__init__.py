@@ -1,0 +1,1 @@
+"""Static files of the operator console and the resident page."""
