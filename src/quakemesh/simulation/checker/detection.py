@@ -1,0 +1,44 @@
+"""Missed quakes and false alerts."""
+
+from quakemesh.formats.timestamps import format_time
+from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
+from quakemesh.simulation.checker.verdict import Verdict
+
+_DELIVERY_WINDOW_S = 5.0
+
+
+def could_receive_alert(truth: GroundTruth, quake: QuakeTruth, member_id: str) -> bool:
+    """Return whether `member_id` stayed connected to the source of an alert for `quake` while it spread."""
+    return any(
+        truth.reachability.is_reachable(
+            member_id, first.receiver_id, quake.first_p_time, first.received_time + _DELIVERY_WINDOW_S
+        )
+        for first in (truth.first_receipts[event_id] for event_id in quake.event_ids)
+    )
+
+
+def check_missed_quakes(truth: GroundTruth) -> Verdict:
+    verdict = Verdict()
+    for quake in truth.quakes:
+        if not quake.expect_alert:
+            continue
+        verdict.checked_count += 1
+        name = f"the M{quake.quake.magnitude:.1f} quake at {format_time(quake.quake.origin_time)}"
+        warned_ids = {receipt.receiver_id for receipt in quake.receipts if receipt.alert.status == "active"}
+        if not warned_ids:
+            verdict.add_violation("missed_quake", f"no alert was received for {name}")
+        for subscriber_id, gateway_ids in truth.history.subscriber_gateways.items():
+            if subscriber_id not in warned_ids and any(
+                could_receive_alert(truth, quake, gateway_id) for gateway_id in gateway_ids
+            ):
+                verdict.add_violation("unwarned_subscriber", f"{subscriber_id} received no alert for {name}")
+    return verdict
+
+
+def check_false_alerts(truth: GroundTruth) -> Verdict:
+    verdict = Verdict(checked_count=len(truth.first_receipts))
+    for event_id, receipt in truth.first_receipts.items():
+        if event_id not in truth.event_quakes:
+            message = f"no quake explains event {event_id}, received at {format_time(receipt.received_time)}"
+            verdict.add_violation("false_alert", message)
+    return verdict

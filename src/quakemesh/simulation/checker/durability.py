@@ -1,0 +1,53 @@
+"""Promise 1: a saved pick reaches the catalog exactly once, keyed by node and sequence number."""
+
+from collections import Counter, defaultdict
+
+from quakemesh.simulation.checker.ground_truth import GroundTruth
+from quakemesh.simulation.checker.history import PickRecord
+from quakemesh.simulation.checker.verdict import Verdict
+
+_TIME_RESOLUTION_S = 0.0005
+_AMPLITUDE_RESOLUTION_M_S2 = 1e-6
+_UNOBSERVED_PICK_WINDOW_S = 2.0
+
+
+def is_genuine_pick(truth: GroundTruth, pick: PickRecord) -> bool:
+    """Return whether the node emitted `pick`, or was killed before the emission could be recorded."""
+    observed = truth.picks.get(pick.key)
+    if observed is None:
+        end_time = pick.arrival_time + _UNOBSERVED_PICK_WINDOW_S
+        kills = truth.reachability.get_outages(pick.node_id, pick.arrival_time, end_time, ("kill",))
+        return any(kill.start_time >= pick.arrival_time - _UNOBSERVED_PICK_WINDOW_S for kill in kills)
+    return (
+        abs(observed.pick.arrival_time - pick.arrival_time) <= _TIME_RESOLUTION_S
+        and abs(observed.pick.peak_amplitude - pick.peak_amplitude) <= _AMPLITUDE_RESOLUTION_M_S2
+    )
+
+
+def check_durability(truth: GroundTruth) -> Verdict:
+    history, verdict = truth.history, Verdict()
+    for key, count in Counter(observed.pick.key for observed in history.picks).items():
+        if count > 1:
+            verdict.add_violation("reused_sequence", f"{count} picks have the key {key}")
+    if history.catalog_picks is None:
+        return verdict
+    catalog_counts = Counter(pick.key for pick in history.catalog_picks)
+    for key, count in catalog_counts.items():
+        if count > 1:
+            verdict.add_violation("duplicate_pick", f"the catalog has pick {key} {count} times")
+    for pick in history.catalog_picks:
+        if not is_genuine_pick(truth, pick):
+            verdict.add_violation("altered_pick", f"the catalog has {pick}, which its node did not emit")
+    disk_losses = defaultdict(list)
+    for loss in history.disk_losses:
+        disk_losses[loss.node_id].append(loss)
+    for observed in history.picks:
+        if observed.saved_time is None:
+            continue
+        verdict.checked_count += 1
+        if observed.pick.key not in catalog_counts and not any(
+            loss.start_time <= observed.saved_time <= loss.end_time
+            for loss in disk_losses[observed.pick.node_id]
+        ):
+            verdict.add_violation("missing_pick", f"saved pick {observed.pick.key} is not in the catalog")
+    return verdict

@@ -1,0 +1,93 @@
+"""The geometry of promise 2. It deliberately shares no code with the detector that it judges."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from quakemesh.seismology.types import FloatArray, Station
+
+QUORUM_NODE_COUNT = 4
+QUORUM_SITE_COUNT = 3
+QUORUM_DISTANCE_KM_MAX = 15.0
+NOISE_FOOTPRINT_RADIUS_KM = 1.0
+
+_EARTH_RADIUS_KM = 6371.0
+_ENCLOSING_CIRCLE_ITERATION_COUNT = 300
+
+
+def compute_positions_km(latitude: ArrayLike, longitude: ArrayLike) -> FloatArray:
+    """Return Earth-centered coordinates. Over 100 km, a chord is within 2 m of the great circle."""
+    phi, theta = np.radians(latitude), np.radians(longitude)
+    axes = [np.cos(phi) * np.cos(theta), np.cos(phi) * np.sin(theta), np.sin(phi)]
+    return np.asarray(_EARTH_RADIUS_KM * np.stack(axes, axis=-1), dtype=np.float64)
+
+
+def compute_distances_km(positions_km: FloatArray, other_km: FloatArray) -> FloatArray:
+    return np.asarray(np.linalg.norm(positions_km - other_km, axis=-1))
+
+
+class Geometry:
+    """Answers questions about sets of nodes, which are given as indexes into `stations`."""
+
+    def __init__(self, stations: Sequence[Station]) -> None:
+        self.node_ids = [station.node_id for station in stations]
+        self.node_indexes = {node_id: index for index, node_id in enumerate(self.node_ids)}
+        self.positions_km = compute_positions_km(
+            [station.latitude for station in stations], [station.longitude for station in stations]
+        )
+        self._site_ids = [station.site_id for station in stations]
+
+    def get_distance_km(self, node: int, other: int) -> float:
+        return float(compute_distances_km(self.positions_km[node], self.positions_km[other]))
+
+    def select_neighbors(self, node: int, candidates: Sequence[int]) -> list[int]:
+        """Return the other `candidates` within the quorum distance of `node`."""
+        indexes = np.array(candidates, dtype=np.int64)
+        distances_km = compute_distances_km(self.positions_km[indexes], self.positions_km[node])
+        return list(indexes[(distances_km <= QUORUM_DISTANCE_KM_MAX) & (indexes != node)].tolist())
+
+    def find_quorum(self, node: int, candidates: Sequence[int]) -> list[int] | None:
+        """Return `node` and three `candidates` that meet the node, site and distance limits of promise 2."""
+        # No quorum of four needs more than two nodes of one site, which bounds the search in a school.
+        site_counts: Counter[str] = Counter()
+        representatives = []
+        for candidate in self.select_neighbors(node, candidates):
+            site_counts[self._site_ids[candidate]] += 1
+            if site_counts[self._site_ids[candidate]] <= 2:
+                representatives.append(candidate)
+        return self._extend_quorum([node], representatives)
+
+    def has_quorum(self, nodes: Sequence[int]) -> bool:
+        return any(self.find_quorum(node, nodes[:count]) for count, node in enumerate(nodes))
+
+    def exceeds_noise_footprint(self, quorum: Sequence[int], candidates: Sequence[int]) -> bool:
+        """Return whether `quorum` and the `candidates` that could join it fit in no noise footprint."""
+        for node in quorum:
+            candidates = self.select_neighbors(node, candidates)
+        points = self.positions_km[[*quorum, *candidates]]
+        if compute_distances_km(points, points[0]).max() > 2 * NOISE_FOOTPRINT_RADIUS_KM:
+            return True
+        # Badoiu-Clarkson: stepping toward the farthest point converges on the smallest enclosing circle.
+        center = points.mean(axis=0)
+        for step in range(2, _ENCLOSING_CIRCLE_ITERATION_COUNT):
+            distances_km = compute_distances_km(points, center)
+            if distances_km.max() <= NOISE_FOOTPRINT_RADIUS_KM:
+                return False
+            center += (points[distances_km.argmax()] - center) / step
+        return True
+
+    def _extend_quorum(self, chosen: list[int], candidates: list[int]) -> list[int] | None:
+        repeated_site_count = len(chosen) - len({self._site_ids[node] for node in chosen})
+        if repeated_site_count > QUORUM_NODE_COUNT - QUORUM_SITE_COUNT:
+            return None
+        if len(chosen) == QUORUM_NODE_COUNT:
+            return chosen
+        for index, node in enumerate(candidates):
+            quorum = self._extend_quorum(
+                [*chosen, node], self.select_neighbors(node, candidates[index + 1 :])
+            )
+            if quorum is not None:
+                return quorum
+        return None

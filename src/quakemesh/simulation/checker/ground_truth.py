@@ -1,0 +1,177 @@
+"""The terms of the promises that follow from ground truth: true P picks, qualifying picks, expected alerts."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+
+from quakemesh.simulation.checker.geometry import Geometry, compute_distances_km, compute_positions_km
+from quakemesh.simulation.checker.history import History, ObservedPick, PickRecord, Receipt, TrueQuake
+from quakemesh.simulation.checker.reachability import Reachability, Side
+
+ALERT_LATENCY_S_MAX = 1.5
+EXPECTED_MAGNITUDE_MIN = 4.0
+EXPECTED_DISTANCE_KM_MAX = 50.0
+
+# Offsets from the true P arrival at a node. A pick in the first window is a true P pick, and a pick in the
+# second can have been caused by the quake's P-wave, S-wave or coda.
+_P_WINDOW_S = (-0.1, 1.0)
+_SHAKING_WINDOW_S = (-0.5, 30.0)
+_SHAKEN_EVIDENCE_COUNT_MIN = 3
+
+
+@dataclass(frozen=True)
+class Qualification:
+    """The arrival at `node_index` completed promise 2 on `side`, which had enough neighbors."""
+
+    side: Side
+    node_index: int
+    time: float
+
+
+@dataclass
+class QuakeTruth:
+    """`qualifications` has one entry for each side, and `receipts` is in order of time."""
+
+    quake: TrueQuake
+    first_p_time: float
+    expect_alert: bool
+    p_picks: dict[int, ObservedPick]
+    qualifications: list[Qualification]
+    event_ids: list[str] = field(default_factory=list)
+    receipts: list[Receipt] = field(default_factory=list)
+
+
+class GroundTruth:
+    """A history with the indexes that all checks share."""
+
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.geometry = Geometry(history.stations)
+        self.reachability = Reachability(history)
+        self.picks = {observed.pick.key: observed for observed in history.picks}
+        self._node_picks: defaultdict[int, list[ObservedPick]] = defaultdict(list)
+        for observed in sorted(history.picks, key=lambda observed: observed.true_arrival_time):
+            self._node_picks[self.geometry.node_indexes[observed.pick.node_id]].append(observed)
+        self.quakes = [self._analyze_quake(quake) for quake in history.quakes]
+        self.receipts = sorted(
+            (receipt for receipt in history.receipts if not receipt.alert.drill),
+            key=lambda receipt: receipt.received_time,
+        )
+        self.first_receipts: dict[str, Receipt] = {}
+        self.event_quakes: dict[str, QuakeTruth] = {}
+        for receipt in self.receipts:
+            self._attribute_receipt(receipt)
+
+    def get_true_arrival_time(self, pick: PickRecord) -> float:
+        observed = self.picks.get(pick.key)
+        return pick.arrival_time if observed is None else observed.true_arrival_time
+
+    def find_pick(self, node_index: int, start_time: float, end_time: float) -> ObservedPick | None:
+        """Return the first pick of `node_index` in the interval."""
+        picks = self._node_picks.get(node_index, [])
+        index = bisect_left(picks, start_time, key=lambda observed: observed.true_arrival_time)
+        return picks[index] if index < len(picks) and picks[index].true_arrival_time <= end_time else None
+
+    def find_leaving_receipt(self, truth: QuakeTruth, side: Side) -> Receipt | None:
+        """Return the first receipt on `side` outside the committee, or inside if the side has no other node."""
+        first = None
+        for receipt in truth.receipts:
+            if receipt.receiver_kind != "subscriber" and self.reachability.is_on_side(
+                receipt.receiver_id, side
+            ):
+                if receipt.receiver_id not in receipt.alert.committee:
+                    return receipt
+                first = first or receipt
+        if first is None:
+            return None
+        interval = (first.received_time, first.received_time + ALERT_LATENCY_S_MAX)
+        has_other_node = any(
+            node_id not in first.alert.committee
+            and self.reachability.is_reachable(node_id, first.receiver_id, *interval)
+            for node_id in self.geometry.node_ids
+        )
+        return None if has_other_node else first
+
+    def _analyze_quake(self, quake: TrueQuake) -> QuakeTruth:
+        p_picks = {
+            node: observed
+            for node, time in enumerate(quake.p_arrival_times)
+            if (observed := self.find_pick(node, time + _P_WINDOW_S[0], time + _P_WINDOW_S[1]))
+        }
+        epicenter_km = compute_positions_km(quake.latitude, quake.longitude)
+        is_near = compute_distances_km(self.geometry.positions_km, epicenter_km) <= EXPECTED_DISTANCE_KM_MAX
+        near_arrivals = {node: time for node, time in enumerate(quake.p_arrival_times) if is_near[node]}
+        expect_alert = quake.magnitude >= EXPECTED_MAGNITUDE_MIN and any(self._qualify_sides(near_arrivals))
+        pick_times = {node: observed.true_arrival_time for node, observed in p_picks.items()}
+        qualifications = list(self._qualify_sides(pick_times))
+        return QuakeTruth(quake, min(quake.p_arrival_times), expect_alert, p_picks, qualifications)
+
+    def _qualify_sides(self, arrival_times: Mapping[int, float]) -> Iterator[Qualification]:
+        """Yield the first arrival on each side that completes a quorum which stays connected for 1.5 s."""
+        nodes = sorted(arrival_times, key=arrival_times.__getitem__)
+        node_ids = self.geometry.node_ids
+        side_nodes: dict[Side, list[int]] = {}
+        qualified_sides: set[Side] = set()
+        for node in nodes:
+            time, deadline = arrival_times[node], arrival_times[node] + ALERT_LATENCY_S_MAX
+            side = self.reachability.get_side(node_ids[node], time, deadline)
+            if side in qualified_sides or self.reachability.get_outages(node_ids[node], time, deadline):
+                continue
+            if side not in side_nodes:
+                side_nodes |= self._group_by_side(nodes, time, deadline)
+            reachable = [
+                other
+                for other in side_nodes[side]
+                if not self.reachability.get_outages(
+                    node_ids[other], min(arrival_times[other], time), deadline
+                )
+            ]
+            quorum = self.geometry.find_quorum(
+                node, [other for other in reachable if arrival_times[other] <= time]
+            )
+            if quorum is not None and self.geometry.exceeds_noise_footprint(quorum, reachable):
+                qualified_sides.add(side)
+                yield Qualification(side, node, time)
+
+    def _group_by_side(
+        self, nodes: Sequence[int], start_time: float, end_time: float
+    ) -> dict[Side, list[int]]:
+        groups = defaultdict(list)
+        for node in nodes:
+            groups[self.reachability.get_side(self.geometry.node_ids[node], start_time, end_time)].append(
+                node
+            )
+        return groups
+
+    def _attribute_receipt(self, receipt: Receipt) -> None:
+        event_id = receipt.alert.event_id
+        if event_id not in self.first_receipts:
+            self.first_receipts[event_id] = receipt
+            if cause := self._find_cause(receipt.alert.evidence):
+                self.event_quakes[event_id] = cause
+                cause.event_ids.append(event_id)
+        if truth := self.event_quakes.get(event_id):
+            truth.receipts.append(receipt)
+
+    def _find_cause(self, evidence: Sequence[PickRecord]) -> QuakeTruth | None:
+        """Return the quake that was shaking the nodes of `evidence` when they picked."""
+        arrivals = [
+            (self.geometry.node_indexes[pick.node_id], self.get_true_arrival_time(pick))
+            for pick in evidence
+            if pick.node_id in self.geometry.node_indexes
+        ]
+
+        def count_picks(truth: QuakeTruth, window_s: tuple[float, float]) -> int:
+            p_times = truth.quake.p_arrival_times
+            return sum(window_s[0] <= time - p_times[node] <= window_s[1] for node, time in arrivals)
+
+        return max(
+            (
+                truth
+                for truth in self.quakes
+                if count_picks(truth, _SHAKING_WINDOW_S) >= _SHAKEN_EVIDENCE_COUNT_MIN
+            ),
+            key=lambda truth: (count_picks(truth, _P_WINDOW_S), truth.first_p_time),
+            default=None,
+        )

@@ -1,0 +1,124 @@
+"""What was observed from outside a run, and the ground truth to judge it against.
+
+Times are Unix seconds on the true clock unless a field says otherwise. A *member* is a node or a gateway.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from quakemesh.seismology.types import Station
+
+CATALOG_ID = "catalog"
+"""The ID under which the catalog appears in outages and partitions."""
+
+PickKey = tuple[str, int]
+ReceiverKind = Literal["node", "gateway", "subscriber"]
+OutageKind = Literal["kill", "pause", "offline"]
+
+
+class TrueQuake(msgspec.Struct, frozen=True):
+    """`p_arrival_times` has one entry for each of `History.stations`."""
+
+    origin_time: float
+    latitude: float
+    longitude: float
+    depth_km: float
+    magnitude: float
+    p_arrival_times: list[float]
+
+
+class PickRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A pick as the product reports it. `arrival_time` is on the node's clock."""
+
+    node_id: str
+    sequence: int
+    arrival_time: float
+    peak_amplitude: float
+
+    @property
+    def key(self) -> PickKey:
+        return self.node_id, self.sequence
+
+
+class ObservedPick(msgspec.Struct, gc=False):
+    """`true_arrival_time` is the pick's arrival time minus the error of the node's clock."""
+
+    pick: PickRecord
+    true_arrival_time: float
+    emitted_time: float
+    saved_time: float | None = None
+
+
+class AlertRecord(msgspec.Struct, frozen=True, array_like=True, cache_hash=True):
+    """One version of one event. `committee` holds the members of the epoch that issued it."""
+
+    event_id: str
+    version: int
+    status: str
+    origin_time: float
+    latitude: float
+    longitude: float
+    depth_km: float
+    magnitude: float
+    evidence: tuple[PickRecord, ...]
+    committee: tuple[str, ...] = ()
+    linked_event_ids: tuple[str, ...] = ()
+    merged_into: str | None = None
+    drill: bool = False
+
+
+class Receipt(msgspec.Struct, frozen=True, gc=False):
+    """One delivery. The receiver sounds once for each distinct `warning_id`."""
+
+    receiver_id: str
+    receiver_kind: ReceiverKind
+    received_time: float
+    alert: AlertRecord
+    warning_id: str
+
+
+class Outage(msgspec.Struct, frozen=True):
+    """`member_id` could neither send nor receive. A kill also erases its memory."""
+
+    member_id: str
+    kind: OutageKind
+    start_time: float
+    end_time: float
+
+
+class Partition(msgspec.Struct, frozen=True):
+    """Members of different `groups` cannot reach each other. The unlisted members form one more group."""
+
+    groups: list[list[str]]
+    start_time: float
+    end_time: float
+
+
+class DiskLoss(msgspec.Struct, frozen=True):
+    """What `node_id` wrote between `start_time` and `end_time` was destroyed at `end_time`."""
+
+    node_id: str
+    start_time: float
+    end_time: float
+
+
+class History(msgspec.Struct, kw_only=True):
+    """`receipts` are in delivery order for each receiver.
+
+    `subscriber_gateways` maps each subscriber to the gateways it connects to. `catalog_picks` and
+    `catalog_events` (the latest version of each ID) are read at `end_time`, and are None in a run without
+    a catalog.
+    """
+
+    stations: list[Station]
+    end_time: float
+    quakes: list[TrueQuake] = msgspec.field(default_factory=list)
+    picks: list[ObservedPick] = msgspec.field(default_factory=list)
+    receipts: list[Receipt] = msgspec.field(default_factory=list)
+    outages: list[Outage] = msgspec.field(default_factory=list)
+    partitions: list[Partition] = msgspec.field(default_factory=list)
+    disk_losses: list[DiskLoss] = msgspec.field(default_factory=list)
+    subscriber_gateways: dict[str, list[str]] = msgspec.field(default_factory=dict)
+    catalog_picks: list[PickRecord] | None = None
+    catalog_events: list[AlertRecord] | None = None

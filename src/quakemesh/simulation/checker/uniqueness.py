@@ -1,0 +1,162 @@
+"""Promise 4: one event ID for each quake and connected partition, increasing versions, and timely merges."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from itertools import combinations
+
+import msgspec
+
+from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
+from quakemesh.simulation.checker.history import AlertRecord, Receipt
+from quakemesh.simulation.checker.verdict import Verdict
+
+MERGE_DELAY_S_MAX = 60.0
+
+
+def check_uniqueness(truth: GroundTruth) -> Verdict:
+    verdict = Verdict(checked_count=len(truth.receipts))
+    _check_versions(truth, verdict)
+    for quake in truth.quakes:
+        _check_warnings(truth, quake, verdict)
+        for first, second in combinations(
+            (truth.first_receipts[event_id] for event_id in quake.event_ids), 2
+        ):
+            if _were_issuers_connected(truth, quake, first, second):
+                event_ids = f"{first.alert.event_id} and {second.alert.event_id}"
+                verdict.add_violation("duplicate_id", f"one connected partition issued both {event_ids}")
+        _check_merges(truth, quake, verdict)
+    return verdict
+
+
+def measure_merge_delays(truth: GroundTruth, quake: QuakeTruth) -> dict[str, float]:
+    """Return the seconds from healing until each receiver of a duplicate ID saw it merged, or infinity."""
+    reachability = truth.reachability
+    duplicate_ids = set(quake.event_ids) - set(_list_unmerged_ids(quake)[:1])
+    if not duplicate_ids:
+        return {}
+    issuer_ids = {
+        member for event_id in quake.event_ids for member in truth.first_receipts[event_id].alert.committee
+    }
+    last_issue_time = truth.first_receipts[quake.event_ids[-1]].received_time
+    # An issuer that never returns cannot postpone the deadline.
+    issuer_ids = {member for member in issuer_ids if not _is_down_at_end(truth, member)}
+    active_times: dict[tuple[str, str], float] = {}
+    merged_times: dict[tuple[str, str], float] = {}
+    for receipt in quake.receipts:
+        key = (receipt.receiver_id, receipt.alert.event_id)
+        if receipt.alert.status != "active":
+            merged_times.setdefault(key, receipt.received_time)
+        elif receipt.alert.event_id in duplicate_ids:
+            active_times[key] = receipt.received_time
+    delays_s: dict[str, float] = {}
+    for key, active_time in active_times.items():
+        receiver_id, merged_time = key[0], merged_times.get(key, math.inf)
+        path = {receiver_id, *truth.history.subscriber_gateways.get(receiver_id, ())}
+        heal_time = reachability.find_heal_time(issuer_ids | path, last_issue_time, MERGE_DELAY_S_MAX)
+        has_lost_memory = reachability.get_outages(receiver_id, active_time, merged_time, ("kill",))
+        if heal_time < truth.history.end_time and not has_lost_memory:
+            delays_s[receiver_id] = max(delays_s.get(receiver_id, 0.0), merged_time - heal_time)
+    return delays_s
+
+
+def get_latest_versions(receipts: Iterable[Receipt]) -> dict[str, AlertRecord]:
+    latest: dict[str, AlertRecord] = {}
+    for receipt in receipts:
+        alert = receipt.alert
+        if alert.version > latest.setdefault(alert.event_id, alert).version:
+            latest[alert.event_id] = alert
+    return latest
+
+
+def _is_down_at_end(truth: GroundTruth, member_id: str) -> bool:
+    return bool(truth.reachability.get_outages(member_id, truth.history.end_time, math.inf))
+
+
+def _list_unmerged_ids(quake: QuakeTruth) -> list[str]:
+    return [
+        alert.event_id for alert in get_latest_versions(quake.receipts).values() if alert.status != "merged"
+    ]
+
+
+def _check_versions(truth: GroundTruth, verdict: Verdict) -> None:
+    contents: dict[tuple[str, int], AlertRecord] = {}
+    for alert in dict.fromkeys(receipt.alert for receipt in truth.receipts):
+        # A later epoch may certify the same version again.
+        content = msgspec.structs.replace(alert, committee=())
+        if contents.setdefault((alert.event_id, alert.version), content) != content:
+            message = f"event {alert.event_id} version {alert.version} has two contents"
+            verdict.add_violation("conflicting_version", message)
+    versions: dict[tuple[str, int, str], int] = {}
+    for receipt in truth.history.receipts:
+        alert = receipt.alert
+        boot_index = truth.reachability.count_kills(receipt.receiver_id, receipt.received_time)
+        key = (receipt.receiver_id, boot_index, alert.event_id)
+        if key in versions and alert.version <= versions[key]:
+            verdict.add_violation(
+                "version_regression",
+                f"{receipt.receiver_id} received event {alert.event_id} version {alert.version} "
+                f"after version {versions[key]}",
+            )
+        versions[key] = alert.version
+
+
+def _check_warnings(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict) -> None:
+    warning_ids = defaultdict(set)
+    for receipt in quake.receipts:
+        if receipt.alert.status == "active":
+            boot_index = truth.reachability.count_kills(receipt.receiver_id, receipt.received_time)
+            warning_ids[receipt.receiver_id, boot_index].add(receipt.warning_id)
+    for (receiver_id, _), ids in warning_ids.items():
+        if len(ids) > 1:
+            verdict.add_violation(
+                "warned_twice", f"{receiver_id} had the warnings {sorted(ids)} for one quake"
+            )
+
+
+def _were_issuers_connected(truth: GroundTruth, quake: QuakeTruth, first: Receipt, second: Receipt) -> bool:
+    """Return whether the first receiver of each ID could reach a majority of the other ID's committee.
+
+    The loss of a majority cannot be distinguished from a partition, and is judged as one.
+    """
+
+    def reaches_majority(source_id: str, committee: tuple[str, ...]) -> bool:
+        reachable_count = sum(
+            truth.reachability.is_reachable(member_id, source_id, quake.first_p_time, second.received_time)
+            for member_id in committee
+        )
+        return 2 * reachable_count > len(committee)
+
+    return reaches_majority(first.receiver_id, second.alert.committee) and reaches_majority(
+        second.receiver_id, first.alert.committee
+    )
+
+
+def _check_merges(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict) -> None:
+    latest = get_latest_versions(quake.receipts)
+    if latest and all(alert.merged_into in latest for alert in latest.values()):
+        verdict.add_violation("merge_cycle", f"the events {quake.event_ids} are all merged into each other")
+    for alert in latest.values():
+        if alert.merged_into is None:
+            continue
+        survivor = latest.get(alert.merged_into)
+        if truth.event_quakes.get(alert.merged_into, quake) is not quake:
+            verdict.add_violation("wrong_merge", f"event {alert.event_id} was merged into a different quake")
+        elif survivor and survivor.status == "active" and alert.event_id not in survivor.linked_event_ids:
+            verdict.add_violation("unmerged_id", f"event {survivor.event_id} does not link {alert.event_id}")
+    delays_s = measure_merge_delays(truth, quake)
+    for receiver_id, delay_s in delays_s.items():
+        if delay_s == math.inf:
+            verdict.add_violation("unmerged_id", f"{receiver_id} never saw {quake.event_ids} merged")
+        elif delay_s > MERGE_DELAY_S_MAX:
+            message = f"{receiver_id} saw {quake.event_ids} merged {delay_s:.1f} s after healing"
+            verdict.add_violation("late_merge", message)
+    if truth.history.catalog_events is not None:
+        statuses = {alert.event_id: alert.status for alert in truth.history.catalog_events}
+        for alert in latest.values():
+            if statuses.get(alert.event_id) != alert.status:
+                verdict.add_violation(
+                    "catalog_mismatch",
+                    f"event {alert.event_id} is {alert.status}, "
+                    f"but {statuses.get(alert.event_id, 'absent')} in the catalog",
+                )
