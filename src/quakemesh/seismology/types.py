@@ -102,7 +102,12 @@ class Observation(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Solution(msgspec.Struct, frozen=True, array_like=True):
-    """A hypocenter and magnitude. Each uncertainty is one standard deviation."""
+    """A hypocenter and magnitude. Each uncertainty is one standard deviation.
+
+    The onset is where and when the wave was first observed: the mean of the earliest picks, with the
+    position rounded to about 1 km. It is accurate even when the hypocenter is not, so solutions are
+    matched by it. An `onset_time` of 0 stands for the P arrival at the epicenter.
+    """
 
     origin_time: float
     latitude: float
@@ -113,6 +118,9 @@ class Solution(msgspec.Struct, frozen=True, array_like=True):
     depth_uncertainty_km: float
     magnitude_uncertainty: float
     site_count: int
+    onset_time: float = 0.0
+    onset_latitude: float = 0.0
+    onset_longitude: float = 0.0
 
 
 class Detection(msgspec.Struct, frozen=True):

@@ -1,0 +1,110 @@
+"""The quorum promise: 4 nodes within 15 km of each other, at 3 sites, consistent with one wave.
+
+The quorum is a necessary condition that any receiver can check. It is not a noise test.
+"""
+
+from collections.abc import Iterator, Sequence
+from itertools import islice
+
+import numpy as np
+
+from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, Observation, StationTable
+
+QUORUM_NODE_COUNT = 4
+QUORUM_SITE_COUNT = 3
+QUORUM_DISTANCE_KM_MAX = 15.0
+FOOTPRINT_RADIUS_KM = 1.0
+"""The reach of one local noise source, such as a bus or a construction site."""
+
+# Pairs of (apparent velocity in km/s, tolerance in s), strictest first. The last one admits an S wave with
+# site delays and defines the quorum. Selection tries the stricter ones first.
+_TIMING_LIMITS = ((6.5, 0.02), (6.0, 0.3), (3.0, 0.8))
+_SELECTION_DISTANCE_KM_MAX = 14.9
+_ROUNDING_MARGIN_S = 0.002
+_PREFERRED_SPACING_KM = 2.2 * FOOTPRINT_RADIUS_KM
+_CANDIDATE_COUNT_MAX = 64
+_SEARCH_STEP_COUNT_MAX = 2000
+
+
+def satisfies_quorum(stations: StationTable, observations: Sequence[Observation]) -> bool:
+    """Return whether `observations` as a whole form a quorum: every pair must be consistent."""
+    nodes = np.array([observation.node_index for observation in observations], dtype=np.int64)
+    if len(set(nodes.tolist())) < QUORUM_NODE_COUNT:
+        return False
+    if len(set(stations.site_index[nodes].tolist())) < QUORUM_SITE_COUNT:
+        return False
+    distance_km, interval_s = _compute_separations(stations, nodes, observations)
+    velocity_km_s, tolerance_s = _TIMING_LIMITS[-1]
+    is_consistent = interval_s <= distance_km / velocity_km_s + tolerance_s + _ROUNDING_MARGIN_S
+    return bool(is_consistent.all() and distance_km.max() <= QUORUM_DISTANCE_KM_MAX)
+
+
+def select_quorum(stations: StationTable, observations: Sequence[Observation]) -> list[Observation] | None:
+    """Return 4 of `observations` that form a quorum, in order of arrival, or None if none is found.
+
+    Early picks are preferred, and picks that are further apart than one noise footprint.
+    """
+    if len(observations) < QUORUM_NODE_COUNT:
+        return None
+    candidates = _select_candidates(stations, observations)
+    nodes = np.array([candidate.node_index for candidate in candidates], dtype=np.int64)
+    sites = stations.site_index[nodes]
+    distance_km, interval_s = _compute_separations(stations, nodes, candidates)
+    for distance_km_max in (_SELECTION_DISTANCE_KM_MAX, QUORUM_DISTANCE_KM_MAX):
+        is_near = (distance_km <= distance_km_max) & (nodes[:, None] != nodes)
+        for velocity_km_s, tolerance_s in _TIMING_LIMITS:
+            is_compatible = is_near & (interval_s <= distance_km / velocity_km_s + tolerance_s)
+            is_eligible = is_compatible.sum(axis=1) >= QUORUM_NODE_COUNT - 1
+            cliques = _extend_clique([], is_eligible, is_compatible, distance_km, sites)
+            for clique in islice(cliques, _SEARCH_STEP_COUNT_MAX):
+                if len(clique) == QUORUM_NODE_COUNT:
+                    return [candidates[index] for index in sorted(clique)]
+    return None
+
+
+def _select_candidates(stations: StationTable, observations: Sequence[Observation]) -> list[Observation]:
+    """Return the earliest observations, from no more nodes of one site than a quorum can use."""
+    site_nodes: dict[int, set[int]] = {}
+    candidates = []
+    for observation in sorted(observations, key=lambda item: (item.arrival_time, item.node_index)):
+        nodes = site_nodes.setdefault(stations.site_index.item(observation.node_index), set())
+        nodes.add(observation.node_index)
+        if len(nodes) <= QUORUM_NODE_COUNT - QUORUM_SITE_COUNT + 1:
+            candidates.append(observation)
+            if len(candidates) == _CANDIDATE_COUNT_MAX:
+                break
+    return candidates
+
+
+def _compute_separations(
+    stations: StationTable, nodes: IndexArray, observations: Sequence[Observation]
+) -> tuple[FloatArray, FloatArray]:
+    """Return the matrices of pairwise distances (km) and arrival time differences (s)."""
+    latitude, longitude = stations.latitude[nodes], stations.longitude[nodes]
+    times = np.array([observation.arrival_time for observation in observations])
+    distance_km = compute_distance_km(latitude[:, None], longitude[:, None], latitude, longitude)
+    return distance_km, np.abs(times[:, None] - times)
+
+
+def _extend_clique(
+    clique: list[int],
+    is_eligible: BoolArray,
+    is_compatible: BoolArray,
+    distance_km: FloatArray,
+    sites: IndexArray,
+) -> Iterator[list[int]]:
+    """Yield, depth first, each extension of `clique` that can still reach the required site count."""
+    yield clique
+    if len(clique) == QUORUM_NODE_COUNT or len(clique) + is_eligible.sum() < QUORUM_NODE_COUNT:
+        return
+    spacing_km = distance_km[clique].min(axis=0, initial=_PREFERRED_SPACING_KM)
+    order = np.argsort(-spacing_km, kind="stable")
+    is_untried = is_eligible.copy()
+    for index in order[is_eligible[order]].tolist():
+        is_untried[index] = False
+        extended = [*clique, index]
+        if len(extended) - len(set(sites[extended].tolist())) <= QUORUM_NODE_COUNT - QUORUM_SITE_COUNT:
+            yield from _extend_clique(
+                extended, is_untried & is_compatible[index], is_compatible, distance_km, sites
+            )
