@@ -18,6 +18,7 @@ from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.node.environment import Environment
 from quakemesh.protocol.alerts import EpochChange
 from quakemesh.protocol.keys import read_signing_key
+from quakemesh.protocol.roster import Roster
 
 _RECEIVE_BUFFER_BYTES = 2 * 1024 * 1024
 _TIMER_RESOLUTION_S = 0.001
@@ -60,6 +61,9 @@ class MeshEndpoint(asyncio.DatagramProtocol):
 
     def datagram_received(self, data: bytes, addr: tuple[str | Any, int]) -> None:
         self.execute_effects(self.node.receive_datagram(data, addr, self.read_clock()))
+
+    def replace_roster(self, roster: Roster) -> None:
+        self.execute_effects(self.node.replace_roster(roster, self.read_clock()))
 
     def execute_effects(self, effects: Effects) -> None:
         for datagram in effects.datagrams:

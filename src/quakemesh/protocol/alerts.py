@@ -41,6 +41,13 @@ class Alert(msgspec.Struct, frozen=True, array_like=True):
         """After this time the version may update a warning already given, but never starts one."""
         return min((pick.arrival_time for pick in self.evidence), default=self.issued_time) + PICK_AGE_S_MAX
 
+    @property
+    def related_event_ids(self) -> set[str]:
+        return {self.event_id, self.merged_into or self.event_id, *self.linked_event_ids}
+
+    def is_live(self, now: float) -> bool:
+        return self.status == "active" and now <= self.expiry_time
+
 
 class Epoch(msgspec.Struct, frozen=True, array_like=True):
     """A committee membership. An emergency epoch has the number of the regular epoch it substitutes for."""

@@ -18,6 +18,8 @@ class KeySource(Protocol):
     def get_public_key(self, node_index: int) -> bytes:
         """Raise VerificationError if `node_index` is unknown or revoked."""
 
+    def is_revoked(self, node_index: int) -> bool: ...
+
 
 class KeyDirectory(msgspec.Struct, frozen=True, array_like=True):
     """Both lists are indexed by node index. A revoked member's key is None."""
@@ -42,6 +44,9 @@ class KeyDirectory(msgspec.Struct, frozen=True, array_like=True):
         if public_key is None:
             raise VerificationError(f"node_index {node_index} is unknown or revoked")
         return public_key
+
+    def is_revoked(self, node_index: int) -> bool:
+        return node_index < len(self.public_keys) and self.public_keys[node_index] is None
 
     def get_node_id(self, node_index: int) -> str:
         return self.node_ids[node_index]

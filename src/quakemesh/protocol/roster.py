@@ -51,7 +51,7 @@ _RECORD = np.dtype(
 
 
 class Member(msgspec.Struct, frozen=True):
-    """A sensor node or a gateway. `address` is an IPv4 address and UDP port; a gateway's position is unused."""
+    """A sensor node, or a gateway (whose position is unused). `address` is an IPv4 address and UDP port."""
 
     station: Station
     public_key: bytes
@@ -79,6 +79,8 @@ class Roster:
         records_offset = _PREFIX.size + _PREFIX.unpack_from(content)[1]
         self._header = msgspec.msgpack.decode(content[_PREFIX.size : records_offset], type=_Header)
         self._records = np.frombuffer(content[records_offset:], dtype=_RECORD)
+        self.data = data
+        self.records_offset = records_offset
         self.network_key = network_key
         self.version = self._header.version
         self.initial_epoch = self._header.initial_epoch
@@ -98,9 +100,12 @@ class Roster:
 
     def get_public_key(self, node_index: int) -> bytes:
         """Raise VerificationError if `node_index` is unknown or revoked."""
-        if not 0 <= node_index < len(self._records) or self._records["kind"][node_index] == _REVOKED:
+        if not 0 <= node_index < len(self._records) or self.is_revoked(node_index):
             raise VerificationError(f"node_index {node_index} is unknown or revoked")
         return bytes(self._records["public_key"][node_index])
+
+    def is_revoked(self, node_index: int) -> bool:
+        return node_index < len(self._records) and bool(self._records["kind"][node_index] == _REVOKED)
 
     def get_node_id(self, node_index: int) -> str:
         return bytes(self._records["node_id"][node_index]).decode()
@@ -193,10 +198,12 @@ def _validate_members(members: Sequence[Member]) -> None:
 
 
 def _build_records(members: Sequence[Member]) -> NDArray[np.void]:
-    site_indexes = StationTable.from_stations([member.station for member in members]).site_index
+    # A site is numbered after its first member, so that moving one member changes few records.
+    site_indexes: dict[str, int] = {}
     rows = []
-    for member, site_index in zip(members, site_indexes, strict=True):
+    for node_index, member in enumerate(members):
         station = member.station
+        site_index = site_indexes.setdefault(station.site_id, node_index)
         position = (station.latitude, station.longitude, station.elevation_m, site_index)
         identity = (member.public_key, station.node_id.encode(), station.site_id.encode())
         host, port = member.address or ("0.0.0.0", 0)

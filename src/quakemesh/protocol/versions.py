@@ -16,7 +16,7 @@ from quakemesh.protocol.alerts import Ballot, Epoch, Status
 
 _ISSUER_COUNT = 10**9
 _REVISION_COUNT = 10**4
-_STATUS_RANKS: dict[Status, int] = {"active": 0, "merged": 1, "cancelled": 2}
+_STATUSES: tuple[Status, ...] = ("active", "merged", "cancelled")
 
 
 def compute_issuer_id(epoch: Epoch, ballot: Ballot) -> int:
@@ -26,11 +26,16 @@ def compute_issuer_id(epoch: Epoch, ballot: Ballot) -> int:
 
 def compute_next_version(previous_version: int, status: Status, issuer_id: int = 0) -> int:
     """Return the version that follows `previous_version`, which is 0 for a new event."""
-    revision = max(previous_version // _ISSUER_COUNT, _STATUS_RANKS[status] * _REVISION_COUNT) + 1
+    revision = max(previous_version // _ISSUER_COUNT, _STATUSES.index(status) * _REVISION_COUNT) + 1
     return revision * _ISSUER_COUNT + issuer_id
+
+
+def get_version_status(version: int) -> Status | None:
+    rank = version // _ISSUER_COUNT // _REVISION_COUNT
+    return _STATUSES[rank] if rank < len(_STATUSES) else None
 
 
 def is_valid_version(version: int, status: Status, emergency: bool) -> bool:
     """An emergency epoch has only the lower half of the revisions, so a regular one can always follow it."""
-    rank, revision = divmod(version // _ISSUER_COUNT, _REVISION_COUNT)
-    return rank == _STATUS_RANKS[status] and (not emergency or revision < _REVISION_COUNT // 2)
+    revision = version // _ISSUER_COUNT % _REVISION_COUNT
+    return get_version_status(version) == status and (not emergency or revision < _REVISION_COUNT // 2)

@@ -1,0 +1,146 @@
+"""The first tier: collects the picks and liveness of one cell, and sends summaries to the associators."""
+
+from dataclasses import dataclass
+
+from quakemesh.errors import VerificationError
+from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, Context
+from quakemesh.mesh.role import IDLE_TIMEOUT_S, RoleMachine
+from quakemesh.mesh.routing import Routes
+from quakemesh.protocol.messages import Heartbeat, PickReport, Poll, Summary
+from quakemesh.protocol.observations import pack_observation
+from quakemesh.protocol.picks import Pick
+from quakemesh.seismology.types import Observation
+
+OBSERVATION_COUNT_MAX = 56
+SIGNED_PICK_COUNT_MAX = 4
+
+_PICK_INTERVAL_S = 0.03
+_AMPLITUDE_INTERVAL_S = 0.08
+_INTERVAL_RATIO_AFTER_WARNING = 4
+_RETENTION_S = 6.0
+_MEMBER_PICK_COUNT_MAX = 3
+_POLL_SILENCE_S_MIN = 0.5
+
+
+@dataclass(slots=True)
+class _CellPick:
+    report: PickReport
+    record: bytes
+    updated_time: float
+    signed_count: int
+
+
+class Aggregator(RoleMachine):
+    """Pick signatures are not checked here: the link proves the sender, and evidence is checked on use."""
+
+    def __init__(self, context: Context, routes: Routes, cell: int, district: int) -> None:
+        super().__init__(context, routes, cell, district)
+        self._infer_degradation(routes.get_cell_route(cell))
+        topology = context.roster.topology
+        self._members: list[int] = topology.cell_members[cell].tolist()
+        self._members_checksum = topology.compute_cell_checksum(cell)
+        self._district_routes = [
+            routes.get_district_route(district) for district in topology.get_covering_districts(cell)
+        ]
+        self._picks: dict[int, dict[int, _CellPick]] = {member: {} for member in self._members}
+        self._members_without_sensor: set[int] = set()
+        self._sent_offline_mask = 0
+        self._summary_timer = self._create_timer(self._send_summary)
+        self._heartbeat_timer = self._create_timer(self._send_heartbeats)
+        self._heartbeat_timer.start()
+
+    def handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
+        if heartbeat.is_sensing:
+            self._members_without_sensor.discard(sender)
+        else:
+            self._members_without_sensor.add(sender)
+        self.handle_suspects_changed()
+
+    def handle_pick_report(self, sender: int, report: PickReport) -> None:
+        context, pick = self._context, report.pick
+        if pick.node_index != sender:
+            raise VerificationError(f"node {sender} reported a pick of node {pick.node_index}")
+        if not context.clock.is_fresh(pick.arrival_time):
+            context.counters["dropped.stale"] += 1
+            return
+        picks = self._picks[sender]
+        previous = picks.get(pick.sequence)
+        if previous is not None and previous.report.duration_s >= report.duration_s:
+            return
+        amplitudes = (report.duration_s, report.recent_amplitude, report.frequency_hz)
+        observation = Observation(sender, pick.arrival_time, report.peak_amplitude, pick.quality, *amplitudes)
+        signed_count = 0 if previous is None else previous.signed_count
+        picks[pick.sequence] = _CellPick(
+            report, pack_observation(observation), context.clock.monotonic, signed_count
+        )
+        if len(picks) > _MEMBER_PICK_COUNT_MAX:
+            del picks[next(iter(picks))]
+        self._members_without_sensor.discard(sender)
+        context.is_urgent.set()
+        interval_s = _PICK_INTERVAL_S if previous is None else _AMPLITUDE_INTERVAL_S
+        self._summary_timer.start_throttled(
+            interval_s * (_INTERVAL_RATIO_AFTER_WARNING if context.has_warned else 1)
+        )
+
+    def handle_poll(self, poll: Poll) -> None:
+        self._probe_members(_POLL_SILENCE_S_MIN)
+        if poll.needs_summary:
+            self._summary_timer.start_throttled(_PICK_INTERVAL_S)
+
+    def handle_suspects_changed(self) -> None:
+        if self._compute_offline_mask() != self._sent_offline_mask:
+            self._summary_timer.start_throttled(_PICK_INTERVAL_S)
+
+    def _probe_members(self, silence_s_min: float) -> None:
+        peers = self._context.peers
+        for member in self._members:
+            if peers.get_silence_s(member) >= silence_s_min:
+                peers.probe(member, silence_s_min)
+
+    def _send_heartbeats(self) -> None:
+        self._heartbeat_timer.start(self._context.add_jitter(HEARTBEAT_INTERVAL_S))
+        self._probe_members(IDLE_TIMEOUT_S)
+        for route in self._district_routes:
+            route.send_heartbeat()
+        if self._sent_offline_mask:
+            self._summary_timer.start()
+
+    def _compute_offline_mask(self) -> int:
+        suspects = self._context.peers.suspects
+        return sum(
+            1 << position
+            for position, member in enumerate(self._members)
+            if member in suspects or member in self._members_without_sensor
+        )
+
+    def _send_summary(self) -> None:
+        clock = self._context.clock
+        cutoff = clock.monotonic - _RETENTION_S
+        recent = [
+            pick for picks in self._picks.values() for pick in picks.values() if pick.updated_time > cutoff
+        ]
+        recent = sorted(recent, key=lambda pick: pick.updated_time)[-OBSERVATION_COUNT_MAX:]
+        self._sent_offline_mask = self._compute_offline_mask()
+        summary = Summary(
+            clock.wall_ms,
+            b"".join(pick.record for pick in recent),
+            self._select_signed_picks(recent),
+            self._members_checksum,
+            self._sent_offline_mask,
+        )
+        for route in self._district_routes:
+            route.publish(Summary, summary, _RETENTION_S)
+            route.probe_suspects()
+
+    def _select_signed_picks(self, picks: list[_CellPick]) -> tuple[Pick, ...]:
+        """Return the least often sent picks, one per site first, so that summaries add up to a quorum."""
+        site_indexes = self._context.roster.stations.site_index
+        first_of_site: dict[int, _CellPick] = {}
+        others = []
+        for pick in sorted(picks, key=lambda pick: pick.signed_count):
+            if first_of_site.setdefault(site_indexes.item(pick.report.pick.node_index), pick) is not pick:
+                others.append(pick)
+        selected = [*first_of_site.values(), *others][:SIGNED_PICK_COUNT_MAX]
+        for pick in selected:
+            pick.signed_count += 1
+        return tuple(pick.report.pick for pick in selected)

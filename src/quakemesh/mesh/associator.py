@@ -1,0 +1,214 @@
+"""The second tier: runs the detector on the summaries of one district, and proposes quakes."""
+
+import math
+from dataclasses import dataclass
+
+from quakemesh.errors import VerificationError
+from quakemesh.mesh.cell_view import CellView
+from quakemesh.mesh.context import Context
+from quakemesh.mesh.role import RoleMachine
+from quakemesh.mesh.routing import Routes
+from quakemesh.protocol.messages import Poll, Proposal, Summary
+from quakemesh.protocol.observations import pack_observation
+from quakemesh.protocol.picks import Pick, verify_pick
+from quakemesh.seismology.detector import Detector
+from quakemesh.seismology.events import is_same_quake, sample_observations
+from quakemesh.seismology.quorum import select_quorum
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Observation, Solution
+
+PROPOSAL_OBSERVATION_COUNT = 40
+
+_EVALUATION_INTERVAL_S = 0.02
+_EVALUATION_INTERVAL_AFTER_WARNING_S = 0.08
+_POLL_DELAY_S = 0.1
+_POLL_INTERVAL_S = 0.8
+_EVIDENCE_POLL_INTERVAL_S = 0.1
+_PROPOSAL_INTERVAL_S = 0.2
+_COMMITTEE_HEARTBEAT_INTERVAL_S_MIN = 2.0
+# The interval grows with the number of districts, so that the committee's load does not.
+_COMMITTEE_HEARTBEAT_INTERVAL_S_PER_DISTRICT = 0.2
+_REFINING_DISTRICT_COUNT = 16
+
+
+@dataclass(slots=True)
+class _Track:
+    """One quake across successive evaluations."""
+
+    track_id: int
+    detection: Detection
+    detected_time: float
+    event_id: str | None = None
+    evidence: tuple[Pick, ...] = ()
+    proposed_solution: Solution | None = None
+    proposed_time: float = -math.inf
+
+
+class Associator(RoleMachine):
+    def __init__(self, context: Context, routes: Routes, cell: int, district: int) -> None:
+        super().__init__(context, routes, cell, district)
+        self._infer_degradation(routes.get_district_route(district))
+        topology = context.roster.topology
+        self._district_count = len(topology.district_cells)
+        self._is_refining = district % math.ceil(self._district_count / _REFINING_DISTRICT_COUNT) == 0
+        self._detector = Detector(context.roster.stations, topology.get_covered_nodes(district))
+        self._cells = {
+            cell: CellView(context, routes.get_cell_route(cell), cell)
+            for cell in topology.get_covered_cells(district)
+        }
+        self._changed_cells = set(self._cells)
+        self._tracks: list[_Track] = []
+        self._known_events: dict[str, Solution] = {}
+        self._needs_poll = False
+        self._needs_summaries = True
+        self._evaluation_timer = self._create_timer(self._evaluate)
+        self._poll_timer = self._create_timer(self._poll_cells)
+        self._poll_time = -math.inf
+        self._heartbeat_timer = self._create_timer(self._send_heartbeat)
+        self._heartbeat_timer.start()
+        self._poll_timer.start()
+        self.handle_events_changed()
+
+    def handle_summary(self, sender: int, summary: Summary) -> None:
+        cell = self._context.roster.topology.get_cell(sender)
+        if cell is not None and cell in self._cells:
+            self._cells[cell].add_summary(sender, summary)
+            self._changed_cells.add(cell)
+            self._schedule_evaluation()
+
+    def handle_suspects_changed(self) -> None:
+        self._changed_cells.update(self._cells)
+        self._schedule_evaluation()
+
+    def handle_events_changed(self) -> None:
+        entries = [entry for entry in self._context.events if entry.warning_id and not entry.alert.drill]
+        entries.sort(key=lambda entry: entry.alert.version)
+        alerts = {entry.alert.event_id: entry.alert for entry in entries}
+        known_events = {
+            event_id: alert.solution for event_id, alert in alerts.items() if alert.status == "active"
+        }
+        if known_events != self._known_events:
+            self._known_events = known_events
+            self._detector.set_known_events(list(known_events.values()))
+            self._schedule_evaluation()
+
+    def _send_heartbeat(self) -> None:
+        interval_s = max(
+            _COMMITTEE_HEARTBEAT_INTERVAL_S_MIN,
+            _COMMITTEE_HEARTBEAT_INTERVAL_S_PER_DISTRICT * self._district_count,
+        )
+        self._heartbeat_timer.start(self._context.add_jitter(interval_s))
+        self._routes.get_committee_route().send_heartbeat()
+
+    def _schedule_evaluation(self) -> None:
+        has_warned = self._context.has_warned
+        interval_s = _EVALUATION_INTERVAL_AFTER_WARNING_S if has_warned else _EVALUATION_INTERVAL_S
+        self._evaluation_timer.start_throttled(interval_s)
+
+    def _evaluate(self) -> None:
+        clock = self._context.clock
+        for cell in sorted(self._changed_cells):
+            observations, is_live = self._cells[cell].collect_changes()
+            if is_live is not None:
+                self._detector.set_live(self._cells[cell].members, is_live)
+            for observation in observations:
+                self._detector.add_observation(observation)
+        self._changed_cells.clear()
+        evaluation = self._detector.evaluate(clock.wall)
+        self._tracks = [
+            track for track in self._tracks if clock.monotonic - track.detected_time < PICK_AGE_S_MAX
+        ]
+        unmatched_tracks = list(self._tracks)
+        for detection in evaluation.detections:
+            self._propose_track(self._update_track(detection, unmatched_tracks))
+        self._needs_poll = evaluation.needs_poll
+        if evaluation.needs_poll:
+            # Most quakes are confirmed within the delay, and then need no poll at the peak of the storm.
+            self._poll_timer.start(max(_POLL_DELAY_S, self._poll_time + _POLL_INTERVAL_S - clock.monotonic))
+        if evaluation.next_time is not None:
+            self._evaluation_timer.start(max(_EVALUATION_INTERVAL_S, evaluation.next_time - clock.wall))
+
+    def _poll_cells(self) -> None:
+        """Find out which silent nodes are unreachable, and let the committee check its leader meanwhile."""
+        if not (self._needs_poll or self._needs_summaries):
+            return
+        self._poll_time = self._context.clock.monotonic
+        if self._context.is_urgent:
+            self._routes.get_committee_route().send_heartbeat(is_urgent=True)
+        poll = Poll(self._needs_summaries)
+        self._needs_summaries = False
+        for view in self._cells.values():
+            view.route.publish(Poll, poll)
+            view.route.probe_suspects()
+
+    def _update_track(self, detection: Detection, unmatched_tracks: list[_Track]) -> _Track:
+        now, solution = self._context.clock.monotonic, detection.solution
+        for track in unmatched_tracks:
+            if is_same_quake(track.detection.solution, solution):
+                unmatched_tracks.remove(track)
+                track.detection, track.detected_time = detection, now
+                break
+        else:
+            track = _Track(self._context.rng.getrandbits(32), detection, now)
+            self._tracks.append(track)
+        if track.event_id is None:
+            matches = (
+                event_id for event_id, known in self._known_events.items() if is_same_quake(known, solution)
+            )
+            track.event_id = next(matches, None)
+        return track
+
+    def _propose_track(self, track: _Track) -> None:
+        context, detection = self._context, track.detection
+        if detection.solution == track.proposed_solution:
+            return
+        if track.event_id is not None and track.proposed_solution is None and not self._is_refining:
+            return
+        delay_s = track.proposed_time + _PROPOSAL_INTERVAL_S - context.clock.monotonic
+        if delay_s > 0:
+            self._evaluation_timer.start(max(_EVALUATION_INTERVAL_S, delay_s))
+            return
+        track.evidence = track.evidence or self._select_evidence(detection)
+        if not track.evidence:
+            if track.event_id is None and context.is_urgent:
+                self._needs_summaries = True
+                self._poll_timer.start_throttled(_EVIDENCE_POLL_INTERVAL_S)
+            return
+        sample = sample_observations(context.roster.stations, detection, PROPOSAL_OBSERVATION_COUNT)
+        records = b"".join(map(pack_observation, sample))
+        proposal = Proposal(
+            track.track_id, context.clock.wall_ms, detection.solution, records, track.evidence, track.event_id
+        )
+        track.proposed_solution, track.proposed_time = detection.solution, context.clock.monotonic
+        self._routes.get_committee_route().publish(track.track_id, proposal, PICK_AGE_S_MAX)
+
+    def _select_evidence(self, detection: Detection) -> tuple[Pick, ...]:
+        """Return verified picks of `detection` that form a quorum, or nothing if too few have arrived."""
+        candidates = {
+            observation: picks
+            for observation in detection.observations
+            if (picks := self._get_signed_picks(observation))
+            and self._context.clock.is_fresh(observation.arrival_time)
+        }
+        while quorum := select_quorum(self._context.roster.stations, list(candidates)):
+            evidence = []
+            for observation in quorum:
+                if (pick := next(filter(self._is_signature_valid, candidates[observation]), None)) is None:
+                    del candidates[observation]
+                else:
+                    evidence.append(pick)
+            if len(evidence) == len(quorum):
+                return tuple(evidence)
+        return ()
+
+    def _get_signed_picks(self, observation: Observation) -> list[Pick]:
+        cell = self._context.roster.topology.get_cell(observation.node_index)
+        key = (observation.node_index, round(observation.arrival_time * 1000) / 1000)
+        return [] if cell is None else self._cells[cell].get_signed_picks(key)
+
+    def _is_signature_valid(self, pick: Pick) -> bool:
+        try:
+            verify_pick(self._context.roster.get_public_key(pick.node_index), pick)
+        except VerificationError:
+            self._context.counters["dropped.invalid"] += 1
+            return False
+        return True

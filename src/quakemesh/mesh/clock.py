@@ -1,0 +1,93 @@
+"""The time as the state machines see it: a monotonic clock, and a wall clock checked against peers."""
+
+from typing import NamedTuple
+
+from quakemesh.seismology.types import PICK_AGE_S_MAX
+
+CLOCK_TOLERANCE_S = 0.25
+"""A smaller error is left to NTP, which measures it better than the mesh can."""
+
+_FUTURE_TOLERANCE_S = 1.0
+_SAMPLE_COUNT_MAX = 15
+_SAMPLE_AGE_S_MAX = 120.0
+
+
+class Instant(NamedTuple):
+    """Both clocks of the host, in seconds. `wall` is Unix time and may be wrong or step."""
+
+    monotonic: float
+    wall: float
+
+
+class _Sample(NamedTuple):
+    received_time: float
+    wall_minus_monotonic: float
+
+
+class Clock:
+    """Follows the host's wall clock unless most peers agree on another time.
+
+    Peers report their uncorrected clocks, so an error cannot circulate. Samples are relative to the
+    monotonic clock, so a step of the host's wall clock is corrected at once.
+    """
+
+    def __init__(self) -> None:
+        self.monotonic = 0.0
+        self.host_wall = 0.0
+        self._samples: dict[int, _Sample] = {}
+        self._consensus: float | None = None
+        self._is_consensus_stale = False
+
+    def advance(self, now: Instant) -> None:
+        self.monotonic, self.host_wall = now
+
+    @property
+    def measured_offset_s(self) -> float | None:
+        """The peers' time minus the host's, or None if too few peers agree."""
+        if self._is_consensus_stale:
+            self._update_consensus()
+        return None if self._consensus is None else self.monotonic + self._consensus - self.host_wall
+
+    @property
+    def correction_s(self) -> float:
+        offset_s = self.measured_offset_s or 0.0
+        return offset_s if abs(offset_s) > CLOCK_TOLERANCE_S else 0.0
+
+    @property
+    def wall(self) -> float:
+        return self.host_wall + self.correction_s
+
+    @property
+    def wall_ms(self) -> int:
+        return max(0, round(self.wall * 1000))
+
+    def is_fresh(self, arrival_time: float) -> bool:
+        """Return whether a pick with `arrival_time` may contribute to a live alert."""
+        return -_FUTURE_TOLERANCE_S <= self.wall - arrival_time <= PICK_AGE_S_MAX
+
+    def is_disputed(self) -> bool:
+        """Return whether two or more peers disagree with the host, so that more samples are needed."""
+        own = self.host_wall - self.monotonic
+        errors_s = [abs(sample.wall_minus_monotonic - own) for sample in self._samples.values()]
+        return sum(error_s > CLOCK_TOLERANCE_S for error_s in errors_s) >= 2
+
+    def add_sample(self, peer: int, peer_wall: float, round_trip_s: float) -> None:
+        if round_trip_s > CLOCK_TOLERANCE_S:
+            return
+        self._samples.pop(peer, None)
+        self._samples[peer] = _Sample(self.monotonic, peer_wall + round_trip_s / 2 - self.monotonic)
+        if len(self._samples) > _SAMPLE_COUNT_MAX:
+            del self._samples[next(iter(self._samples))]
+        self._is_consensus_stale = True
+
+    def _update_consensus(self) -> None:
+        self._is_consensus_stale = False
+        cutoff = max(sample.received_time for sample in self._samples.values()) - _SAMPLE_AGE_S_MAX
+        self._samples = {
+            peer: sample for peer, sample in self._samples.items() if sample.received_time > cutoff
+        }
+        values = sorted(sample.wall_minus_monotonic for sample in self._samples.values())
+        median = values[len(values) // 2]
+        agreeing_count = sum(abs(value - median) <= CLOCK_TOLERANCE_S for value in values)
+        # The host's own clock counts as one vote against.
+        self._consensus = median if 2 * agreeing_count > len(values) + 1 else None

@@ -1,0 +1,259 @@
+"""The committee role of one node: chooses the epoch, decides when to lead, and guards the acceptor."""
+
+import math
+from collections.abc import Hashable
+
+from quakemesh.errors import VerificationError
+from quakemesh.mesh.committee.acceptor import Acceptor
+from quakemesh.mesh.committee.leader import Leader
+from quakemesh.mesh.committee.membership import Membership
+from quakemesh.mesh.committee.proposals import ProposalTable
+from quakemesh.mesh.context import Context, ExpiringFlag
+from quakemesh.mesh.event_merging import KnownEvent
+from quakemesh.mesh.event_planner import EventPlanner
+from quakemesh.mesh.role import RoleMachine
+from quakemesh.mesh.routing import Routes
+from quakemesh.protocol.alerts import Ballot, Epoch
+from quakemesh.protocol.certificates import verify_alert
+from quakemesh.protocol.messages import (
+    Accept,
+    Accepted,
+    AcceptSuccession,
+    CommitteeMessage,
+    Endorsement,
+    Heartbeat,
+    LeaderRequest,
+    OrderRequest,
+    Promise,
+    Proposal,
+    Reject,
+    Role,
+)
+from quakemesh.protocol.orders import verify_order
+
+_HEARTBEAT_INTERVAL_S = 1.0
+_LEADER_TIMEOUT_S = 3 * _HEARTBEAT_INTERVAL_S
+_BUSY_INTERVAL_S = 0.04
+_URGENT_PROBE_AGE_S_MAX = 0.1
+_EMERGENCY_DELAY_S = 0.08
+_DEFERRAL_S_MAX = 2.0
+_DEFERRED_COUNT_MAX = 32
+
+
+class CommitteeMember(RoleMachine):
+    """Runs on the members of the regular epoch, and on candidates that are addressed in their place."""
+
+    def __init__(self, context: Context, routes: Routes, cell: int, district: int) -> None:
+        super().__init__(context, routes, cell, district)
+        self._infer_degradation(routes.get_committee_route())
+        self._planner = EventPlanner(context.roster.stations)
+        self._proposals = ProposalTable(context, routes, self._planner)
+        self._membership = Membership(context, routes)
+        self._acceptor = Acceptor(context)
+        self._leader: Leader | None = None
+        self._ballot_counter = 0
+        self._deferred: dict[Hashable, tuple[float, LeaderRequest]] = {}
+        self._waiting_since = math.inf
+        self._rejected_time = -math.inf
+        self._has_recent_proposal = ExpiringFlag(context.clock, _HEARTBEAT_INTERVAL_S)
+        self._is_rechecking_majority = ExpiringFlag(context.clock, _EMERGENCY_DELAY_S)
+        self._step_timer = self._create_timer(self._run_step)
+        self._heartbeat_timer = self._create_timer(self._send_heartbeats)
+        self._heartbeat_timer.start()
+        self.handle_events_changed()
+
+    def handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
+        if heartbeat.is_urgent:
+            self._probe_urgently()
+        if (district := self._context.roster.topology.get_district(sender)) is not None:
+            self._routes.get_district_route(district).verify_claim(sender)
+
+    def handle_message(self, sender: int, message: CommitteeMessage) -> None:
+        match message:
+            case Proposal():
+                self._handle_proposal(sender, message)
+            case OrderRequest():
+                verify_order(self._context.roster.network_key, message.signed_order, self._context.clock.wall)
+                self._planner.add_order(message.signed_order.order)
+            case Promise() | Accepted() | Reject() | Endorsement():
+                if self._leader is not None and sender in self._leader.epoch.members:
+                    self._handle_reply(self._leader, sender, message)
+            case _:
+                self._handle_request(sender, message)
+        self._step_timer.start()
+
+    def handle_suspects_changed(self) -> None:
+        self._proposals.review_proposals()
+        self._step_timer.start()
+
+    def handle_events_changed(self) -> None:
+        self._planner.set_events(
+            KnownEvent(entry.alert, entry.is_emergency, entry.is_trusted) for entry in self._context.events
+        )
+        if any(entry.is_emergency for entry in self._context.events):
+            self._proposals.review_proposals()
+        self._step_timer.start()
+
+    def handle_roster_changed(self) -> None:
+        self._planner.stations = self._context.roster.stations
+        self._proposals = ProposalTable(self._context, self._routes, self._planner)
+
+    def _handle_proposal(self, sender: int, proposal: Proposal) -> None:
+        if proposal.event_id is None:
+            self._probe_urgently()
+            if not self._has_recent_proposal:
+                # If the partition has just healed, the probe's answers prevent a second event ID.
+                self._is_rechecking_majority.set()
+            self._has_recent_proposal.set()
+        self._proposals.add_proposal(sender, proposal)
+
+    def _probe_urgently(self) -> None:
+        self._context.is_urgent.set()
+        self._context.probe_committee(_URGENT_PROBE_AGE_S_MAX)
+        self._routes.get_committee_route().probe_holders(_URGENT_PROBE_AGE_S_MAX)
+
+    def _handle_reply(
+        self, leader: Leader, sender: int, reply: Promise | Accepted | Reject | Endorsement
+    ) -> None:
+        match reply:
+            case Promise():
+                leader.handle_promise(sender, reply)
+            case Accepted():
+                leader.handle_accepted(reply)
+            case Reject() if reply.ballot > leader.ballot:
+                self._ballot_counter = max(self._ballot_counter, reply.ballot.counter)
+                self._rejected_time = self._context.clock.monotonic
+                self._leader = None
+            case Reject() if reply.ballot == leader.ballot and not self._has_recent_proposal:
+                self._start_ballot(leader.epoch)
+            case Endorsement() if not leader.epoch.emergency:
+                succession = self._membership.add_endorsement(reply)
+                is_idle = self._planner.is_idle(self._context.clock.wall) and not self._acceptor.get_records()
+                if succession is not None and is_idle:
+                    leader.propose_succession(succession)
+
+    def _handle_request(self, sender: int, request: LeaderRequest) -> None:
+        context, epoch = self._context, request.epoch
+        if sender != request.ballot.leader or not {sender, context.node_index} <= set(epoch.members):
+            raise VerificationError(f"node {sender} cannot lead this node in an epoch of {epoch.members}")
+        if epoch.emergency:
+            if isinstance(request, AcceptSuccession):
+                raise VerificationError("an emergency epoch cannot change the membership")
+            context.probe_committee(
+                _HEARTBEAT_INTERVAL_S if context.is_majority_missing() else _URGENT_PROBE_AGE_S_MAX
+            )
+        elif epoch != context.chain.current:
+            # The epoch number in a heartbeat makes whichever node is behind catch up.
+            context.peers.send(sender, context.build_heartbeat(Role.MEMBER))
+        if isinstance(request, Accept):
+            verify_alert(context.roster, request.alert, epoch, context.roster.stations)
+        key = (sender, type(request), request.alert.event_id if isinstance(request, Accept) else None)
+        self._deferred.pop(key, None)
+        if self._can_answer(request):
+            self._acceptor.handle_request(request)
+        elif sum(other.epoch == epoch for _, other in self._deferred.values()) < _DEFERRED_COUNT_MAX and (
+            epoch == context.chain.current or len(self._deferred) < _DEFERRED_COUNT_MAX
+        ):
+            self._deferred[key] = (context.clock.monotonic + _DEFERRAL_S_MAX, request)
+
+    def _can_answer(self, request: LeaderRequest) -> bool:
+        """A request is deferred while this node's own probes and proposals do not yet support it."""
+        context = self._context
+        if not (
+            context.is_majority_missing()
+            if request.epoch.emergency
+            else request.epoch == context.chain.current
+        ):
+            return False
+        if not isinstance(request, Accept) or request.ballot < self._acceptor.promised_ballot:
+            return True
+        return (
+            self._acceptor.is_voter
+            and context.clock.is_fresh(request.alert.issued_time)
+            and self._planner.is_justified(request.alert, context.clock.wall)
+        )
+
+    def _send_heartbeats(self) -> None:
+        context, route = self._context, self._routes.get_committee_route()
+        self._heartbeat_timer.start(context.add_jitter(_HEARTBEAT_INTERVAL_S))
+        heartbeat = context.build_heartbeat(Role.MEMBER)
+        for peer in dict.fromkeys((*context.chain.current.members, *route.get_holders())):
+            context.peers.send_reliably(peer, Heartbeat, heartbeat)
+        route.probe_holders()
+        route.probe_suspects()
+        if self._leader is not None:
+            self._leader.send_lead()
+        if self._acceptor.promised_epoch == context.chain.current and (
+            endorsement := self._membership.build_endorsement()
+        ):
+            context.peers.send(self._acceptor.promised_ballot.leader, endorsement)
+        self._step_timer.start()
+
+    def _run_step(self) -> None:
+        now = self._context.clock.monotonic
+        for key, (deadline, request) in list(self._deferred.items()):
+            if now > deadline:
+                del self._deferred[key]
+            elif self._can_answer(request):
+                del self._deferred[key]
+                self._acceptor.handle_request(request)
+        is_emergency = self._context.is_majority_missing()
+        is_quake_waiting = self._planner.has_unpublished_quake(self._context.clock.wall, is_emergency)
+        if is_quake_waiting:
+            self._probe_urgently()
+        self._update_leadership(self._select_epoch(), is_quake_waiting)
+        if self._leader is not None:
+            self._leader.finish_preparation()
+            if not (is_emergency and self._is_rechecking_majority):
+                self._leader.propose_alerts(self._planner)
+        if is_quake_waiting or (self._leader is not None and self._planner.has_pending_updates()):
+            self._step_timer.start(_BUSY_INTERVAL_S)
+
+    def _select_epoch(self) -> Epoch | None:
+        """Return the epoch that should issue alerts, or None while the search for its members runs."""
+        regular = self._context.chain.current
+        if not self._context.is_majority_missing():
+            return regular
+        route = self._routes.get_committee_route()
+        if not route.are_holders_confirmed(_LEADER_TIMEOUT_S):
+            return None
+        return Epoch(regular.number, tuple(route.get_holders()), emergency=True)
+
+    def _update_leadership(self, epoch: Epoch | None, is_quake_waiting: bool) -> None:
+        context, acceptor, leader = self._context, self._acceptor, self._leader
+        if leader is not None and (leader.epoch != epoch or leader.ballot < acceptor.promised_ballot):
+            leader = self._leader = None
+        has_leader = epoch is not None and self._has_other_leader(epoch)
+        if epoch is None or context.node_index not in epoch.members or (has_leader and not is_quake_waiting):
+            self._waiting_since = math.inf
+        elif leader is None:
+            now, timeout_s = context.clock.monotonic, context.peers.timeout_s
+            self._waiting_since = min(self._waiting_since, now)
+            # Members take over in order, one timeout apart. A live leader that leaves a quake waiting,
+            # or one known only from a rejection, is first given time to finish.
+            reachable = [member for member in epoch.members if member not in context.peers.suspects]
+            start_time = max(self._waiting_since, self._rejected_time + timeout_s)
+            if has_leader:
+                start_time = max(start_time, acceptor.promised_time) + 1.5 * timeout_s
+            if now >= start_time + reachable.index(context.node_index) * timeout_s:
+                self._start_ballot(epoch)
+        elif leader.is_stalled():
+            self._start_ballot(epoch)
+
+    def _has_other_leader(self, epoch: Epoch) -> bool:
+        context, acceptor = self._context, self._acceptor
+        leader, promised = acceptor.promised_ballot.leader, acceptor.promised_epoch
+        return (
+            promised is not None
+            and (promised.emergency if epoch.emergency else promised == epoch)
+            and leader != context.node_index
+            and leader not in context.peers.suspects
+            and context.clock.monotonic - acceptor.leader_heard_time < _LEADER_TIMEOUT_S
+        )
+
+    def _start_ballot(self, epoch: Epoch) -> None:
+        self._ballot_counter = max(self._ballot_counter, self._acceptor.promised_ballot.counter) + 1
+        ballot = Ballot(self._ballot_counter, self._context.node_index, self._acceptor.boot_id)
+        self._leader = Leader(self._context, self._acceptor, epoch, ballot)
+        self._waiting_since = math.inf
+        self._context.counters["ballots.emergency" if epoch.emergency else "ballots.regular"] += 1

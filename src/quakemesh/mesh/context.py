@@ -1,0 +1,92 @@
+"""The state that all state machines of one node share."""
+
+import math
+import random
+from collections import Counter
+from collections.abc import Callable
+
+from nacl.signing import SigningKey
+
+from quakemesh.mesh.clock import Clock
+from quakemesh.mesh.effects import Effects
+from quakemesh.mesh.event_table import EventTable
+from quakemesh.mesh.links import Links
+from quakemesh.mesh.peers import Peers
+from quakemesh.mesh.timers import Scheduler, Timer
+from quakemesh.protocol.certificates import EpochChain
+from quakemesh.protocol.messages import Heartbeat, Role
+from quakemesh.protocol.roster import Roster
+
+HEARTBEAT_INTERVAL_S = 15.0
+
+
+class ExpiringFlag:
+    """True for `duration_s` after each call of `set`."""
+
+    def __init__(self, clock: Clock, duration_s: float) -> None:
+        self._clock = clock
+        self._duration_s = duration_s
+        self._expiry_time = -math.inf
+
+    def set(self) -> None:
+        self._expiry_time = self._clock.monotonic + self._duration_s
+
+    def __bool__(self) -> bool:
+        return self._clock.monotonic < self._expiry_time
+
+
+class Context:
+    def __init__(
+        self,
+        roster: Roster,
+        node_index: int,
+        key: SigningKey,
+        seed: int,
+        on_suspects_changed: Callable[[], None],
+    ) -> None:
+        self.roster = roster
+        self.node_index = node_index
+        self.key = key
+        self.rng = random.Random(seed)
+        self.counters: Counter[str] = Counter()
+        self.clock = Clock()
+        self.scheduler = Scheduler(self.clock)
+        self.links = Links(roster, node_index, key, self.clock, self.rng, self.counters)
+        self.peers = Peers(node_index, self.links, self.scheduler, on_suspects_changed)
+        self.chain = EpochChain(roster)
+        self.events = EventTable()
+        self.effects = Effects()
+        self.is_sensing = True
+        self.is_urgent = ExpiringFlag(self.clock, 3.0)
+        """A fresh pick is involved, so a search for role holders may cover a whole ranking."""
+        self.is_degraded = ExpiringFlag(self.clock, 1.0)
+        """Most holders of some role have just failed, so every route searches without waiting."""
+        self.has_warned = ExpiringFlag(self.clock, 10.0)
+        """A warning has just started. The picks that follow mostly refine it, and can be batched."""
+
+    @property
+    def cell(self) -> int | None:
+        return self.roster.topology.get_cell(self.node_index)
+
+    @property
+    def district(self) -> int | None:
+        return self.roster.topology.get_district(self.node_index)
+
+    def create_timer(self, callback: Callable[[], None]) -> Timer:
+        return Timer(self.scheduler, callback)
+
+    def add_jitter(self, interval_s: float) -> float:
+        return interval_s * self.rng.uniform(0.8, 1.2)
+
+    def build_heartbeat(self, role: Role, is_urgent: bool = False) -> Heartbeat:
+        return Heartbeat(role, self.chain.current.number, self.events.digest, self.is_sensing, is_urgent)
+
+    def probe_committee(self, age_s_max: float) -> None:
+        for member in self.chain.current.members:
+            self.peers.probe(member, age_s_max)
+
+    def is_majority_missing(self, age_s_max: float = math.inf) -> bool:
+        """Return whether timeouts in the last `age_s_max` leave the regular epoch without a majority."""
+        epoch, start_time = self.chain.current, self.clock.monotonic - age_s_max
+        failed_count = sum(self.peers.has_failed_since(member, start_time) for member in epoch.members)
+        return len(epoch.members) - failed_count < epoch.majority

@@ -1,0 +1,248 @@
+"""Decides which alert versions to issue: new events, updates, merges, cancellations and drills.
+
+The planner knows nothing of the network. Every committee member keeps one, so that it can check the
+leader's alerts and take over; `replay` runs one alone and passes each planned alert straight back.
+"""
+
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from quakemesh.mesh.event_merging import KnownEvent, find_survivor, plan_merges
+from quakemesh.protocol.alerts import Alert
+from quakemesh.protocol.event_ids import build_event_id
+from quakemesh.protocol.messages import EventRecord
+from quakemesh.protocol.orders import ORDER_AGE_S_MAX, Cancellation, Drill
+from quakemesh.protocol.picks import Pick
+from quakemesh.protocol.versions import compute_next_version, get_version_status
+from quakemesh.seismology.events import is_same_quake, is_significant_change, refine_solution
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution, StationTable
+
+_REPORT_RETENTION_S = 2 * PICK_AGE_S_MAX
+_REPORT_COUNT_MAX = 256
+_REFINEMENT_REPORT_COUNT_MAX = 24
+_ORDER_COUNT_MAX = 16
+_DELIVERY_MARGIN_S = 0.3
+_UPDATE_INTERVAL_S_MIN = 0.4
+_UPDATE_INTERVAL_S_MAX = 2.0
+_UPDATE_INTERVAL_AGE_SHARE = 0.25
+
+
+@dataclass(slots=True)
+class _Report:
+    """The latest detection of one quake by one district. `event_id` is set once, to a certified event."""
+
+    district: int
+    detection: Detection
+    evidence: tuple[Pick, ...]
+    received_time: float
+    event_id: str | None
+    is_refined: bool = False
+
+    def can_start_warning(self, now: float) -> bool:
+        return all(now - pick.arrival_time < PICK_AGE_S_MAX - _DELIVERY_MARGIN_S for pick in self.evidence)
+
+
+class EventPlanner:
+    """All times are Unix seconds."""
+
+    def __init__(self, stations: StationTable) -> None:
+        self.stations = stations
+        self._events: dict[str, KnownEvent] = {}
+        self._versions: list[tuple[str, int]] = []
+        self._reports: list[_Report] = []
+        self._orders: list[Cancellation | Drill] = []
+        self._created_count = 0
+        self._merged_modes: set[bool] = set()
+
+    def set_events(self, events: Iterable[KnownEvent]) -> None:
+        """Replace the certified events. For each ID, trust counts first and then the version."""
+        ordered = sorted(events, key=lambda event: (event.is_trusted, event.alert.version))
+        self._events = {event.alert.event_id: event for event in ordered}
+        self._versions = [(event.alert.event_id, event.alert.version) for event in ordered]
+        self._merged_modes.clear()
+        for report in self._reports:
+            self._assign_event(report)
+
+    def add_detection(
+        self,
+        district: int,
+        detection: Detection,
+        evidence: tuple[Pick, ...],
+        now: float,
+        event_id: str | None = None,
+    ) -> None:
+        """Record the latest `detection` of `district`. `event_id` is the event it matched there, if any."""
+        report = _Report(district, detection, evidence, now, event_id)
+        for index, previous in enumerate(self._reports):
+            if previous.district == district and (
+                previous.evidence == evidence
+                or is_same_quake(previous.detection.solution, detection.solution)
+            ):
+                if previous.detection == detection:
+                    return
+                report.event_id = previous.event_id or event_id
+                self._reports[index] = report
+                break
+        else:
+            self._reports = [*self._reports[1 - _REPORT_COUNT_MAX :], report]
+        self._assign_event(report)
+
+    def add_order(self, order: Cancellation | Drill) -> None:
+        if order not in self._orders:
+            self._orders = [*self._orders[1 - _ORDER_COUNT_MAX :], order]
+
+    def is_idle(self, now: float) -> bool:
+        self._remove_expired(now)
+        return not self._reports and not self._orders
+
+    def has_unpublished_quake(self, now: float, is_emergency: bool) -> bool:
+        return any(
+            report.can_start_warning(now) and not self._is_published(report.event_id, is_emergency)
+            for report in self._reports
+        )
+
+    def is_justified(self, alert: Alert, now: float) -> bool:
+        """Return whether this member has its own reason to sign `alert`, apart from the leader's word."""
+        self._remove_expired(now)
+        known = self._events.get(alert.event_id)
+        if alert.drill or alert.status == "cancelled":
+            drafts = [
+                *self._plan_orders(),
+                *([known.alert] if known and known.alert.status == "cancelled" else []),
+            ]
+            return any(
+                (draft.event_id, draft.status, draft.drill) == (alert.event_id, alert.status, alert.drill)
+                for draft in drafts
+            )
+        if known is not None and now > alert.expiry_time:
+            return True
+        if any(
+            event.is_trusted and event.alert.evidence == alert.evidence for event in self._events.values()
+        ):
+            return True
+        return now <= alert.expiry_time and any(
+            report.evidence == alert.evidence or is_same_quake(report.detection.solution, alert.solution)
+            for report in self._reports
+        )
+
+    def plan_alerts(
+        self,
+        now: float,
+        issuer_id: int = 0,
+        is_emergency: bool = False,
+        records: Sequence[EventRecord] = (),
+        busy_event_ids: Collection[str] = (),
+    ) -> list[Alert]:
+        """Return the versions to issue now, at most one per event. Call again while `has_pending_updates`.
+
+        `records` are IDs that may have been published, highest ballot first: a matching quake reuses the
+        first of them. `busy_event_ids` have a version awaiting votes, and get no other.
+        """
+        self._remove_expired(now)
+        drafts = [] if is_emergency else list(self._plan_orders())
+        if is_emergency not in self._merged_modes:
+            merges = plan_merges(list(self._events.values()), is_emergency)
+            drafts += merges
+            if not merges:
+                self._merged_modes.add(is_emergency)
+        excluded_ids = {*busy_event_ids, *(draft.event_id for draft in drafts)}
+        for event_id, reports in self._group_reports(now, issuer_id, records).items():
+            if event_id not in excluded_ids:
+                if self._is_published(event_id, is_emergency):
+                    drafts += self._plan_update(self._events[event_id].alert, reports, now)
+                else:
+                    drafts += self._plan_first_version(event_id, reports, now)
+        versions = self._versions + [(record.event_id, record.version) for record in records]
+        alerts: dict[str, Alert] = {}
+        for draft in drafts:
+            if draft.event_id not in busy_event_ids and draft.event_id not in alerts:
+                previous_versions = [
+                    version
+                    for event_id, version in versions
+                    if event_id == draft.event_id and get_version_status(version) == draft.status
+                ]
+                version = compute_next_version(max(previous_versions, default=0), draft.status, issuer_id)
+                alerts[draft.event_id] = replace(draft, version=version, issued_time_ms=round(now * 1000))
+        return list(alerts.values())
+
+    def has_pending_updates(self) -> bool:
+        return any(report.event_id is not None and not report.is_refined for report in self._reports)
+
+    def _remove_expired(self, now: float) -> None:
+        self._reports = [
+            report for report in self._reports if abs(now - report.received_time) < _REPORT_RETENTION_S
+        ]
+        self._orders = [
+            order for order in self._orders if now - order.issued_time_ms / 1000 < ORDER_AGE_S_MAX
+        ]
+
+    def _is_published(self, event_id: str | None, is_emergency: bool) -> bool:
+        event = None if event_id is None else self._events.get(find_survivor(self._events, event_id))
+        return event is not None and event.is_published(is_emergency)
+
+    def _assign_event(self, report: _Report) -> None:
+        if report.event_id is None:
+            matches = [
+                event
+                for event in self._events.values()
+                if not event.alert.drill
+                and (event.is_trusted or event.alert.status == "active")
+                and is_same_quake(event.alert.solution, report.detection.solution)
+            ]
+            if matches:
+                best = min(matches, key=lambda event: (not event.is_trusted, event.alert.event_id))
+                report.event_id = best.alert.event_id
+
+    def _group_reports(
+        self, now: float, issuer_id: int, records: Sequence[EventRecord]
+    ) -> dict[str, list[_Report]]:
+        reserved = [(record.event_id, record.solution) for record in records]
+        groups: dict[str, list[_Report]] = {}
+        for report in self._reports:
+            solution = report.detection.solution
+            matches = (event_id for event_id, other in reserved if is_same_quake(other, solution))
+            event_id = report.event_id or next(matches, None)
+            if event_id is None:
+                self._created_count += 1
+                event_id = build_event_id(now, issuer_id + self._created_count)
+                reserved.append((event_id, solution))
+            groups.setdefault(find_survivor(self._events, event_id), []).append(report)
+        return groups
+
+    def _plan_first_version(self, event_id: str, reports: list[_Report], now: float) -> Iterator[Alert]:
+        fresh_reports = [report for report in reports if report.can_start_warning(now)]
+        if fresh_reports:
+            first = fresh_reports[0]
+            solution = first.detection.solution
+            if len(reports) > 1:
+                solution = self._refine_solution(solution, reports)
+            yield Alert(event_id, 0, "active", 0, solution, first.evidence)
+
+    def _plan_update(self, alert: Alert, reports: list[_Report], now: float) -> Iterator[Alert]:
+        # Every version costs every node a verification, so updates slow down as the estimate settles.
+        age_s = now - (alert.expiry_time - PICK_AGE_S_MAX)
+        interval_s = min(
+            _UPDATE_INTERVAL_S_MAX, max(_UPDATE_INTERVAL_S_MIN, _UPDATE_INTERVAL_AGE_SHARE * age_s)
+        )
+        if all(report.is_refined for report in reports) or abs(now - alert.issued_time) < interval_s:
+            return
+        solution = self._refine_solution(alert.solution, reports)
+        if alert.status == "active" and is_significant_change(alert.solution, solution):
+            yield replace(alert, solution=solution)
+
+    def _refine_solution(self, previous: Solution, reports: list[_Report]) -> Solution:
+        for report in reports:
+            report.is_refined = True
+        detections = [report.detection for report in reports[:_REFINEMENT_REPORT_COUNT_MAX]]
+        return refine_solution(self.stations, previous, detections)
+
+    def _plan_orders(self) -> Iterator[Alert]:
+        for order in self._orders:
+            event = self._events.get(find_survivor(self._events, order.event_id))
+            if isinstance(order, Drill):
+                if event is None or not event.is_trusted:
+                    yield Alert(order.event_id, 0, "active", 0, order.solution, (), drill=True)
+            elif event is not None and event.alert.status != "cancelled":
+                yield replace(event.alert, status="cancelled", merged_into=None)

@@ -1,0 +1,87 @@
+"""The recent certificates of one node. Two tables merge by keeping the highest version of each event.
+
+Any members can sign an emergency certificate, so those are kept apart from the regular ones and are inert
+until they are marked trusted. They are still stored and exchanged: that is how the committee learns of the
+IDs issued on the other side of a partition.
+"""
+
+import zlib
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+import msgspec
+
+from quakemesh.protocol.alerts import Alert, Certificate
+from quakemesh.protocol.messages import InventoryEntry, Role
+
+_RETENTION_S = 24 * 3600.0
+# Keyed by `Epoch.emergency`. Together, the entries fit one Inventory datagram.
+_ENTRY_COUNTS_MAX = {False: 24, True: 12}
+
+
+@dataclass(slots=True)
+class TableEntry:
+    certificate: Certificate
+    is_trusted: bool
+    warning_id: str | None = None
+    requested_roles: set[Role] = field(default_factory=set)
+    relayed_roles: set[Role] = field(default_factory=set)
+
+    @property
+    def alert(self) -> Alert:
+        return self.certificate.alert
+
+    @property
+    def is_emergency(self) -> bool:
+        return self.certificate.epoch.emergency
+
+
+def is_superseded(certificate: Certificate, versions: dict[tuple[str, bool], int]) -> bool:
+    """Return whether `versions`, keyed by event ID and emergency flag, makes `certificate` obsolete."""
+    alert = certificate.alert
+    return alert.version <= max(
+        versions.get((alert.event_id, False), 0),
+        versions.get((alert.event_id, certificate.epoch.emergency), 0),
+    )
+
+
+class EventTable:
+    def __init__(self) -> None:
+        self._entries: dict[tuple[str, bool], TableEntry] = {}
+        self.versions: dict[tuple[str, bool], int] = {}
+        self.digest = 0
+
+    def __iter__(self) -> Iterator[TableEntry]:
+        return iter(list(self._entries.values()))
+
+    def find_entry(self, certificate: Certificate) -> TableEntry | None:
+        """Return the entry that holds the same version as `certificate`."""
+        entry = self._entries.get((certificate.alert.event_id, certificate.epoch.emergency))
+        return entry if entry is not None and entry.alert.version == certificate.alert.version else None
+
+    def add_certificate(self, certificate: Certificate, now: float) -> TableEntry | None:
+        """Store a verified certificate that is not superseded. Return None if it is too old to keep."""
+        alert, is_emergency = certificate.alert, certificate.epoch.emergency
+        if self.versions.get((alert.event_id, True), 0) <= alert.version:
+            self._entries.pop((alert.event_id, True), None)
+        self._entries[alert.event_id, is_emergency] = TableEntry(certificate, is_trusted=not is_emergency)
+        self.remove_old_entries(now)
+        return self.find_entry(certificate)
+
+    def remove_old_entries(self, now: float) -> None:
+        for is_emergency, count_max in _ENTRY_COUNTS_MAX.items():
+            entries = [entry for entry in self if entry.is_emergency == is_emergency]
+            entries.sort(key=lambda entry: _get_retention_priority(entry, now), reverse=True)
+            for position, entry in enumerate(entries):
+                if position >= count_max or now - entry.alert.issued_time > _RETENTION_S:
+                    del self._entries[entry.alert.event_id, is_emergency]
+        self.versions = {key: entry.alert.version for key, entry in self._entries.items()}
+        self.digest = zlib.crc32(msgspec.msgpack.encode(self.list_inventory())) if self._entries else 0
+
+    def list_inventory(self) -> tuple[InventoryEntry, ...]:
+        return tuple(sorted(InventoryEntry(*key, version) for key, version in self.versions.items()))
+
+
+def _get_retention_priority(entry: TableEntry, now: float) -> tuple[bool, int, str]:
+    # Trust differs between nodes, so it counts only while an alert is live; afterwards tables converge.
+    return entry.is_trusted and entry.alert.is_live(now), entry.alert.issued_time_ms, entry.alert.event_id

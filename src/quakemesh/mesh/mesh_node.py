@@ -1,0 +1,273 @@
+"""One member of the mesh, sensor node or gateway: the entry point of the state machines.
+
+Every input takes the current time and returns the effects to execute. After each one, the runtime calls
+`run_timers` no later than `get_next_deadline`. Given the same seed and inputs, the effects are the same.
+"""
+
+import contextlib
+from collections.abc import Sequence
+from typing import TypeVar
+
+from nacl.signing import SigningKey
+
+from quakemesh.errors import VerificationError
+from quakemesh.mesh.aggregator import Aggregator
+from quakemesh.mesh.associator import Associator
+from quakemesh.mesh.clock import Instant
+from quakemesh.mesh.committee.member import CommitteeMember
+from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, Context
+from quakemesh.mesh.effects import Effects
+from quakemesh.mesh.gossip import Gossip
+from quakemesh.mesh.reporter import Reporter
+from quakemesh.mesh.role import IDLE_TIMEOUT_S, RoleMachine
+from quakemesh.mesh.routing import Routes
+from quakemesh.mesh.timers import Timer
+from quakemesh.protocol import messages
+from quakemesh.protocol.alerts import EpochChange
+from quakemesh.protocol.certificates import EpochChain
+from quakemesh.protocol.messages import Role
+from quakemesh.protocol.orders import ORDER_AGE_S_MAX, SignedOrder, verify_order
+from quakemesh.protocol.picks import Pick
+from quakemesh.protocol.roster import Address, Roster
+from quakemesh.seismology.types import AmplitudeUpdate, Trigger
+
+_GATEWAY_HEARTBEAT_INTERVAL_S = 0.5
+_FIRST_HEARTBEAT_DELAY_S_MAX = 2.0
+_SUSPECTS_INTERVAL_S = 0.02
+_CLOCK_PROBE_COUNT = 8
+
+RoleT = TypeVar("RoleT", bound=RoleMachine)
+
+
+class MeshNode:
+    """`seed` must be random and differ at every boot. `epoch_changes` are those stored by earlier boots."""
+
+    def __init__(
+        self,
+        roster: Roster,
+        node_index: int,
+        key: SigningKey,
+        seed: int,
+        epoch_changes: Sequence[EpochChange] = (),
+    ) -> None:
+        self._context = context = Context(
+            roster, node_index, key, seed, lambda: self._suspects_timer.start_throttled(_SUSPECTS_INTERVAL_S)
+        )
+        self.node_index = node_index
+        self.key = key
+        self.counters = context.counters
+        self._routes = Routes(context)
+        self._gossip = Gossip(context, self._routes, self._handle_events_changed, self._handle_epoch_changed)
+        self._reporter = Reporter(context, self._routes)
+        self._roles: dict[type[RoleMachine], RoleMachine] = {}
+        self._suspects_timer: Timer = context.create_timer(self._handle_suspects_changed)
+        self._heartbeat_timer = context.create_timer(self._send_heartbeat)
+        self._restore_chain(epoch_changes)
+
+    @property
+    def roster(self) -> Roster:
+        return self._context.roster
+
+    @property
+    def chain(self) -> EpochChain:
+        return self._context.chain
+
+    @property
+    def clock_offset_s(self) -> float | None:
+        """The peers' time minus the host's, or None if it is unknown."""
+        return self._context.clock.measured_offset_s
+
+    def count_reachable_peers(self) -> int:
+        return self._context.peers.count_reachable(IDLE_TIMEOUT_S)
+
+    def is_committee_reachable(self) -> bool:
+        """Return whether a regular or emergency committee answers. Only a gateway keeps this current."""
+        start_time = self._context.clock.monotonic - HEARTBEAT_INTERVAL_S
+        holders = self._routes.get_committee_route().get_holders()
+        answered_count = sum(self._context.peers.has_answered_since(holder, start_time) for holder in holders)
+        return answered_count >= self.chain.current.majority
+
+    def get_next_deadline(self) -> float:
+        """Return the monotonic time at which `run_timers` is due."""
+        return self._context.scheduler.get_next_deadline()
+
+    def start(self, now: Instant) -> Effects:
+        self._begin_input(now)
+        is_gateway = self._context.cell is None
+        self._heartbeat_timer.start(
+            0 if is_gateway else self._context.rng.uniform(0, _FIRST_HEARTBEAT_DELAY_S_MAX)
+        )
+        self._handle_epoch_changed()
+        return self._finish_input()
+
+    def run_timers(self, now: Instant) -> Effects:
+        self._begin_input(now)
+        while True:
+            try:
+                if not self._context.scheduler.run_next_timer():
+                    return self._finish_input()
+            except VerificationError:
+                # A deferred message proved invalid.
+                self.counters["dropped.invalid"] += 1
+            self._drain_loopback()
+
+    def receive_datagram(self, payload: bytes, source: Address, now: Instant) -> Effects:
+        self._begin_input(now)
+        if (received := self._context.peers.receive_datagram(payload, source)) is not None:
+            self._handle_message(*received)
+        return self._finish_input()
+
+    def report_trigger(self, trigger: Trigger, sequence: int, now: Instant) -> tuple[Pick, Effects]:
+        """Sign a pick for the caller to log, and send it to the mesh unless it is too old."""
+        self._begin_input(now)
+        return self._reporter.report_trigger(trigger, sequence), self._finish_input()
+
+    def report_amplitude(self, update: AmplitudeUpdate, now: Instant) -> Effects:
+        self._begin_input(now)
+        self._reporter.report_amplitude(update)
+        return self._finish_input()
+
+    def set_sensing(self, is_sensing: bool, now: Instant) -> Effects:
+        """Report whether the sensor works. Without one, silence is no evidence against a quake."""
+        self._begin_input(now)
+        if is_sensing != self._context.is_sensing:
+            self._context.is_sensing = is_sensing
+            self._heartbeat_timer.start_throttled(1.0)
+        return self._finish_input()
+
+    def submit_order(self, signed_order: SignedOrder, now: Instant) -> Effects:
+        """Send an operator's order to the committee. Raises VerificationError if it is invalid or old."""
+        self._begin_input(now)
+        verify_order(self.roster.network_key, signed_order, self._context.clock.wall)
+        request = messages.OrderRequest(signed_order)
+        self._routes.get_committee_route().publish(signed_order.signature, request, ORDER_AGE_S_MAX / 2)
+        return self._finish_input()
+
+    def replace_roster(self, roster: Roster, now: Instant) -> Effects:
+        """Switch to a later roster version. The lower tiers restart; committee state is kept."""
+        self._begin_input(now)
+        if roster.version > self.roster.version:
+            self._context.roster = roster
+            self._context.links.replace_roster(roster)
+            self._restore_chain(self.chain.changes)
+            self._routes.handle_roster_changed()
+            for role in list(self._roles.values()):
+                if isinstance(role, CommitteeMember):
+                    role.handle_roster_changed()
+                else:
+                    self._roles.pop(type(role)).stop()
+            self._handle_epoch_changed()
+            self._heartbeat_timer.start()
+        return self._finish_input()
+
+    def _restore_chain(self, changes: Sequence[EpochChange]) -> None:
+        self._context.chain = EpochChain(self.roster)
+        # Peers supply the rest of the chain if a stored change is damaged or belongs to another network.
+        with contextlib.suppress(VerificationError):
+            for change in changes:
+                self.chain.add_change(change)
+
+    def _begin_input(self, now: Instant) -> None:
+        context = self._context
+        lag_s = now.monotonic - max(context.scheduler.get_next_deadline(), context.clock.monotonic)
+        context.clock.advance(now)
+        context.peers.record_lag(lag_s)
+
+    def _finish_input(self) -> Effects:
+        context = self._context
+        self._drain_loopback()
+        effects, context.effects = context.effects, Effects()
+        effects.datagrams, context.links.outbox = context.links.outbox, effects.datagrams
+        return effects
+
+    def _drain_loopback(self) -> None:
+        loopback = self._context.peers.loopback
+        while loopback:
+            self._handle_message(self.node_index, loopback.popleft())
+
+    def _handle_message(self, sender: int, message: messages.Message) -> None:
+        try:
+            match message:
+                case messages.PickReport():
+                    if self._is_in_own_cell(sender):
+                        self._request_role(Aggregator).handle_pick_report(sender, message)
+                case messages.Summary():
+                    self._request_role(Associator).handle_summary(sender, message)
+                case messages.Announcement() | messages.Inventory() | messages.EpochUpdate():
+                    self._gossip.handle_message(sender, message)
+                case messages.Heartbeat():
+                    self._handle_heartbeat(sender, message)
+                case messages.Poll():
+                    self._request_role(Aggregator).handle_poll(message)
+                case messages.Ping() | messages.Ack():
+                    pass
+                case _:
+                    self._request_role(CommitteeMember).handle_message(sender, message)
+        except VerificationError:
+            self._context.links.penalize_peer(sender)
+
+    def _handle_heartbeat(self, sender: int, heartbeat: messages.Heartbeat) -> None:
+        if sender != self.node_index:
+            self._gossip.compare_digest(sender, heartbeat)
+        elif not heartbeat.is_urgent and (
+            heartbeat.role is not Role.AGGREGATOR or Aggregator not in self._roles
+        ):
+            # An isolated node does not take on every role only because nobody else answers.
+            return
+        if heartbeat.role is Role.AGGREGATOR and self._is_in_own_cell(sender):
+            self._request_role(Aggregator).handle_heartbeat(sender, heartbeat)
+        elif heartbeat.role is Role.ASSOCIATOR:
+            self._request_role(Associator)
+        elif heartbeat.role is Role.COMMITTEE:
+            self._request_role(CommitteeMember).handle_heartbeat(sender, heartbeat)
+
+    def _is_in_own_cell(self, peer: int) -> bool:
+        return self.roster.topology.get_cell(peer) == self._context.cell
+
+    def _request_role(self, role_type: type[RoleT]) -> RoleT:
+        role = self._roles.get(role_type)
+        if not isinstance(role, role_type):
+            cell, district = self._context.cell, self._context.district
+            if cell is None or district is None:
+                raise VerificationError(f"only a sensor node can run {role_type.__name__}")
+            role = self._roles[role_type] = role_type(self._context, self._routes, cell, district)
+            self.counters["started." + role_type.__name__] += 1
+        role.is_requested.set()
+        return role
+
+    def _send_heartbeat(self) -> None:
+        context = self._context
+        context.events.remove_old_entries(context.clock.wall)
+        if context.cell is None:
+            self._heartbeat_timer.start(context.add_jitter(_GATEWAY_HEARTBEAT_INTERVAL_S))
+            self._routes.get_committee_route().send_heartbeat()
+        else:
+            self._heartbeat_timer.start(context.add_jitter(HEARTBEAT_INTERVAL_S))
+            self._routes.get_cell_route(context.cell).send_heartbeat()
+        if context.clock.is_disputed():
+            # Neighbors can share a wrong time after a power cut, so ask nodes from all over the network.
+            for peer in context.rng.choices(range(len(self.roster)), k=_CLOCK_PROBE_COUNT):
+                context.peers.probe(peer)
+        self._request_regular_membership()
+        for role in list(self._roles.values()):
+            if not role.is_requested:
+                self._roles.pop(type(role)).stop()
+
+    def _request_regular_membership(self) -> None:
+        if self.node_index in self.chain.current.members and self._context.cell is not None:
+            self._request_role(CommitteeMember)
+
+    def _handle_suspects_changed(self) -> None:
+        self._routes.handle_suspects_changed()
+        self._gossip.handle_suspects_changed()
+        for role in self._roles.values():
+            role.handle_suspects_changed()
+
+    def _handle_events_changed(self) -> None:
+        for role in self._roles.values():
+            role.handle_events_changed()
+
+    def _handle_epoch_changed(self) -> None:
+        self._routes.handle_epoch_changed()
+        self._request_regular_membership()
+        self._suspects_timer.start()

@@ -1,0 +1,239 @@
+"""Acknowledged delivery, and the failure detector that results from it.
+
+A peer is suspected when it acknowledges nothing for one timeout, and only an acknowledgement clears the
+suspicion, so a link that works in one direction counts as failed. A peer never contacted is not suspected.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass, field
+
+from quakemesh.mesh.links import PEER_COUNT_MAX, Links
+from quakemesh.mesh.timers import Scheduler, Timer
+from quakemesh.protocol.messages import Ack, Message, Ping
+from quakemesh.protocol.roster import Address
+
+TIMEOUT_S_MIN = 0.24
+
+_TIMEOUT_S_MAX = 3.0
+_ATTEMPT_COUNT = 4
+_SCAN_INTERVAL_S = 0.02
+_ROUND_TRIP_COUNT = 15
+_TRANSMISSION_COUNT_MAX = 32
+_LAG_HALF_LIFE_S = 1.0
+_LAG_S_MIN = 0.01
+_PAUSE_S_MIN = 1.0
+_OUTAGE_S_MIN = 1.0
+_RECOVERY_PROBE_INTERVAL_S = 3.0
+_PING = Ping()
+
+
+@dataclass(slots=True)
+class _Transmission:
+    key: Hashable
+    message: Message
+    sent_time: float
+
+
+@dataclass(slots=True)
+class _Peer:
+    heard_time: float = -math.inf
+    ack_time: float = -math.inf
+    timeout_time: float = -math.inf
+    suspected_since: float = math.inf
+    waiting_since: float = math.inf
+    pending: dict[Hashable, _Transmission] = field(default_factory=dict)
+    transmissions: dict[int, _Transmission] = field(default_factory=dict)
+
+
+class Peers:
+    """Messages to the node itself go to `loopback`. `on_change` is called when `suspects` has changed."""
+
+    def __init__(self, node_index: int, links: Links, scheduler: Scheduler, on_change: Callable[[], None]):
+        self._node_index = node_index
+        self._links = links
+        self._clock = scheduler.clock
+        self._on_change = on_change
+        self._peers: dict[int, _Peer] = {}
+        self._waiting_peers: dict[int, _Peer] = {}
+        self._round_trips_s: deque[float] = deque([0.0], maxlen=_ROUND_TRIP_COUNT)
+        self._lag_s = 0.0
+        self._lag_time = -math.inf
+        self._scan_timer = Timer(scheduler, self._scan_pending)
+        self._recovery_timer = Timer(scheduler, self._probe_suspects)
+        self.suspects: set[int] = set()
+        self.loopback: deque[Message] = deque()
+
+    @property
+    def timeout_s(self) -> float:
+        """Grows with the median round trip and with local lag, so that overload is not taken for failure."""
+        round_trip_s = sorted(self._round_trips_s)[len(self._round_trips_s) // 2]
+        return min(
+            _TIMEOUT_S_MAX, max(TIMEOUT_S_MIN, _ATTEMPT_COUNT * (round_trip_s + 2 * self._get_lag_s()))
+        )
+
+    def send(self, peer: int, message: Message) -> None:
+        """Send `message` once, without acknowledgement."""
+        if peer == self._node_index:
+            self.loopback.append(message)
+        else:
+            self._links.send_message(peer, message, needs_ack=False)
+
+    def send_reliably(self, peer: int, key: Hashable, message: Message) -> None:
+        """Retransmit `message` until it is acknowledged, times out, or another has the same `key`."""
+        if peer == self._node_index:
+            self.loopback.append(message)
+            return
+        state = self._get_state(peer)
+        if not state.pending:
+            state.waiting_since = self._clock.monotonic
+            self._waiting_peers[peer] = state
+            self._scan_timer.start(TIMEOUT_S_MIN / _ATTEMPT_COUNT)
+        self._transmit(peer, state, key, message)
+
+    def probe(self, peer: int, age_s_max: float = 0.0) -> None:
+        """Ping `peer`, unless an acknowledgement is awaited or a result is at most `age_s_max` old."""
+        if peer != self._node_index:
+            state = self._get_state(peer)
+            result_age_s = self._clock.monotonic - max(state.ack_time, state.timeout_time)
+            if not state.pending and result_age_s >= age_s_max:
+                self.send_reliably(peer, Ping, _PING)
+
+    def has_answered_since(self, peer: int, start_time: float) -> bool:
+        state = self._peers.get(peer)
+        if state is None:
+            return peer == self._node_index
+        return state.ack_time >= start_time and peer not in self.suspects
+
+    def has_failed_since(self, peer: int, start_time: float) -> bool:
+        return peer in self.suspects and self._peers[peer].timeout_time >= start_time
+
+    def get_wait_s(self, peer: int) -> float:
+        """Return how long an acknowledgement from `peer` has been awaited, or -inf if none is."""
+        state = self._waiting_peers.get(peer)
+        return -math.inf if state is None else self._clock.monotonic - state.waiting_since
+
+    def get_silence_s(self, peer: int) -> float:
+        state = self._peers.get(peer)
+        return math.inf if state is None else self._clock.monotonic - state.heard_time
+
+    def get_outage_s(self, peer: int) -> float:
+        return self._clock.monotonic - self._peers[peer].suspected_since if peer in self.suspects else 0.0
+
+    def count_reachable(self, age_s_max: float) -> int:
+        return sum(self.has_answered_since(peer, self._clock.monotonic - age_s_max) for peer in self._peers)
+
+    def receive_datagram(self, payload: bytes, source: Address) -> tuple[int, Message] | None:
+        """Return the sender and message, or None if the datagram was dropped or needs no more handling."""
+        received = self._links.receive_datagram(payload, source)
+        if received is None:
+            return None
+        (peer, counter, needs_ack), message = received
+        state = self._get_state(peer)
+        state.heard_time = self._clock.monotonic
+        if isinstance(message, Ack):
+            self._handle_ack(peer, state, message, source)
+            return None
+        if needs_ack:
+            self.send(peer, Ack(counter, round(self._clock.host_wall * 1000)))
+        if peer in self.suspects:
+            self.probe(peer)
+        return None if isinstance(message, Ping) else (peer, message)
+
+    def record_lag(self, lag_s: float) -> None:
+        """Account for this process having run `lag_s` late: its peers' answers may be waiting unread."""
+        if lag_s < _LAG_S_MIN:
+            return
+        self._lag_s = min(_TIMEOUT_S_MAX / _ATTEMPT_COUNT, max(lag_s, self._get_lag_s()))
+        self._lag_time = self._clock.monotonic
+        if lag_s >= _PAUSE_S_MIN:
+            for state in self._waiting_peers.values():
+                state.waiting_since = self._clock.monotonic
+                state.transmissions.clear()
+            self.suspects.clear()
+            self._on_change()
+
+    def _get_lag_s(self) -> float:
+        return self._lag_s * math.exp2((self._lag_time - self._clock.monotonic) / _LAG_HALF_LIFE_S)
+
+    def _get_state(self, peer: int) -> _Peer:
+        state = self._peers.get(peer)
+        if state is None:
+            if len(self._peers) >= PEER_COUNT_MAX:
+                self._evict_peers()
+            state = self._peers[peer] = _Peer()
+        return state
+
+    def _evict_peers(self) -> None:
+        def get_last_use(peer: int) -> float:
+            state = self._peers[peer]
+            return self._clock.monotonic if state.pending else max(state.heard_time, state.timeout_time)
+
+        for peer in sorted(self._peers, key=get_last_use)[: PEER_COUNT_MAX // 4]:
+            del self._peers[peer]
+            self._waiting_peers.pop(peer, None)
+            self.suspects.discard(peer)
+
+    def _transmit(self, peer: int, state: _Peer, key: Hashable, message: Message) -> None:
+        transmission = state.pending[key] = _Transmission(key, message, self._clock.monotonic)
+        counter = self._links.send_message(peer, message, needs_ack=True)
+        if counter is not None:
+            state.transmissions[counter] = transmission
+            if len(state.transmissions) > _TRANSMISSION_COUNT_MAX:
+                del state.transmissions[next(iter(state.transmissions))]
+
+    def _handle_ack(self, peer: int, state: _Peer, ack: Ack, source: Address) -> None:
+        transmission = state.transmissions.pop(ack.counter, None)
+        if transmission is None:
+            return
+        now = self._clock.monotonic
+        round_trip_s = now - transmission.sent_time
+        self._links.confirm_address(peer, source)
+        self._clock.add_sample(peer, ack.wall_time_ms / 1000, round_trip_s)
+        # A resumed peer acknowledges its whole backlog at once, which must count as one sample.
+        if transmission.sent_time >= state.ack_time:
+            self._round_trips_s.append(round_trip_s)
+        state.ack_time = state.waiting_since = now
+        pending = state.pending.get(transmission.key)
+        if pending is not None and pending.message is transmission.message:
+            del state.pending[transmission.key]
+            if not state.pending:
+                del self._waiting_peers[peer]
+        if not self._waiting_peers:
+            self._scan_timer.cancel()
+        if peer in self.suspects:
+            if self.get_outage_s(peer) >= _OUTAGE_S_MIN:
+                # The end of one outage is often the end of a partition.
+                self._recovery_timer.start_throttled(_RECOVERY_PROBE_INTERVAL_S)
+            self.suspects.remove(peer)
+            self._on_change()
+
+    def _scan_pending(self) -> None:
+        now, timeout_s = self._clock.monotonic, self.timeout_s
+        # Rounding each deadline to the nearest scan keeps a timeout from growing by a scan interval.
+        due_time = now + _SCAN_INTERVAL_S / 2
+        for peer, state in list(self._waiting_peers.items()):
+            if due_time - state.waiting_since >= timeout_s:
+                self._suspect_peer(peer, state)
+                continue
+            for transmission in list(state.pending.values()):
+                if due_time - transmission.sent_time >= timeout_s / _ATTEMPT_COUNT:
+                    self._transmit(peer, state, transmission.key, transmission.message)
+        if self._waiting_peers:
+            self._scan_timer.start(_SCAN_INTERVAL_S * timeout_s / TIMEOUT_S_MIN)
+
+    def _suspect_peer(self, peer: int, state: _Peer) -> None:
+        state.pending.clear()
+        # The last transmissions are kept, so that a late acknowledgement still clears the suspicion.
+        state.transmissions = dict(list(state.transmissions.items())[-_ATTEMPT_COUNT:])
+        state.timeout_time = self._clock.monotonic
+        del self._waiting_peers[peer]
+        if peer not in self.suspects:
+            state.suspected_since = self._clock.monotonic
+            self.suspects.add(peer)
+        self._on_change()
+
+    def _probe_suspects(self) -> None:
+        for peer in sorted(self.suspects):
+            self.probe(peer)

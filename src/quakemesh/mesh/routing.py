@@ -1,0 +1,221 @@
+"""Ranked routing with failover: the one primitive by which every tier reaches the next.
+
+The holders of a role are the first candidates of its ranking that are not suspected. When holders are
+slow to acknowledge, the route probes the following candidates in parallel and sends to the best responders
+without waiting for the timeout. Receivers apply the same ranking to decide whose role claim to accept.
+"""
+
+import math
+from collections.abc import Hashable
+from dataclasses import dataclass, field
+from itertools import filterfalse, islice
+
+from quakemesh.mesh.context import Context
+from quakemesh.mesh.peers import TIMEOUT_S_MIN
+from quakemesh.protocol.alerts import COMMITTEE_SIZE
+from quakemesh.protocol.messages import Heartbeat, Message, Role
+from quakemesh.protocol.topology import COMMITTEE_CANDIDATE_COUNT, REPLICA_COUNT, Ranking
+
+_WATCH_INTERVAL_S = TIMEOUT_S_MIN / 4
+_OVERDUE_TIMEOUT_SHARE = 0.45
+_RESULT_AGE_S_MAX = 0.2
+_PUBLICATION_COUNT_MAX = 32
+_PUBLICATION_LIFETIME_S = 3.0
+
+
+@dataclass(slots=True)
+class _Publication:
+    message: Message
+    expiry_time: float
+    recipients: set[int] = field(default_factory=set)
+
+
+class Route:
+    def __init__(self, context: Context, role: Role, ranking: Ranking) -> None:
+        self._context = context
+        self._peers = context.peers
+        self._role = role
+        self.ranking = ranking
+        self._holder_count = COMMITTEE_SIZE if role is Role.COMMITTEE else REPLICA_COUNT
+        self._publications: dict[Hashable, _Publication] = {}
+        self._search_start_time = math.inf
+        self._watch_timer = context.create_timer(self._watch_holders)
+
+    def get_holders(self) -> list[int]:
+        return self._get_candidates(self._holder_count)
+
+    def get_required_agreement(self) -> int:
+        """Return how many holders must agree: two, unless only one candidate is reachable."""
+        return max(1, len(self._get_candidates(2)))
+
+    def is_holder(self, peer: int) -> bool:
+        """Return whether too few reachable candidates outrank `peer` to fill the role."""
+        outranking_count = 0
+        for candidate in self.ranking:
+            if candidate == peer:
+                return True
+            outranking_count += candidate not in self._peers.suspects
+            if outranking_count == self._holder_count:
+                break
+        return False
+
+    def verify_claim(self, peer: int) -> bool:
+        """Return `is_holder(peer)`. If that is False, find out whether those who outrank it have failed."""
+        if self.is_holder(peer):
+            return True
+        self.probe_holders(is_failure_likely=self.is_distant_candidate(peer))
+        return False
+
+    def is_distant_candidate(self, peer: int) -> bool:
+        """Return whether `peer` would hold the role only after more failures than there are holders."""
+        return peer not in self._get_candidates(2 * self._holder_count)
+
+    def are_holders_confirmed(self, age_s_max: float) -> bool:
+        start_time = self._context.clock.monotonic - age_s_max
+        return all(self._peers.has_answered_since(holder, start_time) for holder in self.get_holders())
+
+    def send(self, message: Message) -> None:
+        """Send `message` once to each holder, without acknowledgement."""
+        for holder in self.get_holders():
+            self._peers.send(holder, message)
+
+    def publish(self, key: Hashable, message: Message, lifetime_s: float = _PUBLICATION_LIFETIME_S) -> None:
+        """Deliver the latest `message` for `key` to whoever holds the role during the next `lifetime_s`."""
+        self._publications.pop(key, None)
+        self._publications[key] = _Publication(message, self._context.clock.monotonic + lifetime_s)
+        if len(self._publications) > _PUBLICATION_COUNT_MAX:
+            del self._publications[next(iter(self._publications))]
+        self.deliver_publications()
+        self._start_watching(bool(self._context.is_degraded))
+
+    def probe_holders(self, age_s_max: float = _RESULT_AGE_S_MAX, is_failure_likely: bool = False) -> None:
+        for holder in self.get_holders():
+            self._peers.probe(holder, age_s_max)
+        self._start_watching(is_failure_likely or bool(self._context.is_degraded))
+
+    def send_heartbeat(self, is_urgent: bool = False) -> None:
+        self.publish(Heartbeat, self._context.build_heartbeat(self._role, is_urgent))
+        self.probe_suspects()
+
+    def probe_suspects(self) -> None:
+        """Probe the best few suspects that outrank a holder, and a random few, so that a partition heals."""
+        holders = self.get_holders()
+        end = self.ranking.index(holders[-1]) if len(holders) == self._holder_count else len(self.ranking)
+        suspects = [candidate for candidate in self.ranking[:end] if candidate in self._peers.suspects]
+        best, others = suspects[: self._holder_count], suspects[self._holder_count :]
+        for suspect in best + self._context.rng.sample(others, min(len(others), self._holder_count)):
+            self._peers.probe(suspect, _RESULT_AGE_S_MAX)
+
+    def deliver_publications(self) -> None:
+        """Send each current publication to the holders, and best responders, that have not been sent it."""
+        if not self._publications:
+            return
+        targets = self.get_holders() + self._get_responders()
+        for key, publication in list(self._publications.items()):
+            if publication.expiry_time < self._context.clock.monotonic:
+                del self._publications[key]
+                continue
+            publication.recipients = publication.recipients - self._peers.suspects
+            for target in targets:
+                if target not in publication.recipients:
+                    publication.recipients.add(target)
+                    self._peers.send_reliably(target, (self._role, key), publication.message)
+                    self._watch_timer.start(_WATCH_INTERVAL_S)
+
+    def _get_candidates(self, count: int) -> list[int]:
+        return list(islice(filterfalse(self._peers.suspects.__contains__, self.ranking), count))
+
+    def _get_responders(self) -> list[int]:
+        """Return the best candidates that answered the running search, once they have had time to."""
+        if self._context.clock.monotonic - self._search_start_time < _WATCH_INTERVAL_S * 0.9:
+            return []
+        start_time = self._search_start_time - _RESULT_AGE_S_MAX
+        responders = (peer for peer in self.ranking if self._peers.has_answered_since(peer, start_time))
+        return list(islice(responders, self._holder_count))
+
+    def _start_watching(self, is_failure_likely: bool) -> None:
+        is_searching = self._search_start_time < math.inf
+        if is_failure_likely and not is_searching and not self.are_holders_confirmed(_RESULT_AGE_S_MAX):
+            self._search_candidates(COMMITTEE_CANDIDATE_COUNT)
+            self._watch_timer.cancel()
+        self._watch_timer.start(_WATCH_INTERVAL_S)
+
+    def _search_candidates(self, count: int) -> None:
+        now = self._context.clock.monotonic
+        self._search_start_time = min(self._search_start_time, now)
+        for candidate in self._get_candidates(count):
+            self._peers.probe(candidate, now - self._search_start_time + _RESULT_AGE_S_MAX)
+
+    def _watch_holders(self) -> None:
+        context = self._context
+        overdue_s = self._peers.timeout_s * _OVERDUE_TIMEOUT_SHARE
+        waits_s = [self._peers.get_wait_s(peer) for peer in self.get_holders() if peer != context.node_index]
+        overdue_count = sum(wait_s >= overdue_s for wait_s in waits_s)
+        search_duration_s = context.clock.monotonic - self._search_start_time
+        if search_duration_s >= overdue_s:
+            if context.is_urgent and len(self._get_responders()) < self._holder_count:
+                self._search_candidates(len(self.ranking))
+            elif context.is_urgent:
+                self._search_candidates(self._count_candidates_above(self._get_responders()[-1]))
+        elif overdue_count >= 2:
+            if overdue_count == len(waits_s):
+                context.is_degraded.set()
+            self._search_candidates(COMMITTEE_CANDIDATE_COUNT)
+        elif overdue_count:
+            self._search_candidates(4 * self._holder_count)
+        self.deliver_publications()
+        if any(self._peers.get_wait_s(holder) >= 0 for holder in self.get_holders()):
+            self._watch_timer.start(_WATCH_INTERVAL_S)
+        else:
+            self._search_start_time = math.inf
+
+    def _count_candidates_above(self, peer: int) -> int:
+        above = self.ranking[: self.ranking.index(peer)]
+        return len(above) - len(self._peers.suspects.intersection(above))
+
+
+class Routes:
+    """The routes of one node, created on first use."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._routes: dict[tuple[Role, int], Route] = {}
+
+    def get_cell_route(self, cell: int) -> Route:
+        return self._get_route(Role.AGGREGATOR, cell)
+
+    def get_district_route(self, district: int) -> Route:
+        return self._get_route(Role.ASSOCIATOR, district)
+
+    def get_committee_route(self) -> Route:
+        """The regular members come first, so other candidates hold the role only in place of failed ones."""
+        return self._get_route(Role.COMMITTEE, 0)
+
+    def handle_suspects_changed(self) -> None:
+        for route in self._routes.values():
+            route.deliver_publications()
+
+    def handle_epoch_changed(self) -> None:
+        if route := self._routes.get((Role.COMMITTEE, 0)):
+            route.ranking = self._rank_candidates(Role.COMMITTEE, 0)
+
+    def handle_roster_changed(self) -> None:
+        self._routes.clear()
+
+    def _get_route(self, role: Role, group: int) -> Route:
+        route = self._routes.get((role, group))
+        if route is None:
+            route = self._routes[role, group] = Route(self._context, role, self._rank_candidates(role, group))
+        return route
+
+    def _rank_candidates(self, role: Role, group: int) -> Ranking:
+        topology = self._context.roster.topology
+        if role is Role.AGGREGATOR:
+            return topology.rank_aggregators(group)
+        if role is Role.ASSOCIATOR:
+            return topology.rank_associators(group)
+        # The district's own nodes come last, for a fragment that contains no citywide candidate.
+        district = self._context.district
+        local_ranking = () if district is None else topology.rank_associators(district)
+        members = self._context.chain.current.members
+        return tuple(dict.fromkeys(members + topology.committee_ranking + local_ranking))

@@ -1,0 +1,57 @@
+"""Timers on the monotonic clock. The runtime waits for the earliest deadline and then runs those due."""
+
+import heapq
+import itertools
+import math
+from collections.abc import Callable
+
+from quakemesh.mesh.clock import Clock
+
+
+class Scheduler:
+    def __init__(self, clock: Clock) -> None:
+        self.clock = clock
+        self._heap: list[tuple[float, int, Timer]] = []
+        self._tie_breakers = itertools.count()
+
+    def add_timer(self, timer: "Timer") -> None:
+        heapq.heappush(self._heap, (timer.deadline, next(self._tie_breakers), timer))
+
+    def get_next_deadline(self) -> float:
+        heap = self._heap
+        while heap and heap[0][0] != heap[0][2].deadline:
+            heapq.heappop(heap)
+        return heap[0][0] if heap else math.inf
+
+    def run_next_timer(self) -> bool:
+        """Run the earliest timer if it is due, and return whether it was."""
+        if self.get_next_deadline() > self.clock.monotonic:
+            return False
+        timer = heapq.heappop(self._heap)[2]
+        timer.deadline = math.inf
+        timer.last_run_time = self.clock.monotonic
+        timer.callback()
+        return True
+
+
+class Timer:
+    """A one-shot timer. Starting a running timer can only make it earlier."""
+
+    def __init__(self, scheduler: Scheduler, callback: Callable[[], None]) -> None:
+        self._scheduler = scheduler
+        self.callback = callback
+        self.deadline = math.inf
+        self.last_run_time = -math.inf
+
+    def start(self, delay_s: float = 0.0) -> None:
+        deadline = self._scheduler.clock.monotonic + max(0.0, delay_s)
+        if deadline < self.deadline:
+            self.deadline = deadline
+            self._scheduler.add_timer(self)
+
+    def start_throttled(self, interval_s: float) -> None:
+        """Run as soon as `interval_s` has passed since the last run."""
+        self.start(self.last_run_time + interval_s - self._scheduler.clock.monotonic)
+
+    def cancel(self) -> None:
+        self.deadline = math.inf

@@ -1,0 +1,19 @@
+"""The TOML configuration of a node."""
+
+from pathlib import Path
+
+import msgspec
+
+from quakemesh.node.endpoint import MeshConfig
+from quakemesh.node.sensors.config import SensorConfig
+from quakemesh.node.siren import SirenConfig
+
+
+class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Without `catalog_url` picks stay in the log. Without `sensor` the node only relays and sounds."""
+
+    mesh: MeshConfig
+    data_directory: Path
+    catalog_url: str | None = None
+    sensor: SensorConfig | None = None
+    siren: SirenConfig | None = None

@@ -1,0 +1,149 @@
+"""Connects the parts of a node: sensor, picker, mesh, pick log, forwarder and siren."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from typing import Any, Literal
+
+from quakemesh.errors import InputError
+from quakemesh.mesh.effects import Effects
+from quakemesh.node.config import NodeConfig
+from quakemesh.node.endpoint import MeshEndpoint, open_endpoint
+from quakemesh.node.environment import Environment
+from quakemesh.node.forwarder import run_forwarder
+from quakemesh.node.recorder import Recorder, open_recorder
+from quakemesh.node.siren import Siren
+from quakemesh.protocol.upload import Health
+from quakemesh.seismology.picker import Picker
+from quakemesh.seismology.types import SampleBlock, Trigger
+
+_SENSOR_TIMEOUT_S = 5.0
+_DEFAULT_ENVIRONMENT = Environment()
+
+_logger = logging.getLogger(__name__)
+
+
+class NodeRuntime:
+    endpoint: MeshEndpoint
+
+    def __init__(self, config: NodeConfig, environment: Environment, recorder: Recorder) -> None:
+        self.config = config
+        self.recorder = recorder
+        self._observer = environment.observer
+        self._siren: Siren | None = None
+        self._sensor_state: Literal["ok", "stalled", "absent"] = "absent"
+        self._has_new_signal = False
+
+    def attach_endpoint(self, endpoint: MeshEndpoint) -> None:
+        self.endpoint = endpoint
+        member = endpoint.node.roster.get_member(endpoint.node.node_index)
+        if member.is_gateway:
+            raise InputError(
+                f"{self.config.mesh.key_file}: the key belongs to gateway {member.station.node_id}"
+            )
+        if self.config.siren is not None:
+            self._siren = Siren(self.config.siren, member.station)
+        _logger.info(
+            "node %s started with roster version %d", member.station.node_id, endpoint.node.roster.version
+        )
+
+    def get_health(self) -> Health:
+        node = self.endpoint.node
+        return Health(
+            clock_offset_s=node.clock_offset_s,
+            sensor_state=self._sensor_state,
+            reachable_peer_count=node.count_reachable_peers(),
+            roster_version=node.roster.version,
+        )
+
+    def handle_effects(self, effects: Effects) -> None:
+        for delivery in effects.deliveries:
+            if self._siren is not None:
+                self._siren.handle_delivery(delivery)
+            alert = delivery.certificate.alert
+            _logger.info(
+                "event %s version %d: %s, M%.1f",
+                alert.event_id,
+                alert.version,
+                alert.status,
+                alert.solution.magnitude,
+            )
+        for change in effects.epoch_changes:
+            self.recorder.save_epoch_change(change)
+        for certificate in effects.certificates_to_upload:
+            self.recorder.save_certificate(certificate)
+
+    async def process_samples(self, blocks: AsyncIterator[SampleBlock]) -> None:
+        picker, endpoint = Picker(), self.endpoint
+        async for block in blocks:
+            # A working sensor always has noise; a disconnected one often repeats a constant.
+            if not self._has_new_signal and len(set(block.vertical)) >= min(2, len(block.vertical)):
+                self._has_new_signal = True
+                self._set_sensor_state("ok")
+            for output in picker.process_block(block):
+                if isinstance(output, Trigger):
+                    self._emit_pick(output)
+                else:
+                    endpoint.execute_effects(endpoint.node.report_amplitude(output, endpoint.read_clock()))
+
+    async def watch_sensor(self) -> None:
+        while True:
+            await asyncio.sleep(_SENSOR_TIMEOUT_S)
+            if not self._has_new_signal:
+                self._set_sensor_state("absent" if self._sensor_state == "absent" else "stalled")
+            self._has_new_signal = False
+
+    def _set_sensor_state(self, state: Literal["ok", "stalled", "absent"]) -> None:
+        if state != self._sensor_state:
+            _logger.info("sensor state changed from %s to %s", self._sensor_state, state)
+        self._sensor_state = state
+        self.endpoint.execute_effects(
+            self.endpoint.node.set_sensing(state == "ok", self.endpoint.read_clock())
+        )
+
+    def _emit_pick(self, trigger: Trigger) -> None:
+        # The pick leaves before the write, so a slow disk delays no alert. It counts as saved only after.
+        sequence = self.recorder.allocate_sequence()
+        pick, effects = self.endpoint.node.report_trigger(trigger, sequence, self.endpoint.read_clock())
+        self._observer.on_pick_emitted(pick)
+        self.endpoint.execute_effects(effects)
+        self.recorder.save_pick(pick)
+
+
+NodeService = Callable[[NodeRuntime], Coroutine[Any, Any, None]]
+
+
+async def run_node(
+    config: NodeConfig,
+    blocks: AsyncIterator[SampleBlock] | None,
+    environment: Environment = _DEFAULT_ENVIRONMENT,
+    services: Sequence[NodeService] = (),
+) -> None:
+    """Run a node, and each of `services` beside it, until cancelled. The end of `blocks` does not stop it."""
+    async with contextlib.AsyncExitStack() as stack:
+        recorder = await stack.enter_async_context(
+            open_recorder(config.data_directory, environment.observer.on_pick_saved)
+        )
+        runtime = NodeRuntime(config, environment, recorder)
+        endpoint = await stack.enter_async_context(
+            open_endpoint(config.mesh, environment, runtime.handle_effects, recorder.epoch_changes)
+        )
+        runtime.attach_endpoint(endpoint)
+        environment.observer.on_ready()
+        coroutines = [runtime.watch_sensor(), *(service(runtime) for service in services)]
+        if blocks is not None:
+            coroutines.append(runtime.process_samples(blocks))
+        if config.catalog_url is not None:
+            identity = (endpoint.node.node_index, endpoint.node.key)
+            coroutines.append(
+                run_forwarder(
+                    recorder, config.catalog_url, *identity, environment.wrap_post, runtime.get_health
+                )
+            )
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for coroutine in coroutines:
+                    tasks.create_task(coroutine)
+        except* InputError as errors:
+            raise errors.exceptions[0] from None

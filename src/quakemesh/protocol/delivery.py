@@ -1,0 +1,51 @@
+"""The last check before an alert reaches a person: version order, expiry, and one warning per quake."""
+
+from typing import NamedTuple
+
+from quakemesh.protocol.alerts import Alert
+from quakemesh.seismology.events import is_same_quake
+
+_EVENT_COUNT_MAX = 256
+
+
+class _Entry(NamedTuple):
+    alert: Alert
+    warning_id: str | None
+
+
+class DeliveryFilter:
+    """Used by nodes, gateways and subscribers on alerts that they have already verified."""
+
+    def __init__(self) -> None:
+        self._entries: dict[str, _Entry] = {}
+
+    def admit(self, alert: Alert, now: float) -> str | None:
+        """Return the `warning_id` under which to deliver `alert`, or None to drop it.
+
+        The `warning_id` is the first event ID that was delivered for the same quake. Only an active,
+        unexpired alert starts a warning; any higher version continues one.
+        """
+        previous = self._entries.get(alert.event_id)
+        if previous is not None and alert.version <= previous.alert.version:
+            return None
+        warning_id = self.get_warning_id(alert.event_id) or self._find_related_warning(alert)
+        if warning_id is None and alert.is_live(now):
+            warning_id = alert.event_id
+        self._entries[alert.event_id] = _Entry(alert, warning_id)
+        if len(self._entries) > _EVENT_COUNT_MAX:
+            del self._entries[next(iter(self._entries))]
+        return warning_id
+
+    def get_warning_id(self, event_id: str) -> str | None:
+        entry = self._entries.get(event_id)
+        return None if entry is None else entry.warning_id
+
+    def _find_related_warning(self, alert: Alert) -> str | None:
+        for known, warning_id in self._entries.values():
+            if warning_id is None or known.drill or alert.drill:
+                continue
+            if known.related_event_ids & alert.related_event_ids:
+                return warning_id
+            if known.status != "cancelled" and is_same_quake(known.solution, alert.solution):
+                return warning_id
+        return None

@@ -1,0 +1,218 @@
+"""The messages of the mesh. Each is a MessagePack array that starts with its tag and fits one datagram.
+
+A decoder ignores extra trailing fields, so a later release can append fields that have defaults.
+"""
+
+from enum import IntEnum
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from quakemesh.protocol.alerts import (
+    COMMITTEE_SIZE,
+    Alert,
+    Ballot,
+    Certificate,
+    Epoch,
+    EpochChange,
+    EventId,
+    Evidence,
+    Vote,
+    Votes,
+)
+from quakemesh.protocol.orders import SignedOrder
+from quakemesh.protocol.picks import Pick, SafeInteger, TimeMs
+from quakemesh.seismology.types import Solution
+
+EVENT_RECORD_COUNT_MAX = 5
+EPOCH_CHANGE_COUNT_MAX = 4
+
+_Measurement = Annotated[float, Meta(ge=0, le=1e9)]
+
+
+class Role(IntEnum):
+    """The role in which the sender addresses the receiver."""
+
+    MEMBER = 0
+    AGGREGATOR = 1
+    ASSOCIATOR = 2
+    COMMITTEE = 3
+
+
+class _Record(msgspec.Struct, frozen=True, array_like=True):
+    pass
+
+
+class Ping(_Record, frozen=True, tag=0):
+    """Has no effect but its acknowledgement."""
+
+
+class Ack(_Record, frozen=True, tag=1):
+    """Acknowledges the datagram numbered `counter`, with the uncorrected wall time of its receipt."""
+
+    counter: int
+    wall_time_ms: int
+
+
+class Heartbeat(_Record, frozen=True, tag=2):
+    """Keeps the receiver's `role` active. `is_urgent` says that a quake may be in progress."""
+
+    role: Role
+    epoch_number: SafeInteger
+    event_digest: int
+    is_sensing: bool = True
+    is_urgent: bool = False
+
+
+class PickReport(_Record, frozen=True, tag=3):
+    """From a node to its aggregators: a pick, repeated with each amplitude update."""
+
+    pick: Pick
+    peak_amplitude: _Measurement
+    frequency_hz: _Measurement = 0.0
+    duration_s: _Measurement = 0.0
+    recent_amplitude: _Measurement = 0.0
+
+
+class Summary(_Record, frozen=True, tag=4):
+    """From an aggregator to associators: the recent picks and the liveness of the sender's cell.
+
+    Bit i of `offline_mask` stands for the cell's i-th member. `members_checksum` identifies the member
+    list, which can differ between roster versions.
+    """
+
+    reference_time_ms: TimeMs
+    observations: bytes
+    signed_picks: Evidence
+    members_checksum: int
+    offline_mask: SafeInteger
+
+
+class Poll(_Record, frozen=True, tag=5):
+    """From an associator to aggregators: probe the cell's members, and report changes in liveness."""
+
+    needs_summary: bool = False
+
+
+class Proposal(_Record, frozen=True, tag=6):
+    """From an associator to the committee. `event_id` is the known event that the detection belongs to."""
+
+    track_id: SafeInteger
+    reference_time_ms: TimeMs
+    solution: Solution
+    observations: bytes
+    evidence: Evidence
+    event_id: EventId | None = None
+
+
+class EventRecord(_Record, frozen=True):
+    """An event ID for which an acceptor voted, and which therefore may have been published."""
+
+    ballot: Ballot
+    event_id: EventId
+    version: SafeInteger
+    solution: Solution
+
+
+EventRecords = Annotated[tuple[EventRecord, ...], Meta(max_length=EVENT_RECORD_COUNT_MAX)]
+
+
+class Succession(_Record, frozen=True):
+    """The next regular epoch, with the endorsements of a majority of the current one."""
+
+    successor: Epoch
+    endorsements: Votes
+
+
+class Prepare(_Record, frozen=True, tag=7):
+    epoch: Epoch
+    ballot: Ballot
+
+
+class Promise(_Record, frozen=True, tag=8):
+    """`accepted_ballot` is that of the last vote in a regular epoch; `succession` is set if that was one."""
+
+    ballot: Ballot
+    boot_id: SafeInteger
+    is_voter: bool
+    is_admissible: bool
+    records: EventRecords
+    accepted_ballot: Ballot
+    succession: Succession | None
+
+
+class Lead(_Record, frozen=True, tag=9):
+    """The heartbeat of a prepared leader. It admits restarted members and gives them the records."""
+
+    epoch: Epoch
+    ballot: Ballot
+    admitted_boot_ids: Annotated[tuple[int, ...], Meta(max_length=COMMITTEE_SIZE)]
+    records: EventRecords
+
+
+class Accept(_Record, frozen=True, tag=10):
+    epoch: Epoch
+    ballot: Ballot
+    alert: Alert
+
+
+class AcceptSuccession(_Record, frozen=True, tag=11):
+    epoch: Epoch
+    ballot: Ballot
+    succession: Succession
+
+
+class Accepted(_Record, frozen=True, tag=12):
+    """A vote for version `version` of `event_id`, or for the succession if `event_id` is None."""
+
+    ballot: Ballot
+    vote: Vote
+    event_id: EventId | None = None
+    version: SafeInteger = 0
+
+
+class Reject(_Record, frozen=True, tag=13):
+    """The sender has promised `ballot`. If that is the leader's own, the sender asks to be admitted."""
+
+    ballot: Ballot
+
+
+class Endorsement(_Record, frozen=True, tag=14):
+    successor: Epoch
+    vote: Vote
+
+
+class Announcement(_Record, frozen=True, tag=15):
+    """A certificate, which the receiver relays to the tier below `role`."""
+
+    role: Role
+    certificate: Certificate
+
+
+class InventoryEntry(_Record, frozen=True, order=True):
+    event_id: EventId
+    is_emergency: bool
+    version: SafeInteger
+
+
+class Inventory(_Record, frozen=True, tag=16):
+    """What the sender has. The receiver sends what is missing, and its own inventory if `needs_reply`."""
+
+    epoch_number: SafeInteger
+    entries: tuple[InventoryEntry, ...]
+    needs_reply: bool
+
+
+class EpochUpdate(_Record, frozen=True, tag=17):
+    changes: Annotated[tuple[EpochChange, ...], Meta(max_length=EPOCH_CHANGE_COUNT_MAX)]
+
+
+class OrderRequest(_Record, frozen=True, tag=18):
+    signed_order: SignedOrder
+
+
+LeaderRequest = Prepare | Lead | Accept | AcceptSuccession
+CommitteeMessage = LeaderRequest | Proposal | Promise | Accepted | Reject | Endorsement | OrderRequest
+GossipMessage = Announcement | Inventory | EpochUpdate
+Message = Ping | Ack | Heartbeat | PickReport | Summary | Poll | CommitteeMessage | GossipMessage

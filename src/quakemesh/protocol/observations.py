@@ -1,0 +1,62 @@
+"""The 13-byte form in which summaries and proposals carry an observation.
+
+The arrival time is stored in milliseconds modulo 65,536 and decoded against a reference time in the
+message. An unchanged observation therefore has the same bytes in every message, and a receiver finds the
+new ones by set difference, without decoding. Amplitudes are logarithmic, in steps of 7%.
+"""
+
+import math
+import struct
+
+from quakemesh.errors import VerificationError
+from quakemesh.seismology.types import Observation
+
+_RECORD = struct.Struct("<IHBBHBB")
+OBSERVATION_BYTES = _RECORD.size
+
+_TIME_MODULUS_MS = 2**16
+_FUTURE_MARGIN_MS = 5000
+_LOG_AMPLITUDE_MIN = -5.0
+_LOG_AMPLITUDE_STEP = 0.03
+_AMPLITUDES = [0.0] + [10 ** (_LOG_AMPLITUDE_MIN + code * _LOG_AMPLITUDE_STEP) for code in range(1, 256)]
+
+
+def _encode_amplitude(amplitude: float) -> int:
+    if amplitude <= 0:
+        return 0
+    return min(255, max(1, round((math.log10(amplitude) - _LOG_AMPLITUDE_MIN) / _LOG_AMPLITUDE_STEP)))
+
+
+def pack_observation(observation: Observation) -> bytes:
+    return _RECORD.pack(
+        observation.node_index,
+        round(observation.arrival_time * 1000) % _TIME_MODULUS_MS,
+        _encode_amplitude(observation.peak_amplitude),
+        round(observation.quality * 100),
+        min(2**16 - 1, round(observation.duration_s * 100)),
+        _encode_amplitude(observation.recent_amplitude),
+        min(255, round(observation.frequency_hz * 4)),
+    )
+
+
+def split_records(data: bytes) -> list[bytes]:
+    if len(data) % OBSERVATION_BYTES:
+        raise VerificationError(
+            f"{len(data)} bytes of observations; expected a multiple of {OBSERVATION_BYTES}"
+        )
+    return [data[start : start + OBSERVATION_BYTES] for start in range(0, len(data), OBSERVATION_BYTES)]
+
+
+def unpack_observation(record: bytes, reference_time_ms: int) -> Observation:
+    """Decode `record`, whose arrival time is from 60 s before `reference_time_ms` to 5 s after it."""
+    node_index, time_residue, peak, quality, duration, recent, frequency = _RECORD.unpack(record)
+    latest_ms = reference_time_ms + _FUTURE_MARGIN_MS
+    return Observation(
+        node_index,
+        (latest_ms - (latest_ms - time_residue) % _TIME_MODULUS_MS) / 1000,
+        _AMPLITUDES[max(1, peak)],
+        min(quality, 100) / 100,
+        duration / 100,
+        _AMPLITUDES[recent],
+        frequency / 4,
+    )

@@ -1,0 +1,72 @@
+"""Datagram framing and link authentication.
+
+A datagram is a header (protocol version, flags, sender index, counter), one message, and a keyed BLAKE2b
+tag of both. Two members derive their link key from their roster keys by X25519, with no handshake.
+"""
+
+import hashlib
+import hmac
+import struct
+from typing import NamedTuple
+
+import msgspec
+from nacl.exceptions import CryptoError
+from nacl.public import Box, PrivateKey
+from nacl.signing import VerifyKey
+
+from quakemesh.errors import VerificationError
+from quakemesh.protocol.messages import Message
+
+PROTOCOL_VERSION = 1
+DATAGRAM_BYTES_MAX = 1200
+
+_HEADER = struct.Struct("<BBIQ")
+_TAG_BYTES = 16
+_NEEDS_ACK = 1
+_ENCODER = msgspec.msgpack.Encoder()
+_DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+
+
+class Header(NamedTuple):
+    sender: int
+    counter: int
+    needs_ack: bool
+
+
+def derive_link_key(private_key: PrivateKey, peer_public_key: bytes) -> bytes:
+    try:
+        return Box(private_key, VerifyKey(peer_public_key).to_curve25519_public_key()).shared_key()
+    except CryptoError as error:
+        raise VerificationError(f"{peer_public_key.hex()} is not a valid Ed25519 public key") from error
+
+
+def _compute_tag(link_key: bytes, content: bytes) -> bytes:
+    return hashlib.blake2b(content, key=link_key, digest_size=_TAG_BYTES).digest()
+
+
+def encode_datagram(link_key: bytes, header: Header, message: Message) -> bytes:
+    flags = _NEEDS_ACK if header.needs_ack else 0
+    content = _HEADER.pack(PROTOCOL_VERSION, flags, header.sender, header.counter) + _ENCODER.encode(message)
+    return content + _compute_tag(link_key, content)
+
+
+def decode_header(payload: bytes) -> Header:
+    """Return the header, which is not authenticated until `verify_tag` has passed."""
+    if not _HEADER.size + _TAG_BYTES < len(payload) <= DATAGRAM_BYTES_MAX:
+        raise VerificationError(f"invalid datagram length {len(payload)}")
+    version, flags, sender, counter = _HEADER.unpack_from(payload)
+    if version != PROTOCOL_VERSION:
+        raise VerificationError(f"protocol version {version}; expected {PROTOCOL_VERSION}")
+    return Header(sender, counter, bool(flags & _NEEDS_ACK))
+
+
+def verify_tag(link_key: bytes, payload: bytes) -> None:
+    if not hmac.compare_digest(payload[-_TAG_BYTES:], _compute_tag(link_key, payload[:-_TAG_BYTES])):
+        raise VerificationError("invalid authentication tag")
+
+
+def decode_message(payload: bytes) -> Message:
+    try:
+        return _DECODER.decode(payload[_HEADER.size : -_TAG_BYTES])
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise VerificationError(f"malformed message: {error}") from error
