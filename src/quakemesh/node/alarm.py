@@ -1,0 +1,67 @@
+"""When an alert is worth waking someone: the rule shared by sirens, notifications and the resident's page."""
+
+import time
+from dataclasses import dataclass
+from typing import Annotated, Literal
+
+import msgspec
+
+from quakemesh.mesh.effects import Delivery
+from quakemesh.seismology.ground_motion import predict_shaking
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Solution
+
+Intensity = Annotated[float, msgspec.Meta(ge=1, le=10)]
+"""Modified Mercalli intensity."""
+
+DEFAULT_ALARM_INTENSITY = 4.0
+
+AlarmAction = Literal["sound", "cancel"]
+
+_MAGNITUDE_MARGIN_MAX = 1.0
+_WARNING_COUNT_MAX = 64
+
+
+def predict_upper_intensity(solution: Solution, latitude: float, longitude: float) -> float:
+    """Return the intensity for a magnitude one standard deviation above the estimate.
+
+    Thresholds are compared with this value, because the first magnitude of a large quake is too low.
+    """
+    magnitude = solution.magnitude + min(max(solution.magnitude_uncertainty, 0.0), _MAGNITUDE_MARGIN_MAX)
+    upper_solution = msgspec.structs.replace(solution, magnitude=magnitude)
+    return predict_shaking(upper_solution, latitude, longitude).intensity
+
+
+@dataclass(slots=True)
+class _WarningState:
+    sound_deadline: float
+    last_action: AlarmAction | None = None
+
+
+class Alarm:
+    """The alarm state of one position. Each warning sounds at most once and is cancelled at most once."""
+
+    def __init__(self, latitude: float, longitude: float, alarm_intensity: float) -> None:
+        self._position = (latitude, longitude)
+        self._alarm_intensity = alarm_intensity
+        self._warnings: dict[str, _WarningState] = {}
+
+    def select_action(self, delivery: Delivery) -> AlarmAction | None:
+        alert = delivery.certificate.alert
+        # The monotonic clock keeps a node with a wrong wall clock sounding.
+        now = time.monotonic()
+        state = self._warnings.setdefault(delivery.warning_id, _WarningState(now + PICK_AGE_S_MAX))
+        if len(self._warnings) > _WARNING_COUNT_MAX:
+            del self._warnings[next(iter(self._warnings))]
+        if alert.status == "cancelled" and state.last_action == "sound":
+            state.last_action = "cancel"
+        elif (
+            alert.status == "active"
+            and state.last_action is None
+            and now <= state.sound_deadline
+            and alert.issued_time <= alert.expiry_time
+            and predict_upper_intensity(alert.solution, *self._position) >= self._alarm_intensity
+        ):
+            state.last_action = "sound"
+        else:
+            return None
+        return state.last_action
