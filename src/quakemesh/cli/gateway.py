@@ -1,0 +1,29 @@
+"""`quakemesh gateway`."""
+
+import os
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from quakemesh.formats.toml_file import read_toml
+from quakemesh.gateway.config import GatewayConfig
+from quakemesh.gateway.server import run_gateway
+from quakemesh.service import run_service
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("gateway")(start_gateway)
+
+
+def start_gateway(
+    config_file: Annotated[Path, typer.Option("--config", help="The TOML file.")] = Path("gateway.toml"),
+) -> None:
+    """Run a gateway, which delivers alerts to subscribers."""
+    config = read_toml(config_file, GatewayConfig)
+    # Only Linux balances connections over sockets that share a port.
+    if config.worker_count is None and sys.platform == "linux":
+        config = msgspec.structs.replace(config, worker_count=len(os.sched_getaffinity(0)))
+    run_service(run_gateway(config))

@@ -1,0 +1,42 @@
+"""`quakemesh subscribe`."""
+
+import contextlib
+import json
+from typing import Annotated
+
+import typer
+
+from quakemesh.formats.timestamps import format_time
+from quakemesh.gateway.client import subscribe
+from quakemesh.service import run_service
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("subscribe")(print_alerts)
+
+
+def print_alerts(
+    urls: Annotated[list[str], typer.Argument(metavar="URL...", help="Gateways, all held at once.")],
+    network_key: Annotated[
+        str | None,
+        typer.Option(help="The network's public key in hexadecimal. Default: pin it on first use."),
+    ] = None,
+    position: Annotated[
+        tuple[float, float] | None,
+        typer.Option(metavar="LATITUDE LONGITUDE", help="Sent rounded to about 5 km, to order the fan-out."),
+    ] = None,
+    count: Annotated[int | None, typer.Option(min=1, help="Exit after this many lines.")] = None,
+) -> None:
+    """Verify alerts and print them as JSON lines."""
+
+    async def print_stream() -> None:
+        line_count = 0
+        async with contextlib.aclosing(subscribe(urls, network_key, position=position)) as alerts:
+            async for alert in alerts:
+                receipt = {"live": alert.is_live, "received_time": format_time(alert.received_time)}
+                print(json.dumps(alert.record | receipt), flush=True)
+                line_count += 1
+                if line_count == count:
+                    return
+
+    run_service(print_stream())

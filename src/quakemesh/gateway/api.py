@@ -1,0 +1,45 @@
+"""The names and values of the gateway's HTTP interface that the server and the client share."""
+
+from typing import Literal, NamedTuple, Self
+
+import msgspec
+
+from quakemesh.errors import InputError
+from quakemesh.protocol.picks import SafeInteger
+
+ALERTS_PATH = "/v1/alerts"
+KEYS_PATH = "/v1/keys"
+EPOCHS_PATH = "/v1/epochs"
+NETWORK_KEY_HEADER = "Quakemesh-Network-Key"
+
+HEARTBEAT_INTERVAL_S = 15.0
+EPOCH_PAGE_SIZE = 1000
+AREA_SIZE_DEGREES = 0.05
+
+StreamFormat = Literal["json", "compact", "signed"]
+
+
+class Heartbeat(msgspec.Struct, frozen=True):
+    """The `status` event: the first on every stream, then periodic. `time` is the gateway's Unix time."""
+
+    time: float
+    can_warn: bool
+    roster_version: SafeInteger
+    epoch_number: SafeInteger
+
+
+class Area(NamedTuple):
+    """A cell of a 0.05° grid (about 5 km): the most that a gateway knows about a subscriber's position."""
+
+    latitude_index: int
+    longitude_index: int
+
+    @classmethod
+    def from_position(cls, latitude: float, longitude: float) -> Self:
+        if not (abs(latitude) <= 90 and abs(longitude) <= 180):
+            raise InputError(f"position {latitude},{longitude}: expected degrees within ±90 and ±180")
+        return cls(round(latitude / AREA_SIZE_DEGREES), round(longitude / AREA_SIZE_DEGREES))
+
+    @property
+    def center(self) -> tuple[float, float]:
+        return self.latitude_index * AREA_SIZE_DEGREES, self.longitude_index * AREA_SIZE_DEGREES

@@ -1,0 +1,239 @@
+"""The subscriber client. It trusts the network key, and no gateway."""
+
+import asyncio
+import base64
+import logging
+import random
+import ssl
+import time
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import aiohttp
+import msgspec
+from aiohttp.http import HttpProcessingError
+from yarl import URL
+
+from quakemesh.errors import InputError, VerificationError
+from quakemesh.gateway import api
+from quakemesh.gateway.frames import build_delivery_record
+from quakemesh.gateway.trust import NetworkKeyError, TrustStore
+from quakemesh.mesh.effects import Delivery
+from quakemesh.protocol.alerts import Certificate, EpochChange
+from quakemesh.protocol.certificates import UnknownEpochError
+from quakemesh.protocol.delivery import DeliveryFilter
+
+_logger = logging.getLogger(__name__)
+
+_RETRY_DELAY_S_MIN = 0.5
+_RETRY_DELAY_S_MAX = 8.0
+_CONNECT_TIMEOUT_S = 10.0
+_CLOCK_OFFSET_S_MAX = 5.0
+_DOWNLOAD_BYTES_MAX = 64 * 1024 * 1024
+_QUEUE_SIZE = 1024
+_GATEWAY_ERRORS = (aiohttp.ClientError, HttpProcessingError, OSError, ValueError, msgspec.DecodeError)
+
+
+@dataclass(frozen=True, slots=True)
+class ReceivedAlert:
+    """`record` is the public JSON object, built from the verified `certificate`.
+
+    `warning_id` is equal for all versions and event IDs of one quake: sound at most once for each. If
+    `is_live` is False, the alert has expired and only updates a warning that was yielded earlier.
+    """
+
+    record: dict[str, Any]
+    received_time: float
+    warning_id: str
+    is_live: bool
+    certificate: Certificate
+
+
+async def subscribe(
+    urls: str | Sequence[str],
+    network_key: str | None = None,
+    *,
+    on_connected: Callable[[str], object] = lambda _url: None,
+    position: tuple[float, float] | None = None,
+    ssl_context: ssl.SSLContext | None = None,
+) -> AsyncGenerator[ReceivedAlert, None]:
+    """Hold a stream to each gateway in `urls`, and yield each verified version once, in increasing order.
+
+    `on_connected` gets a gateway's URL whenever its stream is open and the keys are loaded. `position`
+    (latitude, longitude) is rounded to about 5 km and sets the subscriber's order in the gateway's fan-out.
+    Raises InputError if an argument is invalid or every gateway belongs to another network.
+    """
+    trust = TrustStore(network_key)
+    subscription = Subscription(
+        [urls] if isinstance(urls, str) else urls, trust, on_connected, position, ssl_context
+    )
+    async with subscription:
+        while True:
+            delivery, received_time = await subscription.receive_delivery()
+            record = build_delivery_record(delivery, trust.get_node_id)
+            is_live = time.time() <= delivery.certificate.alert.expiry_time
+            yield ReceivedAlert(record, received_time, delivery.warning_id, is_live, delivery.certificate)
+
+
+class Subscription:
+    """An async context manager that keeps the streams open and verifies what they carry."""
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        trust: TrustStore,
+        on_connected: Callable[[str], object],
+        position: tuple[float, float] | None = None,
+        ssl_context: ssl.SSLContext | None = None,
+    ) -> None:
+        if not urls:
+            raise InputError("expected at least one gateway URL")
+        self._base_urls = {url: _parse_base_url(url) for url in urls}
+        self._query = {"format": "signed"}
+        if position is not None:
+            self._query["area"] = "{:.2f},{:.2f}".format(*api.Area.from_position(*position).center)
+        self._trust = trust
+        self._on_connected = on_connected
+        self._ssl_context = ssl_context
+        self._filter = DeliveryFilter()
+        self._queue: asyncio.Queue[tuple[Certificate, float] | Exception] = asyncio.Queue(_QUEUE_SIZE)
+        self._heartbeats: dict[str, api.Heartbeat] = {}
+        self._foreign_urls: set[str] = set()
+
+    @property
+    def can_warn(self) -> bool:
+        """Whether any connected gateway reaches the committee."""
+        return any(heartbeat.can_warn for heartbeat in self._heartbeats.values())
+
+    async def __aenter__(self) -> None:
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=self._ssl_context or True),
+            timeout=aiohttp.ClientTimeout(
+                connect=_CONNECT_TIMEOUT_S, sock_read=2.5 * api.HEARTBEAT_INTERVAL_S
+            ),
+            raise_for_status=True,
+        )
+        self._tasks = [asyncio.create_task(self._run_gateway_task(url)) for url in self._base_urls]
+
+    async def __aexit__(self, *_exception_info: object) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await self._session.close()
+        await asyncio.wait(self._tasks)
+
+    async def receive_delivery(self) -> tuple[Delivery, float]:
+        """Return the next alert and the time at which it was verified."""
+        while True:
+            item = await self._queue.get()
+            if isinstance(item, Exception):
+                raise item
+            certificate, received_time = item
+            # Filtered here and not on arrival, because an alert can expire while a slow consumer is busy.
+            if (warning_id := self._filter.admit(certificate.alert, time.time())) is not None:
+                return Delivery(certificate, warning_id), received_time
+
+    async def _run_gateway_task(self, url: str) -> None:
+        try:
+            await self._follow_gateway(url)
+        except Exception as error:
+            await self._queue.put(error)
+
+    async def _follow_gateway(self, url: str) -> None:
+        retry_delay_s = _RETRY_DELAY_S_MIN
+        logged_reason = None
+        while True:
+            try:
+                await self._read_stream(url)
+                reason = "the gateway closed the stream"
+            except NetworkKeyError as error:
+                self._foreign_urls.add(url)
+                if len(self._foreign_urls) == len(self._base_urls) and self._trust.roster_version < 0:
+                    raise InputError(f"{url}: {error}") from error
+                reason = str(error)
+            except _GATEWAY_ERRORS as error:
+                reason = str(error) or type(error).__name__
+            if self._heartbeats.pop(url, None) is not None:
+                retry_delay_s, logged_reason = _RETRY_DELAY_S_MIN, None
+            if reason != logged_reason:
+                _logger.warning("%s: %s; reconnecting", url, reason)
+                logged_reason = reason
+            # The jitter spreads out the subscribers of a gateway that has died.
+            await asyncio.sleep(retry_delay_s * random.uniform(0.1, 1.0))
+            retry_delay_s = min(2 * retry_delay_s, _RETRY_DELAY_S_MAX)
+
+    async def _read_stream(self, url: str) -> None:
+        async with self._session.get(self._base_urls[url] + api.ALERTS_PATH, params=self._query) as response:
+            async for event_type, data in read_events(response.content):
+                if event_type == "status":
+                    await self._handle_heartbeat(url, msgspec.json.decode(data, type=api.Heartbeat))
+                elif event_type in ("alert", "expired"):
+                    certificate = msgspec.msgpack.decode(base64.b64decode(data), type=Certificate)
+                    try:
+                        await self._verify_certificate(url, certificate)
+                    except VerificationError as error:
+                        _logger.warning("%s: dropped an invalid alert: %s", url, error)
+                    else:
+                        await self._queue.put((certificate, time.time()))
+
+    async def _handle_heartbeat(self, url: str, heartbeat: api.Heartbeat) -> None:
+        previous = self._heartbeats.get(url)
+        if previous is None and abs(offset_s := time.time() - heartbeat.time) > _CLOCK_OFFSET_S_MAX:
+            _logger.warning("%s: the local clock, which decides expiry, differs by %+.0f s", url, offset_s)
+        if heartbeat.roster_version > self._trust.roster_version:
+            body, offered_key = await self._download(url, api.KEYS_PATH)
+            self._trust.load_directory(body, bytes.fromhex(offered_key))
+        await self._load_epochs(url, heartbeat.epoch_number)
+        self._heartbeats[url] = heartbeat
+        if previous is None or previous.can_warn != heartbeat.can_warn:
+            _logger.info("%s: connected; the network %s warn", url, "can" if heartbeat.can_warn else "cannot")
+        if previous is None:
+            self._on_connected(url)
+
+    async def _verify_certificate(self, url: str, certificate: Certificate) -> None:
+        try:
+            self._trust.verify_certificate(certificate)
+        except UnknownEpochError:
+            # The committee changed during the quake, and the alert overtook the heartbeat that says so.
+            await self._load_epochs(url, certificate.epoch.number)
+            self._trust.verify_certificate(certificate)
+
+    async def _load_epochs(self, url: str, epoch_number: int) -> None:
+        while self._trust.epoch_number < epoch_number:
+            previous_number = self._trust.epoch_number
+            body, _ = await self._download(url, f"{api.EPOCHS_PATH}?after={previous_number}")
+            self._trust.add_epoch_changes(msgspec.msgpack.decode(body, type=list[EpochChange]))
+            if self._trust.epoch_number == previous_number:
+                raise VerificationError(f"the gateway has no epoch change after epoch {previous_number}")
+
+    async def _download(self, url: str, path: str) -> tuple[bytes, str]:
+        """Return the response body and its network key header."""
+        body = bytearray()
+        async with self._session.get(self._base_urls[url] + path) as response:
+            async for chunk in response.content.iter_any():
+                body += chunk
+                if len(body) > _DOWNLOAD_BYTES_MAX:
+                    raise VerificationError(f"{path} exceeds {_DOWNLOAD_BYTES_MAX} bytes")
+            return bytes(body), response.headers.get(api.NETWORK_KEY_HEADER, "")
+
+
+async def read_events(stream: aiohttp.StreamReader) -> AsyncIterator[tuple[str, bytes]]:
+    """Yield the type and data of each event. A gateway's events have one `data` line, after `event`."""
+    event_type = ""
+    async for line in stream:
+        name, _, value = line.partition(b":")
+        if name == b"event":
+            event_type = value.strip().decode()
+        elif name == b"data" and line.endswith(b"\n"):
+            yield event_type, value.strip()
+
+
+def _parse_base_url(url: str) -> str:
+    """Accept a gateway's root URL or that of its stream."""
+    try:
+        parsed_url = URL(url.strip())
+    except ValueError as error:
+        raise InputError(f"gateway URL {url!r}: {error}") from error
+    if parsed_url.scheme not in ("http", "https") or not parsed_url.host:
+        raise InputError(f"gateway URL {url!r}: expected http://HOST[:PORT] or https://HOST[:PORT]")
+    return str(parsed_url.with_query(None).with_fragment(None)).rstrip("/").removesuffix(api.ALERTS_PATH)

@@ -1,0 +1,158 @@
+"""Decides which subscribers are written to next.
+
+Subscribers with one area and format form batches. Each event has a queue of the batches that lack its newest
+version. A new version appends the batches that are not queued already, and a batch always gets the newest
+version when its turn comes. So updates cannot starve distant areas, and nothing is tracked per subscriber.
+"""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from quakemesh.gateway.api import Area, StreamFormat
+from quakemesh.gateway.feed import EVENT_COUNT_MAX
+from quakemesh.gateway.frames import AlertFrames
+from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.seismology.types import Solution
+
+BATCH_SIZE = 256
+"""Also the number of writes after which the event loop gets control back: about 2 ms."""
+
+AREA_COUNT_MAX = 2048
+"""Subscribers from further areas are served as if they had given none."""
+
+REPLAY_DURATION_S = 900.0
+"""A new subscriber gets an event's newest version for this long after it was issued."""
+
+Write = Callable[[bytes], object]
+_Audience = tuple[Area | None, StreamFormat]
+
+
+@dataclass(slots=True, eq=False)
+class _Batch:
+    area: Area | None
+    stream_format: StreamFormat
+    writers: dict["Subscriber", Write] = field(default_factory=dict)
+
+
+@dataclass(slots=True, eq=False)
+class Subscriber:
+    """`write` must neither block nor raise. `batch` and `received` belong to `Fanout`."""
+
+    write: Write
+    area: Area | None
+    stream_format: StreamFormat
+    batch: _Batch | None = None
+    received: tuple[AlertFrames, ...] = ()
+
+
+@dataclass(slots=True)
+class _Event:
+    frames: AlertFrames
+    queue: OrderedDict[_Batch, bool] = field(default_factory=OrderedDict)
+    """The value is True if the write is the batch's first warning of the quake."""
+
+
+class Fanout:
+    def __init__(self, get_wall_time: Callable[[], float], encode_heartbeat: Callable[[], bytes]) -> None:
+        self._get_wall_time = get_wall_time
+        self._encode_heartbeat = encode_heartbeat
+        self._batches: dict[_Audience, list[_Batch]] = {}
+        self._events: dict[str, _Event] = {}
+        self._heartbeat_queue: OrderedDict[_Batch, None] = OrderedDict()
+        self._has_work = asyncio.Event()
+
+    def add_subscriber(self, subscriber: Subscriber) -> bytes:
+        """Return the frames that the caller must write to bring `subscriber` up to date."""
+        batch = subscriber.batch = self._find_open_batch(subscriber.area, subscriber.stream_format)
+        batch.writers[subscriber] = subscriber.write
+        received, subscriber.received = subscriber.received, ()
+        now = self._get_wall_time()
+        return b"".join(
+            frames.get_frame(batch.stream_format, now)
+            for frames in self._get_sent_frames(batch)
+            if frames not in received and now < frames.alert.issued_time + REPLAY_DURATION_S
+        )
+
+    def remove_subscriber(self, subscriber: Subscriber) -> None:
+        """Stop writing to `subscriber`. If added again, it gets only the newest versions that it missed."""
+        batch, subscriber.batch = subscriber.batch, None
+        if batch is None:
+            return
+        subscriber.received = self._get_sent_frames(batch)
+        del batch.writers[subscriber]
+        if not batch.writers:
+            audience = (batch.area, batch.stream_format)
+            self._batches[audience].remove(batch)
+            if not self._batches[audience]:
+                del self._batches[audience]
+
+    def queue_alert(self, frames: AlertFrames) -> None:
+        warning_id = frames.delivery.warning_id
+        is_first = all(event.frames.delivery.warning_id != warning_id for event in self._events.values())
+        event = self._events.setdefault(frames.alert.event_id, _Event(frames))
+        event.frames = frames
+        solution = frames.alert.solution
+        for audience in sorted(self._batches, key=lambda audience: _rank_audience(audience, solution)):
+            for batch in self._batches[audience]:
+                event.queue.setdefault(batch, is_first)
+        if len(self._events) > EVENT_COUNT_MAX:
+            del self._events[next(iter(self._events))]
+        self._has_work.set()
+
+    def queue_heartbeat(self) -> None:
+        for batches in self._batches.values():
+            self._heartbeat_queue.update(dict.fromkeys(batches))
+        self._has_work.set()
+
+    async def run(self) -> None:
+        while await self._has_work.wait():
+            write_count = 0
+            while write_count < BATCH_SIZE and self._has_work.is_set():
+                write_count += self.write_next_batch()
+            await asyncio.sleep(0)
+
+    def write_next_batch(self) -> int:
+        """Write the most urgent batch: first warnings, then updates, then heartbeats. Return its size."""
+        if events := [event for event in self._events.values() if event.queue]:
+            event = max(events, key=_rank_event)
+            batch, _ = event.queue.popitem(last=False)
+            frame = event.frames.get_frame(batch.stream_format, self._get_wall_time())
+        elif self._heartbeat_queue:
+            batch, _ = self._heartbeat_queue.popitem(last=False)
+            frame = self._encode_heartbeat()
+        else:
+            self._has_work.clear()
+            return 0
+        # A write to a full socket removes its subscriber from the batch, hence the copy.
+        writers = list(batch.writers.values())
+        for write in writers:
+            write(frame)
+        return len(writers)
+
+    def _get_sent_frames(self, batch: _Batch) -> tuple[AlertFrames, ...]:
+        return tuple(event.frames for event in self._events.values() if batch not in event.queue)
+
+    def _find_open_batch(self, area: Area | None, stream_format: StreamFormat) -> _Batch:
+        if (area, stream_format) not in self._batches and len(self._batches) >= AREA_COUNT_MAX:
+            area = None
+        batches = self._batches.setdefault((area, stream_format), [])
+        for batch in reversed(batches):
+            if len(batch.writers) < BATCH_SIZE:
+                return batch
+        batches.append(_Batch(area, stream_format))
+        return batches[-1]
+
+
+def _rank_event(event: _Event) -> tuple[bool, bool, int]:
+    """The highest is written first. The queue length keeps one event's updates from starving another's."""
+    return next(iter(event.queue.values())), not event.frames.alert.drill, len(event.queue)
+
+
+def _rank_audience(audience: _Audience, solution: Solution) -> float:
+    """The lowest is written first. Chained gateways, which have subscribers everywhere, precede all areas."""
+    area, stream_format = audience
+    if area is None:
+        return float("-inf") if stream_format == "signed" else float("inf")
+    return float(compute_distance_km(solution.latitude, solution.longitude, *area.center))

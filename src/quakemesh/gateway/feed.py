@@ -1,0 +1,84 @@
+"""The updates that flow from a gateway's source to its workers, and the state that they add up to."""
+
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from quakemesh.mesh.effects import Delivery
+from quakemesh.protocol.alerts import EpochChange
+
+EVENT_COUNT_MAX = 32
+"""A gateway keeps the newest version of this many events."""
+
+STATUS_INTERVAL_S = 1.0
+STATUS_TIMEOUT_S = 10.0
+
+
+class KeysUpdate(msgspec.Struct, frozen=True):
+    network_key: bytes
+    roster_version: int
+    node_ids: list[str]
+    signed_directory: bytes
+
+
+class EpochsUpdate(msgspec.Struct, frozen=True):
+    """The whole chain."""
+
+    changes: tuple[EpochChange, ...]
+
+
+class StatusUpdate(msgspec.Struct, frozen=True):
+    can_warn: bool
+
+
+Update = KeysUpdate | EpochsUpdate | StatusUpdate | Delivery
+PublishUpdate = Callable[[Update], None]
+
+
+class FeedState:
+    def __init__(self) -> None:
+        self.keys: KeysUpdate | None = None
+        self.epoch_changes: tuple[EpochChange, ...] = ()
+        self.deliveries: dict[str, Delivery] = {}
+        self._can_warn_until = 0.0
+
+    @property
+    def can_warn(self) -> bool:
+        """False also when the source has stalled, so that its workers do not look healthy."""
+        return time.monotonic() < self._can_warn_until
+
+    @property
+    def roster_version(self) -> int:
+        return self.keys.roster_version if self.keys else 0
+
+    @property
+    def epoch_number(self) -> int:
+        return self.epoch_changes[-1].successor.number if self.epoch_changes else 0
+
+    def get_node_id(self, node_index: int) -> str:
+        assert self.keys is not None, "a source publishes the keys before any alert"
+        return self.keys.node_ids[node_index]
+
+    def apply_update(self, update: Update) -> None:
+        match update:
+            case KeysUpdate():
+                self.keys = update
+            case EpochsUpdate():
+                self.epoch_changes = update.changes
+            case StatusUpdate():
+                self._can_warn_until = time.monotonic() + STATUS_TIMEOUT_S if update.can_warn else 0.0
+            case Delivery():
+                self.deliveries[update.certificate.alert.event_id] = update
+                if len(self.deliveries) > EVENT_COUNT_MAX:
+                    del self.deliveries[next(iter(self.deliveries))]
+
+    def build_snapshot(self) -> list[Update]:
+        """Return the updates that bring an empty `FeedState` to this state."""
+        keys = [self.keys] if self.keys else []
+        return [
+            *keys,
+            EpochsUpdate(self.epoch_changes),
+            StatusUpdate(self.can_warn),
+            *self.deliveries.values(),
+        ]

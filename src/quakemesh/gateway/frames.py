@@ -1,0 +1,94 @@
+"""Server-sent event frames. Each is encoded once, whatever the number of subscribers."""
+
+import base64
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from quakemesh.gateway.api import Heartbeat, StreamFormat
+from quakemesh.mesh.effects import Delivery
+from quakemesh.node.alarm import predict_upper_intensity
+from quakemesh.protocol.alerts import build_alert_record
+from quakemesh.seismology.geometry import KM_PER_DEGREE
+from quakemesh.seismology.ground_motion import predict_shaking
+from quakemesh.seismology.types import Solution
+
+GetNodeId = Callable[[int], str]
+
+_PROFILE_DISTANCES_KM = (0, 3, 6, 10, 15, 25, 40, 65, 100, 200, 400, 1000)
+
+
+def encode_heartbeat(heartbeat: Heartbeat) -> bytes:
+    return _encode_event(b"status", msgspec.json.encode(heartbeat))
+
+
+def build_delivery_record(delivery: Delivery, get_node_id: GetNodeId) -> dict[str, Any]:
+    return build_alert_record(delivery.certificate.alert, get_node_id) | {"warning_id": delivery.warning_id}
+
+
+class AlertFrames:
+    """The frames of one alert version, encoded on first use."""
+
+    def __init__(self, delivery: Delivery, get_node_id: GetNodeId) -> None:
+        self.delivery = delivery
+        self.alert = delivery.certificate.alert
+        self._expiry_time = self.alert.expiry_time
+        self._get_node_id = get_node_id
+        self._cache: dict[tuple[StreamFormat, bytes], bytes] = {}
+
+    def get_frame(self, stream_format: StreamFormat, now: float) -> bytes:
+        """The event type is `expired` after the expiry time, so `alert` events are always live."""
+        event_type = b"alert" if now <= self._expiry_time else b"expired"
+        key = (stream_format, event_type)
+        if key not in self._cache:
+            self._cache[key] = _encode_event(event_type, self._encode_data(stream_format))
+        return self._cache[key]
+
+    def _encode_data(self, stream_format: StreamFormat) -> bytes:
+        match stream_format:
+            case "signed":
+                return base64.b64encode(msgspec.msgpack.encode(self.delivery.certificate))
+            case "compact":
+                return msgspec.json.encode(build_compact_record(self.delivery))
+            case "json":
+                return msgspec.json.encode(build_delivery_record(self.delivery, self._get_node_id))
+
+
+def _encode_event(event_type: bytes, data: bytes) -> bytes:
+    return b"event: %b\ndata: %b\n\n" % (event_type, data)
+
+
+def build_compact_record(delivery: Delivery) -> dict[str, Any]:
+    """Return what a phone needs: no evidence or signatures, and Unix times."""
+    alert = delivery.certificate.alert
+    solution = alert.solution
+    related_ids = {delivery.warning_id, alert.merged_into or alert.event_id, *alert.linked_event_ids}
+    return {
+        "event_id": alert.event_id,
+        "version": alert.version,
+        "status": alert.status,
+        "drill": alert.drill,
+        "related_ids": sorted(related_ids - {alert.event_id}),
+        "origin_time": round(solution.origin_time, 2),
+        "expiry_time": round(alert.expiry_time, 2),
+        "latitude": round(solution.latitude, 3),
+        "longitude": round(solution.longitude, 3),
+        "magnitude": round(solution.magnitude, 1),
+        "profile": build_shaking_profile(solution),
+    }
+
+
+def build_shaking_profile(solution: Solution) -> list[tuple[float, ...]]:
+    """Return rows of epicentral distance (km), S travel time (s), intensity and upper intensity.
+
+    A client interpolates them, so it needs no ground-motion model and keeps its exact position to itself.
+    """
+    source = msgspec.structs.replace(solution, origin_time=0.0, latitude=0.0, longitude=0.0)
+    rows: list[tuple[float, ...]] = []
+    for distance_km in _PROFILE_DISTANCES_KM:
+        position = (distance_km / KM_PER_DEGREE, 0.0)
+        shaking = predict_shaking(source, *position)
+        values = (shaking.s_arrival_time, shaking.intensity, predict_upper_intensity(source, *position))
+        rows.append((distance_km, *(round(value, 1) for value in values)))
+    return rows

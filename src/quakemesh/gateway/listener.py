@@ -1,0 +1,173 @@
+"""Accepts connections, keeps the alert streams, and hands every other request to aiohttp.
+
+A stream needs only its request line, and then lives for days. Keeping it out of aiohttp saves a task, a
+parser and a request object per subscriber (journal/gateway-fanout.md).
+"""
+
+import asyncio
+import re
+import socket
+import time
+from collections.abc import Callable
+from http import HTTPStatus
+from typing import cast, get_args
+from urllib.parse import parse_qsl
+
+from quakemesh.gateway.api import ALERTS_PATH, Area, StreamFormat
+from quakemesh.gateway.fanout import Fanout, Subscriber
+
+REQUEST_HEAD_BYTES_MAX = 16 * 1024
+REQUEST_HEAD_TIMEOUT_S = 10.0
+REQUEST_TIMEOUT_S = 120.0
+"""The lifetime of any connection that is not a stream."""
+
+REQUEST_RESERVE_COUNT = 256
+"""Connections above the limit on streams, so that a full worker still answers /health and says it is full."""
+
+# Small, so that a stalled reader is noticed after a few frames and finds few old versions when it resumes.
+_SEND_BUFFER_BYTES = 8 * 1024
+_STREAM_REQUEST = re.compile(rb"GET %b(?:\?([!-~]*))? HTTP/1\.[01]\r\n" % re.escape(ALERTS_PATH.encode()))
+_COMMON_HEADERS = b"Cache-Control: no-store\r\nAccess-Control-Allow-Origin: *\r\nConnection: close\r\n\r\n"
+_STREAM_HEAD = (
+    b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nX-Accel-Buffering: no\r\n" + _COMMON_HEADERS
+)
+
+
+def parse_stream_query(query: str) -> tuple[Area | None, StreamFormat]:
+    """Raise ValueError, with a message for the client, if `query` is invalid."""
+    parameters = dict(parse_qsl(query))
+    stream_format = parameters.get("format", "json")
+    if stream_format not in get_args(StreamFormat):
+        raise ValueError(f"format: expected one of {', '.join(get_args(StreamFormat))}")
+    area = None
+    if "area" in parameters:
+        try:
+            latitude, longitude = map(float, parameters["area"].split(","))
+            area = Area.from_position(latitude, longitude)
+        except ValueError:
+            raise ValueError("area: expected latitude,longitude in degrees, such as 37.85,-122.25") from None
+    return area, cast(StreamFormat, stream_format)
+
+
+class Listener:
+    """The state shared by one worker's connections."""
+
+    def __init__(
+        self,
+        fanout: Fanout,
+        encode_heartbeat: Callable[[], bytes],
+        create_http_protocol: Callable[[], asyncio.Protocol],
+        stream_count_max: int,
+    ) -> None:
+        self.fanout = fanout
+        self.encode_heartbeat = encode_heartbeat
+        self.create_http_protocol = create_http_protocol
+        self.stream_count_max = stream_count_max
+        self.streams: set[Connection] = set()
+        self.request_deadlines: dict[Connection, float] = {}
+
+    def create_protocol(self) -> "Connection":
+        return Connection(self)
+
+    def abort_overdue_requests(self) -> None:
+        now = time.monotonic()
+        for connection in [key for key, deadline in self.request_deadlines.items() if deadline < now]:
+            connection.transport.abort()
+
+    def abort_connections(self) -> None:
+        for connection in [*self.streams, *self.request_deadlines]:
+            connection.transport.abort()
+
+
+class Connection(asyncio.Protocol):
+    __slots__ = ("_head", "_http_protocol", "_listener", "_subscriber", "transport")
+
+    def __init__(self, listener: Listener) -> None:
+        self._listener = listener
+        self._head = b""
+        self._subscriber: Subscriber | None = None
+        self._http_protocol: asyncio.Protocol | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        listener = self._listener
+        deadlines = listener.request_deadlines
+        if len(listener.streams) + len(deadlines) >= listener.stream_count_max + REQUEST_RESERVE_COUNT:
+            # Evict the oldest, or idle connections could lock every new subscriber out.
+            oldest = next(iter(deadlines))
+            del deadlines[oldest]
+            oldest.transport.abort()
+        deadlines[self] = time.monotonic() + REQUEST_HEAD_TIMEOUT_S
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._listener.request_deadlines.pop(self, None)
+        self._listener.streams.discard(self)
+        if self._subscriber is not None:
+            self._listener.fanout.remove_subscriber(self._subscriber)
+            self._subscriber = None
+        elif self._http_protocol is not None:
+            self._http_protocol.connection_lost(exc)
+
+    def pause_writing(self) -> None:
+        if self._subscriber is not None:
+            self._listener.fanout.remove_subscriber(self._subscriber)
+        elif self._http_protocol is not None:
+            self._http_protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        if self._subscriber is not None:
+            self._write(self._listener.fanout.add_subscriber(self._subscriber))
+        elif self._http_protocol is not None:
+            self._http_protocol.resume_writing()
+
+    def data_received(self, data: bytes) -> None:
+        if self._http_protocol is not None:
+            self._http_protocol.data_received(data)
+        elif self._subscriber is not None:
+            self.transport.abort()
+        elif not self.transport.is_closing():
+            self._head += data
+            if self._head.find(b"\r\n\r\n", 0, REQUEST_HEAD_BYTES_MAX) >= 0:
+                self._route_request()
+            elif len(self._head) >= REQUEST_HEAD_BYTES_MAX:
+                message = f"the request head exceeds {REQUEST_HEAD_BYTES_MAX} bytes"
+                self._reject_request(HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE, message)
+
+    def _route_request(self) -> None:
+        head, self._head = self._head, b""
+        if match := _STREAM_REQUEST.match(head):
+            self._start_stream((match[1] or b"").decode())
+            return
+        self._listener.request_deadlines[self] = time.monotonic() + REQUEST_TIMEOUT_S
+        self._http_protocol = self._listener.create_http_protocol()
+        self._http_protocol.connection_made(self.transport)
+        self._http_protocol.data_received(head)
+
+    def _start_stream(self, query: str) -> None:
+        listener = self._listener
+        if len(listener.streams) >= listener.stream_count_max:
+            self._reject_request(HTTPStatus.SERVICE_UNAVAILABLE, "the gateway is at its connection limit")
+            return
+        try:
+            self._subscriber = Subscriber(self._write, *parse_stream_query(query))
+        except ValueError as error:
+            self._reject_request(HTTPStatus.BAD_REQUEST, str(error))
+            return
+        del listener.request_deadlines[self]
+        listener.streams.add(self)
+        stream_socket = self.transport.get_extra_info("socket")
+        stream_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
+        self.transport.set_write_buffer_limits(high=1, low=0)
+        self._write(
+            _STREAM_HEAD + listener.encode_heartbeat() + listener.fanout.add_subscriber(self._subscriber)
+        )
+
+    def _write(self, data: bytes) -> None:
+        # uvloop raises on a write between the close of a transport and its `connection_lost`.
+        if not self.transport.is_closing():
+            self.transport.write(data)
+
+    def _reject_request(self, status: HTTPStatus, message: str) -> None:
+        head = f"HTTP/1.1 {status} {status.phrase}\r\nContent-Type: text/plain\r\n"
+        self._write(head.encode() + _COMMON_HEADERS + f"{message}\n".encode())
+        self.transport.close()

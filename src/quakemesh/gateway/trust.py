@@ -1,0 +1,75 @@
+"""What a subscriber has verified about the network: its key, the members' keys and the chain of epochs."""
+
+import logging
+import re
+
+from quakemesh.errors import InputError, VerificationError
+from quakemesh.gateway.feed import EpochsUpdate, KeysUpdate, PublishUpdate
+from quakemesh.protocol.alerts import Certificate, EpochChange
+from quakemesh.protocol.certificates import EpochChain, verify_certificate
+from quakemesh.protocol.key_directory import KeyDirectory
+
+_logger = logging.getLogger(__name__)
+
+_NETWORK_KEY_PATTERN = re.compile(r"\s*[0-9a-fA-F]{64}\s*", re.ASCII)
+
+
+class NetworkKeyError(VerificationError):
+    """A gateway belongs to another network."""
+
+
+class TrustStore:
+    """Without `network_key` (hexadecimal), the key that signed the first directory is pinned."""
+
+    def __init__(self, network_key: str | None, on_update: PublishUpdate = lambda _update: None) -> None:
+        if network_key is not None and not _NETWORK_KEY_PATTERN.fullmatch(network_key):
+            raise InputError(f"network key {network_key!r}: expected 64 hexadecimal digits")
+        self._network_key = None if network_key is None else bytes.fromhex(network_key)
+        self._on_update = on_update
+        self._directory: KeyDirectory | None = None
+        self._chain: EpochChain | None = None
+
+    @property
+    def roster_version(self) -> int:
+        """-1 before the first directory."""
+        return self._directory.roster_version if self._directory else -1
+
+    @property
+    def epoch_number(self) -> int:
+        return self._chain.current.number if self._chain else -1
+
+    def get_node_id(self, node_index: int) -> str:
+        assert self._directory is not None
+        return self._directory.get_node_id(node_index)
+
+    def load_directory(self, signed_directory: bytes, offered_key: bytes) -> None:
+        """Adopt the directory if it is newer. `offered_key` is the network key according to the gateway."""
+        if self._network_key not in (None, offered_key):
+            raise NetworkKeyError(f"the gateway has network key {offered_key.hex()}, not the pinned one")
+        directory = KeyDirectory.from_bytes(signed_directory, offered_key)
+        if self._network_key is None:
+            self._network_key = offered_key
+            _logger.warning("no network key was given; pinned %s on first use", offered_key.hex())
+        if directory.roster_version <= self.roster_version:
+            return
+        self._directory = directory
+        if self._chain is None or self._chain.keys.initial_epoch != directory.initial_epoch:
+            self._chain = EpochChain(directory)
+        # Changes that were already verified stay valid even if one of their voters is now revoked.
+        self._chain.keys = directory
+        self._on_update(
+            KeysUpdate(offered_key, directory.roster_version, directory.node_ids, signed_directory)
+        )
+
+    def add_epoch_changes(self, changes: list[EpochChange]) -> None:
+        assert self._chain is not None
+        try:
+            for change in changes:
+                self._chain.add_change(change)
+        finally:
+            self._on_update(EpochsUpdate(tuple(self._chain.changes)))
+
+    def verify_certificate(self, certificate: Certificate) -> None:
+        if self._chain is None:
+            raise VerificationError("an alert arrived before the key directory")
+        verify_certificate(self._chain, certificate)

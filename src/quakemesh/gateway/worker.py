@@ -1,0 +1,117 @@
+"""One event loop's share of the subscribers."""
+
+import asyncio
+import resource
+import socket
+import ssl
+import time
+from collections.abc import Callable
+
+from aiohttp import web
+
+from quakemesh.errors import InputError
+from quakemesh.gateway.api import HEARTBEAT_INTERVAL_S, Heartbeat
+from quakemesh.gateway.config import GatewayConfig, TlsConfig
+from quakemesh.gateway.fanout import Fanout
+from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, Update
+from quakemesh.gateway.frames import AlertFrames, encode_heartbeat
+from quakemesh.gateway.listener import REQUEST_HEAD_TIMEOUT_S, REQUEST_RESERVE_COUNT, Listener
+from quakemesh.gateway.routes import build_application
+from quakemesh.mesh.effects import Delivery
+
+LISTEN_BACKLOG = 65535
+"""The kernel lowers it to net.core.somaxconn."""
+
+_RESERVED_FILE_COUNT = 128
+
+
+def load_tls_context(config: TlsConfig) -> ssl.SSLContext:
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(config.certificate_file, config.key_file)
+    except OSError as error:
+        raise InputError(f"{config.certificate_file}, {config.key_file}: {error.strerror}") from error
+    return context
+
+
+def raise_open_file_limit(file_count: int) -> int:
+    """Raise the soft limit toward `file_count`, as far as the hard limit allows, and return the result."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if hard_limit != resource.RLIM_INFINITY:
+        file_count = min(file_count, hard_limit)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, file_count), hard_limit))
+    return file_count
+
+
+class Worker:
+    def __init__(
+        self,
+        config: GatewayConfig,
+        server_socket: socket.socket,
+        get_wall_time: Callable[[], float] = time.time,
+    ) -> None:
+        self._config = config
+        self._server_socket = server_socket
+        self._get_wall_time = get_wall_time
+        self._state = FeedState()
+        self._fanout = Fanout(get_wall_time, self._encode_heartbeat)
+        self._announced_status = self._get_status()
+
+    def publish_update(self, update: Update) -> None:
+        self._state.apply_update(update)
+        if isinstance(update, Delivery):
+            self._fanout.queue_alert(AlertFrames(update, self._state.get_node_id))
+        self._announce_status_change()
+
+    async def run(self, on_ready: Callable[[], None]) -> None:
+        """Serve until cancelled."""
+        config = self._config
+        overhead_count = REQUEST_RESERVE_COUNT + _RESERVED_FILE_COUNT
+        file_count = raise_open_file_limit(config.worker_connection_count_max + overhead_count)
+        application = build_application(self._state, lambda: len(listener.streams))
+        # No access log: a gateway keeps no record of who connects.
+        runner = web.AppRunner(application, access_log=None, shutdown_timeout=1.0)
+        await runner.setup()
+        assert runner.server is not None
+        listener: Listener = Listener(
+            self._fanout, self._encode_heartbeat, runner.server, file_count - overhead_count
+        )
+        server = await asyncio.get_running_loop().create_server(
+            listener.create_protocol,
+            sock=self._server_socket,
+            backlog=LISTEN_BACKLOG,
+            ssl=load_tls_context(config.tls) if config.tls else None,
+            ssl_handshake_timeout=REQUEST_HEAD_TIMEOUT_S if config.tls else None,
+        )
+        try:
+            on_ready()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._fanout.run())
+                tasks.create_task(self._send_heartbeats())
+                tasks.create_task(self._check_timeouts(listener))
+        finally:
+            server.close()
+            listener.abort_connections()
+            await runner.cleanup()
+
+    async def _send_heartbeats(self) -> None:
+        while True:
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            self._fanout.queue_heartbeat()
+
+    async def _check_timeouts(self, listener: Listener) -> None:
+        while True:
+            await asyncio.sleep(STATUS_INTERVAL_S)
+            listener.abort_overdue_requests()
+            self._announce_status_change()
+
+    def _get_status(self) -> tuple[bool, int, int]:
+        return self._state.can_warn, self._state.roster_version, self._state.epoch_number
+
+    def _announce_status_change(self) -> None:
+        if (status := self._get_status()) != self._announced_status:
+            self._announced_status = status
+            self._fanout.queue_heartbeat()
+
+    def _encode_heartbeat(self) -> bytes:
+        return encode_heartbeat(Heartbeat(round(self._get_wall_time(), 3), *self._get_status()))
