@@ -1,0 +1,162 @@
+"""Copies the node's log to the catalog. See `quakemesh.protocol.upload` for the protocol."""
+
+import asyncio
+import contextlib
+import http.client
+import logging
+import random
+import threading
+import time
+import urllib.error
+import urllib.request
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass
+
+import msgspec
+from nacl.signing import SigningKey
+
+from quakemesh.errors import InputError, VerificationError
+from quakemesh.node.environment import PostRequest
+from quakemesh.node.pick_log import Batch
+from quakemesh.node.recorder import Recorder
+from quakemesh.protocol.upload import (
+    EPOCH_CHANGE_COUNT_MAX,
+    HEALTH_INTERVAL_S,
+    UPLOAD_PATH,
+    Health,
+    Receipt,
+    Upload,
+    decode_receipt,
+    encode_upload,
+)
+
+_REQUEST_TIMEOUT_S = 15.0
+_RECEIPT_BYTES_MAX = 4096
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class UploadSchedule:
+    """Every delay is random, because a quake or the end of a power cut synchronizes thousands of nodes."""
+
+    pick_delay_s: float = 1.0
+    """A new entry is uploaded after 1 to 3 times this delay, when the live alert has left."""
+    retry_delay_s_min: float = 4.0
+    retry_delay_s_max: float = 30.0
+    health_interval_s: float = HEALTH_INTERVAL_S
+
+    def draw_pick_delay(self) -> float:
+        return self.pick_delay_s * random.uniform(1, 3)
+
+    def draw_idle_delay(self) -> float:
+        return self.health_interval_s * random.uniform(0.6, 0.95)
+
+    def draw_retry_delay(self, outage_s: float, retry_after_s: float) -> float:
+        """The delay grows with the outage and honors the catalog's Retry-After, up to `retry_delay_s_max`."""
+        backoff_s = min(self.retry_delay_s_max, self.retry_delay_s_min + outage_s / 30)
+        return max(backoff_s * random.uniform(0.5, 1), min(self.retry_delay_s_max, retry_after_s))
+
+
+_DEFAULT_SCHEDULE = UploadSchedule()
+
+
+def post_request(url: str, body: bytes) -> bytes:
+    """Return the response body, or raise OSError. Like the mesh, uploads bypass any configured proxy."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    request = urllib.request.Request(url, body, {"Content-Type": "application/octet-stream"})
+    try:
+        with opener.open(request, timeout=_REQUEST_TIMEOUT_S) as response:
+            return bytes(response.read(_RECEIPT_BYTES_MAX))
+    except urllib.error.HTTPError as error:
+        error.close()
+        raise
+    except (http.client.HTTPException, ValueError) as error:
+        raise OSError(f"invalid URL or HTTP response: {error!r}") from error
+
+
+async def run_forwarder(
+    recorder: Recorder,
+    catalog_url: str,
+    node_index: int,
+    key: SigningKey,
+    wrap_post: Callable[[PostRequest], PostRequest] = lambda post: post,
+    get_health: Callable[[], Health] | None = None,
+    schedule: UploadSchedule = _DEFAULT_SCHEDULE,
+) -> None:
+    """Upload new entries, backlog and health reports until cancelled."""
+    if not catalog_url.startswith(("http://", "https://")):
+        raise InputError(f"catalog_url is {catalog_url!r}; expected it to start with http:// or https://")
+    url = catalog_url.rstrip("/") + UPLOAD_PATH
+    post = wrap_post(post_request)
+    receipt = await recorder.read_receipt()
+    if await recorder.count_backlog():
+        recorder.entry_saved.set()
+    await _wait_for_entry(recorder, random.uniform(0, schedule.health_interval_s / 10))
+    outage_start: float | None = None
+    while True:
+        if recorder.entry_saved.is_set():
+            await asyncio.sleep(schedule.draw_pick_delay())
+            recorder.entry_saved.clear()
+        batch = await recorder.read_batch(receipt.cursor.entry_id)
+        upload = _build_upload(recorder, receipt, batch, get_health() if get_health else Health())
+        try:
+            response = await _post_in_thread(post, url, encode_upload(key, node_index, upload))
+            receipt = _decode_next_receipt(response, receipt)
+        except (OSError, VerificationError) as error:
+            if outage_start is None:
+                outage_start = time.monotonic()
+                logger.warning("upload to %s failed and will be retried: %s", url, error)
+            outage_s = time.monotonic() - outage_start
+            await asyncio.sleep(schedule.draw_retry_delay(outage_s, _get_retry_after(error)))
+            continue
+        outage_start = None
+        await recorder.save_receipt(receipt)
+        if receipt.cursor.entry_id == batch.last_entry_id and not batch.remaining_count:
+            await _wait_for_entry(recorder, schedule.draw_idle_delay())
+
+
+def _build_upload(recorder: Recorder, receipt: Receipt, batch: Batch, health: Health) -> Upload:
+    changes = [change for change in recorder.epoch_changes if change.successor.number > receipt.epoch_number]
+    return Upload(
+        receipt.cursor,
+        batch.last_entry_id,
+        batch.picks,
+        batch.certificates,
+        tuple(changes[:EPOCH_CHANGE_COUNT_MAX]),
+        msgspec.structs.replace(health, is_disk_ok=recorder.is_disk_ok, backlog_count=batch.remaining_count),
+    )
+
+
+def _decode_next_receipt(response: bytes, previous: Receipt) -> Receipt:
+    receipt = decode_receipt(response)
+    if (receipt.cursor, receipt.epoch_number) == (previous.cursor, previous.epoch_number):
+        raise OSError("the catalog did not advance the cursor")
+    return receipt
+
+
+def _get_retry_after(error: Exception) -> float:
+    value = error.headers.get("Retry-After", "") if isinstance(error, urllib.error.HTTPError) else ""
+    return float(value) if value.isdecimal() else 0.0
+
+
+async def _wait_for_entry(recorder: Recorder, timeout_s: float) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            await recorder.entry_saved.wait()
+
+
+async def _post_in_thread(post: PostRequest, url: str, body: bytes) -> bytes:
+    # An executor's threads are joined at exit, so an unresponsive catalog would delay the node's shutdown.
+    future: Future[bytes] = Future()
+
+    def run_request() -> None:
+        try:
+            future.set_result(post(url, body))
+        except Exception as error:
+            future.set_exception(error)
+
+    future.set_running_or_notify_cancel()
+    threading.Thread(target=run_request, name="upload", daemon=True).start()
+    return await asyncio.wrap_future(future)

@@ -1,0 +1,108 @@
+"""The upload protocol, by which a node copies its log to the catalog over HTTP.
+
+The catalog stores one `Cursor` per node, in the same transaction as the records. An upload names the
+cursor that it continues, and is applied only if that is still the catalog's cursor. Every receipt returns
+the catalog's cursor, and the node sends whatever follows it in its log: everything, if the entry is not
+there. This one compare-and-swap handles lost receipts, replayed uploads, a node with an old or empty disk
+and a catalog restored from a backup, without a clock.
+"""
+
+import hashlib
+import struct
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+from nacl.signing import SigningKey
+
+from quakemesh.errors import VerificationError
+from quakemesh.protocol.alerts import Certificate, EpochChange
+from quakemesh.protocol.key_directory import KeySource
+from quakemesh.protocol.keys import SIGNATURE_BYTES, sign_value, verify_value
+from quakemesh.protocol.picks import Pick, SafeInteger, TimeMs
+
+UPLOAD_PATH = "/v1/uploads"
+UPLOAD_BYTES_MAX = 512 * 1024
+RECORD_COUNT_MAX = 256
+EPOCH_CHANGE_COUNT_MAX = 16
+HEALTH_INTERVAL_S = 300.0
+"""The longest time between two uploads of a node that can reach the catalog."""
+
+_HEADER = struct.Struct(f">I{SIGNATURE_BYTES}s")  # node_index, signature
+_MessageT = TypeVar("_MessageT")
+
+
+class Health(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A node's report on itself. None means unknown."""
+
+    clock_offset_s: Annotated[float, msgspec.Meta(ge=-1e12, le=1e12)] | None = None
+    sensor_state: Literal["ok", "stalled", "absent"] | None = None
+    reachable_peer_count: SafeInteger | None = None
+    is_committee_reachable: bool | None = None
+    roster_version: SafeInteger | None = None
+    is_disk_ok: bool | None = None
+    backlog_count: SafeInteger | None = None
+
+
+class Cursor(msgspec.Struct, frozen=True, array_like=True):
+    """The number of uploads applied, and the ID of the last log entry in them."""
+
+    upload_count: SafeInteger = 0
+    entry_id: SafeInteger | None = None
+
+
+class Upload(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The log entries after `cursor.entry_id`, up to and including `last_entry_id`."""
+
+    cursor: Cursor
+    last_entry_id: SafeInteger | None
+    picks: Annotated[tuple[Pick, ...], msgspec.Meta(max_length=RECORD_COUNT_MAX)] = ()
+    certificates: Annotated[tuple[Certificate, ...], msgspec.Meta(max_length=RECORD_COUNT_MAX)] = ()
+    epoch_changes: Annotated[tuple[EpochChange, ...], msgspec.Meta(max_length=EPOCH_CHANGE_COUNT_MAX)] = ()
+    health: Health | None = None
+
+
+class Receipt(msgspec.Struct, frozen=True):
+    """The catalog's committed state: the node's cursor and the latest epoch. `time_ms` is on its clock."""
+
+    cursor: Cursor
+    epoch_number: SafeInteger
+    time_ms: TimeMs
+
+
+INITIAL_RECEIPT = Receipt(Cursor(), 0, 0)
+
+
+def encode_upload(key: SigningKey, node_index: int, upload: Upload) -> bytes:
+    return sign_payload(key, node_index, msgspec.msgpack.encode(upload))
+
+
+def sign_payload(key: SigningKey, node_index: int, payload: bytes) -> bytes:
+    signature = sign_value(key, "upload", (node_index, hashlib.blake2b(payload).digest()))
+    return _HEADER.pack(node_index, signature) + payload
+
+
+def decode_upload(keys: KeySource, body: bytes) -> tuple[int, Upload]:
+    """Return the sender's node index and its upload, or raise VerificationError.
+
+    The payload is parsed only after its signature is verified. The records in it are not verified here.
+    """
+    if not _HEADER.size < len(body) <= UPLOAD_BYTES_MAX:
+        raise VerificationError(
+            f"upload of {len(body)} bytes; expected {_HEADER.size + 1} to {UPLOAD_BYTES_MAX}"
+        )
+    node_index, signature = _HEADER.unpack_from(body)
+    payload = body[_HEADER.size :]
+    digest = hashlib.blake2b(payload).digest()
+    verify_value(keys.get_public_key(node_index), "upload", (node_index, digest), signature)
+    return node_index, _decode_message(payload, Upload)
+
+
+def decode_receipt(body: bytes) -> Receipt:
+    return _decode_message(body, Receipt)
+
+
+def _decode_message(data: bytes, message_type: type[_MessageT]) -> _MessageT:
+    try:
+        return msgspec.msgpack.decode(data, type=message_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise VerificationError(f"malformed {message_type.__name__.lower()}: {error}") from error
