@@ -1,0 +1,174 @@
+"""CSV tables as people and spreadsheets save them. Every CSV format is read and written through this module.
+
+The header row is found by its column names, which also identifies the separator. Letter case, column order,
+extra columns, padding, empty rows and title rows above the header do not matter.
+"""
+
+import csv
+import math
+import re
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from itertools import islice
+from pathlib import Path
+
+from quakemesh.errors import InputError
+from quakemesh.formats.timestamps import parse_time
+
+HEADER_ROW_NUMBER_MAX = 50
+
+_SEPARATORS = ",;\t|"
+_FORMULA_PREFIXES = ("=", "+", "-", "@", "'")
+_GROUPED_NUMBER = re.compile(
+    r"[+-]?[1-9]\d{0,2}(?P<mark>[.,'\s])\d{3}((?P=mark)\d{3})*((?!(?P=mark))[.,]\d+)?"
+)
+
+
+@dataclass
+class _Table:
+    path: Path
+    separator: str
+    header_row_number: int
+    column_indexes: dict[str, int]
+    column_count: int
+    decimal_mark: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class TableRow:
+    """One data row. Each getter raises an `InputError` that names the file, row, column and value."""
+
+    _table: _Table
+    row_number: int
+    _cells: list[str]
+
+    def build_error(self, cause: str) -> InputError:
+        return InputError(f"{self._table.path}, row {self.row_number}: {cause}")
+
+    def get_optional_text(self, column: str) -> str:
+        """Return the cell's text, or "" if the cell is empty or the file has no such column."""
+        index = self._table.column_indexes.get(column, len(self._cells))
+        text = self._cells[index] if index < len(self._cells) else ""
+        return text[1:] if text.startswith("'") and text.startswith(_FORMULA_PREFIXES, 1) else text
+
+    def get_text(self, column: str) -> str:
+        text = self.get_optional_text(column)
+        if not text:
+            raise self.build_error(f"{column} is empty")
+        return text
+
+    def get_float(self, column: str, minimum: float, maximum: float) -> float:
+        text = self.get_text(column).replace("\N{MINUS SIGN}", "-")
+        grouped = _GROUPED_NUMBER.fullmatch(text)
+        if grouped and max(-minimum, maximum) >= 1000 and self._is_thousands_mark(column, grouped["mark"]):
+            text = text.replace(grouped["mark"], "")
+        elif not grouped and ("," in text or "." in text):
+            self._table.decimal_mark = "," if "," in text else "."
+        return self._parse_number(column, text, minimum, maximum)
+
+    def get_integer(self, column: str, minimum: int, maximum: int) -> int:
+        """Return a whole number. The bounds must lie within ±2^53, where floats are exact."""
+        text = self.get_text(column)
+        if grouped := _GROUPED_NUMBER.fullmatch(text):
+            text = text.replace(grouped["mark"], "")
+        value = self._parse_number(column, text, minimum, maximum)
+        # Spreadsheets save long integers as 1.23457E+15, which has lost digits.
+        if not value.is_integer() or "e" in text.lower():
+            raise self.build_error(f"{column} {text!r} is not an integer written with all its digits")
+        return int(value)
+
+    def get_time(self, column: str) -> float:
+        text = self.get_text(column)
+        try:
+            return parse_time(text)
+        except ValueError as error:
+            raise self.build_error(f"{column} {error}") from None
+
+    def _is_thousands_mark(self, column: str, mark: str) -> bool:
+        """Resolve a number such as 1,234 by the decimal mark of the file's preceding numbers."""
+        text = self.get_text(column)
+        if mark not in ".," or text.count(".") + text.count(",") > 1:
+            return True
+        if mark == "," and self._table.decimal_mark is None:
+            raise self.build_error(f"{column} {text!r} is ambiguous: remove the comma or use a decimal point")
+        return mark != (self._table.decimal_mark or ".")
+
+    def _parse_number(self, column: str, text: str, minimum: float, maximum: float) -> float:
+        try:
+            value = float(text.replace(",", "."))
+        except ValueError:
+            value = math.nan
+        if not minimum <= value <= maximum:
+            cell = self.get_text(column)
+            raise self.build_error(f"{column} {cell!r} is not a number from {minimum} to {maximum}")
+        return value
+
+
+def read_table(path: Path, required_columns: Sequence[str]) -> Iterator[TableRow]:
+    """Yield the data rows of the UTF-8 file `path`. Columns are addressed in lower case with underscores."""
+    try:
+        with path.open(encoding="utf-8-sig", newline="") as lines:
+            yield from _read_rows(_read_header(path, lines, required_columns), lines)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise InputError(f"{path}: the file is not UTF-8 text; save it as CSV UTF-8") from error
+    except csv.Error as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def write_table(path: Path, columns: Sequence[str], rows: Iterable[Sequence[str | float]]) -> None:
+    with path.open("w", encoding="utf-8", newline="") as file:
+        writer = csv.writer(file, lineterminator="\n")
+        writer.writerow(columns)
+        writer.writerows(map(escape_formulas, rows))
+
+
+def escape_formulas(cells: Sequence[str | float]) -> list[str | float]:
+    """Prefix an apostrophe to text that a spreadsheet would evaluate. `TableRow` removes it again."""
+    return [
+        f"'{cell}" if isinstance(cell, str) and cell.startswith(_FORMULA_PREFIXES) else cell for cell in cells
+    ]
+
+
+def _normalize_column_name(cell: str) -> str:
+    return re.sub(r"[\W_]+", "_", cell.casefold()).strip("_")
+
+
+def _read_header(path: Path, lines: Iterator[str], required_columns: Sequence[str]) -> _Table:
+    closest_row_number, closest_missing = 1, list(required_columns)
+    for row_number, line in enumerate(islice(lines, HEADER_ROW_NUMBER_MAX), start=1):
+        for separator in _SEPARATORS:
+            cells = next(csv.reader([line], delimiter=separator, skipinitialspace=True))
+            names = [_normalize_column_name(cell) for cell in cells]
+            missing = [column for column in required_columns if column not in names]
+            if not missing:
+                if repeated := [name for name in names if name and names.count(name) > 1]:
+                    raise InputError(f"{path}, row {row_number}: the header repeats column {repeated[0]}")
+                column_indexes = {name: index for index, name in enumerate(names)}
+                return _Table(path, separator, row_number, column_indexes, len(names))
+            if len(missing) < len(closest_missing):
+                closest_row_number, closest_missing = row_number, missing
+    raise InputError(
+        f"{path}, row {closest_row_number}: the header lacks {', '.join(closest_missing)}; "
+        f"the required columns are {','.join(required_columns)}"
+    )
+
+
+def _read_rows(table: _Table, lines: Iterator[str]) -> Iterator[TableRow]:
+    # Without `strict`, an unclosed quote would silently consume the remaining rows.
+    reader = csv.reader(lines, delimiter=table.separator, skipinitialspace=True, strict=True)
+    row_number = table.header_row_number
+    try:
+        for row_number, padded_cells in enumerate(reader, start=table.header_row_number + 1):
+            cells = [cell.strip() for cell in padded_cells]
+            row = TableRow(table, row_number, cells)
+            if any(cells[table.column_count :]):
+                raise row.build_error(
+                    f"{len(cells)} cells, but the header has {table.column_count}; "
+                    f"quote values that contain {table.separator!r}"
+                )
+            if any(cells):
+                yield row
+    except csv.Error as error:
+        raise InputError(f"{table.path}, row {row_number + 1}: malformed CSV: {error}") from error

@@ -1,0 +1,79 @@
+"""The `[sensor]` table of a node's configuration. Its `kind` selects one of these structs."""
+
+from datetime import datetime
+from ipaddress import IPv4Address
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+SampleRate = Annotated[float, msgspec.Meta(ge=10, le=2000)]
+SeedCode = Annotated[str, msgspec.Meta(pattern=r"^[A-Z0-9]{1,5}\Z")]
+AxisSensitivity = Annotated[float, msgspec.Meta(gt=0, le=1e15)]
+Sensitivity = AxisSensitivity | tuple[AxisSensitivity, AxisSensitivity, AxisSensitivity]
+"""Counts per m/s²: one value for all axes, or east, north and vertical."""
+
+
+class _Sensor(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, tag_field="kind"):
+    pass
+
+
+class StdinConfig(_Sensor, frozen=True, tag="stdin"):
+    """Lines of `east north vertical` or `time east north vertical` on standard input."""
+
+    sample_rate_hz: SampleRate
+    counts_per_m_s2: Sensitivity
+
+
+class MiniseedConfig(_Sensor, frozen=True, tag="miniseed"):
+    """A recording. It keeps its recorded times, and so cannot raise an alert, unless `play_at` is set."""
+
+    file: Path
+    station: str
+    counts_per_m_s2: Sensitivity
+    play_at: Annotated[datetime, msgspec.Meta(tz=True)] | None = None
+
+
+class RaspberryShakeConfig(_Sensor, frozen=True, tag="raspberry-shake"):
+    """The UDP datacast of a Raspberry Shake 4D. Datagrams are accepted only from `shake_address`."""
+
+    shake_address: str
+    counts_per_m_s2: Sensitivity
+    listen_host: str = "0.0.0.0"
+    listen_port: Port = 8888
+    sample_rate_hz: SampleRate = 100.0
+
+    def __post_init__(self) -> None:
+        try:
+            IPv4Address(self.shake_address)
+        except ValueError:
+            raise ValueError(f"shake_address {self.shake_address!r} is not an IPv4 address") from None
+
+
+class OpenEewConfig(_Sensor, frozen=True, tag="openeew"):
+    """One OpenEEW device through an MQTT broker. `sample_rate_hz` applies to messages without `sr`."""
+
+    host: str
+    device_id: str
+    port: Port = 1883
+    topic: Annotated[str, msgspec.Meta(min_length=1)] | None = None
+    username: str | None = None
+    password_file: Path | None = None
+    use_tls: bool = False
+    sample_rate_hz: SampleRate = 31.25
+    vertical_axis: Annotated[str, msgspec.Meta(pattern=r"^[xyz]\Z")] = "x"
+
+
+class SeedLinkConfig(_Sensor, frozen=True, tag="seedlink"):
+    """One accelerometer on a SeedLink 3 server. `selector` is an optional location code and a channel."""
+
+    host: str
+    network: SeedCode
+    station: SeedCode
+    counts_per_m_s2: Sensitivity
+    port: Port = 18000
+    selector: Annotated[str, msgspec.Meta(pattern=r"^([A-Z0-9-]{2})?[A-Z]{2}\?\Z")] = "HN?"
+
+
+SensorConfig = StdinConfig | MiniseedConfig | RaspberryShakeConfig | OpenEewConfig | SeedLinkConfig

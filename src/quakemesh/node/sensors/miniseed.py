@@ -1,0 +1,93 @@
+"""Recorded accelerometer channels from a miniSEED file."""
+
+import asyncio
+import io
+import time
+from collections.abc import AsyncIterator, Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from quakemesh.errors import InputError
+from quakemesh.node.sensors.channels import ChannelAligner, get_axis_index
+from quakemesh.node.sensors.config import MiniseedConfig, Sensitivity
+from quakemesh.node.sensors.extras import require_extra
+from quakemesh.seismology.types import SampleBlock
+
+_PLAYBACK_BLOCK_S = 0.05
+
+
+def decode_traces(data: bytes) -> list[Any]:
+    """Return the ObsPy traces of miniSEED `data` in order of time. Raises `ValueError` if it is malformed."""
+    require_extra("obspy", "seismic")
+    import obspy
+
+    try:
+        return sorted(obspy.read(io.BytesIO(data), format="MSEED"), key=lambda trace: trace.stats.starttime)
+    except Exception as error:  # ObsPy raises the base class for several kinds of malformed input.
+        raise ValueError(f"invalid miniSEED: {error}") from error
+
+
+def align_trace(aligner: ChannelAligner, trace: Any) -> list[SampleBlock]:
+    stats = trace.stats
+    return aligner.add_segment(
+        stats.channel, stats.starttime.timestamp, stats.sampling_rate, trace.data.tolist()
+    )
+
+
+def read_miniseed_blocks(
+    path: Path, station_code: str, counts_per_m_s2: Sensitivity, block_s: float
+) -> list[SampleBlock]:
+    """Return one accelerometer's samples at their recorded times, in blocks of up to `block_s`.
+
+    `station_code` is `STATION` or `NETWORK.STATION`. If the station has several accelerometers, it is
+    `NETWORK.STATION.LOCATION.` followed by the first two letters of the channel, such as `NC.CRH..HN`.
+    """
+    try:
+        traces = decode_traces(path.read_bytes())
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+    except ValueError as error:
+        raise InputError(f"{path}: {error}") from error
+    instruments = sorted(
+        {trace.id[:-1] for trace in traces if get_axis_index(trace.stats.channel) is not None}
+    )
+    matches = [
+        instrument
+        for instrument in instruments
+        if station_code in (instrument, instrument.split(".")[1], instrument.rsplit(".", 2)[0])
+    ]
+    if len(matches) != 1:
+        raise InputError(
+            f"{path}: station {station_code!r} matches {len(matches)} accelerometers; "
+            f"the file has {', '.join(matches or instruments) or 'none'}"
+        )
+    aligner = ChannelAligner(counts_per_m_s2)
+    spans = [span for trace in traces if trace.id[:-1] == matches[0] for span in align_trace(aligner, trace)]
+    if not spans:
+        raise InputError(f"{path}: {matches[0]} has no time span with east, north and vertical channels")
+    return [
+        block for span in spans for block in split_block(span, max(1, round(block_s * span.sample_rate_hz)))
+    ]
+
+
+def split_block(block: SampleBlock, sample_count: int) -> Iterator[SampleBlock]:
+    for index in range(0, len(block.vertical), sample_count):
+        part = slice(index, index + sample_count)
+        start_time = block.start_time + index / block.sample_rate_hz
+        yield SampleBlock(
+            start_time, block.sample_rate_hz, block.east[part], block.north[part], block.vertical[part]
+        )
+
+
+async def stream_miniseed(config: MiniseedConfig) -> AsyncIterator[SampleBlock]:
+    """Yield the recording without pacing, or in real time from `config.play_at`."""
+    blocks = await asyncio.to_thread(
+        read_miniseed_blocks, config.file, config.station, config.counts_per_m_s2, _PLAYBACK_BLOCK_S
+    )
+    shift_s = 0.0 if config.play_at is None else config.play_at.timestamp() - blocks[0].start_time
+    for block in blocks:
+        start_time = block.start_time + shift_s
+        await asyncio.sleep(start_time + len(block.vertical) / block.sample_rate_hz - time.time())
+        yield msgspec.structs.replace(block, start_time=start_time)

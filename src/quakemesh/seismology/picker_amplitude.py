@@ -1,0 +1,58 @@
+"""The amplitude updates that follow a trigger."""
+
+import math
+
+from quakemesh.seismology.picker_onset import measure_frequency_hz
+from quakemesh.seismology.sta_lta import StaLta
+from quakemesh.seismology.types import AmplitudeUpdate
+
+UPDATE_DURATIONS_S = (0.25, 0.5, 1.0, 2.0, 3.0)
+"""An update is always emitted at these times after the onset."""
+
+LATE_UPDATE_GROWTH = 1.5
+"""After those, the peak is checked once a second and reported if it has grown by this factor."""
+
+TRACKING_DURATION_S = 25
+
+_CHECK_DURATIONS_S = (*UPDATE_DURATIONS_S, *range(int(UPDATE_DURATIONS_S[-1]) + 1, TRACKING_DURATION_S + 1))
+
+
+class AmplitudeTracker:
+    """Follows one trigger. Call `measure_update` when the `StaLta.sample_count` reaches `due_count`."""
+
+    def __init__(self, sta_lta: StaLta, sample_rate_hz: float, arrival_time: float, onset_count: int) -> None:
+        """`onset_count` is the number of samples that precede the onset."""
+        self._sta_lta = sta_lta
+        self._sample_rate_hz = sample_rate_hz
+        self._arrival_time = arrival_time
+        self._onset_count = onset_count
+        self._amplitudes: list[float] = []
+        self._reported_peak = 0.0
+        self._durations_s = iter(_CHECK_DURATIONS_S)
+        self._duration_s = 0.0
+        self.due_count = 0
+        self.is_finished = False
+        self._schedule_check()
+
+    def measure_update(self) -> AmplitudeUpdate | None:
+        new_count = self.due_count - self._onset_count - len(self._amplitudes)
+        samples = self._sta_lta.get_filtered(new_count)
+        self._amplitudes += [max(abs(east), abs(north), abs(vertical)) for east, north, vertical in samples]
+        self._amplitudes += [0.0] * (new_count - len(samples))
+        peak, duration_s = max(self._amplitudes), self._duration_s
+        self._schedule_check()
+        if duration_s > UPDATE_DURATIONS_S[-1] and peak < LATE_UPDATE_GROWTH * self._reported_peak:
+            return None
+        self._reported_peak = peak
+        recent_peak = max(self._amplitudes[len(self._amplitudes) * 2 // 3 :])
+        frequency_hz = measure_frequency_hz(samples, self._sample_rate_hz)
+        return AmplitudeUpdate(self._arrival_time, duration_s, peak, recent_peak, frequency_hz)
+
+    def _schedule_check(self) -> None:
+        """Skip the durations that had already elapsed when an emergent onset was detected."""
+        for duration_s in self._durations_s:
+            self._duration_s = float(duration_s)
+            self.due_count = self._onset_count + math.ceil(duration_s * self._sample_rate_hz)
+            if self.due_count > self._sta_lta.sample_count:
+                return
+        self.is_finished = True

@@ -1,0 +1,83 @@
+"""Measurements that the picker makes on the samples around a threshold crossing."""
+
+import math
+from collections.abc import Sequence
+from itertools import accumulate, chain
+from statistics import fmean, median
+
+from quakemesh.seismology.sta_lta import Vector, compute_energy
+
+# A median of this many samples ignores one spike.
+_SEGMENT_LENGTH_MIN = 3
+_SPIKE_COUNT_MAX = 2
+
+
+def measure_peak(samples: Sequence[Vector]) -> float:
+    """Return the largest absolute value on any axis: usually the vertical in P and a horizontal in S."""
+    return max(map(abs, chain.from_iterable(samples)), default=0.0)
+
+
+def measure_deglitched_energy(raw_samples: Sequence[Vector], recent_count: int) -> float:
+    """Return the mean energy of the last `recent_count` samples that one step and two spikes cannot explain.
+
+    Ground motion oscillates, so most of its energy remains. An electrical glitch or a sudden tilt leaves
+    only the background noise. The samples are unfiltered, since a high-pass spreads a glitch over time.
+    """
+    if len(raw_samples) < 2 * _SEGMENT_LENGTH_MIN:
+        return 0.0
+    step_index = _find_step_index(raw_samples)
+    energies = []
+    for segment in (raw_samples[:step_index], raw_samples[step_index:]):
+        level = [median(axis) for axis in zip(*segment, strict=True)]
+        energies += [math.dist(sample, level) ** 2 for sample in segment]
+    return fmean(sorted(energies[-recent_count:])[:-_SPIKE_COUNT_MAX])
+
+
+def find_onset_index(samples: Sequence[Vector], background_energy: float, index_max: int) -> int:
+    """Return the most likely index, up to `index_max`, at which the energy rose above `background_energy`.
+
+    This is the variance change point of Gaussian samples, as in an AIC picker with a known noise level.
+    """
+    best_index, best_likelihood = index_max, 0.0
+    energy_sums = accumulate(map(compute_energy, reversed(samples)))
+    for length, energy_sum in enumerate(energy_sums, start=1):
+        index = len(samples) - length
+        ratio = energy_sum / (length * background_energy)
+        if index <= index_max and ratio > 1:
+            likelihood = length * (ratio - 1 - math.log(ratio))
+            if likelihood > best_likelihood:
+                best_index, best_likelihood = index, likelihood
+    return best_index
+
+
+def measure_frequency_hz(samples: Sequence[Vector], sample_rate_hz: float) -> float:
+    """Return the dominant frequency of `samples`, or 0 if they are too few or do not oscillate.
+
+    A sinusoid satisfies x[i-1] + x[i+1] = 2 cos(ω) x[i]. Fitting that needs only a fraction of a cycle.
+    """
+    product_sum = energy_sum = 0.0
+    for axis in zip(*samples, strict=True):
+        for before, value, after in zip(axis, axis[1:], axis[2:], strict=False):
+            product_sum += value * (before + after)
+            energy_sum += value * value
+    if abs(product_sum) >= 2 * energy_sum:
+        return 0.0
+    return math.acos(product_sum / (2 * energy_sum)) * sample_rate_hz / math.tau
+
+
+def is_mostly_vertical(samples: Sequence[Vector]) -> bool:
+    """Return whether the vertical axis has more than an equal share of the energy, as in a P wave."""
+    return 3 * sum(vertical**2 for _, _, vertical in samples) > sum(map(compute_energy, samples))
+
+
+def _find_step_index(samples: Sequence[Vector]) -> int:
+    """Return the least-squares split of `samples` into two constant levels."""
+    count = len(samples)
+    sums = list(zip(*map(accumulate, zip(*samples, strict=True)), strict=True))
+    east_mean, north_mean, vertical_mean = (total / count for total in sums[-1])
+
+    def compute_explained_energy(index: int) -> float:
+        expected_sum = (index * east_mean, index * north_mean, index * vertical_mean)
+        return math.dist(sums[index - 1], expected_sum) ** 2 / (index * (count - index))
+
+    return max(range(_SEGMENT_LENGTH_MIN, count - _SEGMENT_LENGTH_MIN + 1), key=compute_explained_energy)
