@@ -2,13 +2,11 @@
 
 import asyncio
 import contextlib
-import http.client
 import logging
 import random
 import threading
 import time
 import urllib.error
-import urllib.request
 from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass
@@ -18,6 +16,7 @@ from nacl.signing import SigningKey
 
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.node.environment import PostRequest
+from quakemesh.node.http_client import send_request
 from quakemesh.node.pick_log import Batch
 from quakemesh.node.recorder import Recorder
 from quakemesh.protocol.upload import (
@@ -31,7 +30,6 @@ from quakemesh.protocol.upload import (
     encode_upload,
 )
 
-_REQUEST_TIMEOUT_S = 15.0
 _RECEIPT_BYTES_MAX = 4096
 
 logger = logging.getLogger(__name__)
@@ -63,17 +61,7 @@ _DEFAULT_SCHEDULE = UploadSchedule()
 
 
 def post_request(url: str, body: bytes) -> bytes:
-    """Return the response body, or raise OSError. Like the mesh, uploads bypass any configured proxy."""
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    request = urllib.request.Request(url, body, {"Content-Type": "application/octet-stream"})
-    try:
-        with opener.open(request, timeout=_REQUEST_TIMEOUT_S) as response:
-            return bytes(response.read(_RECEIPT_BYTES_MAX))
-    except urllib.error.HTTPError as error:
-        error.close()
-        raise
-    except (http.client.HTTPException, ValueError) as error:
-        raise OSError(f"invalid URL or HTTP response: {error!r}") from error
+    return send_request(url, body, {"Content-Type": "application/octet-stream"}, _RECEIPT_BYTES_MAX)
 
 
 async def run_forwarder(

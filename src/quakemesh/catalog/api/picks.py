@@ -1,0 +1,91 @@
+"""GET /v1/picks, for operators only: pick times show when a household is active and where it is."""
+
+import csv
+import dataclasses
+import io
+from collections.abc import Iterable, Sequence
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+
+from quakemesh.catalog.api.events import require_event
+from quakemesh.catalog.api.parameters import Parameters, Timestamp, parse_parameters
+from quakemesh.catalog.context import CATALOG, Catalog
+from quakemesh.catalog.operators import require_operator
+from quakemesh.catalog.pick_store import PICK_PAGE_SIZE_MAX, PickQuery, StoredPick, select_picks
+from quakemesh.formats.csv_table import escape_formulas
+from quakemesh.formats.picks_csv import PICK_COLUMNS, PickRow, format_pick
+from quakemesh.protocol.alerts import EventId
+from quakemesh.protocol.picks import SafeInteger
+
+routes = web.RouteTableDef()
+
+
+class _FilterParameters(Parameters, frozen=True):
+    start_time: Timestamp | None = None
+    end_time: Timestamp | None = None
+    node_id: str | None = None
+    event_id: EventId | None = None
+    conflicting: bool = False
+
+
+class _PageParameters(_FilterParameters, frozen=True):
+    after: SafeInteger = 0
+    limit: Annotated[int, msgspec.Meta(ge=1, le=PICK_PAGE_SIZE_MAX)] = 1000
+
+
+@routes.get("/v1/picks")
+async def list_picks(request: web.Request) -> web.Response:
+    await require_operator(request)
+    catalog, parameters = request.app[CATALOG], parse_parameters(request, _PageParameters)
+    query = await _build_query(catalog, parameters, parameters.after, parameters.limit)
+    picks = await catalog.read(select_picks, query)
+    records = [dict(zip(PICK_COLUMNS, _format_cells(catalog, pick), strict=True)) for pick in picks]
+    next_after = picks[-1].pick_id if len(picks) == query.limit else None
+    return web.json_response({"picks": records, "next_after": next_after})
+
+
+@routes.get("/v1/picks.csv", allow_head=False)
+async def export_picks(request: web.Request) -> web.StreamResponse:
+    """Stream every matching pick as a picks file, which `quakemesh replay` reads."""
+    await require_operator(request)
+    catalog = request.app[CATALOG]
+    query = await _build_query(catalog, parse_parameters(request, _FilterParameters), 0, PICK_PAGE_SIZE_MAX)
+    response = web.StreamResponse(headers={"Content-Type": "text/csv; charset=utf-8"})
+    await response.prepare(request)
+    await response.write(_encode_rows([PICK_COLUMNS]))
+    while picks := await catalog.read(select_picks, query):
+        await response.write(_encode_rows(_format_cells(catalog, pick) for pick in picks))
+        query = dataclasses.replace(query, after=picks[-1].pick_id)
+    return response
+
+
+async def _build_query(catalog: Catalog, parameters: _FilterParameters, after: int, limit: int) -> PickQuery:
+    node_id, event_id = parameters.node_id, parameters.event_id
+    node_index = None if node_id is None else catalog.roster.find_index_by_id(node_id)
+    if node_id is not None and node_index is None:
+        raise web.HTTPNotFound(text=f"node_id {node_id!r} is not in the roster")
+    if event_id is not None:
+        if parameters.conflicting:
+            raise web.HTTPBadRequest(text="event_id cannot be combined with conflicting")
+        await require_event(catalog, event_id)
+    start_time_ms, end_time_ms = (
+        None if bound is None else round(bound * 1000)
+        for bound in (parameters.start_time, parameters.end_time)
+    )
+    return PickQuery(after, start_time_ms, end_time_ms, node_index, event_id, limit, parameters.conflicting)
+
+
+def _format_cells(catalog: Catalog, stored: StoredPick) -> Sequence[str | float]:
+    pick, node_id = stored.pick, catalog.get_node_id(stored.pick.node_index)
+    received_time = stored.received_time_ms / 1000
+    return format_pick(
+        PickRow(node_id, pick.sequence, pick.arrival_time, pick.peak_amplitude, pick.quality, received_time)
+    )
+
+
+def _encode_rows(rows: Iterable[Sequence[str | float]]) -> bytes:
+    text = io.StringIO()
+    csv.writer(text, lineterminator="\n").writerows(map(escape_formulas, rows))
+    return text.getvalue().encode()

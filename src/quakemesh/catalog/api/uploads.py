@@ -1,0 +1,162 @@
+"""POST /v1/uploads: authentication, admission control and group commit."""
+
+import asyncio
+import logging
+import math
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+
+import msgspec
+from aiohttp import web
+from prometheus_client import Counter, Gauge, Histogram
+
+from quakemesh.catalog.context import Catalog
+from quakemesh.catalog.database import DATABASE_ERRORS
+from quakemesh.catalog.ingest import ingest_uploads
+from quakemesh.errors import VerificationError
+from quakemesh.protocol.upload import UPLOAD_BYTES_MAX, Receipt, Upload, decode_upload
+
+# A cost is work in units of one signature verification.
+NODE_COST_BURST = 20_000
+NODE_COST_PER_S = 20
+QUEUED_COST_MAX = 20_000
+_UPLOAD_COST = 20
+_CERTIFICATE_COST = 20
+
+# Bodies are buffered before they can be authenticated, so only a few large ones are read at a time.
+_LARGE_BODY_BYTES = 16 * 1024
+_LARGE_BODY_COUNT_MAX = 128
+_BODY_TIMEOUT_S = 15.0
+_RETRY_AFTER_S_MAX = 8
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _Sender:
+    """A node's token bucket and latest receipt. There is at most one per roster member."""
+
+    balance: float = NODE_COST_BURST
+    refill_time: float = field(default_factory=time.monotonic)
+    receipt: Receipt | None = None
+    pending_receipt: asyncio.Future[Receipt | None] | None = None
+
+    def charge_cost(self, cost: int) -> float:
+        """Deduct `cost` and return 0, or return the seconds until the balance covers it."""
+        now = time.monotonic()
+        self.balance = min(NODE_COST_BURST, self.balance + (now - self.refill_time) * NODE_COST_PER_S)
+        self.refill_time = now
+        if self.balance < cost:
+            return (cost - self.balance) / NODE_COST_PER_S
+        self.balance -= cost
+        return 0.0
+
+
+class UploadService:
+    """Uploads that arrive during one transaction are committed together in the next."""
+
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+        self._senders: dict[int, _Sender] = {}
+        self._queue: dict[int, Upload] = {}
+        self._queued_cost = 0
+        self._upload_queued = asyncio.Event()
+        self._large_body_count = 0
+        registry = catalog.registry
+        self._outcomes = Counter(
+            "quakemesh_catalog_ingest", "Uploads and their records.", ["kind", "outcome"], registry=registry
+        )
+        self._commit_seconds = Histogram(
+            "quakemesh_catalog_commit_seconds", "Time to verify and commit a group.", registry=registry
+        )
+        queue_length = Gauge("quakemesh_catalog_queued_uploads", "Uploads waiting.", registry=registry)
+        queue_length.set_function(lambda: len(self._queue))
+
+    async def post_upload(self, request: web.Request) -> web.Response:
+        body = await self._read_body(request)
+        if self._queued_cost >= QUEUED_COST_MAX:
+            raise self._count_refusal("overloaded", _build_unavailable_error("the upload queue is full"))
+        try:
+            node_index, upload = decode_upload(self._catalog.roster, body)
+        except VerificationError as error:
+            raise self._count_refusal("invalid", web.HTTPForbidden(text=str(error))) from error
+        sender = self._senders.setdefault(node_index, _Sender())
+        if sender.receipt is not None and upload.cursor.upload_count < sender.receipt.cursor.upload_count:
+            # Anyone can replay an upload, so it reaches neither the node's token bucket nor the database.
+            self._outcomes.labels("upload", "stale").inc()
+            receipt = sender.receipt
+        else:
+            receipt = await self._commit_upload(node_index, sender, upload)
+        return web.Response(body=msgspec.msgpack.encode(receipt), content_type="application/msgpack")
+
+    async def run_commits(self) -> None:
+        """Commit queued uploads until cancelled, on a thread that slow queries cannot occupy."""
+        loop = asyncio.get_running_loop()
+        with ThreadPoolExecutor(1, "ingest") as executor:
+            while await self._upload_queued.wait():
+                self._upload_queued.clear()
+                uploads, self._queue, self._queued_cost = self._queue, {}, 0
+                receipts = await loop.run_in_executor(executor, self._ingest_group, uploads)
+                for node_index in uploads:
+                    sender = self._senders[node_index]
+                    sender.receipt = receipts.get(node_index)
+                    future, sender.pending_receipt = sender.pending_receipt, None
+                    if future is not None and not future.cancelled():
+                        future.set_result(sender.receipt)
+
+    def _ingest_group(self, uploads: dict[int, Upload]) -> dict[int, Receipt]:
+        try:
+            with self._commit_seconds.time():
+                receipts, counts = ingest_uploads(self._catalog.database, self._catalog.roster, uploads)
+        except DATABASE_ERRORS as error:
+            logger.error("commit failed: upload_count=%d error=%r", len(uploads), error)
+            return {}
+        for labels, count in counts.items():
+            self._outcomes.labels(*labels).inc(count)
+        return receipts
+
+    async def _commit_upload(self, node_index: int, sender: _Sender, upload: Upload) -> Receipt:
+        certificate_count = len(upload.certificates) + len(upload.epoch_changes)
+        cost = _UPLOAD_COST + len(upload.picks) + _CERTIFICATE_COST * certificate_count
+        if delay_s := 1.0 if sender.pending_receipt is not None else sender.charge_cost(cost):
+            headers = {"Retry-After": str(math.ceil(delay_s))}
+            raise self._count_refusal("rate_limited", web.HTTPTooManyRequests(headers=headers))
+        sender.pending_receipt = asyncio.get_running_loop().create_future()
+        self._queue[node_index] = upload
+        self._queued_cost += cost
+        self._upload_queued.set()
+        receipt = await sender.pending_receipt
+        if receipt is None:
+            raise self._count_refusal("failed", _build_unavailable_error("the database is unavailable"))
+        return receipt
+
+    async def _read_body(self, request: web.Request) -> bytes:
+        byte_count = request.content_length
+        if byte_count is None:
+            raise self._count_refusal("invalid", web.HTTPLengthRequired())
+        if byte_count > UPLOAD_BYTES_MAX:
+            raise self._count_refusal(
+                "oversized", web.HTTPRequestEntityTooLarge(UPLOAD_BYTES_MAX, byte_count)
+            )
+        is_large = byte_count > _LARGE_BODY_BYTES
+        if is_large and self._large_body_count >= _LARGE_BODY_COUNT_MAX:
+            raise self._count_refusal("overloaded", _build_unavailable_error("too many large uploads"))
+        self._large_body_count += is_large
+        try:
+            async with asyncio.timeout(_BODY_TIMEOUT_S):
+                return await request.read()
+        except (OSError, web.RequestPayloadError) as error:
+            raise self._count_refusal("truncated", web.HTTPRequestTimeout()) from error
+        finally:
+            self._large_body_count -= is_large
+
+    def _count_refusal(self, outcome: str, error: web.HTTPError) -> web.HTTPError:
+        self._outcomes.labels("upload", outcome).inc()
+        return error
+
+
+def _build_unavailable_error(cause: str) -> web.HTTPError:
+    headers = {"Retry-After": str(random.randint(1, _RETRY_AFTER_S_MAX))}
+    return web.HTTPServiceUnavailable(headers=headers, text=cause)

@@ -1,0 +1,18 @@
+"""The catalog's configuration file."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+
+class CatalogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    network_key: str
+    roster_file: Path
+    data_directory: Path
+    host: str = "127.0.0.1"
+    port: Annotated[int, msgspec.Meta(ge=1, le=65535)] = 8480
+    operator_token: Annotated[str, msgspec.Meta(min_length=16)] | None = None
+    """Accepted in addition to the tokens made by `quakemesh catalog add-operator`."""
+    database_url: str | None = None
+    """A postgresql:// URL. The default is a SQLite file in `data_directory`."""

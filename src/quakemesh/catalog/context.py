@@ -1,0 +1,43 @@
+"""The state that the catalog's request handlers and background tasks share."""
+
+import asyncio
+from collections.abc import Callable
+
+import sqlalchemy as sa
+from aiohttp import web
+from prometheus_client import CollectorRegistry, ProcessCollector
+
+from quakemesh.catalog.config import CatalogConfig
+from quakemesh.catalog.database import ArgumentsT, Database, ResultT
+from quakemesh.protocol.roster import Roster
+
+
+class Catalog:
+    def __init__(self, config: CatalogConfig, roster: Roster, database: Database) -> None:
+        self.config = config
+        self.roster = roster
+        """Replaced when `config.roster_file` gets a higher version."""
+        self.database = database
+        self.registry = CollectorRegistry()
+        ProcessCollector(registry=self.registry)
+
+    def get_node_id(self, node_index: int) -> str:
+        """Raise HTTP 503 if `node_index` was stored by a catalog process with a newer roster."""
+        if node_index >= len(self.roster):
+            raise web.HTTPServiceUnavailable(text=f"roster version {self.roster.version} is out of date")
+        return self.roster.get_node_id(node_index)
+
+    async def read(
+        self, function: Callable[[sa.Connection, *ArgumentsT], ResultT], *arguments: *ArgumentsT
+    ) -> ResultT:
+        """Run `Database.read` in a thread."""
+        return await asyncio.to_thread(lambda: self.database.read(function, *arguments))
+
+    async def write(
+        self, function: Callable[[sa.Connection, *ArgumentsT], ResultT], *arguments: *ArgumentsT
+    ) -> ResultT:
+        """Run `Database.write` in a thread."""
+        return await asyncio.to_thread(lambda: self.database.write(function, *arguments))
+
+
+CATALOG = web.AppKey("catalog", Catalog)

@@ -1,0 +1,121 @@
+"""Connections, transactions and migrations: everything that differs between SQLite and PostgreSQL."""
+
+import contextlib
+import sqlite3
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import TypeVar, TypeVarTuple
+
+import alembic.command
+import alembic.config
+import alembic.util
+import sqlalchemy as sa
+from sqlalchemy.dialects import postgresql, sqlite
+
+from quakemesh.catalog.config import CatalogConfig
+from quakemesh.errors import InputError
+
+DATABASE_FILE_NAME = "catalog.sqlite"
+DATABASE_ERRORS = (sa.exc.DBAPIError, sa.exc.TimeoutError)
+
+_LOCK_TIMEOUT_S = 30
+_WRITE_LOCK_ID = int.from_bytes(b"quakemsh")
+_SQLITE_CACHE_KIB = 32 * 1024
+
+ResultT = TypeVar("ResultT")
+ArgumentsT = TypeVarTuple("ArgumentsT")
+
+
+class Database:
+    """Runs `function(connection, *arguments)` in one blocking transaction. Safe to share between threads."""
+
+    def __init__(self, engine: sa.Engine) -> None:
+        self.engine = engine
+        self.is_sqlite = engine.dialect.name == "sqlite"
+
+    def read(
+        self, function: Callable[[sa.Connection, *ArgumentsT], ResultT], *arguments: *ArgumentsT
+    ) -> ResultT:
+        """Every statement of `function` sees the same snapshot."""
+        with self.engine.begin() as connection:
+            connection.exec_driver_sql(
+                "BEGIN" if self.is_sqlite else "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"
+            )
+            return function(connection, *arguments)
+
+    def write(
+        self, function: Callable[[sa.Connection, *ArgumentsT], ResultT], *arguments: *ArgumentsT
+    ) -> ResultT:
+        """Writers of all processes run one at a time. The transaction is durable on return."""
+        with self.engine.begin() as connection:
+            connection.exec_driver_sql(
+                "BEGIN IMMEDIATE" if self.is_sqlite else f"SELECT pg_advisory_xact_lock({_WRITE_LOCK_ID})"
+            )
+            return function(connection, *arguments)
+
+
+@contextlib.contextmanager
+def open_database(config: CatalogConfig) -> Iterator[Database]:
+    """Connect to the configured database, and create or upgrade its schema."""
+    database = Database(create_engine(config))
+    try:
+        try:
+            database.write(upgrade_schema, "head")
+        except (sa.exc.DBAPIError, alembic.util.CommandError) as error:
+            cause = error.orig if isinstance(error, sa.exc.DBAPIError) else f"unknown schema version: {error}"
+            raise InputError(f"cannot open the database {database.engine.url}: {cause}") from error
+        yield database
+    finally:
+        database.engine.dispose()
+
+
+def upgrade_schema(connection: sa.Connection, revision: str) -> None:
+    config = alembic.config.Config(attributes={"connection": connection})
+    config.set_main_option("script_location", "quakemesh.catalog:migrations")
+    alembic.command.upgrade(config, revision)
+
+
+def create_engine(config: CatalogConfig) -> sa.Engine:
+    if config.database_url is None:
+        return create_sqlite_engine(config.data_directory / DATABASE_FILE_NAME)
+    if not config.database_url.startswith(("postgresql://", "postgres://")):
+        raise InputError("database_url must start with postgresql://; omit it to use SQLite")
+    try:
+        url = sa.make_url(config.database_url).set(drivername="postgresql+psycopg")
+        # With several hosts in the URL, libpq connects to the one that is currently the primary.
+        options = {"target_session_attrs": "read-write", "connect_timeout": 5, "tcp_user_timeout": 15_000}
+        return sa.create_engine(url, connect_args=options | {"keepalives_idle": 10}, hide_parameters=True)
+    except ValueError as error:
+        raise InputError(f"database_url is invalid: {error}") from error
+    except ImportError as error:
+        raise InputError("database_url needs the PostgreSQL driver: install quakemesh[postgresql]") from error
+
+
+def create_sqlite_engine(path: Path) -> sa.Engine:
+    def configure_connection(connection: sqlite3.Connection, _record: object) -> None:
+        connection.isolation_level = None  # `Database` issues BEGIN itself.
+        for pragma in ("journal_mode = WAL", "synchronous = FULL", f"cache_size = -{_SQLITE_CACHE_KIB}"):
+            connection.execute(f"PRAGMA {pragma}")
+
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        if not path.exists():
+            path.touch(mode=0o600)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+    url = sa.URL.create("sqlite", database=str(path))
+    engine = sa.create_engine(url, connect_args={"timeout": _LOCK_TIMEOUT_S}, hide_parameters=True)
+    sa.event.listen(engine, "connect", configure_connection)
+    return engine
+
+
+def build_insert(connection: sa.Connection, table: sa.Table) -> sqlite.Insert | postgresql.Insert:
+    """Return an INSERT that supports ON CONFLICT."""
+    return sqlite.insert(table) if connection.dialect.name == "sqlite" else postgresql.insert(table)
+
+
+def build_upsert(connection: sa.Connection, table: sa.Table) -> sa.Insert:
+    """Return an INSERT that replaces the row with the same primary key."""
+    insert = build_insert(connection, table)
+    values = {column.name: insert.excluded[column.name] for column in table.c if not column.primary_key}
+    return insert.on_conflict_do_update(index_elements=list(table.primary_key), set_=values)

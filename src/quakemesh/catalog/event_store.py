@@ -1,0 +1,143 @@
+"""Stores certificates and epoch changes, links the IDs of one quake, and queries events."""
+
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field
+from typing import Literal
+
+import msgspec
+import sqlalchemy as sa
+from msgspec.structs import replace
+
+from quakemesh.catalog import schema
+from quakemesh.catalog.database import build_insert, build_upsert
+from quakemesh.catalog.events import Event, choose_surviving_id
+from quakemesh.catalog.schema import certificates, event_ids, events
+from quakemesh.protocol.alerts import Certificate, EpochChange
+
+EVENT_PAGE_SIZE_MAX = 10_000
+
+RangeColumn = Literal["origin_time", "latitude", "longitude", "depth_km", "magnitude", "updated_time"]
+
+
+@dataclass(frozen=True)
+class EventQuery:
+    ranges: Mapping[RangeColumn, tuple[float | None, float | None]] = field(default_factory=dict)
+    """Inclusive minimum and maximum by column. None is unbounded."""
+    include_merged: bool = False
+    include_cancelled: bool = True
+    include_drills: bool = True
+    order_by: RangeColumn = "origin_time"
+    descending: bool = True
+    offset: int = 0
+    limit: int = EVENT_PAGE_SIZE_MAX
+
+
+def select_events(connection: sa.Connection, query: EventQuery) -> list[Event]:
+    statement = sa.select(events.c.state)
+    for name, (minimum, maximum) in query.ranges.items():
+        if minimum is not None:
+            statement = statement.where(events.c[name] >= minimum)
+        if maximum is not None:
+            statement = statement.where(events.c[name] <= maximum)
+    if not query.include_merged:
+        statement = statement.where(sa.exists().where(event_ids.c.surviving_id == events.c.event_id))
+    if not query.include_cancelled:
+        statement = statement.where(events.c.status != "cancelled")
+    if not query.include_drills:
+        statement = statement.where(~events.c.drill)
+    order = events.c[query.order_by].desc() if query.descending else events.c[query.order_by].asc()
+    statement = statement.order_by(order, events.c.event_id).offset(query.offset).limit(query.limit)
+    return _decode_events(connection, statement)
+
+
+def find_event(connection: sa.Connection, event_id: str) -> Event | None:
+    """Return the surviving event of the quake that `event_id` names."""
+    statement = sa.select(events.c.state).join(event_ids, event_ids.c.surviving_id == events.c.event_id)
+    return next(iter(_decode_events(connection, statement.where(event_ids.c.event_id == event_id))), None)
+
+
+def select_certificates(connection: sa.Connection, event: Event) -> list[Certificate]:
+    """Return the certificates of `event` in version order, and then those of each linked ID."""
+    statement = (
+        sa.select(certificates.c.certificate)
+        .where(certificates.c.event_id.in_((event.event_id, *event.linked_event_ids)))
+        .order_by(certificates.c.event_id != event.event_id, *certificates.primary_key)
+    )
+    return [msgspec.msgpack.decode(data, type=Certificate) for data in connection.scalars(statement)]
+
+
+def insert_certificate(connection: sa.Connection, certificate: Certificate, now: float) -> bool:
+    """Store a verified certificate and update its event. Return False if the version is already stored."""
+    alert = certificate.alert
+    statement = build_insert(connection, certificates).values(
+        event_id=alert.event_id, version=alert.version, certificate=msgspec.msgpack.encode(certificate)
+    )
+    if connection.scalar(statement.on_conflict_do_nothing().returning(certificates.c.event_id)) is None:
+        return False
+    event = Event(
+        alert,
+        "emergency" if certificate.epoch.emergency else "committee",
+        alert.issued_time,
+        now,
+        alert.event_id,
+    )
+    for previous in _select_by_ids(connection, [alert.event_id]):
+        latest = max(previous, event, key=lambda candidate: candidate.alert.version)
+        first_time = min(previous.first_issued_time, alert.issued_time)
+        event = replace(previous, alert=latest.alert, source=latest.source, first_issued_time=first_time)
+    upsert_event(connection, event)
+    link_events(
+        connection, {alert.event_id, alert.merged_into or alert.event_id, *alert.linked_event_ids}, now
+    )
+    return True
+
+
+def upsert_event(connection: sa.Connection, event: Event) -> None:
+    """Store `event`. A new ID can be found only after `link_events` is called with it."""
+    row = {
+        name: getattr(event.solution, name)
+        for name in ("origin_time", "latitude", "longitude", "depth_km", "magnitude")
+    }
+    row.update(event_id=event.event_id, status=event.alert.status, drill=event.alert.drill)
+    row.update(state=msgspec.msgpack.encode(event), updated_time=event.updated_time)
+    connection.execute(build_upsert(connection, events), row)
+
+
+def link_events(connection: sa.Connection, ids: Collection[str], now: float) -> None:
+    """Record that `ids`, and every ID already linked to one of them, name one quake."""
+    surviving_ids = sa.select(event_ids.c.surviving_id).where(event_ids.c.event_id.in_(ids))
+    statement = sa.select(event_ids.c.event_id).where(event_ids.c.surviving_id.in_(surviving_ids))
+    all_ids = {*ids, *connection.scalars(statement)}
+    linked_events = _select_by_ids(connection, all_ids)
+    surviving_id = choose_surviving_id(linked_events)
+    rows = [{"event_id": event_id, "surviving_id": surviving_id} for event_id in all_ids]
+    connection.execute(build_upsert(connection, event_ids), rows)
+    for event in linked_events:
+        other_ids = tuple(sorted(all_ids - {event.event_id}))
+        upsert_event(
+            connection,
+            replace(event, surviving_id=surviving_id, linked_event_ids=other_ids, updated_time=now),
+        )
+
+
+def select_epoch_changes(connection: sa.Connection, after_number: int) -> list[EpochChange]:
+    table = schema.epoch_changes
+    statement = sa.select(table.c.change).where(table.c.number > after_number).order_by(table.c.number)
+    return [msgspec.msgpack.decode(data, type=EpochChange) for data in connection.scalars(statement)]
+
+
+def select_last_epoch_number(connection: sa.Connection) -> int:
+    return connection.scalar(sa.select(sa.func.max(schema.epoch_changes.c.number))) or 0
+
+
+def insert_epoch_change(connection: sa.Connection, change: EpochChange) -> None:
+    row = {"number": change.successor.number, "change": msgspec.msgpack.encode(change)}
+    connection.execute(schema.epoch_changes.insert(), row)
+
+
+def _select_by_ids(connection: sa.Connection, ids: Collection[str]) -> list[Event]:
+    return _decode_events(connection, sa.select(events.c.state).where(events.c.event_id.in_(ids)))
+
+
+def _decode_events(connection: sa.Connection, statement: sa.Select[bytes]) -> list[Event]:
+    return [msgspec.msgpack.decode(state, type=Event) for state in connection.scalars(statement)]

@@ -1,0 +1,74 @@
+"""The catalog's view of an event, and its public JSON form."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, Literal
+
+import msgspec
+
+from quakemesh.formats.timestamps import format_time
+from quakemesh.protocol.alerts import Alert, Certificate, build_alert_record
+from quakemesh.seismology.types import Solution
+
+
+class Event(msgspec.Struct, frozen=True):
+    """The current state of one event ID."""
+
+    alert: Alert
+    """The highest certified version. An event found only in backlog has version 0 and no evidence."""
+    source: Literal["committee", "emergency", "backlog"]
+    """What issued `alert`: the regular committee, an emergency epoch, or the catalog's review of picks."""
+    first_issued_time: float
+    updated_time: float
+    surviving_id: str
+    """The ID that represents this quake: its own, unless it was merged."""
+    linked_event_ids: tuple[str, ...] = ()
+    """All other IDs of this quake."""
+    refined_solution: Solution | None = None
+
+    @property
+    def event_id(self) -> str:
+        return self.alert.event_id
+
+    @property
+    def is_refined(self) -> bool:
+        return self.solution is not self.alert.solution
+
+    @property
+    def solution(self) -> Solution:
+        """The catalog's own solution if it rests on more sites than the alert's, otherwise the alert's."""
+        refined, certified = self.refined_solution, self.alert.solution
+        return refined if refined is not None and refined.site_count > certified.site_count else certified
+
+
+def choose_surviving_id(events: Sequence[Event]) -> str:
+    """Return the ID that represents the linked `events`, whatever order their certificates arrived in."""
+    absorbed_ids = {
+        event_id
+        for event in events
+        if event.alert.status != "merged"
+        for event_id in event.alert.linked_event_ids
+    }
+
+    def rank_event(event: Event) -> tuple[bool, bool, bool, float, str]:
+        is_merged, is_absorbed = event.alert.status == "merged", event.event_id in absorbed_ids
+        return event.source == "backlog", is_merged, is_absorbed, event.first_issued_time, event.event_id
+
+    return min(events, key=rank_event).event_id
+
+
+def build_event_record(event: Event, get_node_id: Callable[[int], str]) -> dict[str, Any]:
+    """Return the fields of an alert, with the preferred solution and all links, and the catalog's own."""
+    alert = msgspec.structs.replace(
+        event.alert, solution=event.solution, linked_event_ids=event.linked_event_ids
+    )
+    if event.surviving_id != event.event_id and alert.status != "cancelled":
+        alert = msgspec.structs.replace(alert, status="merged", merged_into=event.surviving_id)
+    return build_alert_record(alert, get_node_id) | {
+        "source": event.source,
+        "refined": event.is_refined,
+        "updated_time": format_time(event.updated_time),
+    }
+
+
+def build_version_record(certificate: Certificate, get_node_id: Callable[[int], str]) -> dict[str, Any]:
+    return build_alert_record(certificate.alert, get_node_id) | {"emergency": certificate.epoch.emergency}

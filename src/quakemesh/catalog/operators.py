@@ -1,0 +1,69 @@
+"""Operator tokens. Only their digests are stored."""
+
+import hashlib
+import logging
+import re
+import secrets
+
+import sqlalchemy as sa
+from aiohttp import web
+
+from quakemesh.catalog.context import CATALOG
+from quakemesh.catalog.schema import operators
+from quakemesh.errors import InputError
+
+_CONFIGURED_OPERATOR_NAME = "(operator_token)"
+
+logger = logging.getLogger(__name__)
+
+
+def add_operator(connection: sa.Connection, name: str) -> str:
+    """Create the operator `name` and return its token."""
+    if not re.fullmatch(r"[\w.@' -]{1,64}", name):
+        raise InputError(f"operator name {name!r} must be 1 to 64 letters, digits, spaces or any of _.@'-")
+    if name in select_operator_names(connection):
+        raise InputError(f"operator {name!r} exists; revoke it first to replace its token")
+    token = secrets.token_urlsafe(32)
+    connection.execute(operators.insert().values(name=name, token_digest=_hash_token(token)))
+    return token
+
+
+def revoke_operator(connection: sa.Connection, name: str) -> None:
+    if not connection.execute(operators.delete().where(operators.c.name == name)).rowcount:
+        raise InputError(f"no operator is named {name!r}; the names are {select_operator_names(connection)}")
+
+
+def select_operator_names(connection: sa.Connection) -> list[str]:
+    return list(connection.scalars(sa.select(operators.c.name).order_by(operators.c.name)))
+
+
+async def require_operator(request: web.Request) -> str:
+    """Return the name of the operator whose bearer token `request` carries, or raise HTTP 401."""
+    name = await _find_operator(request)
+    if name is None:
+        raise web.HTTPUnauthorized(
+            headers={"WWW-Authenticate": "Bearer"},
+            text="expected 'Authorization: Bearer TOKEN' with a token from `quakemesh catalog add-operator`",
+        )
+    if request.method not in ("GET", "HEAD"):
+        logger.info("operator=%r method=%s path=%r", name, request.method, request.path)
+    return name
+
+
+async def _find_operator(request: web.Request) -> str | None:
+    catalog = request.app[CATALOG]
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer" or not token:
+        return None
+    digest, configured_token = _hash_token(token), catalog.config.operator_token
+    if configured_token and secrets.compare_digest(digest, _hash_token(configured_token)):
+        return _CONFIGURED_OPERATOR_NAME
+    return await catalog.read(_select_operator_name, digest)
+
+
+def _select_operator_name(connection: sa.Connection, token_digest: bytes) -> str | None:
+    return connection.scalar(sa.select(operators.c.name).where(operators.c.token_digest == token_digest))
+
+
+def _hash_token(token: str) -> bytes:
+    return hashlib.sha256(token.encode(errors="surrogateescape")).digest()

@@ -1,0 +1,120 @@
+"""Stores each pick exactly once, and queries picks."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import msgspec
+import sqlalchemy as sa
+
+from quakemesh.catalog import schema
+from quakemesh.catalog.database import build_insert
+from quakemesh.protocol.picks import Pick
+
+PICK_PAGE_SIZE_MAX = 10_000
+
+
+class StoredPick(msgspec.Struct, frozen=True):
+    pick_id: int
+    pick: Pick
+    received_time_ms: int
+
+
+@dataclass(frozen=True)
+class PickQuery:
+    """Picks with `pick_id` above `after` and an arrival time from `start_time_ms` to before `end_time_ms`."""
+
+    after: int = 0
+    start_time_ms: int | None = None
+    end_time_ms: int | None = None
+    node_index: int | None = None
+    event_id: str | None = None
+    """Any ID of the event with which the picks are associated."""
+    limit: int = PICK_PAGE_SIZE_MAX
+    conflicting: bool = False
+    """Select from the picks that reused a sequence number."""
+
+
+@dataclass(frozen=True)
+class InsertCounts:
+    stored: int = 0
+    duplicate: int = 0
+    conflicting: int = 0
+
+
+def insert_picks(connection: sa.Connection, picks: Sequence[Pick], received_time_ms: int) -> InsertCounts:
+    """Insert verified `picks`. One whose key belongs to a different pick goes to `conflicting_picks`."""
+    table = schema.picks
+    new_signatures = _insert_new_picks(connection, table, picks, received_time_ms)
+    signature_query = sa.select(table.c.signature).where(
+        table.c.node_index == sa.bindparam("node_index"), table.c.sequence == sa.bindparam("sequence")
+    )
+    # Ed25519 signatures are deterministic, so equal signatures mean equal picks.
+    conflicts = [
+        pick
+        for pick in picks
+        if pick.signature not in new_signatures
+        and pick.signature
+        != connection.scalar(signature_query, {"node_index": pick.node_index, "sequence": pick.sequence})
+    ]
+    conflict_count = len(_insert_new_picks(connection, schema.conflicting_picks, conflicts, received_time_ms))
+    stored_count = len(new_signatures)
+    return InsertCounts(stored_count, len(picks) - stored_count - conflict_count, conflict_count)
+
+
+def _insert_new_picks(
+    connection: sa.Connection, table: sa.Table, picks: Sequence[Pick], received_time_ms: int
+) -> set[bytes]:
+    """Insert the picks whose key is not in `table`, and return their signatures."""
+    if not picks:
+        return set()
+    rows = [msgspec.structs.asdict(pick) | {"received_time_ms": received_time_ms} for pick in picks]
+    statement = build_insert(connection, table).on_conflict_do_nothing().returning(table.c.signature)
+    return set(connection.scalars(statement, rows))
+
+
+def select_picks(connection: sa.Connection, query: PickQuery) -> list[StoredPick]:
+    """Return the matching picks in commit order."""
+    table = schema.conflicting_picks if query.conflicting else schema.picks
+    columns = table.c[("pick_id", "received_time_ms", *Pick.__struct_fields__)]
+    statement = sa.select(*columns).where(table.c.pick_id > query.after)
+    if query.start_time_ms is not None or query.end_time_ms is not None:
+        # SQLite prefers the arrival time index to a scan in `pick_id` order only if both bounds are given.
+        end_time_ms = 2**62 if query.end_time_ms is None else query.end_time_ms
+        statement = statement.where(
+            table.c.arrival_time_ms.between(query.start_time_ms or 0, end_time_ms - 1)
+        )
+    if query.node_index is not None:
+        statement = statement.where(table.c.node_index == query.node_index)
+    if query.event_id is not None:
+        statement = statement.where(table.c.pick_id.in_(build_event_pick_query(query.event_id)))
+    rows = connection.execute(statement.order_by(table.c.pick_id).limit(query.limit))
+    return [StoredPick(pick_id, Pick(*fields), time_ms) for pick_id, time_ms, *fields in rows]
+
+
+def build_event_pick_query(event_id: str) -> sa.Select[int]:
+    """Return a query for the `pick_id` of each pick associated with `event_id` or an ID linked to it."""
+    requested, linked = schema.event_ids.alias(), schema.event_ids.alias()
+    return (
+        sa.select(schema.event_picks.c.pick_id)
+        .join(linked, linked.c.event_id == schema.event_picks.c.event_id)
+        .join(requested, requested.c.surviving_id == linked.c.surviving_id)
+        .where(requested.c.event_id == event_id)
+    )
+
+
+def count_event_picks(connection: sa.Connection, event_id: str) -> int:
+    statement = sa.select(sa.func.count()).select_from(build_event_pick_query(event_id).subquery())
+    return connection.execute(statement).scalar_one()
+
+
+def count_picks_by_node(connection: sa.Connection, start_time_ms: int) -> dict[int, int]:
+    """Return each node's number of picks with an arrival time from `start_time_ms` on."""
+    table = schema.picks
+    statement = sa.select(table.c.node_index, sa.func.count()).where(
+        table.c.arrival_time_ms.between(start_time_ms, 2**62)
+    )
+    return {row[0]: row[1] for row in connection.execute(statement.group_by(table.c.node_index))}
+
+
+def select_last_pick_id(connection: sa.Connection) -> int:
+    return connection.scalar(sa.select(sa.func.max(schema.picks.c.pick_id))) or 0

@@ -1,0 +1,101 @@
+"""The catalog's tables. Every change here needs a revision in `migrations/versions`."""
+
+from typing import Any
+
+import sqlalchemy as sa
+
+metadata = sa.MetaData()
+
+
+def _build_pick_columns() -> list[sa.Column[Any]]:
+    names = ("node_index", "sequence", "arrival_time_ms", "peak_amplitude_um_s2", "quality_percent")
+    return [
+        # Write transactions are serialized, so `pick_id` increases in commit order and paging skips nothing.
+        sa.Column("pick_id", sa.BigInteger().with_variant(sa.Integer, "sqlite"), primary_key=True),
+        *(sa.Column(name, sa.BigInteger, nullable=False) for name in names),
+        sa.Column("signature", sa.LargeBinary, nullable=False),
+        sa.Column("received_time_ms", sa.BigInteger, nullable=False),
+    ]
+
+
+picks = sa.Table(
+    "picks",
+    metadata,
+    *_build_pick_columns(),
+    sa.Index("picks_key", "node_index", "sequence", unique=True),
+    sa.Index("picks_arrival_time", "arrival_time_ms"),
+    sqlite_autoincrement=True,
+)
+
+# Validly signed picks whose node and sequence already belong to a different pick.
+conflicting_picks = sa.Table(
+    "conflicting_picks",
+    metadata,
+    *_build_pick_columns(),
+    sa.Index("conflicting_picks_key", "node_index", "sequence", "signature", unique=True),
+    sqlite_autoincrement=True,
+)
+
+nodes = sa.Table(
+    "nodes",
+    metadata,
+    sa.Column("node_index", sa.BigInteger, primary_key=True, autoincrement=False),
+    sa.Column("upload_count", sa.BigInteger, nullable=False),
+    sa.Column("entry_id", sa.BigInteger),
+    sa.Column("contact_time_ms", sa.BigInteger, nullable=False),
+    sa.Column("health", sa.LargeBinary, nullable=False),
+)
+
+epoch_changes = sa.Table(
+    "epoch_changes",
+    metadata,
+    sa.Column("number", sa.BigInteger, primary_key=True, autoincrement=False),
+    sa.Column("change", sa.LargeBinary, nullable=False),
+)
+
+certificates = sa.Table(
+    "certificates",
+    metadata,
+    sa.Column("event_id", sa.Text, primary_key=True),
+    sa.Column("version", sa.BigInteger, primary_key=True),
+    sa.Column("certificate", sa.LargeBinary, nullable=False),
+)
+
+# The current state of each event ID. The columns after `state` are copies of its fields, for filtering.
+events = sa.Table(
+    "events",
+    metadata,
+    sa.Column("event_id", sa.Text, primary_key=True),
+    sa.Column("state", sa.LargeBinary, nullable=False),
+    sa.Column("status", sa.Text, nullable=False),
+    sa.Column("drill", sa.Boolean, nullable=False),
+    *(
+        sa.Column(name, sa.Double, nullable=False)
+        for name in ("origin_time", "latitude", "longitude", "depth_km", "magnitude", "updated_time")
+    ),
+    sa.Index("events_origin_time", "origin_time"),
+)
+
+# Every known event ID, including those seen only as a link, with the ID that represents its quake.
+event_ids = sa.Table(
+    "event_ids",
+    metadata,
+    sa.Column("event_id", sa.Text, primary_key=True),
+    sa.Column("surviving_id", sa.Text, nullable=False),
+    sa.Index("event_ids_surviving_id", "surviving_id"),
+)
+
+event_picks = sa.Table(
+    "event_picks",
+    metadata,
+    sa.Column("pick_id", sa.BigInteger, primary_key=True, autoincrement=False),
+    sa.Column("event_id", sa.Text, nullable=False),
+    sa.Index("event_picks_event_id", "event_id"),
+)
+
+operators = sa.Table(
+    "operators",
+    metadata,
+    sa.Column("name", sa.Text, primary_key=True),
+    sa.Column("token_digest", sa.LargeBinary, nullable=False),
+)

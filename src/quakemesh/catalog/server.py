@@ -1,0 +1,88 @@
+"""The catalog process."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from quakemesh.catalog.api import events, monitoring, picks
+from quakemesh.catalog.api.uploads import UploadService
+from quakemesh.catalog.config import CatalogConfig
+from quakemesh.catalog.context import CATALOG, Catalog
+from quakemesh.catalog.database import DATABASE_ERRORS, open_database
+from quakemesh.errors import InputError
+from quakemesh.protocol.roster import read_roster
+from quakemesh.protocol.upload import UPLOAD_PATH
+
+_LISTEN_BACKLOG = 4096
+_SHUTDOWN_TIMEOUT_S = 1.0
+_ROSTER_POLL_INTERVAL_S = 2.0
+
+logger = logging.getLogger(__name__)
+
+
+async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef] = ()) -> None:
+    """Serve the catalog until cancelled. `extra_routes` are those of an embedding program."""
+    roster = read_roster(config.roster_file, config.network_key)
+    with open_database(config) as database:
+        catalog = Catalog(config, roster, database)
+        uploads = UploadService(catalog)
+        app = build_app(catalog, [web.post(UPLOAD_PATH, uploads.post_upload), *extra_routes])
+        runner = web.AppRunner(
+            app, access_log=None, auto_decompress=False, shutdown_timeout=_SHUTDOWN_TIMEOUT_S
+        )
+        await runner.setup()
+        try:
+            await _start_site(runner, config)
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(uploads.run_commits())
+                tasks.create_task(_watch_roster(catalog))
+        finally:
+            await runner.cleanup()
+
+
+def build_app(catalog: Catalog, extra_routes: Sequence[web.RouteDef] = ()) -> web.Application:
+    app = web.Application(middlewares=[_handle_database_errors])
+    app[CATALOG] = catalog
+    app.add_routes([*extra_routes, *monitoring.routes, *events.routes, *picks.routes])
+    return app
+
+
+@web.middleware
+async def _handle_database_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except DATABASE_ERRORS as error:
+        if request.writer.output_size:
+            raise  # aiohttp closes the connection, which tells the client that the response is incomplete.
+        logger.error("query failed: path=%r error=%r", request.path, error)
+        raise web.HTTPServiceUnavailable(text="the database is unavailable") from error
+
+
+async def _start_site(runner: web.AppRunner, config: CatalogConfig) -> None:
+    site = web.TCPSite(runner, config.host, config.port, backlog=_LISTEN_BACKLOG)
+    try:
+        await site.start()
+    except OSError as error:
+        raise InputError(f"cannot bind TCP {config.host}:{config.port}: {error.strerror}") from error
+    logger.info("serving on %s", site.name)
+
+
+async def _watch_roster(catalog: Catalog) -> None:
+    config, last_identity = catalog.config, None
+    while True:
+        await asyncio.sleep(_ROSTER_POLL_INTERVAL_S)
+        try:
+            status = config.roster_file.stat()
+            if last_identity == (identity := (status.st_ino, status.st_mtime_ns)):
+                continue
+            last_identity = identity
+            roster = await asyncio.to_thread(read_roster, config.roster_file, config.network_key)
+        except (OSError, InputError) as error:
+            logger.error("keeping roster_version=%d: %s", catalog.roster.version, error)
+            continue
+        if roster.version > catalog.roster.version:
+            catalog.roster = roster
+            logger.info("loaded roster_version=%d", roster.version)

@@ -1,0 +1,154 @@
+"""A roster with its private keys, signed records, and a catalog on a free port."""
+
+import asyncio
+import contextlib
+import itertools
+import socket
+import time
+
+import aiohttp
+import msgspec
+from nacl.signing import SigningKey
+
+from quakemesh.catalog import client
+from quakemesh.catalog.config import CatalogConfig
+from quakemesh.catalog.server import run_catalog
+from quakemesh.protocol.alerts import Alert, Ballot, Certificate, EpochChange
+from quakemesh.protocol.certificates import sign_vote
+from quakemesh.protocol.picks import sign_pick
+from quakemesh.protocol.roster import Member, build_roster, read_roster
+from quakemesh.protocol.upload import UPLOAD_PATH, Cursor, Upload, decode_receipt, encode_upload
+from quakemesh.protocol.versions import compute_next_version
+from quakemesh.seismology.types import Solution, Station, Trigger
+
+OPERATOR_TOKEN = "operator-token-for-tests"
+ORIGIN_TIME = 1_790_000_000.0
+SOLUTION = Solution(ORIGIN_TIME, 37.91, -122.11, 8.0, 4.5, 2.0, 3.0, 0.4, 4)
+BALLOT = Ballot(1, 0, 1)
+GRID_STATIONS = [
+    Station(f"node-{index}", f"site-{index}", 37.876543 + index // 4 / 50, -122.134567 + index % 4 / 50, 0)
+    for index in range(12)
+]
+
+
+def find_free_port():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return server.getsockname()[1]
+
+
+async def wait_until(predicate, timeout_s=60):
+    """Return the first true result of the coroutine function `predicate`."""
+    deadline = time.monotonic() + timeout_s
+    while not (result := await predicate()):
+        assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
+        await asyncio.sleep(0.02)
+    return result
+
+
+class Network:
+    def __init__(self, directory, stations=GRID_STATIONS, **config_fields):
+        self.directory = directory
+        self.signing_key = SigningKey.generate()
+        self.keys = [SigningKey.generate() for _ in stations]
+        self.members = [
+            Member(station, bytes(key.verify_key)) for station, key in zip(stations, self.keys, strict=True)
+        ]
+        self.config = CatalogConfig(
+            bytes(self.signing_key.verify_key).hex(),
+            directory / "roster",
+            directory / "catalog",
+            port=find_free_port(),
+            **{"operator_token": OPERATOR_TOKEN} | config_fields,
+        )
+        self.url = f"http://127.0.0.1:{self.config.port}"
+        self.roster = None
+        self.write_roster()
+        self._sequences = itertools.count(1)
+        self._cursors = {}
+
+    def write_roster(self):
+        """Replace the roster file with the next version, built from `members`."""
+        successor = (self.roster.version + 1, self.roster.initial_epoch) if self.roster else ()
+        temporary_path = self.directory / "roster.new"
+        temporary_path.write_bytes(build_roster(self.signing_key, self.members, *successor))
+        self.roster = read_roster(temporary_path.replace(self.config.roster_file), self.config.network_key)
+
+    def build_pick(self, node_index, arrival_time=ORIGIN_TIME, sequence=None, peak_amplitude=0.25):
+        sequence = next(self._sequences) if sequence is None else sequence
+        trigger = Trigger(arrival_time, peak_amplitude, 0.9)
+        return sign_pick(self.keys[node_index], node_index, sequence, trigger)
+
+    def build_certificate(self, event_id, revision=1, status="active", epoch=None, **alert_fields):
+        version = 0
+        for _ in range(revision):
+            version = compute_next_version(version, status)
+        origin_time = alert_fields.get("solution", SOLUTION).origin_time
+        evidence = tuple(self.build_pick(node_index, origin_time + 1.5) for node_index in (0, 1, 4, 5))
+        alert = Alert(
+            event_id, version, status, round((origin_time + 1 + revision) * 1000), SOLUTION, evidence
+        )
+        alert, epoch = msgspec.structs.replace(alert, **alert_fields), epoch or self.roster.initial_epoch
+        return Certificate(alert, epoch, BALLOT, self._sign_votes(epoch, alert))
+
+    def build_epoch_change(self, epoch, successor):
+        return EpochChange(successor, BALLOT, self._sign_votes(epoch, successor))
+
+    def _sign_votes(self, epoch, value):
+        voters = epoch.members[: epoch.majority]
+        return tuple(sign_vote(self.keys[index], index, epoch, BALLOT, value) for index in voters)
+
+    @contextlib.asynccontextmanager
+    async def serve_catalog(self):
+        task = asyncio.create_task(run_catalog(self.config))
+
+        async def is_started():
+            return task.result() if task.done() else await self.is_healthy()
+
+        try:
+            await wait_until(is_started)
+            yield self
+        finally:
+            task.cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
+
+    async def is_healthy(self):
+        with contextlib.suppress(aiohttp.ClientError):
+            return (await self.send_request("/health"))[0] == 200
+
+    async def send_request(self, path, body=None, token=None):
+        """Return the status and body of a GET, or of a POST if `body` is given."""
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        method = "GET" if body is None else "POST"
+        async with aiohttp.request(method, self.url + path, data=body, headers=headers) as response:
+            return response.status, await response.read()
+
+    async def fetch_json(self, path, token=None):
+        status, body = await self.send_request(path, token=token)
+        assert status == 200, body
+        return msgspec.json.decode(body)
+
+    async def fetch_pick_keys(self, **filters):
+        """Return the sorted node ID and sequence of each pick in the catalog."""
+        rows = await asyncio.to_thread(lambda: list(client.fetch_picks(self.url, OPERATOR_TOKEN, **filters)))
+        return sorted((row.node_id, row.sequence) for row in rows)
+
+    def get_pick_keys(self, picks):
+        return sorted((self.roster.get_node_id(pick.node_index), pick.sequence) for pick in picks)
+
+    async def fetch_ingest_count(self, kind, outcome):
+        prefix = f'quakemesh_catalog_ingest_total{{kind="{kind}",outcome="{outcome}"}} '
+        lines = (await self.send_request("/metrics"))[1].decode().splitlines()
+        return sum(float(line.removeprefix(prefix)) for line in lines if line.startswith(prefix))
+
+    def encode_records(self, node_index, **records):
+        """Return the node's next upload. `records` are fields of `Upload`."""
+        upload = Upload(self._cursors.get(node_index, Cursor()), next(self._sequences), **records)
+        return encode_upload(self.keys[node_index], node_index, upload)
+
+    async def upload_records(self, node_index, **records):
+        status, body = await self.send_request(UPLOAD_PATH, self.encode_records(node_index, **records))
+        assert status == 200, body
+        receipt = decode_receipt(body)
+        self._cursors[node_index] = receipt.cursor
+        return receipt
