@@ -8,7 +8,9 @@ from quakemesh.simulation.checker.history import AlertRecord, PickRecord
 
 
 def convert_pick(pick: Pick, get_node_id: Callable[[int], str]) -> PickRecord:
-    return PickRecord(get_node_id(pick.node_index), pick.sequence, pick.arrival_time, pick.peak_amplitude)
+    return PickRecord(
+        get_node_id(pick.node_index), pick.sequence, pick.arrival_time, pick.peak_amplitude, pick.quality
+    )
 
 
 def convert_certificate(certificate: Certificate, get_node_id: Callable[[int], str]) -> AlertRecord:

@@ -1,1 +1,1 @@
-"""Judges a recorded history against the five promises, without any of the product's detection or mesh code."""
+"""Judges a recorded history against the five promises, without the product's detection or mesh code."""

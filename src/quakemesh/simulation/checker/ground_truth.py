@@ -1,4 +1,4 @@
-"""The terms of the promises that follow from ground truth: true P picks, qualifying picks, expected alerts."""
+"""The terms that follow from ground truth: true P picks, qualifying picks, expected alerts."""
 
 from bisect import bisect_left
 from collections import defaultdict
@@ -74,7 +74,7 @@ class GroundTruth:
         return picks[index] if index < len(picks) and picks[index].true_arrival_time <= end_time else None
 
     def find_leaving_receipt(self, truth: QuakeTruth, side: Side) -> Receipt | None:
-        """Return the first receipt on `side` outside the committee, or inside if the side has no other node."""
+        """Return the first receipt on `side` outside the committee, or inside if there is no other node."""
         first = None
         for receipt in truth.receipts:
             if receipt.receiver_kind != "subscriber" and self.reachability.is_on_side(

@@ -35,6 +35,7 @@ class PickRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     sequence: int
     arrival_time: float
     peak_amplitude: float
+    quality: float
 
     @property
     def key(self) -> PickKey:
@@ -62,7 +63,7 @@ class AlertRecord(msgspec.Struct, frozen=True, array_like=True, cache_hash=True)
     depth_km: float
     magnitude: float
     evidence: tuple[PickRecord, ...]
-    committee: tuple[str, ...] = ()
+    committee: tuple[str, ...]
     linked_event_ids: tuple[str, ...] = ()
     merged_into: str | None = None
     drill: bool = False
@@ -107,7 +108,7 @@ class History(msgspec.Struct, kw_only=True):
     """`receipts` are in delivery order for each receiver.
 
     `subscriber_gateways` maps each subscriber to the gateways it connects to. `catalog_picks` and
-    `catalog_events` (the latest version of each ID) are read at `end_time`, and are None in a run without
+    `catalog_statuses` (by event ID) are read at `end_time`, and are None in a run without
     a catalog.
     """
 
@@ -121,4 +122,4 @@ class History(msgspec.Struct, kw_only=True):
     disk_losses: list[DiskLoss] = msgspec.field(default_factory=list)
     subscriber_gateways: dict[str, list[str]] = msgspec.field(default_factory=dict)
     catalog_picks: list[PickRecord] | None = None
-    catalog_events: list[AlertRecord] | None = None
+    catalog_statuses: dict[str, str] | None = None

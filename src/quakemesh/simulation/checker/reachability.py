@@ -25,7 +25,7 @@ class Reachability:
             self._outages[outage.member_id].append(outage)
 
     def get_outages(
-        self, member_id: str, start_time: float, end_time: float, kinds: Collection[OutageKind] = ANY_OUTAGE
+        self, member_id: str, start_time: float, end_time: float, kinds: tuple[OutageKind, ...] = ANY_OUTAGE
     ) -> list[Outage]:
         """Return the outages of `member_id` that overlap the interval."""
         return [
@@ -35,7 +35,7 @@ class Reachability:
         ]
 
     def get_side(self, member_id: str, start_time: float, end_time: float) -> Side:
-        """Return a value that is equal for members that no partition separated at any time in the interval."""
+        """Return a value that is equal for members that no partition separated during the interval."""
         return tuple(
             (index, self._group_indexes[index].get(member_id, _UNLISTED_GROUP))
             for index, partition in enumerate(self._partitions)
@@ -64,7 +64,7 @@ class Reachability:
         )
 
     def find_heal_time(self, member_ids: Collection[str], start_time: float, stable_s: float) -> float:
-        """Return the first time from `start_time` that begins `stable_s` with no partition or member outage."""
+        """Return the first time from `start_time` that begins `stable_s` without a partition or outage."""
         faults: list[tuple[float, float]] = [(item.start_time, item.end_time) for item in self._partitions]
         for member_id in member_ids:
             faults += [(outage.start_time, outage.end_time) for outage in self._outages.get(member_id, ())]

@@ -151,8 +151,7 @@ def _check_merges(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict) -> No
         elif delay_s > MERGE_DELAY_S_MAX:
             message = f"{receiver_id} saw {quake.event_ids} merged {delay_s:.1f} s after healing"
             verdict.add_violation("late_merge", message)
-    if truth.history.catalog_events is not None:
-        statuses = {alert.event_id: alert.status for alert in truth.history.catalog_events}
+    if (statuses := truth.history.catalog_statuses) is not None:
         for alert in latest.values():
             if statuses.get(alert.event_id) != alert.status:
                 verdict.add_violation(

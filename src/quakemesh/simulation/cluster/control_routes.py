@@ -1,0 +1,25 @@
+"""The HTTP routes of the demo's controls, which the catalog serves to the console."""
+
+import time
+
+from aiohttp import web
+
+from quakemesh.catalog.operators import require_operator
+from quakemesh.simulation.cluster.controls import CONTROLS
+from quakemesh.simulation.cluster.host import Host
+from quakemesh.simulation.cluster.records import Control
+
+
+def build_control_routes(host: Host) -> list[web.RouteDef]:
+    async def list_controls(_request: web.Request) -> web.Response:
+        return web.json_response([{"name": name, "label": label} for name, (label, _) in CONTROLS.items()])
+
+    async def submit_control(request: web.Request) -> web.Response:
+        await require_operator(request)
+        name = request.match_info["name"]
+        if name not in CONTROLS:
+            raise web.HTTPNotFound(text=f"expected one of the controls {', '.join(CONTROLS)}")
+        host.pipe.write_record(Control(host.plan.catalog, time.time(), name))
+        return web.json_response({"message": CONTROLS[name][1]})
+
+    return [web.get("/demo/controls", list_controls), web.post("/demo/controls/{name}", submit_control)]

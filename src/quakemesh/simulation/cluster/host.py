@@ -1,0 +1,74 @@
+"""What the supervisor of one host prepares, and its children inherit."""
+
+import os
+import secrets
+from dataclasses import dataclass
+from pathlib import Path
+
+from quakemesh.protocol.roster import read_roster
+from quakemesh.simulation.cluster.addresses import DEFAULT_BASE_PORT, Addresses, list_host_members
+from quakemesh.simulation.cluster.records import RecordPipe
+from quakemesh.simulation.cluster.shared_state import SharedState
+from quakemesh.simulation.plan import Plan
+from quakemesh.simulation.roles import list_replica_groups
+
+DEFAULT_SETTLE_S = 65
+
+# Waking a node for one block costs about this much, and the wake-ups may use this share of the cores.
+_BLOCK_CPU_S = 150e-6
+_BLOCK_CPU_SHARE = 0.25
+_BLOCK_S_MIN = 0.02
+_BLOCK_S_MAX = 0.25
+
+
+@dataclass(frozen=True)
+class HostOptions:
+    """With no `hosts`, the run stays on loopback and starts as soon as its processes are ready."""
+
+    output_directory: Path
+    data_directory: Path | None = None
+    hosts: tuple[str, ...] = ()
+    host_index: int = 0
+    base_port: int = DEFAULT_BASE_PORT
+    start_time: float | None = None
+    nodes_per_process: int = 1
+    block_s: float | None = None
+    settle_s: float = DEFAULT_SETTLE_S
+    is_interactive: bool = False
+
+    @property
+    def host_count(self) -> int:
+        return max(1, len(self.hosts))
+
+
+def count_cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+class Host:
+    def __init__(self, plan: Plan, options: HostOptions, addresses: Addresses, data_directory: Path) -> None:
+        self.plan = plan
+        self.options = options
+        self.addresses = addresses
+        self.data_directory = data_directory
+        self.members = list_host_members(plan, options.host_index, options.host_count)
+        block_s = len(self.members) * _BLOCK_CPU_S / _BLOCK_CPU_SHARE / count_cores()
+        self.block_s = options.block_s or round(min(_BLOCK_S_MAX, max(_BLOCK_S_MIN, block_s)), 2)
+        self.operator_token = secrets.token_urlsafe()
+        self.pipe = RecordPipe()
+        self.state = SharedState(len(plan.member_ids))
+        self.state.clock_offsets_s[: plan.node_count] = plan.world.clock_offsets_s
+        self.fired_triggers: set[tuple[int, int]] = set()
+        self.roster_file = data_directory / "roster.bin"
+        self.roster_file.write_bytes(plan.encode_roster(addresses.mesh))
+        self.roster = read_roster(self.roster_file, plan.network_key.hex())
+        # Fill the topology's caches once, instead of once in every child.
+        list_replica_groups(self.roster)
+        self.roster.topology.get_covering_districts(0)
+        _ = self.roster.topology.committee_ranking
+
+    def get_member_directory(self, member: int) -> Path:
+        return self.data_directory / f"member-{member}"
+
+    def get_listen_host(self, advertised_host: str) -> str:
+        return "0.0.0.0" if self.options.hosts and not advertised_host.startswith("127.") else advertised_host

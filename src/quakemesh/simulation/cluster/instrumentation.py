@@ -1,0 +1,111 @@
+"""The `Environment` through which a node or gateway is observed and given its faults."""
+
+import os
+import signal
+import time
+from collections import Counter
+from collections.abc import Mapping
+from functools import partial
+
+from quakemesh.mesh.effects import Datagram, Delivery
+from quakemesh.node.environment import Environment, Observer, SendDatagram
+from quakemesh.protocol.alerts import Certificate
+from quakemesh.protocol.picks import Pick
+from quakemesh.simulation.cluster import records
+from quakemesh.simulation.cluster.host import Host
+from quakemesh.simulation.cluster.links import UDP_IP_HEADER_BYTES, Link
+from quakemesh.simulation.observations import convert_certificate, convert_pick
+from quakemesh.simulation.scenario import SignalFault
+
+_TRACED_MESSAGE_TYPES = frozenset({"Proposal", "Accept", "Accepted"})
+_TRACE_INTERVAL_S = 1.0
+
+
+def record_receipt(
+    host: Host, member: int, received_time: float, certificate: Certificate, warning_id: str
+) -> None:
+    alert = convert_certificate(certificate, host.plan.member_ids.__getitem__)
+    host.pipe.write_record(records.Delivered(member, received_time, alert, warning_id))
+
+
+class Instrumentation(Observer):
+    def __init__(self, host: Host, member: int) -> None:
+        self._host = host
+        self._member = member
+        self._link = Link(member, host.plan.scenario.links, host.state, host.plan.settings.seed)
+        self._write_record = host.pipe.write_record
+        self._sent_counts: Counter[str] = Counter()
+        self._sent_bytes = 0
+        self._pick_peer_counts: Counter[int] = Counter()
+        self._trace_times: dict[str, float] = {}
+        self._triggers = {
+            index: spec
+            for index, spec in enumerate(host.plan.scenario.faults)
+            if isinstance(spec, SignalFault)
+            and spec.after_sending
+            and member in host.plan.faults[index].members
+            and (index, member) not in host.fired_triggers
+        }
+
+    def build_environment(self) -> Environment:
+        return Environment(
+            get_wall_time=lambda: time.time() + self._get_clock_offset_s(),
+            read_roster=lambda _path, _network_key: self._host.roster,
+            wrap_send=lambda send: partial(self._send_datagram, send),
+            wrap_post=lambda post: partial(self._link.transmit_request, post, self._host.plan.catalog),
+            observer=self,
+        )
+
+    def on_ready(self) -> None:
+        self._write_record(records.Ready(self._member, time.time()))
+
+    def on_pick_emitted(self, pick: Pick) -> None:
+        record = convert_pick(pick, self._host.plan.member_ids.__getitem__)
+        self._write_record(records.Emitted(self._member, time.time(), record, self._get_clock_offset_s()))
+
+    def on_pick_saved(self, pick: Pick) -> None:
+        self._write_record(records.Saved(self._member, time.time(), pick.sequence))
+
+    def on_delivery(self, delivery: Delivery) -> None:
+        record_receipt(self._host, self._member, time.time(), delivery.certificate, delivery.warning_id)
+
+    def on_stopped(self, counters: Mapping[str, int]) -> None:
+        self._write_record(
+            records.Stopped(
+                self._member,
+                time.time(),
+                dict(self._sent_counts),
+                self._sent_bytes,
+                dict(self._pick_peer_counts),
+                dict(counters),
+            )
+        )
+
+    def _get_clock_offset_s(self) -> float:
+        return self._host.state.clock_offsets_s.item(self._member)
+
+    def _send_datagram(self, send: SendDatagram, datagram: Datagram) -> None:
+        message_type, now = datagram.message_type, time.time()
+        self._sent_counts[message_type] += 1
+        self._sent_bytes += len(datagram.payload) + UDP_IP_HEADER_BYTES
+        if message_type == "PickReport":
+            self._pick_peer_counts[datagram.peer] += 1
+        if (
+            message_type in _TRACED_MESSAGE_TYPES
+            and now - self._trace_times.get(message_type, 0) > _TRACE_INTERVAL_S
+        ):
+            self._trace_times[message_type] = now
+            self._write_record(records.Sent(self._member, now, message_type))
+        for index, spec in self._triggers.items():
+            if message_type in spec.after_sending and now >= self._host.state.start_time + spec.at_s:
+                self._fire_trigger(index, send, datagram)
+                return
+        self._link.transmit_datagram(send, datagram)
+
+    def _fire_trigger(self, fault_index: int, send: SendDatagram, datagram: Datagram) -> None:
+        """Send `datagram` alone, and stop this process until the supervisor kills or resumes it."""
+        del self._triggers[fault_index]
+        if self._host.state.is_connected(self._member, datagram.peer):
+            send(datagram)
+        self._write_record(records.FaultChange(self._member, time.time(), fault_index, True))
+        os.kill(os.getpid(), signal.SIGSTOP)

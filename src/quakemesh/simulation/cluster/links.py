@@ -1,0 +1,62 @@
+"""The link conditions of one member, applied where it sends."""
+
+import asyncio
+import errno
+import math
+import random
+import time
+
+from quakemesh.mesh.effects import Datagram
+from quakemesh.node.environment import PostRequest, SendDatagram
+from quakemesh.simulation.cluster.shared_state import SharedState
+from quakemesh.simulation.scenario import LinkSpec
+
+UDP_IP_HEADER_BYTES = 28
+
+_UPLINK_QUEUE_S_MAX = 1.0
+
+
+class Link:
+    def __init__(self, member: int, spec: LinkSpec, state: SharedState, seed: int) -> None:
+        self._member = member
+        self._spec = spec
+        self._state = state
+        self._random = random.Random(f"link {seed} {member}")
+        self._uplink_idle_time = 0.0
+
+    def transmit_datagram(self, send: SendDatagram, datagram: Datagram) -> None:
+        queue_delay_s = self._reserve_uplink(len(datagram.payload) + UDP_IP_HEADER_BYTES)
+        if queue_delay_s is None or self._random.random() < self._spec.loss:
+            return
+        if self._state.is_connected(self._member, datagram.peer):
+            asyncio.get_running_loop().call_later(queue_delay_s + self._draw_delay_s(), send, datagram)
+
+    def transmit_request(self, post: PostRequest, server: int, url: str, body: bytes) -> bytes:
+        """Blocks. A lost response leaves the request committed, which exercises the retry."""
+        self._cross_link(server)
+        response = post(url, body)
+        self._cross_link(server)
+        return response
+
+    def _cross_link(self, peer: int) -> None:
+        time.sleep(self._draw_delay_s())
+        if not self._state.is_connected(self._member, peer) or self._random.random() < self._spec.loss:
+            raise OSError(errno.ENETUNREACH, "the simulated link is down")
+
+    def _draw_delay_s(self) -> float:
+        delay_ms = self._random.normalvariate(
+            self._spec.round_trip_ms / 2, self._spec.jitter_ms / math.sqrt(2)
+        )
+        return max(0.0, delay_ms / 1000)
+
+    def _reserve_uplink(self, byte_count: int) -> float | None:
+        """Return the seconds until `byte_count` bytes have left, or None if the queue is full."""
+        if self._spec.uplink_kbit_s is None:
+            return 0.0
+        now = time.monotonic()
+        if self._uplink_idle_time - now > _UPLINK_QUEUE_S_MAX:
+            return None
+        self._uplink_idle_time = (
+            max(self._uplink_idle_time, now) + byte_count * 8 / 1000 / self._spec.uplink_kbit_s
+        )
+        return self._uplink_idle_time - now

@@ -1,0 +1,163 @@
+"""What runs in a child: the product's own node, gateway, catalog or subscriber client.
+
+The HTTP libraries are imported after the fork, so that the nodes do not inherit them.
+"""
+
+import asyncio
+import logging
+import time
+
+import numpy as np
+
+from quakemesh.node.config import NodeConfig
+from quakemesh.node.endpoint import MeshConfig
+from quakemesh.node.pick_log import PickLog
+from quakemesh.node.runtime import run_node
+from quakemesh.protocol.keys import write_signing_key
+from quakemesh.protocol.picks import sign_pick
+from quakemesh.seismology.types import Trigger
+from quakemesh.service import run_service
+from quakemesh.simulation.cluster import records
+from quakemesh.simulation.cluster.addresses import format_url
+from quakemesh.simulation.cluster.host import Host
+from quakemesh.simulation.cluster.instrumentation import Instrumentation, record_receipt
+from quakemesh.simulation.cluster.sensor import stream_blocks
+from quakemesh.simulation.scenario import OfflineFault
+
+_BACKLOG_AGE_S_MIN = 60.0
+_LISTEN_POLL_INTERVAL_S = 0.1
+
+
+class _FailureHandler(logging.Handler):
+    """Reports every logged exception to the supervisor, which fails the run."""
+
+    def __init__(self, host: Host, member: int) -> None:
+        super().__init__()
+        self._pipe, self._member = host.pipe, member
+
+    def emit(self, record: logging.LogRecord) -> None:
+        if record.exc_info:
+            message = f"{record.getMessage()[:100]}: {record.exc_info[1]!r}"[:500]
+            self._pipe.write_record(records.Failure(self._member, time.time(), message))
+
+
+def run_members(host: Host, members: list[int]) -> None:
+    plan = host.plan
+    log_handler = logging.FileHandler(host.options.output_directory / records.LOG_FILE_NAME, delay=True)
+    log_format = "%(asctime)s %(member)s %(levelname)s %(name)s %(message)s"
+    log_handler.setFormatter(logging.Formatter(log_format, defaults={"member": plan.member_ids[members[0]]}))
+    logging.basicConfig(
+        level=logging.WARNING, handlers=[log_handler, _FailureHandler(host, members[0])], force=True
+    )
+    runners = {"gateway": _run_gateway, "catalog": _run_catalog, "subscriber": _run_subscriber}
+    run_member = runners.get(plan.roles[members[0]], _run_node)
+
+    async def run_all() -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for member in members:
+                tasks.create_task(run_member(host, member))
+
+    run_service(run_all())
+
+
+def _prepare_mesh_config(host: Host, member: int) -> MeshConfig:
+    key_file = host.get_member_directory(member) / "member.key"
+    key_file.parent.mkdir(exist_ok=True)
+    key_file.unlink(missing_ok=True)
+    write_signing_key(key_file, host.plan.derive_key(member))
+    listen_host = host.get_listen_host(host.addresses.mesh[member][0])
+    return MeshConfig(host.plan.network_key.hex(), host.roster_file, key_file, listen_host)
+
+
+async def _run_node(host: Host, member: int) -> None:
+    instrumentation = Instrumentation(host, member)
+    config = NodeConfig(
+        _prepare_mesh_config(host, member),
+        host.get_member_directory(member),
+        format_url(host.addresses.catalog),
+    )
+    if time.time() < host.state.start_time:
+        for fault in host.plan.faults[: len(host.plan.scenario.faults)]:
+            if (
+                isinstance(fault.spec, OfflineFault)
+                and fault.spec.backlog_pick_count
+                and member in fault.members
+            ):
+                _write_backlog(host, member, fault.spec, instrumentation)
+    await host.state.wait_for_boot()
+    await run_node(config, stream_blocks(host, member), instrumentation.build_environment())
+
+
+def _write_backlog(host: Host, member: int, spec: OfflineFault, instrumentation: Instrumentation) -> None:
+    random = np.random.default_rng([host.plan.settings.seed, member])
+    ages_s = _BACKLOG_AGE_S_MIN + random.uniform(0, spec.backlog_hours * 3600, spec.backlog_pick_count)
+    triggers = [
+        Trigger(arrival_time, random.uniform(0.01, 0.2), random.uniform(0.2, 1.0))
+        for arrival_time in np.sort(time.time() - ages_s).tolist()
+    ]
+    key, log = host.plan.derive_key(member), PickLog(host.get_member_directory(member))
+    picks = [sign_pick(key, member, log.allocate_sequence(), trigger) for trigger in triggers]
+    log.append_picks(picks)
+    log.close()
+    for pick in picks:
+        instrumentation.on_pick_emitted(pick)
+        instrumentation.on_pick_saved(pick)
+
+
+async def _run_gateway(host: Host, member: int) -> None:
+    from quakemesh.gateway.config import GatewayConfig
+    from quakemesh.gateway.server import run_gateway
+
+    advertised_host, port = host.addresses.gateways[member - host.plan.node_count]
+    config = GatewayConfig(_prepare_mesh_config(host, member), host.get_listen_host(advertised_host), port)
+    await host.state.wait_for_boot()
+    await run_gateway(config, Instrumentation(host, member).build_environment())
+
+
+async def _run_catalog(host: Host, member: int) -> None:
+    from quakemesh.catalog.config import CatalogConfig
+    from quakemesh.catalog.server import run_catalog
+    from quakemesh.simulation.cluster.control_routes import build_control_routes
+
+    advertised_host, port = host.addresses.catalog
+    config = CatalogConfig(
+        network_key=host.plan.network_key.hex(),
+        roster_file=host.roster_file,
+        data_directory=host.get_member_directory(member),
+        host=host.get_listen_host(advertised_host),
+        port=port,
+        operator_token=host.operator_token,
+    )
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(
+            run_catalog(config, build_control_routes(host) if host.options.is_interactive else ())
+        )
+        await _wait_for_listener(advertised_host, port)
+        host.pipe.write_record(records.Ready(member, time.time()))
+
+
+async def _wait_for_listener(host: str, port: int) -> None:
+    while True:
+        try:
+            _, writer = await asyncio.open_connection(host, port)
+        except OSError:
+            await asyncio.sleep(_LISTEN_POLL_INTERVAL_S)
+        else:
+            writer.close()
+            return
+
+
+async def _run_subscriber(host: Host, member: int) -> None:
+    from quakemesh.gateway.client import subscribe
+
+    plan = host.plan
+    addresses = [host.addresses.gateways[gateway - plan.node_count] for gateway in plan.list_gateways(member)]
+
+    def record_connection(_url: str) -> None:
+        host.pipe.write_record(records.Ready(member, time.time()))
+
+    await host.state.wait_for_boot()
+    urls = [format_url(address) for address in addresses]
+    async for alert in subscribe(urls, plan.network_key.hex(), on_connected=record_connection):
+        record_receipt(host, member, alert.received_time, alert.certificate, alert.warning_id)
+        host.pipe.write_record(records.AlertLine(member, alert.received_time, alert.record))

@@ -1,0 +1,184 @@
+"""Assembles the records of all hosts into the checker's `History`."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import msgspec
+
+from quakemesh.simulation.checker.history import (
+    AlertRecord,
+    DiskLoss,
+    History,
+    ObservedPick,
+    Outage,
+    Partition,
+    Receipt,
+    ReceiverKind,
+)
+from quakemesh.simulation.cluster import records
+from quakemesh.simulation.cluster.addresses import get_host_index
+from quakemesh.simulation.faults import Fault
+from quakemesh.simulation.plan import Plan
+from quakemesh.simulation.scenario import KillFault, OfflineFault, PartitionFault, PauseFault
+
+RecordT = TypeVar("RecordT", bound=records.BaseRecord)
+
+_RECEIVER_KINDS: dict[str, ReceiverKind] = {"gateway": "gateway", "subscriber": "subscriber"}
+
+
+@dataclass
+class AppliedFault:
+    """A fault with the times at which it really began and ended."""
+
+    fault: Fault
+    start_time: float
+    end_time: float = math.inf
+
+
+class RecordedRun:
+    """`host_records` has the records of each host, in the order of the hosts."""
+
+    def __init__(
+        self,
+        plan: Plan,
+        start_time: float,
+        host_records: list[list[records.Record]],
+        external_faults: Iterable[AppliedFault] = (),
+    ) -> None:
+        self.plan = plan
+        self.start_time = start_time
+        self.host_count = len(host_records)
+        self._records: defaultdict[type, list[Any]] = defaultdict(list)
+        self.faults = list(external_faults)
+        receipts = []
+        for host_index, one_host in enumerate(host_records):
+            for record in one_host:
+                self._records[type(record)].append(record)
+            self.faults += self._list_applied_faults(host_index, one_host)
+            receipts += self._list_receipts(one_host)
+        self.faults += [
+            AppliedFault(Fault(KillFault(at_s=0), [[kill.member]]), kill.time)
+            for kill in self.select_records(records.Killed)
+        ]
+        self.history = self._build_history(
+            receipts, max(record.time for one in host_records for record in one)
+        )
+
+    def select_records(self, record_type: type[RecordT]) -> list[RecordT]:
+        return self._records[record_type]
+
+    def _list_applied_faults(self, host_index: int, host_records: list[records.Record]) -> list[AppliedFault]:
+        applied: dict[tuple[int, int], AppliedFault] = {}
+        for change in host_records:
+            if not isinstance(change, records.FaultChange):
+                continue
+            key = (change.fault_index, change.member)
+            if key not in applied:
+                applied[key] = AppliedFault(self._restrict_fault(change, host_index), change.time)
+            elif not change.is_active:
+                applied[key].end_time = min(applied[key].end_time, change.time)
+        return [fault for fault in applied.values() if fault.fault.members]
+
+    def _restrict_fault(self, change: records.FaultChange, host_index: int) -> Fault:
+        """Every host records every fault. Each counts for its own members, and the first for partitions."""
+        fault = self.plan.faults[change.fault_index]
+        if isinstance(fault.spec, PartitionFault):
+            return fault if host_index == 0 else Fault(fault.spec, [])
+        members = [
+            member
+            for member in (fault.members if change.member == records.ALL_MEMBERS else [change.member])
+            if get_host_index(member, self.plan.node_count, self.host_count) == host_index
+        ]
+        return Fault(fault.spec, [members], fault.is_dropout)
+
+    def _list_receipts(self, host_records: list[records.Record]) -> list[Receipt]:
+        alerts: dict[tuple[str, int], AlertRecord] = {}
+        receipts = []
+        for record in host_records:
+            if isinstance(record, records.Delivered):
+                alert = alerts[record.alert.event_id, record.alert.version] = record.alert
+            elif isinstance(record, records.Redelivered):
+                alert = alerts[record.event_id, record.version]
+            else:
+                continue
+            kind = _RECEIVER_KINDS.get(self.plan.roles[record.member], "node")
+            receipts.append(
+                Receipt(self.plan.member_ids[record.member], kind, record.time, alert, record.warning_id)
+            )
+        return receipts
+
+    def _list_picks(self) -> list[ObservedPick]:
+        saved_times = {
+            (saved.member, saved.sequence): saved.time for saved in self.select_records(records.Saved)
+        }
+        return [
+            ObservedPick(
+                emitted.pick,
+                emitted.pick.arrival_time - emitted.clock_offset_s,
+                emitted.time,
+                saved_times.get((emitted.member, emitted.pick.sequence)),
+            )
+            for emitted in self.select_records(records.Emitted)
+        ]
+
+    def _build_history(self, receipts: list[Receipt], last_record_time: float) -> History:
+        plan, ids = self.plan, self.plan.member_ids
+        history = History(
+            stations=plan.world.stations,
+            end_time=last_record_time,
+            quakes=[
+                msgspec.structs.replace(
+                    quake,
+                    origin_time=self.start_time + quake.origin_time,
+                    p_arrival_times=[self.start_time + time_s for time_s in quake.p_arrival_times],
+                )
+                for quake in plan.world.true_quakes
+            ],
+            picks=self._list_picks(),
+            receipts=receipts,
+            subscriber_gateways={
+                ids[subscriber]: [ids[gateway] for gateway in plan.list_gateways(subscriber)]
+                for subscriber in plan.subscribers
+            },
+        )
+        for read in self.select_records(records.CatalogRead):
+            history.catalog_picks, history.catalog_statuses = read.picks, read.event_statuses
+        ready_times = defaultdict(list)
+        for ready in self.select_records(records.Ready):
+            ready_times[ids[ready.member]].append(ready.time)
+        for applied in self.faults:
+            groups = [[ids[member] for member in group] for group in applied.fault.groups]
+            self._add_fault(history, applied, groups, ready_times)
+        return history
+
+    def _add_fault(
+        self,
+        history: History,
+        applied: AppliedFault,
+        groups: list[list[str]],
+        ready_times: dict[str, list[float]],
+    ) -> None:
+        start_time, end_time = applied.start_time, applied.end_time
+        match applied.fault.spec:
+            case PartitionFault():
+                history.partitions.append(Partition(groups, start_time, end_time))
+            case OfflineFault():
+                history.outages += [
+                    Outage(member_id, "offline", start_time, end_time) for member_id in groups[0]
+                ]
+            case PauseFault():
+                history.outages += [
+                    Outage(member_id, "pause", start_time, end_time) for member_id in groups[0]
+                ]
+            case KillFault() as spec:
+                lost_from_time = self.start_time + spec.snapshot_s if spec.disk == "old" else -math.inf
+                for member_id in groups[0]:
+                    ready_time = min(
+                        (time for time in ready_times[member_id] if time > start_time), default=math.inf
+                    )
+                    history.outages.append(Outage(member_id, "kill", start_time, ready_time))
+                    if spec.disk != "intact":
+                        history.disk_losses.append(DiskLoss(member_id, lost_from_time, end_time))

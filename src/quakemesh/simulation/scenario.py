@@ -1,0 +1,181 @@
+"""Scenario files. A field that ends in `_s` is in seconds, counted from the start of the scenario."""
+
+import math
+import random
+from datetime import datetime
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from quakemesh.errors import InputError
+from quakemesh.formats.toml_file import read_toml
+
+DURATION_S_MAX = 7 * 86_400
+
+_OBSERVATION_S_MIN = 3.0
+_BUILT_IN_DIRECTORY = Path(__file__).parent / "scenarios"
+
+Seconds = Annotated[float, msgspec.Meta(ge=0, le=DURATION_S_MAX)]
+PositiveSeconds = Annotated[float, msgspec.Meta(gt=0, le=DURATION_S_MAX)]
+Milliseconds = Annotated[float, msgspec.Meta(ge=0, le=60_000)]
+Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
+Count = Annotated[int, msgspec.Meta(ge=1, le=100_000)]
+Role = Literal["node", "ordinary", "aggregator", "associator", "committee", "gateway", "catalog"]
+DiskState = Literal["intact", "wiped", "old", "corrupt"]
+
+
+class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The options common to all tables of the file."""
+
+
+class LinkSpec(_Table, frozen=True):
+    """`jitter_ms` is the standard deviation of the round trip. Dropouts are Wi-Fi outages of one node."""
+
+    round_trip_ms: Milliseconds = 30.0
+    jitter_ms: Milliseconds = 10.0
+    loss: Share = 0.01
+    uplink_kbit_s: Annotated[float, msgspec.Meta(gt=0)] | None = None
+    dropouts_per_hour: Annotated[float, msgspec.Meta(ge=0, le=3600)] = 2.0
+    dropout_mean_s: PositiveSeconds = 20.0
+
+    def draw_delay_s(self, rng: random.Random) -> float:
+        """Return the delay of one datagram in one direction."""
+        return max(0.0, rng.gauss(self.round_trip_ms / 2, self.jitter_ms / math.sqrt(2)) / 1000)
+
+
+class QuakeSpec(_Table, frozen=True):
+    """A quake whose P-wave first reaches a node at `first_p_s`. Omitted fields are drawn from the seed."""
+
+    first_p_s: Seconds
+    magnitude: Annotated[float, msgspec.Meta(ge=0, le=9.5)] | None = None
+    latitude: Annotated[float, msgspec.Meta(ge=-90, le=90)] | None = None
+    longitude: Annotated[float, msgspec.Meta(ge=-180, le=180)] | None = None
+    depth_km: Annotated[float, msgspec.Meta(ge=0, le=700)] | None = None
+    count: Count = 1
+    interval_s: PositiveSeconds = 45.0
+
+
+class BurstSpec(_Table, frozen=True):
+    """`simultaneous_count` bursts of 30 adjacent nodes each, in addition to the city's own."""
+
+    at_s: Seconds
+    simultaneous_count: Annotated[int, msgspec.Meta(ge=1, le=100)] = 1
+    interval_s: Annotated[float, msgspec.Meta(ge=1)] | None = None
+
+
+class RecordingSpec(_Table, frozen=True):
+    """Recorded waveforms of one quake, shifted so that `origin_time` falls at `origin_s`."""
+
+    waveform_file: Path
+    stations_file: Path
+    origin_time: Annotated[datetime, msgspec.Meta(tz=True)]
+    origin_s: Seconds
+    latitude: float
+    longitude: float
+    depth_km: float
+    magnitude: float
+
+
+class BaseFault(_Table, frozen=True, kw_only=True, tag_field="action"):
+    """When a fault happens, and to whom. Without `duration_s` it lasts until the scenario ends."""
+
+    at_s: Seconds
+    duration_s: PositiveSeconds | None = None
+    role: Role = "node"
+    order: Literal["random", "nearest", "west", "largest_site"] = "random"
+    count: Count | None = None
+    share: Share | None = None
+    site_count: Count | None = None
+
+    def __post_init__(self) -> None:
+        if sum(value is not None for value in (self.count, self.share, self.site_count)) > 1:
+            raise ValueError("expected at most one of `count`, `share` and `site_count`")
+
+
+class SignalFault(BaseFault, frozen=True, kw_only=True):
+    """With `after_sending`, each member is hit when it has sent its first such message after `at_s`."""
+
+    after_sending: tuple[Literal["PickReport", "Proposal", "Accept", "Accepted", "Announcement"], ...] = ()
+
+
+class KillFault(SignalFault, frozen=True, kw_only=True, tag="kill"):
+    """SIGKILL, then a restart. An `old` disk is a copy taken at `snapshot_s`."""
+
+    disk: DiskState = "intact"
+
+    @property
+    def snapshot_s(self) -> float:
+        return self.at_s / 2
+
+
+class PauseFault(SignalFault, frozen=True, kw_only=True, tag="pause"):
+    """SIGSTOP, then SIGCONT."""
+
+
+class OfflineFault(BaseFault, frozen=True, kw_only=True, tag="offline"):
+    """No traffic in either direction. The backlog is spread over the `backlog_hours` before the start."""
+
+    backlog_pick_count: Annotated[int, msgspec.Meta(ge=0, le=100_000)] = 0
+    backlog_hours: Annotated[float, msgspec.Meta(gt=0, le=8760)] = 6.0
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.backlog_pick_count and self.at_s:
+            raise ValueError(f"`backlog_pick_count` requires `at_s` to be 0, not {self.at_s}")
+
+
+class PartitionFault(BaseFault, frozen=True, kw_only=True, tag="partition"):
+    """Cuts off the members, as one group or in groups of `group_size`. Gateways join the first group."""
+
+    group_size: Count | None = None
+    gateway_count: Annotated[int, msgspec.Meta(ge=0, le=2)] = 0
+
+
+class ClockFault(BaseFault, frozen=True, kw_only=True, tag="clock"):
+    """Steps the wall clock by `offset_s`, and back."""
+
+    offset_s: Annotated[float, msgspec.Meta(ge=-1.7e9, le=1.7e9)]
+
+
+FaultSpec = KillFault | PauseFault | OfflineFault | PartitionFault | ClockFault
+
+
+class Scenario(_Table, frozen=True):
+    duration_s: PositiveSeconds
+    links: LinkSpec = LinkSpec()
+    quakes: tuple[QuakeSpec, ...] = ()
+    bursts: tuple[BurstSpec, ...] = ()
+    faults: tuple[FaultSpec, ...] = ()
+    recording: RecordingSpec | None = None
+
+    def __post_init__(self) -> None:
+        if self.recording and (self.quakes or self.bursts):
+            raise ValueError("`recording` cannot be combined with `quakes` or `bursts`")
+        for quake in self.quakes:
+            if not self.has_time_for_quake(quake.first_p_s):
+                raise ValueError(
+                    f"the quake at {quake.first_p_s:g} s needs a duration of at least "
+                    f"{quake.first_p_s + _OBSERVATION_S_MIN:g} s, not {self.duration_s:g} s"
+                )
+
+    def has_time_for_quake(self, first_p_s: float) -> bool:
+        return first_p_s + _OBSERVATION_S_MIN <= self.duration_s
+
+
+def list_built_in_scenarios() -> list[str]:
+    return sorted(path.stem for path in _BUILT_IN_DIRECTORY.glob("*.toml"))
+
+
+def load_scenario(name_or_path: str, duration_s: float | None = None) -> Scenario:
+    names = list_built_in_scenarios()
+    path = _BUILT_IN_DIRECTORY / f"{name_or_path}.toml" if name_or_path in names else Path(name_or_path)
+    if not path.exists():
+        raise InputError(f"{path}: no such file; the built-in scenarios are {', '.join(names)}")
+    scenario = read_toml(path, Scenario)
+    try:
+        return Scenario(
+            **msgspec.structs.asdict(scenario) | {"duration_s": duration_s or scenario.duration_s}
+        )
+    except ValueError as error:
+        raise InputError(f"{name_or_path}: {error}") from error

@@ -1,0 +1,69 @@
+"""A scenario's city, quakes and bursts. Times are seconds from the start of the scenario."""
+
+import itertools
+from collections.abc import Callable, Iterator
+
+import msgspec
+import numpy as np
+
+from quakemesh.seismology.types import SampleBlock
+from quakemesh.simulation.checker.history import TrueQuake
+from quakemesh.simulation.city import Layout, generate_city
+from quakemesh.simulation.noise import Burst, draw_burst, draw_bursts
+from quakemesh.simulation.quake import Quake, compute_p_arrival_times, draw_quake
+from quakemesh.simulation.scenario import QuakeSpec, Scenario
+from quakemesh.simulation.waveforms import SAMPLE_RATE_HZ, WaveformGenerator
+
+GetInjectedTimes = Callable[[], tuple[list[float], list[float]]]
+"""Returns the times of the quakes and of the bursts that were added while the scenario ran."""
+
+
+class SyntheticWorld:
+    def __init__(
+        self, scenario: Scenario, node_count: int, layout: Layout, seed: int, site_delay_s: float
+    ) -> None:
+        self._seed = seed
+        self._city = generate_city(node_count, layout, seed, site_delay_s)
+        self._quakes = [
+            self.resolve_quake(
+                msgspec.structs.replace(spec, first_p_s=spec.first_p_s + index * spec.interval_s)
+            )
+            for spec in scenario.quakes
+            for index in range(spec.count)
+            if scenario.has_time_for_quake(spec.first_p_s + index * spec.interval_s)
+        ]
+        self.stations = self._city.stations
+        self.clock_offsets_s = self._city.clock_offset_s
+        self.true_quakes = [self.describe_quake(quake) for quake in self._quakes]
+        self.bursts: list[Burst] = draw_bursts(self._city, scenario.duration_s, seed) + [
+            draw_burst(self._city, start_s, seed + index)
+            for spec in scenario.bursts
+            for start_s in np.arange(
+                spec.at_s, scenario.duration_s, spec.interval_s or scenario.duration_s
+            ).tolist()
+            for index in range(spec.simultaneous_count)
+        ]
+
+    def resolve_quake(self, spec: QuakeSpec) -> Quake:
+        names = ("latitude", "longitude", "depth_km", "magnitude")
+        given = {name: value for name in names if (value := getattr(spec, name)) is not None}
+        quake = msgspec.structs.replace(draw_quake(self._city, self._seed, spec.first_p_s), **given)
+        travel_s = float(compute_p_arrival_times(self._city, quake).min()) - quake.origin_time
+        return msgspec.structs.replace(quake, origin_time=round(spec.first_p_s - travel_s, 3))
+
+    def describe_quake(self, quake: Quake) -> TrueQuake:
+        p_arrival_times = compute_p_arrival_times(self._city, quake).tolist()
+        return TrueQuake(**msgspec.structs.asdict(quake), p_arrival_times=p_arrival_times)
+
+    def generate_blocks(
+        self, node_index: int, start_s: float, block_s: float, get_injected_times: GetInjectedTimes
+    ) -> Iterator[SampleBlock]:
+        sample_count = round(block_s * SAMPLE_RATE_HZ)
+        known_times = None
+        for start_sample in itertools.count(round(start_s * SAMPLE_RATE_HZ), sample_count):
+            if (injected_times := get_injected_times()) != known_times:
+                known_times = quake_times, burst_times = injected_times
+                quakes = self._quakes + [self.resolve_quake(QuakeSpec(time_s)) for time_s in quake_times]
+                bursts = self.bursts + [draw_burst(self._city, time_s, self._seed) for time_s in burst_times]
+                generator = WaveformGenerator(self._city, node_index, quakes, bursts, self._seed)
+            yield generator.generate_block(start_sample, sample_count)
