@@ -7,7 +7,7 @@ from typing import Self
 import numpy as np
 from numpy.typing import ArrayLike
 
-from quakemesh.seismology.types import FloatArray
+from quakemesh.seismology.types import FloatArray, IndexArray, StationTable
 
 EARTH_RADIUS_KM = 6371.0
 KM_PER_DEGREE = math.radians(EARTH_RADIUS_KM)
@@ -46,6 +46,11 @@ class LocalProjection:
         """Return the latitude and longitude of offsets from the center."""
         longitude = (np.divide(east_km, self._km_per_degree_east) + self.longitude + 180) % 360 - 180
         return np.divide(north_km, KM_PER_DEGREE) + self.latitude, longitude
+
+    def locate_nodes(self, stations: StationTable, node_indexes: IndexArray) -> FloatArray:
+        """Return the rows east, north and up, in km, with one column per node."""
+        east_km, north_km = self.to_km(stations.latitude[node_indexes], stations.longitude[node_indexes])
+        return np.array([east_km, north_km, stations.elevation_m[node_indexes] / 1000])
 
     @property
     def _km_per_degree_east(self) -> float:

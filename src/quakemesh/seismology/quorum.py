@@ -25,6 +25,7 @@ _ROUNDING_MARGIN_S = 0.002
 _PREFERRED_SPACING_KM = 2.2 * FOOTPRINT_RADIUS_KM
 _CANDIDATE_COUNT_MAX = 64
 _SEARCH_STEP_COUNT_MAX = 2000
+_ENCLOSING_CIRCLE_STEP_COUNT = 150
 
 
 def satisfies_quorum(stations: StationTable, observations: Sequence[Observation]) -> bool:
@@ -61,6 +62,19 @@ def select_quorum(stations: StationTable, observations: Sequence[Observation]) -
                 if len(clique) == QUORUM_NODE_COUNT:
                     return [candidates[index] for index in sorted(clique)]
     return None
+
+
+def fits_one_footprint(east_km: FloatArray, north_km: FloatArray) -> bool:
+    """Return whether one circle of `FOOTPRINT_RADIUS_KM` encloses all the positions, to within 1%."""
+    points = east_km + 1j * north_km
+    center = points.mean()
+    # The Badoiu-Clarkson iteration converges to the center of the smallest enclosing circle.
+    for step in range(2, _ENCLOSING_CIRCLE_STEP_COUNT):
+        offset = points[np.abs(points - center).argmax()] - center
+        if not FOOTPRINT_RADIUS_KM < abs(offset) <= 2 * FOOTPRINT_RADIUS_KM:
+            break
+        center += offset / step
+    return bool(abs(offset) <= FOOTPRINT_RADIUS_KM)
 
 
 def _select_candidates(stations: StationTable, observations: Sequence[Observation]) -> list[Observation]:

@@ -1,0 +1,118 @@
+"""The evidence for a wave that remains when local noise sources may explain its picks.
+
+A burst (a bus, a construction site) is a space-time cylinder, as in Kulldorff's scan statistic: the sites
+nearest to a center pick with some probability within some interval. Each burst that is invoked costs its
+log prior odds, and replaces the evidence of its sites by how much better the wave explains them.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from quakemesh.seismology.candidate import Candidate
+from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM
+from quakemesh.seismology.site_map import SiteMap
+from quakemesh.seismology.types import FloatArray, IndexArray
+from quakemesh.seismology.wave_search import select_evenly
+
+BURST_SITE_COUNT_MAX = 36
+"""The size limit of a burst that is wider than a noise footprint."""
+
+_SIZES = np.array([2, 3, 4, 6, 9, 13, 18, 22, 26, 30, BURST_SITE_COUNT_MAX, 45, 56])
+_BURST_COUNT_MAX = 8
+_CENTER_COUNT_MAX = 96
+_BURST_COST = 12.0
+_MIMICRY_COST = 6.0  # The log odds against a burst whose times imitate the moveout of a wave.
+_DURATION_S_MIN = 0.12
+_DURATION_PER_SIGMA = math.sqrt(2 * math.pi * math.e)
+_PLAUSIBLE_RADIUS_KM = 5.5
+_COST_PER_EXCESS_KM = 3.0
+_PLAUSIBLE_MOVEOUT_SIGMA_S = 0.2
+_COST_PER_EXCESS_MOVEOUT_S = 150.0
+_WIDE_BURST_LIVE_SITE_COUNT_MIN = 45
+
+
+@dataclass(frozen=True, slots=True)
+class BurstScan:
+    """`strongest_sites` are the sites of the burst that removed the most evidence, if any did."""
+
+    evidence: float
+    strongest_sites: IndexArray
+
+
+def scan_bursts(sites: SiteMap, candidate: Candidate, evidence_min: float) -> BurstScan:
+    """Invoke bursts greedily, until none lowers the evidence or it is below `evidence_min`."""
+    evidence = float(candidate.site_evidence.sum()) + candidate.wave.log_prior
+    strongest_sites = np.empty(0, dtype=np.int64)
+    if len(candidate.sites) > _BURST_COUNT_MAX * BURST_SITE_COUNT_MAX:
+        return BurstScan(evidence, strongest_sites)
+    centers = select_evenly(np.sort(candidate.sites), _CENTER_COUNT_MAX)
+    neighbors, distances_km = sites.find_neighbors(centers)
+    sizes = np.minimum(_SIZES, neighbors.shape[1])
+    costs = _compute_costs(sites, distances_km, sizes)
+    is_inside = (np.arange(neighbors.shape[1])[:, None] < sizes).astype(np.float64)
+    columns = _build_columns(candidate)
+    reductions = _compute_reductions(columns.take(neighbors, axis=1) @ is_inside, costs)
+    for _ in range(_BURST_COUNT_MAX):
+        center, size_index = divmod(int(reductions.argmax()), len(sizes))
+        if reductions[center, size_index] <= 0:
+            break
+        evidence -= reductions.item(center, size_index)
+        members = neighbors[center, : sizes[size_index]]
+        if not len(strongest_sites):
+            strongest_sites = members
+        if evidence < evidence_min:
+            break
+        columns[:, members] = 0
+        is_member = np.zeros(sites.site_count, dtype=np.bool_)
+        is_member[members] = True
+        stale = np.flatnonzero(is_member[neighbors].any(axis=1))
+        reductions[stale] = _compute_reductions(
+            columns.take(neighbors[stale], axis=1) @ is_inside, costs[stale]
+        )
+    return BurstScan(evidence, strongest_sites)
+
+
+def _compute_costs(sites: SiteMap, distances_km: FloatArray, sizes: IndexArray) -> FloatArray:
+    """Return the log prior odds against a burst of each size at each center."""
+    wide_cost = math.inf
+    if sites.live_site_count >= _WIDE_BURST_LIVE_SITE_COUNT_MIN:
+        # In a sparse network, adjacent sites are too far apart to share a source.
+        radius_km = float(distances_km[:, BURST_SITE_COUNT_MAX - 1].min())
+        wide_cost = _BURST_COST + _COST_PER_EXCESS_KM * max(0.0, radius_km - _PLAUSIBLE_RADIUS_KM)
+    wide_costs = np.where(sizes <= BURST_SITE_COUNT_MAX, wide_cost, math.inf)
+    return np.where(distances_km[:, sizes - 1] <= FOOTPRINT_RADIUS_KM, _BURST_COST, wide_costs)
+
+
+def _build_columns(candidate: Candidate) -> FloatArray:
+    """Return the per-site terms whose sums over a burst `_compute_reductions` takes."""
+    columns = np.zeros((8, len(candidate.site_evidence)))
+    columns[0] = candidate.site_evidence
+    columns[1] = (candidate.site_evidence < 0) | (candidate.site_arrivals > candidate.horizon_time)
+    times = candidate.times - candidate.times[0]
+    arrivals = candidate.site_arrivals[candidate.sites] - candidate.times[0]
+    ones = np.ones(len(times))
+    log_intervals = np.log(candidate.noise_intervals_s)
+    columns[1:, candidate.sites] = ones, ones, log_intervals, times, times**2, arrivals, arrivals**2
+    return columns
+
+
+def _compute_reductions(sums: FloatArray, costs: FloatArray) -> FloatArray:
+    """Return by how much each burst would lower the evidence for the wave."""
+    wave_evidence, site_count, pick_count, log_intervals = sums[:4]
+    time_mean, time_square, arrival_mean, arrival_square = sums[4:] / np.maximum(pick_count, 1)
+    duration_s = np.maximum(
+        _DURATION_PER_SIGMA * np.sqrt(np.abs(time_square - time_mean**2)), _DURATION_S_MIN
+    )
+    share = (pick_count + 0.5) / (site_count + 1)
+    burst_evidence = (
+        log_intervals
+        + pick_count * np.log(share / duration_s)
+        + (site_count - pick_count) * np.log(1 - share)
+    )
+    excess_moveout_s = np.sqrt(np.abs(arrival_square - arrival_mean**2)) - _PLAUSIBLE_MOVEOUT_SIGMA_S
+    mimicry_cost = _MIMICRY_COST + _COST_PER_EXCESS_MOVEOUT_S * np.maximum(excess_moveout_s, 0)
+    remaining = np.maximum(costs + np.minimum(wave_evidence - burst_evidence, mimicry_cost), 0)
+    reductions: FloatArray = wave_evidence - remaining
+    return reductions

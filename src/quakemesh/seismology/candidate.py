@@ -1,0 +1,111 @@
+"""The picks and silent sites of one time window, and their association with a fitted wave."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from quakemesh.seismology.pick_buffer import PickBuffer
+from quakemesh.seismology.site_map import SiteMap
+from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray
+from quakemesh.seismology.wave import SCALE_PER_SIGMA, Wave, WaveData, compute_logistic
+
+_RESIDUAL_SIGMA_MAX = 3.5
+_RESIDUAL_MARGIN_S = 0.1
+
+
+@dataclass(frozen=True, slots=True)
+class Window:
+    """`data` starts with the buffer's `rows` in order of arrival, and `sites` has the site of each data row.
+
+    `horizon_time` is the arrival time up to which most picks have reached the detector.
+    """
+
+    rows: IndexArray
+    sites: IndexArray
+    data: WaveData
+    horizon_time: float
+
+
+@dataclass(frozen=True, slots=True)
+class Candidate:
+    """A wave and its picks, one per site in order of arrival. The `site_` arrays cover every site.
+
+    `site_evidence` is the log-likelihood ratio of the wave against background noise, and `site_passed` the
+    probability that a pick of the wave would have been received by now (0 at a site that is not live).
+    """
+
+    wave: Wave
+    horizon_time: float
+    rows: IndexArray
+    sites: IndexArray
+    times: FloatArray
+    noise_intervals_s: FloatArray
+    site_arrivals: FloatArray
+    site_evidence: FloatArray
+    site_passed: FloatArray
+    site_has_pick: BoolArray
+
+
+def build_window(
+    sites: SiteMap,
+    picks: PickBuffer,
+    rows: IndexArray,
+    noise_rates_hz: FloatArray,
+    now: float,
+    end_time: float,
+) -> Window:
+    """Return the window of `rows`, in which every other live site is silent until `end_time` at most."""
+    order = picks.times[rows].argsort()
+    rows = rows[order]
+    pick_sites = picks.sites[rows]
+    delay_s = np.sort(picks.delays_s[rows]).item(3 * len(rows) // 4)
+    horizon_time = min(now - delay_s, end_time)
+    is_silent = sites.is_live.copy()
+    is_silent[pick_sites] = False
+    all_sites = np.concatenate([pick_sites, np.flatnonzero(is_silent)])
+    times, intervals_s = np.full(len(all_sites), horizon_time), np.zeros(len(all_sites))
+    times[: len(rows)], intervals_s[: len(rows)] = picks.times[rows], 1 / noise_rates_hz[order]
+    is_first = _mark_first_occurrences(all_sites, sites.site_count)
+    data = WaveData(
+        sites.positions.take(all_sites, axis=1), times, intervals_s, is_first, np.ones(len(times))
+    )
+    return Window(rows, all_sites, data, horizon_time)
+
+
+def associate_picks(sites: SiteMap, window: Window, wave: Wave) -> Candidate:
+    """Return `wave` with the picks of `window` that it explains better than noise does."""
+    data = window.data
+    unpicked, picked = wave.compute_likelihoods(data)
+    arrivals = wave.predict_arrivals(sites.positions)
+    is_close = np.abs(data.times - arrivals[window.sites]) < compute_residual_limit_s(wave)
+    members = np.flatnonzero(is_close & (picked > unpicked))
+    members = members[_mark_first_occurrences(window.sites[members], sites.site_count)]
+    has_pick = np.zeros(sites.site_count, dtype=np.bool_)
+    has_pick[window.sites[members]] = True
+    evidence = np.log(unpicked)
+    evidence[members] = np.log(unpicked[members] + picked[members])
+    passed = compute_logistic((window.horizon_time - arrivals) / (wave.sigma_s * SCALE_PER_SIGMA))
+    return Candidate(
+        wave=wave,
+        horizon_time=window.horizon_time,
+        rows=window.rows[members],
+        sites=window.sites[members],
+        times=data.times[members],
+        noise_intervals_s=data.noise_intervals_s[members],
+        site_arrivals=arrivals,
+        site_evidence=np.bincount(window.sites, evidence, sites.site_count).astype(np.float64),
+        site_passed=passed * (sites.is_live | has_pick),
+        site_has_pick=has_pick,
+    )
+
+
+def compute_residual_limit_s(wave: Wave) -> float:
+    return _RESIDUAL_SIGMA_MAX * wave.sigma_s + _RESIDUAL_MARGIN_S
+
+
+def _mark_first_occurrences(sites: IndexArray, site_count: int) -> BoolArray:
+    indexes = np.arange(len(sites))
+    first_indexes = np.full(site_count, len(sites))
+    np.minimum.at(first_indexes, sites, indexes)
+    is_first: BoolArray = first_indexes[sites] == indexes
+    return is_first

@@ -1,0 +1,172 @@
+"""The detector of one district: picks and liveness in, detections out. It has no clock and no I/O."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from quakemesh.seismology.candidate import Candidate, associate_picks, build_window
+from quakemesh.seismology.events import is_same_quake
+from quakemesh.seismology.noise_rates import compute_coda_rates, compute_precursor_rates
+from quakemesh.seismology.noise_test import Verdict, judge_candidate
+from quakemesh.seismology.pick_buffer import NODE_NOISE_RATE_HZ, UNCLAIMED, PickBuffer
+from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM, QUORUM_SITE_COUNT, select_quorum
+from quakemesh.seismology.site_map import SiteMap
+from quakemesh.seismology.solutions import build_p_wave, get_onset
+from quakemesh.seismology.track import Track
+from quakemesh.seismology.types import (
+    PICK_AGE_S_MAX,
+    BoolArray,
+    Detection,
+    IndexArray,
+    Observation,
+    Solution,
+    StationTable,
+)
+from quakemesh.seismology.wave_search import search_wave, thin_data
+
+_HALF_WINDOW_S_MIN = 1.2
+_HALF_WINDOW_S_MAX = 5.0
+_HALF_WINDOW_S_PER_SPACING_KM = 0.6
+_GATE_SIGMA_COUNT = 4.0
+_DENSE_SITE_COUNT = 400
+_RETRY_INTERVAL_S = 0.1
+_RETRY_DURATION_S = 1.5
+_CODA_DURATION_S = 60.0
+_TRACK_COUNT_MAX = 12
+
+
+class Evaluation(NamedTuple):
+    """`needs_poll`: silent nodes count against an unusual set of picks, so their liveness should be checked.
+
+    `next_time` is when to call `evaluate` again if no input arrives.
+    """
+
+    detections: list[Detection]
+    needs_poll: bool
+    next_time: float | None
+
+
+class Detector:
+    """Detects quakes among `node_indexes`, which are rows of `stations`. Every node is live at first."""
+
+    def __init__(self, stations: StationTable, node_indexes: IndexArray) -> None:
+        self._stations = stations
+        self._sites = SiteMap(stations, node_indexes)
+        self._picks = PickBuffer(self._sites)
+        self._tracks: list[Track] = []
+        self._track_count = 0
+        self._known_events: Sequence[Solution] = ()
+        self._focus_time: float | None = None
+        self._retry_end_time = -math.inf
+        self._has_liveness_changed = False
+        self.verdict: Verdict | None = None
+        """The outcome of the latest search, or None if the picks were too few to search."""
+
+    def add_observation(self, observation: Observation) -> None:
+        """Add a pick, or update its amplitudes. Order and repetition do not matter."""
+        self._picks.add_observation(observation)
+
+    def set_live(self, node_indexes: IndexArray, is_live: BoolArray) -> None:
+        self._has_liveness_changed |= self._sites.set_live(node_indexes, is_live)
+
+    def set_known_events(self, solutions: Sequence[Solution]) -> None:
+        """Replace the certified events, whose S waves and coda must not be taken for new quakes."""
+        self._known_events = solutions
+
+    def evaluate(self, now: float) -> Evaluation:
+        """Process the input since the last call, and return every quake of the last 30 s."""
+        new_rows = self._picks.admit_rows(now)
+        if self._tracks:
+            self._update_tracks(now, has_new_rows=bool(new_rows))
+        self._move_focus(new_rows, now)
+        self.verdict = None
+        if self._focus_time is not None:
+            self._search_quake(self._focus_time, now)
+        is_pending = self.verdict not in (None, Verdict.QUAKE)
+        next_time = now + _RETRY_INTERVAL_S
+        if not is_pending or now >= self._retry_end_time:
+            self._focus_time, next_time = None, math.inf
+        detections = []
+        for track in self._tracks:
+            if track.is_reported and now - track.onset.time < PICK_AGE_S_MAX:
+                detections.append(track.detection)
+                next_time = min(next_time, track.next_update_time)
+        return Evaluation(
+            detections, is_pending and not detections, None if next_time == math.inf else next_time
+        )
+
+    def _update_tracks(self, now: float, has_new_rows: bool) -> None:
+        self._tracks = [track for track in self._tracks if abs(now - track.onset.time) < _CODA_DURATION_S]
+        for track in self._tracks:
+            is_due = now >= track.next_update_time and now - track.onset.time < PICK_AGE_S_MAX
+            if is_due:
+                track.update(now)
+            if is_due or has_new_rows:
+                track.claim_picks()
+
+    def _move_focus(self, new_rows: range, now: float) -> None:
+        """Center the search on the new unclaimed picks. They can be old, after a failover or a partition."""
+        picks = self._picks
+        if self._has_liveness_changed and self._focus_time is None:
+            new_rows = range(len(picks.times))
+        self._has_liveness_changed = False
+        times = picks.times[new_rows.start :][picks.claims[new_rows.start :] == UNCLAIMED]
+        if not len(times):
+            return
+        if len(times) > 1:
+            times.sort()
+            counts = times.searchsorted(times + 1) - times.searchsorted(times - 1)
+            times = times[counts.argmax() :]
+        self._focus_time, self._retry_end_time = times.item(0), now + _RETRY_DURATION_S
+
+    def _search_quake(self, focus_time: float, now: float) -> None:
+        sites, picks = self._sites, self._picks
+        spacing_km = sites.aperture_km / math.sqrt(max(sites.live_site_count, 1))
+        half_window_s = min(
+            _HALF_WINDOW_S_MIN + _HALF_WINDOW_S_PER_SPACING_KM * spacing_km, _HALF_WINDOW_S_MAX
+        )
+        rows = ((np.abs(picks.times - focus_time) <= half_window_s) & (picks.claims == UNCLAIMED)).nonzero()[
+            0
+        ]
+        if not self._is_unusual(rows, half_window_s):
+            return
+        earlier = [track.detection.solution for track in self._tracks if track.is_reported]
+        known = [item for item in self._known_events if abs(now - get_onset(item).time) < _CODA_DURATION_S]
+        waves = [track.wave for track in self._tracks] or [
+            build_p_wave(sites.projection, item) for item in known
+        ]
+        coda_rates_hz = compute_coda_rates(waves, sites.positions[:, picks.sites[rows]], picks.times[rows])
+        rates_hz = picks.noise_rates_hz[rows] + compute_precursor_rates(sites, picks, rows) + coda_rates_hz
+        window = build_window(sites, picks, rows, rates_hz, now, focus_time + half_window_s)
+        candidate = associate_picks(sites, window, search_wave(thin_data(window.data))[0])
+        is_in_coda = 2 * int(np.count_nonzero(coda_rates_hz)) > len(rows)
+        self.verdict = judge_candidate(sites, picks, candidate, now, is_in_coda)
+        if self.verdict is Verdict.QUAKE:
+            if select_quorum(self._stations, picks.get_all_observations(candidate.rows[:128])) is None:
+                self.verdict = Verdict.NO_QUORUM
+            else:
+                self._start_track(candidate, earlier, is_in_coda, now)
+
+    def _is_unusual(self, rows: IndexArray, duration_s: float) -> bool:
+        """Return whether `rows` are too many for background noise and, in a dense network, for one burst."""
+        sites = self._sites
+        expected_count = sites.live_site_count * NODE_NOISE_RATE_HZ * duration_s
+        count_min = max(QUORUM_SITE_COUNT, expected_count + _GATE_SIGMA_COUNT * math.sqrt(expected_count) + 1)
+        if len(rows) < count_min or sites.live_site_count < _DENSE_SITE_COUNT:
+            return len(rows) >= count_min
+        positions = sites.positions[:2, self._picks.sites[rows]]
+        offsets = positions - np.sort(positions)[:, len(rows) // 2, None]
+        return bool(np.count_nonzero(np.hypot(*offsets) > FOOTPRINT_RADIUS_KM) >= count_min)
+
+    def _start_track(
+        self, candidate: Candidate, earlier: list[Solution], is_in_coda: bool, now: float
+    ) -> None:
+        self._track_count += 1
+        track = Track(self._track_count, self._sites, self._picks, candidate, now)
+        track.is_reported = not (is_in_coda and candidate.wave.is_s_wave) and not any(
+            is_same_quake(solution, track.detection.solution) for solution in earlier
+        )
+        track.claim_picks()
+        self._tracks = [*self._tracks[1 - _TRACK_COUNT_MAX :], track]

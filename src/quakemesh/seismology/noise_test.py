@@ -1,0 +1,172 @@
+"""The decision rule: whether a fitted wave is a quake. docs/detection.md explains each step."""
+
+import math
+from enum import Enum, auto
+
+from quakemesh.seismology.burst_scan import BurstScan, scan_bursts
+from quakemesh.seismology.candidate import Candidate
+from quakemesh.seismology.pick_buffer import UNCLAIMED, PickBuffer
+from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, QUORUM_SITE_COUNT, fits_one_footprint
+from quakemesh.seismology.site_map import SiteMap
+from quakemesh.seismology.types import BoolArray
+from quakemesh.seismology.wave_shape import (
+    compute_clustering,
+    compute_core_share,
+    compute_moveout_evidence,
+    compute_slow_front_share,
+)
+
+DECISION_DEADLINE_S = 1.1
+"""The time after the fourth pick by which every threshold has fallen to its floor."""
+
+_EVIDENCE_BASE = 15.0
+_EVIDENCE_PER_LOG_SITE = 2.5
+_EVIDENCE_FLOOR_MAX = 25.0
+_EARLY_EVIDENCE_SURCHARGE = 30.0
+_FULL_CAUTION_SITE_COUNT = 400
+
+_CORE_SHARE_MIN = 0.15
+_CODA_CORE_SHARE_MIN = 0.3
+_RECOVERY_S = 8.0
+
+_CLUSTERING_MAX = 0.25
+_CLUSTERING_PICK_COUNT_MIN = 12
+_WIDESPREAD_PICK_COUNT = 150
+_WIDESPREAD_RADIUS_KM = 3.0
+_WIDESPREAD_MOVEOUT_PER_PICK = 0.4
+_OVERWHELMING_PICK_COUNT = 450
+
+_EARLY_MOVEOUT_EVIDENCE = 8.0
+_LATE_MOVEOUT_EVIDENCE = -3.0
+_SHAPE_TOLERANCE_PER_PICK = 0.05
+_SLOW_FRONT_SHARE_MAX = 0.5
+_SLOW_FRONT_PICK_COUNT_MIN = 16
+
+_SATURATED_SHARE_MIN = 0.3
+_STRONG_SHAKING_M_S2 = 0.1
+_SUSTAINED_DURATION_S = 0.45
+_SUSTAINED_AMPLITUDE_RATIO = 0.25
+
+
+class Verdict(Enum):
+    """`QUAKE`, or the reason for a refusal."""
+
+    QUAKE = auto()
+    BACKGROUND = auto()
+    FEW_SITES_PICKED = auto()
+    LOCAL_SOURCES = auto()
+    COMMON_CAUSE = auto()
+    SLOW_FRONT = auto()
+    NO_QUORUM = auto()
+
+
+def judge_candidate(
+    sites: SiteMap, picks: PickBuffer, candidate: Candidate, now: float, is_in_coda: bool
+) -> Verdict:
+    """Apply the tests from the cheapest to the dearest, and return the first refusal."""
+    pick_count = len(candidate.sites)
+    evidence_min = _compute_evidence_floor(sites)
+    if (
+        pick_count < QUORUM_SITE_COUNT
+        or candidate.site_evidence.sum() + candidate.wave.log_prior < evidence_min
+    ):
+        return Verdict.BACKGROUND
+    is_available = _find_available_sites(sites, picks, candidate)
+    if compute_core_share(candidate, is_available) < (
+        _CODA_CORE_SHARE_MIN if is_in_coda else _CORE_SHARE_MIN
+    ):
+        return Verdict.FEW_SITES_PICKED
+    is_patchy = (
+        pick_count >= _CLUSTERING_PICK_COUNT_MIN
+        and compute_clustering(sites, candidate, is_available) > _CLUSTERING_MAX
+    )
+    if is_patchy and pick_count < _WIDESPREAD_PICK_COUNT:
+        return Verdict.LOCAL_SOURCES
+
+    caution = 1.0 if is_in_coda and sites.has_other_districts else _compute_caution(sites, candidate, now)
+    moveout_evidence = compute_moveout_evidence(candidate)
+    radius_km = math.sqrt(sites.positions[:2, candidate.sites].var(axis=1).sum())
+    is_wide = (
+        radius_km > _WIDESPREAD_RADIUS_KM and moveout_evidence > _WIDESPREAD_MOVEOUT_PER_PICK * pick_count
+    )
+    # Dead nodes that are believed live also leave gaps, but separate sources do not line up along a wave.
+    if is_patchy and not (is_wide or pick_count >= _OVERWHELMING_PICK_COUNT):
+        return Verdict.LOCAL_SOURCES
+    if moveout_evidence < _compute_moveout_threshold(sites, pick_count, caution) and not (
+        caution < 1 and _is_shaking_strongly(picks, candidate)
+    ):
+        return Verdict.COMMON_CAUSE
+    if (
+        pick_count >= _SLOW_FRONT_PICK_COUNT_MIN
+        and not is_wide
+        and compute_slow_front_share(sites, candidate) > _SLOW_FRONT_SHARE_MAX
+    ):
+        return Verdict.SLOW_FRONT
+
+    evidence_min += _EARLY_EVIDENCE_SURCHARGE * caution
+    scan = scan_bursts(sites, candidate, evidence_min)
+    is_local = fits_one_footprint(*sites.positions[:2, candidate.sites])
+    if scan.evidence >= evidence_min and not is_local:
+        return Verdict.QUAKE
+    is_quake = _is_compact_quake(picks, candidate, scan, is_available, is_local)
+    return Verdict.QUAKE if is_quake else Verdict.LOCAL_SOURCES
+
+
+def _compute_evidence_floor(sites: SiteMap) -> float:
+    """More sites offer more chance coincidences, until their silence outweighs those."""
+    log_site_count = math.log(max(sites.live_site_count, QUORUM_SITE_COUNT))
+    return min(_EVIDENCE_BASE + _EVIDENCE_PER_LOG_SITE * log_site_count, _EVIDENCE_FLOOR_MAX)
+
+
+def _compute_caution(sites: SiteMap, candidate: Candidate, now: float) -> float:
+    """Return 1 while waiting is cheap and brings much evidence, falling to 0 at the deadline."""
+    age_s = now - float(candidate.times[:QUORUM_NODE_COUNT][-1])
+    remaining_share = min(max(1 - age_s / DECISION_DEADLINE_S, 0.0), 1.0)
+    return math.sqrt(remaining_share) * min(sites.live_site_count / _FULL_CAUTION_SITE_COUNT, 1.0)
+
+
+def _compute_moveout_threshold(sites: SiteMap, pick_count: int, caution: float) -> float:
+    """Above a deep source the front is flat. A lone district must accept it; in a city, others confirm."""
+    if sites.has_other_districts:
+        return _EARLY_MOVEOUT_EVIDENCE
+    late_threshold = _LATE_MOVEOUT_EVIDENCE - _SHAPE_TOLERANCE_PER_PICK * pick_count
+    return caution * _EARLY_MOVEOUT_EVIDENCE + (1 - caution) * late_threshold
+
+
+def _find_available_sites(sites: SiteMap, picks: PickBuffer, candidate: Candidate) -> BoolArray:
+    """Return the sites that could have picked. One that noise triggered shortly before may be unable to."""
+    lead_s = candidate.site_arrivals[picks.sites] - picks.times
+    is_available = sites.is_live.copy()
+    is_earlier = (picks.times < candidate.times[0]) & (lead_s < _RECOVERY_S) & (picks.claims == UNCLAIMED)
+    is_available[picks.sites[is_earlier]] = False
+    return is_available | candidate.site_has_pick
+
+
+def _is_compact_quake(
+    picks: PickBuffer, candidate: Candidate, scan: BurstScan, is_available: BoolArray, is_local: bool
+) -> bool:
+    """Decide for a network so small that a few bursts could cover it, once the wave has crossed all of it."""
+    if candidate.site_passed[is_available].min() < 0.5:
+        return False
+    share = candidate.site_has_pick[is_available].mean()
+    if is_local or any(item.duration_s for item in picks.get_first_observations(candidate.rows)):
+        return bool(share > (0.5 if is_local else _SATURATED_SHARE_MIN)) and _is_shaking_strongly(
+            picks, candidate
+        )
+    # A picks file has no amplitude updates, so the sites outside the strongest burst must decide.
+    is_outside = is_available.copy()
+    is_outside[scan.strongest_sites] = False
+    outside_count = candidate.site_has_pick[is_outside].sum()
+    is_complete = candidate.site_passed[is_available].min() > 0.95
+    return bool(is_complete and outside_count >= _SATURATED_SHARE_MIN * is_outside.sum() + 0.7)
+
+
+def _is_shaking_strongly(picks: PickBuffer, candidate: Candidate) -> bool:
+    """Return whether most of the picking sites report strong shaking that has not died down."""
+    strong_count = sum(
+        item.duration_s >= _SUSTAINED_DURATION_S
+        and item.recent_amplitude
+        >= max(_STRONG_SHAKING_M_S2, _SUSTAINED_AMPLITUDE_RATIO * item.peak_amplitude)
+        for item in picks.get_first_observations(candidate.rows)
+    )
+    return 2 * strong_count > len(candidate.rows)

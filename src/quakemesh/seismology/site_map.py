@@ -1,0 +1,111 @@
+"""The sites that one detector sees: positions, neighborhoods and liveness.
+
+The site is the unit of evidence, because the nodes of one building share their noise.
+"""
+
+import numpy as np
+
+from quakemesh.seismology.geometry import LocalProjection
+from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, StationTable
+
+NEIGHBOR_COUNT = 56
+_BLOCK_SIZE_MAX = 12
+_REGION_BLOCK_COUNT = 7
+_PARTIAL_VIEW_SHARE = 0.7
+_DISTRICT_SITE_COUNT_MIN = 500
+
+
+def _split_blocks(positions: FloatArray, members: IndexArray) -> list[IndexArray]:
+    """Return the leaves of a k-d tree over `members`."""
+    if len(members) <= _BLOCK_SIZE_MAX:
+        return [members]
+    coordinates = positions[:2, members]
+    ordered = members[coordinates[np.ptp(coordinates, axis=1).argmax()].argsort(kind="stable")]
+    middle = len(members) // 2
+    return _split_blocks(positions, ordered[:middle]) + _split_blocks(positions, ordered[middle:])
+
+
+def _find_nearest(points: FloatArray, targets: FloatArray, count: int) -> tuple[IndexArray, FloatArray]:
+    """Return the indexes and distances of the `count` nearest `targets` of each point, nearest first."""
+    (east, north), (target_east, target_north) = points[:2].astype(np.float32), targets[:2].astype(np.float32)
+    squares = (east[:, None] - target_east) ** 2 + (north[:, None] - target_north) ** 2
+    rows = np.arange(len(east))[:, None]
+    nearest = np.argpartition(squares, count - 1, axis=1)[:, :count]
+    nearest = nearest[rows, squares[rows, nearest].argsort(axis=1)]
+    return nearest, np.sqrt(squares[rows, nearest], dtype=np.float64)
+
+
+class SiteMap:
+    """Sites are numbered from 0 in k-d tree order, so an evenly spaced sample also covers the area evenly.
+
+    A block is a leaf of that tree, with 6 to 12 sites. Its region is itself and the nearest blocks.
+    """
+
+    def __init__(self, stations: StationTable, node_indexes: IndexArray) -> None:
+        _, first_rows, node_sites = np.unique(
+            stations.site_index[node_indexes], return_index=True, return_inverse=True
+        )
+        nodes = node_indexes[first_rows]
+        self.projection = LocalProjection.from_positions(stations.latitude[nodes], stations.longitude[nodes])
+        positions = self.projection.locate_nodes(stations, nodes)
+        self.site_count = len(nodes)
+        blocks = _split_blocks(positions, np.arange(self.site_count))
+        order = np.concatenate(blocks)
+        self.positions: FloatArray = np.ascontiguousarray(positions[:, order])
+        self._node_sites = np.argsort(order)[node_sites]
+        self._node_rows = {node: row for row, node in enumerate(node_indexes.tolist())}
+        self._is_node_live = np.ones(len(node_indexes), dtype=np.bool_)
+        self.node_counts = np.bincount(self._node_sites)
+        self.is_live: BoolArray = np.ones(self.site_count, dtype=np.bool_)
+        self.live_site_count = self.site_count
+        self._is_partial_view = len(node_indexes) < _PARTIAL_VIEW_SHARE * len(stations.site_index)
+        self.aperture_km = float(np.hypot(*np.ptp(self.positions[:2], axis=1)))
+
+        sizes = np.array([len(block) for block in blocks])
+        self.blocks: IndexArray = np.repeat(np.arange(len(blocks)), sizes)
+        centers = np.array([np.bincount(self.blocks, axis) for axis in self.positions[:2]]) / sizes
+        self.regions, distances_km = _find_nearest(centers, centers, min(_REGION_BLOCK_COUNT, len(blocks)))
+        block_radii_km = (
+            np.bincount(self.blocks, np.hypot(*(self.positions[:2] - centers[:, self.blocks]))) / sizes
+        )
+        self.region_radii_km: FloatArray = np.maximum(distances_km[:, -1], 2 * block_radii_km)
+
+        shape = (self.site_count, min(NEIGHBOR_COUNT, self.site_count))
+        self._neighbors = np.full(shape, -1, dtype=np.int32)
+        self._neighbor_distances_km = np.zeros(shape, dtype=np.float32)
+
+    @property
+    def has_other_districts(self) -> bool:
+        """Whether this is a mostly reachable part of a larger network, whose other parts detect too."""
+        return self._is_partial_view and self.live_site_count > max(
+            self.site_count / 2, _DISTRICT_SITE_COUNT_MIN
+        )
+
+    def get_site(self, node_index: int) -> int | None:
+        """Return None for a node that this detector does not cover."""
+        row = self._node_rows.get(node_index)
+        return None if row is None else int(self._node_sites.item(row))
+
+    def set_live(self, node_indexes: IndexArray, is_live: BoolArray) -> bool:
+        """Record the liveness of the covered nodes among `node_indexes`. Return whether any changed."""
+        has_changed = False
+        for node, value in zip(node_indexes.tolist(), is_live.tolist(), strict=True):
+            row = self._node_rows.get(node)
+            if row is not None and self._is_node_live.item(row) != value:
+                self._is_node_live[row] = value
+                has_changed = True
+        if has_changed:
+            live_sites = self._node_sites[self._is_node_live]
+            self.is_live = np.bincount(live_sites, minlength=self.site_count) > 0
+            self.live_site_count = int(np.count_nonzero(self.is_live))
+        return has_changed
+
+    def find_neighbors(self, sites: IndexArray) -> tuple[IndexArray, FloatArray]:
+        """Return the nearest sites of each of `sites`, itself included, and their distances in km."""
+        # Rows are computed on demand: all of them would take longer than a failover may.
+        missing = sites[self._neighbors[sites, 0] < 0]
+        if len(missing):
+            self._neighbors[missing], self._neighbor_distances_km[missing] = _find_nearest(
+                self.positions[:, missing], self.positions, self._neighbors.shape[1]
+            )
+        return self._neighbors[sites].astype(np.int64), self._neighbor_distances_km[sites].astype(np.float64)

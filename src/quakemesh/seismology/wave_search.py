@@ -1,0 +1,95 @@
+"""Global search for the best wave: a coarse stack over trial hypocenters, then a local fit."""
+
+import numpy as np
+
+from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
+from quakemesh.seismology.types import FloatArray, IndexArray
+from quakemesh.seismology.wave import VP_VS_RATIO, Wave, WaveData, compute_logistic
+from quakemesh.seismology.wave_fit import S_WAVE_LOG_PRIOR, fit_wave
+
+_PICK_COUNT_MAX = 160
+_NEAR_SILENT_COUNT = 48
+_FAR_SILENT_COUNT = 96
+_BIN_S = 0.2
+_BIN_COUNT = 80
+_STACK_HALF_WIDTH_S = 0.7
+_SILENCE_LOG_LIKELIHOOD = -0.6
+
+
+def _build_trials() -> FloatArray:
+    """Return the rows east (km), north (km), depth (km) and velocity (km/s) of the trial sources."""
+    p_rings = [(0, 1, 4), (2.5, 6, 4), (5, 10, 4), (9, 12, 5), (0, 1, 12), (4, 6, 12), (8, 10, 12)]
+    p_rings += [(14, 14, 10), (22, 16, 9), (50, 20, 9)]
+    s_rings = [(0, 1, 6), (5, 6, 6), (12, 10, 8), (35, 18, 9)]
+    return np.array(
+        [
+            (radius_km * np.cos(azimuth), radius_km * np.sin(azimuth), depth_km, velocity_km_s)
+            for rings, velocity_km_s in ((p_rings, P_VELOCITY_KM_S), (s_rings, P_VELOCITY_KM_S / VP_VS_RATIO))
+            for radius_km, azimuth_count, depth_km in rings
+            for azimuth in np.linspace(0, 2 * np.pi, azimuth_count, endpoint=False)
+        ]
+    ).T
+
+
+_TRIALS = _build_trials()
+_IS_S_TRIAL = _TRIALS[3] < P_VELOCITY_KM_S
+_BIN_OFFSETS_S = _BIN_S * (np.arange(_BIN_COUNT)[:, None] - np.arange(_BIN_COUNT)).astype(np.float64)
+_PICK_KERNEL = np.maximum(0, 1 - (_BIN_OFFSETS_S / _STACK_HALF_WIDTH_S) ** 2)
+_PICK_KERNEL[[0, -1]] = 0  # The outermost bins collect all times outside the range.
+_SILENCE_KERNEL = _SILENCE_LOG_LIKELIHOOD * compute_logistic(_BIN_OFFSETS_S / (_STACK_HALF_WIDTH_S / 5))
+_KERNEL = np.concatenate([_PICK_KERNEL, _SILENCE_KERNEL.round(6)]).astype(np.float32)
+
+
+def select_evenly(indexes: IndexArray, count: int) -> IndexArray:
+    """Return at most `count` evenly spaced elements of `indexes`."""
+    if len(indexes) <= count:
+        return indexes
+    return indexes[(2 * np.arange(count) + 1) * len(indexes) // (2 * count)]
+
+
+def thin_data(data: WaveData, pick_count_max: int = _PICK_COUNT_MAX) -> WaveData:
+    """Return a weighted sample of bounded size, which keeps the silent sites nearest to the picks."""
+    picks, silent = np.flatnonzero(data.noise_intervals_s), np.flatnonzero(data.noise_intervals_s == 0)
+    offsets = data.positions[:2, silent] - data.positions[:2, picks].mean(axis=1, keepdims=True)
+    silent = silent[np.argsort((offsets**2).sum(axis=0))]
+    strata = (
+        (picks, pick_count_max),
+        (silent[:_NEAR_SILENT_COUNT], _NEAR_SILENT_COUNT),
+        (np.sort(silent[_NEAR_SILENT_COUNT:]), _FAR_SILENT_COUNT),
+    )
+    samples = [select_evenly(rows, count) for rows, count in strata]
+    weights = np.repeat([max(1.0, len(rows) / count) for rows, count in strata], list(map(len, samples)))
+    rows = np.concatenate(samples)
+    return WaveData(
+        data.positions[:, rows], data.times[rows], data.noise_intervals_s[rows], data.is_first[rows], weights
+    )
+
+
+def search_wave(data: WaveData) -> tuple[Wave, float]:
+    """Return the P or S wave that best explains `data`, and its log posterior odds against noise."""
+    is_pick = data.noise_intervals_s > 0
+    gains = np.log1p(0.7 * data.noise_intervals_s) * data.weights
+    center_east, center_north = (data.positions[:2] @ gains / gains.sum()).tolist()
+    start_time = float(data.times[is_pick].mean()) - _BIN_S * _BIN_COUNT / 2
+    east, north, depth, velocity = _TRIALS.astype(np.float32)[:, :, None]
+    site_east, site_north = (data.positions[:2] - [[center_east], [center_north]]).astype(np.float32)
+    center_km = np.sqrt(east**2 + north**2 + depth**2)
+    moveout_s = (
+        np.sqrt((site_east - east) ** 2 + (site_north - north) ** 2 + depth**2) - center_km
+    ) / velocity
+    bins = ((data.times - start_time).astype(np.float32) - moveout_s) / _BIN_S
+    cells = bins.clip(0, _BIN_COUNT - 1).astype(np.int64) + _BIN_COUNT * ~is_pick
+    cells += 2 * _BIN_COUNT * np.arange(len(east))[:, None]
+    values = np.tile(np.where(is_pick, gains, data.weights), len(east))
+    histogram = np.bincount(cells.ravel(), values, 2 * _BIN_COUNT * len(east)).reshape(len(east), -1)
+    stack = histogram.astype(np.float32) @ _KERNEL
+    scores = stack.max(axis=1) + S_WAVE_LOG_PRIOR * _IS_S_TRIAL - center_km[:, 0] / 25
+    fits = []
+    # Near the epicenter an S wave resembles a shallower P wave, so the best P trial is always fitted too.
+    for trial in sorted({int(scores.argmax()), int(scores[~_IS_S_TRIAL].argmax())}):
+        east_km, north_km, depth_km, velocity_km_s = _TRIALS[:, trial].tolist()
+        center_time = start_time + _BIN_S * (int(stack[trial].argmax()) + 0.5)
+        origin_time = center_time - center_km.item(trial) / velocity_km_s
+        source = (center_east + east_km, center_north + north_km, depth_km, origin_time)
+        fits.append(fit_wave(data, Wave(*source, velocity_km_s, bool(_IS_S_TRIAL[trial]))))
+    return max(fits, key=lambda fit: fit[1])
