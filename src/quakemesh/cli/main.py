@@ -9,7 +9,18 @@ import typer
 from quakemesh.errors import InputError
 
 # Each name is a module of this package that defines `register_commands(app: typer.Typer)`.
-_COMMANDS: tuple[str, ...] = ("demo", "simulate", "check", "catalog", "gateway", "subscribe")
+_COMMANDS: tuple[str, ...] = (
+    "node",
+    "demo",
+    "simulate",
+    "check",
+    "catalog",
+    "gateway",
+    "subscribe",
+    "network",
+    "enroll",
+    "keygen",
+)
 
 
 def build_app(command_names: tuple[str, ...] = _COMMANDS) -> typer.Typer:
