@@ -1,0 +1,91 @@
+"""Runs random fault schedules in virtual time and judges each history.
+
+python benchmarks/virtual_campaign.py FIRST_SEED SEED_COUNT [--workers N]
+"""
+
+import argparse
+import os
+import sys
+import traceback
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from quakemesh.simulation.checker.uniqueness import measure_merge_delays
+from quakemesh.simulation.virtual.random_faults import build_random_cluster
+
+
+@dataclass
+class Outcome:
+    seed: int
+    fault_names: list[str]
+    violations: list[str]
+    latencies_s: list[float] = field(default_factory=list)
+    merge_delays_s: list[float] = field(default_factory=list)
+
+
+def run_seed(seed: int) -> Outcome:
+    cluster, trial = build_random_cluster(seed)
+    try:
+        result = cluster.run_scenario()
+    except Exception:
+        return Outcome(seed, trial.names, [f"exception: {traceback.format_exc(limit=-3)}"])
+    outcome = Outcome(seed, trial.names, [f"{item.kind}: {item.message}" for item in result.violations])
+    for quake in result.truth.quakes:
+        for qualification in quake.qualifications:
+            if receipt := result.truth.find_leaving_receipt(quake, qualification.side):
+                outcome.latencies_s.append(receipt.received_time - qualification.time)
+        if delays_s := measure_merge_delays(result.truth, quake):
+            outcome.merge_delays_s.append(max(delays_s.values()))
+    return outcome
+
+
+def format_percentiles(values: list[float]) -> str:
+    if not values:
+        return "none"
+    percentiles = np.percentile(values, [50, 99, 100], method="higher")
+    return " / ".join(f"{value:.2f}" for value in percentiles) + f" ({len(values)})"
+
+
+def print_table(outcomes: list[Outcome]) -> None:
+    groups = defaultdict(list)
+    for outcome in outcomes:
+        for name in set(outcome.fault_names):
+            groups[name].append(outcome)
+    print("| Fault | Runs | Failed | Qualifying pick to alert, s: p50 / p99 / max (n) | Heal to merge, s |")
+    print("|---|--:|--:|---|---|")
+    for name, group in [*sorted(groups.items()), ("all", outcomes)]:
+        failed_count = sum(bool(outcome.violations) for outcome in group)
+        latencies = format_percentiles([value for outcome in group for value in outcome.latencies_s])
+        merges = format_percentiles([value for outcome in group for value in outcome.merge_delays_s])
+        print(f"| {name} | {len(group)} | {failed_count} | {latencies} | {merges} |")
+    failed_seeds = defaultdict(list)
+    for outcome in outcomes:
+        for kind in {violation.partition(":")[0] for violation in outcome.violations}:
+            failed_seeds[kind].append(outcome.seed)
+    for kind, seeds in sorted(failed_seeds.items()):
+        print(f"{kind} ({len(seeds)}): {' '.join(map(str, seeds))}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("first_seed", type=int)
+    parser.add_argument("seed_count", type=int)
+    parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
+    arguments = parser.parse_args()
+    outcomes = []
+    with ProcessPoolExecutor(arguments.workers) as pool:
+        for outcome in pool.map(
+            run_seed, range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
+        ):
+            outcomes.append(outcome)
+            if outcome.violations:
+                print(f"seed {outcome.seed} {outcome.fault_names}: {outcome.violations[0]}", file=sys.stderr)
+    print_table(outcomes)
+    sys.exit(any(outcome.violations for outcome in outcomes))
+
+
+if __name__ == "__main__":
+    main()

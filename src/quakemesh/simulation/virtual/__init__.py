@@ -1,0 +1,1 @@
+"""Runs the real mesh state machines in virtual time. One seed reproduces a run exactly."""

@@ -1,0 +1,149 @@
+"""The virtual process of one member: it can be killed, restarted and paused, and has its own clock."""
+
+import math
+import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+from msgspec.structs import replace
+from nacl.signing import SigningKey
+
+from quakemesh.mesh.clock import Instant
+from quakemesh.mesh.effects import Datagram, Effects
+from quakemesh.mesh.mesh_node import MeshNode
+from quakemesh.protocol.alerts import EpochChange
+from quakemesh.protocol.roster import Address, Roster
+from quakemesh.seismology.types import AmplitudeUpdate, Trigger
+from quakemesh.simulation.checker.history import History, ObservedPick, Receipt, ReceiverKind
+from quakemesh.simulation.observations import convert_certificate, convert_pick
+from quakemesh.simulation.virtual.network import VirtualNetwork, build_address
+
+START_TIME = 1_800_000_000.0
+"""The Unix time at which every virtual run starts."""
+
+_PAUSED_INPUT_COUNT_MAX = 2000
+
+NodeInput = Callable[[MeshNode, Instant], Effects]
+
+
+@dataclass
+class Load:
+    """Traffic in both directions, and CPU time in the state machines, for each second of virtual time."""
+
+    datagram_counts: Counter[int] = field(default_factory=Counter)
+    byte_counts: Counter[int] = field(default_factory=Counter)
+    cpu_ns: Counter[int] = field(default_factory=Counter)
+
+    def add_datagram(self, now: float, payload: bytes) -> None:
+        self.datagram_counts[int(now)] += 1
+        self.byte_counts[int(now)] += len(payload)
+
+
+class VirtualHost:
+    """Computation takes no virtual time."""
+
+    def __init__(
+        self, network: VirtualNetwork, history: History, roster: Roster, member: int, key: SigningKey
+    ):
+        self._network = network
+        self._history = history
+        self._roster = roster
+        self._member = member
+        self._key = key
+        self._address = build_address(member)
+        self._kind: ReceiverKind = "gateway" if member in roster.gateway_indexes else "node"
+        self._timer_deadline = math.inf
+        self._pause_count = 0
+        self._paused_inputs: list[NodeInput] = []
+        self._pick_count = 0
+        self.node: MeshNode | None = None
+        self.boot_time = 0.0
+        self.clock_offset_s = 0.0
+        self.stored_changes: list[EpochChange] = []
+        self.send_hooks: list[Callable[[Datagram], None]] = []
+        self.load = Load()
+        network.receivers[member] = self.receive_datagram
+
+    def start(self) -> None:
+        seed = self._network.rng.getrandbits(64)
+        self.node = MeshNode(self._roster, self._member, self._key, seed, self.stored_changes)
+        self.boot_time = self._network.now
+        self.apply_input(MeshNode.start)
+
+    def kill(self) -> None:
+        self.node = None
+        self._paused_inputs.clear()
+
+    def pause(self) -> None:
+        self._pause_count += 1
+
+    def resume(self) -> None:
+        self._pause_count -= 1
+        inputs, self._paused_inputs = self._paused_inputs, []
+        for node_input in [*inputs, MeshNode.run_timers]:
+            self.apply_input(node_input)
+
+    def replace_roster(self, roster: Roster) -> None:
+        self._roster = roster
+        self.apply_input(lambda node, now: node.replace_roster(roster, now))
+
+    def receive_datagram(self, payload: bytes, source: Address) -> None:
+        self.load.add_datagram(self._network.now, payload)
+        self.apply_input(lambda node, now: node.receive_datagram(payload, source, now))
+
+    def report_picker_output(self, output: Trigger | AmplitudeUpdate) -> None:
+        """`output.arrival_time` is in seconds from the start of the run, on the true clock."""
+        true_time = START_TIME + output.arrival_time
+        stamped = replace(output, arrival_time=true_time + self.clock_offset_s)
+
+        def report_output(node: MeshNode, now: Instant) -> Effects:
+            if isinstance(stamped, AmplitudeUpdate):
+                return node.report_amplitude(stamped, now)
+            self._pick_count += 1
+            pick, effects = node.report_trigger(stamped, self._pick_count, now)
+            record, emitted_time = convert_pick(pick, self._roster.get_node_id), START_TIME + now.monotonic
+            self._history.picks.append(ObservedPick(record, true_time, emitted_time, emitted_time))
+            return effects
+
+        self.apply_input(report_output)
+
+    def apply_input(self, node_input: NodeInput) -> None:
+        node, now = self.node, self._network.now
+        if node is None:
+            return
+        if self._pause_count:
+            if len(self._paused_inputs) < _PAUSED_INPUT_COUNT_MAX:
+                self._paused_inputs.append(node_input)
+            return
+        start_ns = time.perf_counter_ns()
+        effects = node_input(node, Instant(now, START_TIME + now + self.clock_offset_s))
+        self.load.cpu_ns[int(now)] += time.perf_counter_ns() - start_ns
+        deadline = node.get_next_deadline()
+        if deadline < self._timer_deadline:
+            self._timer_deadline = deadline
+            self._network.schedule_call(deadline, partial(self._run_timers, deadline))
+        self._execute_effects(effects)
+
+    def _run_timers(self, deadline: float) -> None:
+        if deadline == self._timer_deadline:
+            self._timer_deadline = math.inf
+            self.apply_input(MeshNode.run_timers)
+
+    def _execute_effects(self, effects: Effects) -> None:
+        """A send hook can kill or pause the process between any two datagrams."""
+        for index, datagram in enumerate(effects.datagrams):
+            self.load.add_datagram(self._network.now, datagram.payload)
+            self._network.transmit_datagram(self._member, self._address, datagram)
+            for hook in self.send_hooks.copy():
+                hook(datagram)
+            if self.node is None or self._pause_count:
+                del effects.datagrams[: index + 1]
+                self.apply_input(lambda _node, _now: effects)
+                return
+        self.stored_changes += effects.epoch_changes
+        for delivery in effects.deliveries:
+            alert = convert_certificate(delivery.certificate, self._roster.get_node_id)
+            member_id, now = self._roster.get_node_id(self._member), START_TIME + self._network.now
+            self._history.receipts.append(Receipt(member_id, self._kind, now, alert, delivery.warning_id))

@@ -1,0 +1,105 @@
+"""The event queue and the datagram network of a virtual-time run. Times are seconds from its start."""
+
+import heapq
+import itertools
+import random
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from ipaddress import IPv4Address
+from typing import Literal
+
+from quakemesh.mesh.effects import Datagram
+from quakemesh.protocol.roster import Address
+from quakemesh.protocol.wire import DATAGRAM_BYTES_MAX
+from quakemesh.simulation.scenario import LinkSpec
+
+_FIRST_HOST = IPv4Address("127.0.0.1")
+_PORT = 7460
+
+
+def build_address(member: int) -> Address:
+    return str(_FIRST_HOST + member), _PORT
+
+
+@dataclass(frozen=True)
+class Impairment:
+    """A fault of the links of one member. A `lossy_pairs` member loses one direction to some peers."""
+
+    member: int
+    kind: Literal["no_outbound", "no_inbound", "flapping", "lossy_pairs"]
+    start_s: float
+    end_s: float
+    period_s: float = 1.0
+
+    def blocks_datagram(self, sender: int, receiver: int, now: float) -> bool:
+        if not self.start_s <= now < self.end_s:
+            return False
+        match self.kind:
+            case "no_outbound":
+                return sender == self.member
+            case "no_inbound":
+                return receiver == self.member
+            case "flapping":
+                return (now - self.start_s) % self.period_s < self.period_s / 2
+            case "lossy_pairs":
+                return hash((sender, receiver, self.start_s)) % 3 == 0
+
+
+@dataclass(frozen=True)
+class Anomalies:
+    """The network faults that a scenario file cannot express. A delayed datagram is reordered."""
+
+    duplicate_share: float = 0.0
+    delayed_share: float = 0.0
+    delay_s_max: float = 1.0
+    impairments: tuple[Impairment, ...] = ()
+
+
+class VirtualNetwork:
+    def __init__(self, links: LinkSpec, anomalies: Anomalies, seed: int) -> None:
+        self.now = 0.0
+        self.rng = random.Random(seed)
+        self.receivers: dict[int, Callable[[bytes, Address], None]] = {}
+        self.offline_counts: Counter[int] = Counter()
+        # Each partition maps members to a group; the unlisted members form one more group.
+        self.partitions: list[dict[int, int]] = []
+        self._links = links
+        self._anomalies = anomalies
+        self._impairments = {impairment.member: impairment for impairment in anomalies.impairments}
+        self._queue: list[tuple[float, int, Callable[[], object]]] = []
+        self._tie_breakers = itertools.count()
+
+    def schedule_call(self, time: float, callback: Callable[[], object]) -> None:
+        heapq.heappush(self._queue, (max(time, self.now), next(self._tie_breakers), callback))
+
+    def run_until(self, end_time: float) -> None:
+        queue = self._queue
+        while queue and queue[0][0] <= end_time:
+            self.now, _, callback = heapq.heappop(queue)
+            callback()
+        self.now = end_time
+
+    def transmit_datagram(self, sender: int, source: Address, datagram: Datagram) -> None:
+        if len(datagram.payload) > DATAGRAM_BYTES_MAX:
+            raise ValueError(f"{datagram.message_type} has {len(datagram.payload)} bytes")
+        rng, anomalies = self.rng, self._anomalies
+        if rng.random() < self._links.loss or not self._is_connected(sender, datagram.peer):
+            return
+        for _ in range(2 if rng.random() < anomalies.duplicate_share else 1):
+            delay_s = self._links.draw_delay_s(rng)
+            if rng.random() < anomalies.delayed_share:
+                delay_s += rng.uniform(0, anomalies.delay_s_max)
+            self.schedule_call(
+                self.now + delay_s, partial(self.receivers[datagram.peer], datagram.payload, source)
+            )
+
+    def _is_connected(self, sender: int, receiver: int) -> bool:
+        for member in (sender, receiver):
+            impairment = self._impairments.get(member)
+            if self.offline_counts.get(member) or (
+                impairment and impairment.blocks_datagram(sender, receiver, self.now)
+            ):
+                return False
+        return all(groups.get(sender) == groups.get(receiver) for groups in self.partitions)

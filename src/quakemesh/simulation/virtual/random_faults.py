@@ -1,0 +1,161 @@
+"""Draws a network, a quake and a combination of faults around it from one seed."""
+
+import random
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any, Literal
+
+from quakemesh.protocol.topology import DISTRICT_SIZE_MAX
+from quakemesh.simulation.plan import Plan, RunSettings
+from quakemesh.simulation.scenario import (
+    ClockFault,
+    FaultSpec,
+    KillFault,
+    LinkSpec,
+    OfflineFault,
+    PartitionFault,
+    PauseFault,
+    QuakeSpec,
+    Role,
+    Scenario,
+)
+from quakemesh.simulation.virtual.cluster import VirtualCluster
+from quakemesh.simulation.virtual.network import Anomalies, Impairment
+
+# Layout, node count, district size limit, and how often that network is drawn.
+_NETWORKS: list[tuple[Literal["citywide", "district"], int, int, int]] = [
+    ("citywide", 30, DISTRICT_SIZE_MAX, 4),
+    ("citywide", 80, DISTRICT_SIZE_MAX, 8),
+    ("citywide", 200, DISTRICT_SIZE_MAX, 3),
+    ("citywide", 400, 200, 2),
+    ("district", 400, DISTRICT_SIZE_MAX, 3),
+]
+_HOLDER_COUNTS: dict[Role, int] = {"aggregator": 3, "associator": 3, "committee": 5}
+_SENT_MESSAGES = {
+    "aggregator": ["Announcement"],
+    "associator": ["Proposal", "Announcement"],
+    "committee": ["Accept", "Accepted", "Announcement"],
+}
+_FIRST_FAULT_S = 6.0
+
+
+@dataclass
+class Trial:
+    """The faults of one seed. `names` lists their kinds."""
+
+    rng: random.Random
+    node_count: int
+    first_p_s: float
+    names: list[str] = field(default_factory=list)
+    quakes: list[QuakeSpec] = field(default_factory=list)
+    faults: list[FaultSpec] = field(default_factory=list)
+    impaired_role: Role | None = None
+    revocation_s: float | None = None
+
+    def draw_start_s(self) -> float:
+        """Return a time well before the quake, just before it, or while its alert is being decided."""
+        earliest_s, latest_s = self.rng.choice([(-70.0, -2.0), (-2.0, 0.0), (0.0, 0.7), (0.0, 2.0)])
+        return max(_FIRST_FAULT_S, self.first_p_s + self.rng.uniform(earliest_s, latest_s))
+
+    def draw_role(self) -> Role:
+        return self.rng.choice([*_HOLDER_COUNTS, "committee"])
+
+
+def _draw_role_outage(trial: Trial) -> dict[str, Any]:
+    rng, role = trial.rng, trial.draw_role()
+    return {
+        "at_s": trial.draw_start_s(),
+        "duration_s": rng.choice([0.1, 1.0, 5.0, 45.0, None]),
+        "role": role,
+        "count": rng.randint(1, _HOLDER_COUNTS[role]),
+        "after_sending": (rng.choice(_SENT_MESSAGES[role]),) if rng.random() < 0.3 else (),
+    }
+
+
+def _add_crash(trial: Trial) -> None:
+    trial.faults.append(KillFault(disk=trial.rng.choice(["intact", "wiped"]), **_draw_role_outage(trial)))
+
+
+def _add_pause(trial: Trial) -> None:
+    trial.faults.append(PauseFault(**_draw_role_outage(trial)))
+
+
+def _add_partition(trial: Trial, order: Literal["random", "nearest", "west"]) -> None:
+    rng, start_s = trial.rng, trial.draw_start_s()
+    end_s = max(start_s, trial.first_p_s) + rng.choice([rng.uniform(0.1, 2.0), 8.0, 45.0])
+    share, gateway_count = rng.choice([0.03, 0.1, 0.3, 0.5, 0.7]), rng.randint(0, 2)
+    trial.faults.append(
+        PartitionFault(
+            at_s=start_s, duration_s=end_s - start_s, order=order, share=share, gateway_count=gateway_count
+        )
+    )
+
+
+def _add_clock_step(trial: Trial) -> None:
+    rng = trial.rng
+    offset_s = rng.choice([-86400.0, -31.0, -2.0, 2.0, 29.0, 3600.0])
+    target: dict[str, Any] = rng.choice([{"share": 0.1}, {"role": trial.draw_role(), "count": 1}])
+    trial.faults.append(ClockFault(at_s=rng.choice([0.0, trial.draw_start_s()]), offset_s=offset_s, **target))
+
+
+def _add_quake_damage(trial: Trial) -> None:
+    trial.faults.append(
+        OfflineFault(at_s=trial.first_p_s + trial.rng.uniform(1, 3), order="nearest", share=1 / 3)
+    )
+    trial.quakes.append(QuakeSpec(trial.first_p_s + trial.rng.uniform(35, 45)))
+
+
+def _add_impairment(trial: Trial) -> None:
+    trial.impaired_role = trial.draw_role()
+
+
+def _add_roster_skew(trial: Trial) -> None:
+    trial.revocation_s = trial.draw_start_s()
+
+
+_FAULT_KINDS: dict[str, Callable[[Trial], None]] = {
+    "crash": _add_crash,
+    "pause": _add_pause,
+    "geographic partition": lambda trial: _add_partition(trial, trial.rng.choice(["nearest", "west"])),
+    "provider partition": lambda trial: _add_partition(trial, "random"),
+    "one-way or flapping links": _add_impairment,
+    "clock step": _add_clock_step,
+    "roster skew": _add_roster_skew,
+    "damage and aftershock": _add_quake_damage,
+}
+
+
+def build_random_cluster(seed: int) -> tuple[VirtualCluster, Trial]:
+    """Return a cluster with one or two kinds of fault, on links that lose, duplicate and reorder."""
+    rng = random.Random(f"faults {seed}")
+    layout, node_count, district_size_max, _ = rng.choices(_NETWORKS, [network[3] for network in _NETWORKS])[
+        0
+    ]
+    trial = Trial(rng, node_count, first_p_s=rng.choice([12.0, 20.0, 80.0]))
+    trial.quakes.append(QuakeSpec(trial.first_p_s))
+    trial.names = rng.sample(list(_FAULT_KINDS), rng.randint(1, 2), counts=[4, 4, 3, 3, 3, 2, 2, 1])
+    for name in trial.names:
+        _FAULT_KINDS[name](trial)
+    duration_s = trial.first_p_s + 55.0
+    links = LinkSpec(loss=rng.choice([0.01, 0.01, 0.05]))
+    scenario = Scenario(duration_s, links, tuple(trial.quakes), faults=tuple(trial.faults))
+    plan = Plan(RunSettings(scenario, node_count, layout, seed, rng.choice([0.0, 0.2]), subscriber_count=0))
+    holders = [member for member, role in enumerate(plan.roles) if role == trial.impaired_role]
+    impairments = tuple(
+        Impairment(
+            member,
+            rng.choice(["no_outbound", "no_inbound", "flapping", "lossy_pairs"]),
+            trial.draw_start_s(),
+            trial.first_p_s + rng.uniform(2, 20),
+            period_s=rng.choice([0.2, 0.7, 3.0]),
+        )
+        for member in rng.sample(holders, min(len(holders), rng.randint(1, 3)))
+    )
+    anomalies = Anomalies(
+        rng.choice([0.0, 0.05]), rng.choice([0.0, 0.02]), rng.choice([0.3, 5.0]), impairments
+    )
+    cluster = VirtualCluster(plan, anomalies, district_size_max)
+    if trial.revocation_s is not None:
+        revoked = set(rng.sample(range(node_count), node_count // 30))
+        cluster.schedule_revocation(revoked, trial.revocation_s, trial.first_p_s + rng.uniform(2, 30))
+    return cluster, trial
