@@ -7,7 +7,8 @@ import typer
 
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.node.config import NodeConfig
-from quakemesh.node.runtime import run_node
+from quakemesh.node.roster_sync import ensure_roster, run_roster_sync
+from quakemesh.node.runtime import NodeRuntime, run_node
 from quakemesh.node.sensors.factory import open_sensor
 from quakemesh.node.status import check_node, serve_status
 from quakemesh.service import run_service
@@ -43,4 +44,12 @@ def print_status(context: typer.Context, config_file: _ConfigFile = _DEFAULT_CON
 
 async def _run_configured_node(config: NodeConfig) -> None:
     blocks = None if config.sensor is None else open_sensor(config.sensor)
-    await run_node(config, blocks, services=[serve_status])
+    if config.catalog_url is not None:
+        await ensure_roster(config.mesh, config.catalog_url)
+    await run_node(config, blocks, services=[serve_status, _sync_roster])
+
+
+async def _sync_roster(runtime: NodeRuntime) -> None:
+    config, endpoint = runtime.config, runtime.endpoint
+    if config.catalog_url is not None:
+        await run_roster_sync(config.mesh, config.catalog_url, endpoint.node.roster, endpoint.replace_roster)

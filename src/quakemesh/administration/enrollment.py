@@ -1,0 +1,63 @@
+"""The member's side of enrollment. Its private key is generated here and is never sent."""
+
+import random
+import urllib.error
+from pathlib import Path
+
+from nacl.signing import SigningKey
+
+from quakemesh.administration.enrollment_protocol import (
+    ENROLLMENT_PATH,
+    MESSAGE_BYTES_MAX,
+    EnrollmentRequest,
+    EnrollmentResponse,
+    decrypt_message,
+    derive_code_keys,
+    encrypt_message,
+)
+from quakemesh.administration.starter_files import write_starter_file
+from quakemesh.errors import InputError, VerificationError
+from quakemesh.node.http_request import send_request
+from quakemesh.protocol.keys import read_signing_key, write_signing_key
+
+MEMBER_KEY_FILE_NAME = "member.key"
+
+# Random, so that nodes behind one router differ, and below the ephemeral range.
+_NODE_PORTS = range(10_000, 32_000)
+
+
+def draw_node_port() -> int:
+    return random.choice(_NODE_PORTS)
+
+
+def ensure_member_key(directory: Path) -> bytes:
+    """Generate the private key in `directory` unless it exists, and return the public key."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    path = directory / MEMBER_KEY_FILE_NAME
+    if not path.exists():
+        write_signing_key(path, SigningKey.generate())
+    return bytes(read_signing_key(path).verify_key)
+
+
+def enroll_member(directory: Path, registrar_url: str, code: str, port: int) -> EnrollmentResponse:
+    if not registrar_url.startswith(("http://", "https://")):
+        raise InputError(f"the URL is {registrar_url!r}; expected it to start with http:// or https://")
+    code_id, secret = derive_code_keys(code)
+    body = code_id + encrypt_message(secret, EnrollmentRequest(ensure_member_key(directory), port))
+    try:
+        response = send_request(registrar_url.rstrip("/") + ENROLLMENT_PATH, body, MESSAGE_BYTES_MAX)
+        return decrypt_message(secret, response, EnrollmentResponse)
+    except urllib.error.HTTPError as error:
+        raise InputError(f"{registrar_url} refused the enrollment: {error.reason}") from error
+    except (OSError, VerificationError) as error:
+        raise InputError(f"no valid answer from {registrar_url}: {error}; it is safe to try again") from error
+
+
+def get_config_path(directory: Path, enrollment: EnrollmentResponse) -> Path:
+    return directory / ("gateway.toml" if enrollment.is_gateway else "node.toml")
+
+
+def write_member_config(path: Path, enrollment: EnrollmentResponse) -> None:
+    write_starter_file(
+        path, network_key=enrollment.network_key, catalog_url=enrollment.catalog_url, port=enrollment.port
+    )

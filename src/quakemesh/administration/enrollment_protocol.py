@@ -1,0 +1,78 @@
+"""Enrollment codes, and the one exchange by which a new member registers its public key.
+
+The code never travels. Both sides derive a lookup ID and a secret from it, and the secret encrypts and
+authenticates the request and the response. The exchange is therefore safe over plain HTTP, and the
+member learns the network's key from a party that proved it knows the code.
+"""
+
+import hashlib
+import re
+import secrets
+from typing import Annotated, NamedTuple, TypeVar
+
+import msgspec
+from nacl.exceptions import CryptoError
+from nacl.secret import SecretBox
+
+from quakemesh.errors import InputError, VerificationError
+
+ENROLLMENT_PATH = "/v1/enrollments"
+MESSAGE_BYTES_MAX = 4096
+CODE_ID_BYTES = 16
+
+_ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"  # Crockford's base 32.
+_CONFUSABLE_LETTERS = str.maketrans("OIL", "011")
+# 20 characters are 100 bits: too many to guess offline from a recorded exchange.
+_GROUP_COUNT, _GROUP_LENGTH = 4, 5
+_CODE_LENGTH = _GROUP_COUNT * _GROUP_LENGTH
+
+
+class EnrollmentRequest(msgspec.Struct, frozen=True, tag=True):
+    public_key: bytes
+    port: Annotated[int, msgspec.Meta(ge=1, le=65535)]
+
+
+class EnrollmentResponse(msgspec.Struct, frozen=True, tag=True):
+    """`port` differs from the requested one if the organizer has assigned an address."""
+
+    node_id: str
+    is_gateway: bool
+    network_key: str
+    catalog_url: str
+    port: int
+
+
+class CodeKeys(NamedTuple):
+    code_id: bytes
+    secret: bytes
+
+
+_MessageT = TypeVar("_MessageT", EnrollmentRequest, EnrollmentResponse)
+
+
+def generate_code() -> str:
+    return "-".join(
+        "".join(secrets.choice(_ALPHABET) for _ in range(_GROUP_LENGTH)) for _ in range(_GROUP_COUNT)
+    )
+
+
+def derive_code_keys(code: str) -> CodeKeys:
+    """Letter case and separators are ignored, and O, I and L are read as the digits they resemble."""
+    characters = re.sub(r"\W", "", code).upper().translate(_CONFUSABLE_LETTERS)
+    if len(characters) != _CODE_LENGTH:
+        raise InputError(
+            f"the enrollment code has {len(characters)} letters and digits; expected {_CODE_LENGTH}"
+        )
+    digest = hashlib.blake2b(characters.encode(), person=b"quakemesh enroll").digest()
+    return CodeKeys(digest[:CODE_ID_BYTES], digest[-SecretBox.KEY_SIZE :])
+
+
+def encrypt_message(secret: bytes, message: EnrollmentRequest | EnrollmentResponse) -> bytes:
+    return bytes(SecretBox(secret).encrypt(msgspec.msgpack.encode(message)))
+
+
+def decrypt_message(secret: bytes, ciphertext: bytes, message_type: type[_MessageT]) -> _MessageT:
+    try:
+        return msgspec.msgpack.decode(SecretBox(secret).decrypt(ciphertext), type=message_type)
+    except (CryptoError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise VerificationError(f"invalid enrollment message: {error}") from error

@@ -1,0 +1,70 @@
+"""Issues enrollment codes and redeems them."""
+
+import time
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from quakemesh.administration.enrollment_protocol import (
+    CODE_ID_BYTES,
+    EnrollmentRequest,
+    EnrollmentResponse,
+    decrypt_message,
+    derive_code_keys,
+    encrypt_message,
+    generate_code,
+)
+from quakemesh.administration.membership import get_active_entry, register_key
+from quakemesh.administration.network import NetworkSettings
+from quakemesh.administration.registry import Entry, Invitation, Registry
+from quakemesh.errors import InputError, VerificationError
+
+
+def issue_codes(registry: Registry, node_ids: Sequence[str], expiry_time: float) -> dict[str, str]:
+    """Return a new code for each of `node_ids`, whose earlier codes stop working.
+
+    An empty `node_ids` selects every member that has neither a key nor a valid code.
+    """
+    entries = [get_active_entry(registry, node_id) for node_id in node_ids]
+    codes = {}
+    for entry in entries or [entry for entry in registry.list_entries() if entry.state == "new"]:
+        if entry.public_key is not None:
+            raise InputError(f"member {entry.node_id!r} is already enrolled; use `quakemesh network replace`")
+        codes[entry.node_id] = generate_code()
+        invitation = Invitation(*derive_code_keys(codes[entry.node_id]), expiry_time)
+        registry.save_entry(replace(entry, invitation=invitation))
+    if not codes:
+        raise InputError("every member has a key or a valid code; name a member to replace its code")
+    registry.log_action(f"issue codes for {', '.join(node_ids) or f'{len(codes)} new members'}")
+    return codes
+
+
+def redeem_code(registry: Registry, settings: NetworkSettings, body: bytes, source_host: str | None) -> bytes:
+    """Register the key in the request `body` and return the response, or raise VerificationError.
+
+    `source_host` becomes the member's seed address. Repeating a request with the same key is harmless,
+    so a member whose response was lost can try again.
+    """
+    entry = registry.find_by_code(body[:CODE_ID_BYTES])
+    if entry is None or entry.invitation is None:
+        raise VerificationError("the code is unknown: check it for typing errors, or ask for a new one")
+    secret = entry.invitation.secret
+    request = decrypt_message(secret, body[CODE_ID_BYTES:], EnrollmentRequest)
+    address = entry.address or ((source_host, request.port) if source_host else None)
+    if entry.public_key is None:
+        if time.time() >= entry.invitation.expiry_time:
+            raise VerificationError("the code has expired: ask the organizer for a new one")
+        try:
+            entry = register_key(registry, entry.node_id, request.public_key, address)
+        except InputError as error:
+            raise VerificationError(str(error)) from error
+    elif entry.public_key != request.public_key:
+        raise VerificationError("the code was already used on another machine: tell the organizer")
+    return encrypt_message(secret, build_response(settings, entry, request.port))
+
+
+def build_response(settings: NetworkSettings, entry: Entry, default_port: int) -> EnrollmentResponse:
+    port = entry.address[1] if entry.address else default_port
+    return EnrollmentResponse(
+        entry.node_id, entry.is_gateway, settings.network_key, settings.catalog_url, port
+    )

@@ -1,0 +1,152 @@
+"""Changes to the member registry. They reach the network with the next roster version."""
+
+import socket
+from pathlib import Path
+
+from msgspec.structs import replace
+from nacl.bindings import crypto_core_ed25519_is_valid_point, crypto_sign_PUBLICKEYBYTES
+
+from quakemesh.administration.registry import Entry, Registry
+from quakemesh.errors import InputError
+from quakemesh.formats.stations_csv import ELEVATION_M_MAX, ELEVATION_M_MIN, read_station_rows
+from quakemesh.protocol.roster import GATEWAY_COUNT_MAX, ID_BYTES_MAX, Address
+from quakemesh.seismology.types import Station
+
+
+def parse_address(text: str) -> Address:
+    """Parse HOST:PORT. A host name is resolved now, because the roster holds IPv4 addresses."""
+    host, _, port = text.strip().rpartition(":")
+    if not (host and port.isdecimal() and 1 <= int(port) <= 65535):
+        raise InputError(f"address is {text!r}; expected HOST:PORT, such as 203.0.113.7:8471")
+    try:
+        return socket.gethostbyname(host), int(port)
+    except (OSError, UnicodeError) as error:
+        raise InputError(f"address {text!r} has no IPv4 address: {error}") from error
+
+
+def parse_public_key(text: str) -> bytes:
+    try:
+        public_key = bytes.fromhex(text)
+    except ValueError:
+        raise InputError(f"public key is {text!r}; expected 64 hexadecimal digits") from None
+    _validate_public_key(public_key)
+    return public_key
+
+
+def get_active_entry(registry: Registry, node_id: str) -> Entry:
+    entry = _get_entry(registry, node_id)
+    if entry.is_revoked:
+        raise InputError(f"member {node_id!r} is revoked")
+    return entry
+
+
+def import_members(registry: Registry, path: Path) -> tuple[list[str], list[str]]:
+    """Add the unknown stations. Return their IDs, and the IDs of active members that differ from their row.
+
+    Known members are never changed: an outdated spreadsheet must not undo a move or a revocation.
+    """
+    added_ids, differing_ids = [], []
+    for station, row in read_station_rows(path):
+        entry = registry.find_by_id(station.node_id)
+        if entry is None:
+            try:
+                _add_entry(registry, Entry(station))
+            except InputError as error:
+                raise row.build_error(str(error)) from error
+            added_ids.append(station.node_id)
+        elif entry.station != station and not entry.is_revoked:
+            differing_ids.append(station.node_id)
+    registry.log_action(f"import {len(added_ids)} members")
+    return added_ids, differing_ids
+
+
+def add_gateway(registry: Registry, node_id: str, address: Address) -> None:
+    gateway_count = sum(entry.is_gateway and not entry.is_revoked for entry in registry.list_entries())
+    if gateway_count >= GATEWAY_COUNT_MAX:
+        raise InputError(f"the network already has {gateway_count} gateways, which is the limit")
+    _add_entry(registry, Entry(Station(node_id, node_id, 0.0, 0.0, 0.0), address, is_gateway=True))
+    registry.log_action(f"add gateway {node_id}")
+
+
+def register_key(registry: Registry, node_id: str, public_key: bytes, address: Address | None) -> Entry:
+    """Give a member its key and the next index. Without `address` it keeps the address it has."""
+    entry = get_active_entry(registry, node_id)
+    _validate_public_key(public_key)
+    if entry.public_key is not None:
+        raise InputError(f"member {node_id!r} already has a key; use `quakemesh network replace`")
+    if registry.find_by_key(public_key) is not None:
+        raise InputError(f"public key {public_key.hex()} belongs to another member; generate a new key")
+    node_index = registry.get_next_index()
+    entry = replace(entry, public_key=public_key, node_index=node_index, address=address or entry.address)
+    registry.save_entry(entry)
+    registry.log_action(f"register key {public_key.hex()} for {node_id}")
+    return entry
+
+
+def move_member(registry: Registry, station: Station) -> None:
+    entry = get_active_entry(registry, station.node_id)
+    if entry.is_gateway:
+        raise InputError(f"member {entry.node_id!r} is a gateway, which has no position")
+    _validate_station(station)
+    registry.save_entry(replace(entry, station=station))
+    registry.log_action(f"move {entry.node_id} from site {entry.station.site_id} to site {station.site_id}")
+
+
+def set_address(registry: Registry, node_id: str, address: Address) -> None:
+    registry.save_entry(replace(get_active_entry(registry, node_id), address=address))
+    registry.log_action(f"set the address of {node_id}")
+
+
+def revoke_member(registry: Registry, node_id: str) -> None:
+    registry.save_entry(replace(get_active_entry(registry, node_id), is_revoked=True, invitation=None))
+    registry.log_action(f"revoke {node_id}")
+
+
+def replace_member(registry: Registry, node_id: str, new_node_id: str) -> None:
+    """Revoke a member and add `new_node_id` at its position, without a key.
+
+    The key of an index never changes, because picks and certificates name their signers by index.
+    """
+    entry = _get_entry(registry, node_id)
+    if not entry.is_revoked:
+        revoke_member(registry, node_id)
+    if entry.is_gateway and entry.address:
+        add_gateway(registry, new_node_id, entry.address)
+    else:
+        _add_entry(registry, Entry(replace(entry.station, node_id=new_node_id)))
+    registry.log_action(f"replace {node_id} with {new_node_id}")
+
+
+def _get_entry(registry: Registry, node_id: str) -> Entry:
+    entry = registry.find_by_id(node_id)
+    if entry is None:
+        raise InputError(f"no member has node_id {node_id!r}; `quakemesh network list` shows them")
+    return entry
+
+
+def _add_entry(registry: Registry, entry: Entry) -> None:
+    _validate_station(entry.station)
+    if registry.find_by_id(entry.node_id) is not None:
+        raise InputError(f"node_id {entry.node_id!r} is already in use")
+    registry.save_entry(entry)
+
+
+def _validate_station(station: Station) -> None:
+    for name, text in (("node_id", station.node_id), ("site_id", station.site_id)):
+        if not (text.isprintable() and 1 <= len(text.encode()) <= ID_BYTES_MAX):
+            raise InputError(f"{name} is {text!r}; expected 1 to {ID_BYTES_MAX} bytes of printable text")
+    for name, value, minimum, maximum in (
+        ("latitude", station.latitude, -90, 90),
+        ("longitude", station.longitude, -180, 180),
+        ("elevation_m", station.elevation_m, ELEVATION_M_MIN, ELEVATION_M_MAX),
+    ):
+        if not minimum <= value <= maximum:
+            raise InputError(f"{name} is {value}; expected {minimum} to {maximum}")
+
+
+def _validate_public_key(public_key: bytes) -> None:
+    # Peers derive their link keys from it, which fails for a point outside the main subgroup.
+    if len(public_key) != crypto_sign_PUBLICKEYBYTES or not crypto_core_ed25519_is_valid_point(public_key):
+        raise InputError(
+            f"{public_key.hex()!r} is not an Ed25519 public key; check that it was copied exactly"
+        )

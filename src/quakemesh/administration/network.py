@@ -1,0 +1,98 @@
+"""The network directory: the signing key, the settings, the member registry and the published roster."""
+
+from contextlib import AbstractContextManager
+from pathlib import Path
+from typing import Annotated
+from urllib.parse import urlsplit
+
+import msgspec
+from nacl.signing import SigningKey
+
+from quakemesh.administration.registry import Registry, create_registry, open_registry
+from quakemesh.administration.starter_files import write_starter_file
+from quakemesh.errors import InputError
+from quakemesh.formats.atomic_file import replace_file
+from quakemesh.formats.toml_file import read_toml
+from quakemesh.protocol.keys import read_signing_key, write_signing_key
+
+SETTINGS_FILE_NAME = "network.toml"
+KEY_FILE_NAME = "network.key"
+REGISTRY_FILE_NAME = "members.sqlite"
+ROSTER_FILE_NAME = "roster.bin"
+CATALOG_FILE_NAME = "catalog.toml"
+FILE_NAMES = (SETTINGS_FILE_NAME, KEY_FILE_NAME, REGISTRY_FILE_NAME, ROSTER_FILE_NAME, CATALOG_FILE_NAME)
+
+
+class RegistrarConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`url` is how members reach the registrar; `host` and `port` are what it binds."""
+
+    url: str
+    host: str
+    port: Annotated[int, msgspec.Meta(ge=1, le=65535)]
+    publication_interval_s: Annotated[float, msgspec.Meta(gt=0)]
+
+
+class NetworkSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    network_key: str
+    catalog_url: str
+    registrar: RegistrarConfig
+    gateway_urls: tuple[str, ...] = ()
+
+
+class Network:
+    def __init__(self, directory: Path) -> None:
+        if not (directory / SETTINGS_FILE_NAME).exists():
+            raise InputError(
+                f"{directory.resolve()} has no {SETTINGS_FILE_NAME}: pass the network's --directory, "
+                "or run `quakemesh network create`"
+            )
+        self.directory = directory
+        self.settings = read_toml(directory / SETTINGS_FILE_NAME, NetworkSettings)
+        self.roster_file = directory / ROSTER_FILE_NAME
+        self.registry_file = directory / REGISTRY_FILE_NAME
+
+    def open_registry(self, actor: str) -> AbstractContextManager[Registry]:
+        return open_registry(self.registry_file, actor)
+
+    def write_roster(self, content: bytes) -> None:
+        # The catalog may run as another user of the same group.
+        replace_file(self.roster_file, content, mode=0o640)
+
+    def read_signing_key(self) -> SigningKey:
+        path = self.directory / KEY_FILE_NAME
+        key = read_signing_key(path)
+        if bytes(key.verify_key).hex() != self.settings.network_key.lower():
+            raise InputError(f"{path} is not the private key of network_key {self.settings.network_key}")
+        return key
+
+
+def create_network(directory: Path, server: str, catalog_port: int, registrar_port: int) -> Network:
+    """Create a network whose catalog and registrar run on `server`, a host name or an IPv4 address."""
+    if urlsplit(f"//{server}".replace("[", "").replace("]", "")).hostname != server.lower() or " " in server:
+        raise InputError(f"server is {server!r}; expected only a host name, such as quake.example.org")
+    if catalog_port == registrar_port:
+        raise InputError(f"the catalog and the registrar cannot share port {catalog_port}")
+    prepare_directory(directory)
+    key = SigningKey.generate()
+    write_signing_key(directory / KEY_FILE_NAME, key)
+    create_registry(directory / REGISTRY_FILE_NAME)
+    network_key = bytes(key.verify_key).hex()
+    host = "127.0.0.1" if server in ("localhost", "127.0.0.1") else "0.0.0.0"
+    write_starter_file(directory / CATALOG_FILE_NAME, network_key=network_key, host=host, port=catalog_port)
+    write_starter_file(
+        directory / SETTINGS_FILE_NAME,
+        network_key=network_key,
+        catalog_url=f"http://{server}:{catalog_port}",
+        registrar_url=f"http://{server}:{registrar_port}",
+        host=host,
+        port=registrar_port,
+    )
+    return Network(directory)
+
+
+def prepare_directory(directory: Path) -> None:
+    """Create `directory` if necessary, and refuse one that holds any file of a network."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for name in FILE_NAMES:
+        if (directory / name).exists():
+            raise InputError(f"{directory / name} already exists; choose another --directory")

@@ -1,0 +1,87 @@
+"""Sends a signed order to the committee through the gateways, and confirms it as a subscriber."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Sequence
+from functools import partial
+from secrets import randbits
+
+import msgspec
+
+from quakemesh.administration.network import Network
+from quakemesh.errors import InputError, VerificationError
+from quakemesh.gateway.api import ORDERS_PATH
+from quakemesh.gateway.client import subscribe
+from quakemesh.node.http_request import run_in_daemon_thread, send_request
+from quakemesh.protocol.alerts import Alert, EventId
+from quakemesh.protocol.certificates import verify_solution
+from quakemesh.protocol.event_ids import build_event_id
+from quakemesh.protocol.orders import Cancellation, Drill, sign_order
+from quakemesh.seismology.types import Solution
+
+_RESEND_INTERVAL_S = 2.0
+
+
+class UnconfirmedOrderError(Exception):
+    """No alert that carries out the order was received. The committee may still have accepted it."""
+
+
+def build_drill(latitude: float, longitude: float, depth_km: float, magnitude: float) -> Drill:
+    now = time.time()
+    solution = Solution(now, latitude, longitude, depth_km, magnitude, 0.0, 0.0, 0.0, site_count=0)
+    try:
+        verify_solution(solution)
+    except VerificationError as error:
+        raise InputError(str(error)) from error
+    return Drill(build_event_id(now, randbits(32)), round(now * 1000), solution)
+
+
+def build_cancellation(event_id: str) -> Cancellation:
+    try:
+        return Cancellation(msgspec.convert(event_id.strip().lower(), EventId), round(time.time() * 1000))
+    except msgspec.ValidationError as error:
+        raise InputError(f"event_id is {event_id!r}; expected up to 16 letters and digits") from error
+
+
+async def execute_order(
+    network: Network, actor: str, order: Cancellation | Drill, gateway_urls: Sequence[str], timeout_s: float
+) -> Alert:
+    """Return the verified alert that carries out `order`. The order is idempotent and is resent."""
+    if not gateway_urls:
+        raise InputError(
+            "no gateway to send the order to: pass --gateway, or set gateway_urls in network.toml"
+        )
+    body = msgspec.msgpack.encode(sign_order(network.read_signing_key(), order))
+    with network.open_registry(actor) as registry:
+        registry.log_action(f"order {type(order).__name__.lower()} {order.event_id}")
+    outcomes = dict.fromkeys(gateway_urls, "no response")
+    senders = [asyncio.create_task(_resend_order(url, body, outcomes)) for url in gateway_urls]
+    try:
+        with contextlib.suppress(TimeoutError):
+            alerts = subscribe(gateway_urls, network.settings.network_key)
+            async with asyncio.timeout(timeout_s), contextlib.aclosing(alerts):
+                async for received in alerts:
+                    if _confirms_order(received.certificate.alert, order):
+                        return received.certificate.alert
+    finally:
+        for sender in senders:
+            sender.cancel()
+    details = "; ".join(f"{url}: {outcome}" for url, outcome in outcomes.items())
+    raise UnconfirmedOrderError(f"event {order.event_id}: no confirmation within {timeout_s:g} s ({details})")
+
+
+async def _resend_order(url: str, body: bytes, outcomes: dict[str, str]) -> None:
+    while True:
+        try:
+            await run_in_daemon_thread(partial(send_request, url.rstrip("/") + ORDERS_PATH, body))
+            outcomes[url] = "passed the order on"
+        except OSError as error:
+            outcomes[url] = str(error)
+        await asyncio.sleep(_RESEND_INTERVAL_S)
+
+
+def _confirms_order(alert: Alert, order: Cancellation | Drill) -> bool:
+    if order.event_id not in (alert.event_id, *alert.linked_event_ids):
+        return False
+    return alert.drill if isinstance(order, Drill) else alert.status == "cancelled"

@@ -1,0 +1,89 @@
+"""The enrollment service: redeems codes and publishes the roster while the organizer is away.
+
+It is the only server that reads the network's signing key, which is why it is not part of the catalog.
+"""
+
+import asyncio
+import logging
+from ipaddress import ip_address
+
+from aiohttp import web
+
+from quakemesh.administration.enrollment_protocol import ENROLLMENT_PATH, MESSAGE_BYTES_MAX
+from quakemesh.administration.invitations import redeem_code
+from quakemesh.administration.network import Network
+from quakemesh.administration.publication import publish_roster
+from quakemesh.errors import InputError, VerificationError
+from quakemesh.protocol.alerts import COMMITTEE_SIZE
+
+_ACTOR = "registrar"
+_POLL_INTERVAL_S = 2.0
+_NETWORK = web.AppKey("network", Network)
+
+logger = logging.getLogger(__name__)
+
+
+async def run_registrar(network: Network) -> None:
+    """Serve until cancelled."""
+    config = network.settings.registrar
+    network.read_signing_key()  # Fail at start-up, not at the first publication.
+    app = web.Application(client_max_size=MESSAGE_BYTES_MAX)
+    app[_NETWORK] = network
+    app.add_routes([web.post(ENROLLMENT_PATH, _handle_enrollment), web.get("/health", _handle_health)])
+    runner = web.AppRunner(app)
+    await runner.setup()
+    try:
+        try:
+            await web.TCPSite(runner, config.host, config.port).start()
+        except OSError as error:
+            raise InputError(f"cannot listen on {config.host}:{config.port}: {error.strerror}") from error
+        logger.info("accepting enrollments at %s", config.url)
+        await _publish_periodically(network)
+    finally:
+        await runner.cleanup()
+
+
+async def _handle_health(_request: web.Request) -> web.Response:
+    return web.json_response({"status": "ok"})
+
+
+async def _handle_enrollment(request: web.Request) -> web.Response:
+    network, body = request.app[_NETWORK], await request.read()
+    source_host = request.remote if request.remote and ip_address(request.remote).version == 4 else None
+
+    def redeem_request() -> bytes:
+        with network.open_registry(_ACTOR) as registry:
+            return redeem_code(registry, network.settings, body, source_host)
+
+    try:
+        return web.Response(body=await asyncio.to_thread(redeem_request))
+    except VerificationError as error:
+        raise web.HTTPForbidden(text=str(error)) from error
+
+
+async def _publish_periodically(network: Network) -> None:
+    interval_s = network.settings.registrar.publication_interval_s
+    while True:
+        delay_s = interval_s
+        try:
+            version = await asyncio.to_thread(_publish_changes, network)
+        except (InputError, OSError) as error:
+            logger.error("cannot publish the roster: %s", error)
+        else:
+            if version is None:
+                delay_s = min(interval_s, _POLL_INTERVAL_S)
+            else:
+                logger.info("published roster version %d", version)
+        await asyncio.sleep(delay_s)
+
+
+def _publish_changes(network: Network) -> int | None:
+    with network.open_registry(_ACTOR) as registry:
+        if not registry.has_unpublished_changes():
+            return None
+        # The first version fixes the first committee, so it waits for enough members to fill one.
+        if registry.get_published_version() == 0:
+            members = registry.list_roster_members()
+            if sum(not (member.is_gateway or member.is_revoked) for member in members) < COMMITTEE_SIZE:
+                return None
+        return publish_roster(network, registry)

@@ -1,0 +1,163 @@
+"""The member registry: the SQLite database from which every roster version is built.
+
+Unlike the roster, it also holds members that have no key yet, their enrollment codes, and the action log.
+"""
+
+import contextlib
+import sqlite3
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from quakemesh.errors import InputError
+from quakemesh.protocol.roster import Address, Member
+from quakemesh.seismology.types import Station
+
+_LOCK_TIMEOUT_S = 30.0
+_SCHEMA = """
+CREATE TABLE members (
+    node_id TEXT PRIMARY KEY,
+    node_index INTEGER UNIQUE,
+    public_key BLOB UNIQUE,
+    code_id BLOB UNIQUE,
+    entry TEXT NOT NULL
+);
+CREATE TABLE actions (time REAL NOT NULL, actor TEXT NOT NULL, description TEXT NOT NULL);
+CREATE TABLE publication (roster_version INTEGER NOT NULL, has_changes INTEGER NOT NULL);
+INSERT INTO publication VALUES (0, FALSE);
+PRAGMA user_version = 1;
+"""
+
+
+class Invitation(msgspec.Struct, frozen=True):
+    """The values derived from an enrollment code. The code itself is not stored."""
+
+    code_id: bytes
+    secret: bytes
+    expiry_time: float
+
+
+class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One member. `public_key` and `node_index` are assigned together and never change afterwards."""
+
+    station: Station
+    address: Address | None = None
+    is_gateway: bool = False
+    is_revoked: bool = False
+    public_key: bytes | None = None
+    node_index: int | None = None
+    invitation: Invitation | None = None
+
+    @property
+    def node_id(self) -> str:
+        return self.station.node_id
+
+    @property
+    def state(self) -> str:
+        if self.is_revoked:
+            return "revoked"
+        if self.public_key is not None:
+            return "enrolled"
+        return "invited" if self.invitation and time.time() < self.invitation.expiry_time else "new"
+
+
+class Action(msgspec.Struct, frozen=True):
+    time: float
+    actor: str
+    description: str
+
+
+_decode_entry = msgspec.json.Decoder(Entry).decode
+
+
+class Registry:
+    """One exclusive transaction on behalf of `actor`, the name written to the action log."""
+
+    def __init__(self, connection: sqlite3.Connection, actor: str) -> None:
+        self._connection = connection
+        self._actor = actor
+
+    def list_entries(self) -> list[Entry]:
+        return self._select_entries("ORDER BY rowid")
+
+    def list_roster_members(self) -> list[Member]:
+        """Return the members that have a key, in the order of their indexes."""
+        return [
+            Member(entry.station, entry.public_key, entry.address, entry.is_gateway, entry.is_revoked)
+            for entry in self._select_entries("ORDER BY node_index")
+            if entry.public_key is not None
+        ]
+
+    def find_by_id(self, node_id: str) -> Entry | None:
+        return next(iter(self._select_entries("WHERE node_id = ?", node_id)), None)
+
+    def find_by_key(self, public_key: bytes) -> Entry | None:
+        return next(iter(self._select_entries("WHERE public_key = ?", public_key)), None)
+
+    def find_by_code(self, code_id: bytes) -> Entry | None:
+        return next(iter(self._select_entries("WHERE code_id = ?", code_id)), None)
+
+    def get_next_index(self) -> int:
+        return self._select_integer("SELECT coalesce(max(node_index) + 1, 0) FROM members")
+
+    def save_entry(self, entry: Entry) -> None:
+        code_id = entry.invitation.code_id if entry.invitation else None
+        self._connection.execute(
+            "INSERT INTO members VALUES (?, ?, ?, ?, ?) ON CONFLICT (node_id) DO UPDATE SET"
+            " node_index = excluded.node_index, public_key = excluded.public_key,"
+            " code_id = excluded.code_id, entry = excluded.entry",
+            (entry.node_id, entry.node_index, entry.public_key, code_id, msgspec.json.encode(entry).decode()),
+        )
+        if entry.public_key is not None:
+            self._connection.execute("UPDATE publication SET has_changes = TRUE")
+
+    def get_published_version(self) -> int:
+        """Return 0 before the first publication."""
+        return self._select_integer("SELECT roster_version FROM publication")
+
+    def has_unpublished_changes(self) -> bool:
+        return bool(self._select_integer("SELECT has_changes FROM publication"))
+
+    def record_publication(self, roster_version: int) -> None:
+        self._connection.execute(
+            "UPDATE publication SET roster_version = ?, has_changes = FALSE", (roster_version,)
+        )
+
+    def log_action(self, description: str) -> None:
+        self._connection.execute(
+            "INSERT INTO actions VALUES (?, ?, ?)", (time.time(), self._actor, description)
+        )
+
+    def list_actions(self) -> list[Action]:
+        return [Action(*row) for row in self._connection.execute("SELECT * FROM actions ORDER BY rowid")]
+
+    def serialize(self) -> bytes:
+        return self._connection.serialize()
+
+    def _select_entries(self, clause: str, *parameters: str | bytes) -> list[Entry]:
+        rows = self._connection.execute(f"SELECT entry FROM members {clause}", parameters)
+        return [_decode_entry(entry) for (entry,) in rows]
+
+    def _select_integer(self, query: str) -> int:
+        return int(self._connection.execute(query).fetchone()[0])
+
+
+def create_registry(path: Path) -> None:
+    path.touch(mode=0o600, exist_ok=False)
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        connection.executescript(_SCHEMA)
+
+
+@contextlib.contextmanager
+def open_registry(path: Path, actor: str) -> Iterator[Registry]:
+    """Lock the registry against other commands and the registrar. An exception rolls everything back."""
+    uri = f"{path.resolve().as_uri()}?mode=rw"
+    try:
+        connection = sqlite3.connect(uri, timeout=_LOCK_TIMEOUT_S, isolation_level=None, uri=True)
+        with contextlib.closing(connection), connection:
+            connection.execute("BEGIN IMMEDIATE")
+            yield Registry(connection, actor)
+    except sqlite3.DatabaseError as error:
+        raise InputError(f"{path}: {error}") from error

@@ -1,0 +1,40 @@
+"""`quakemesh enroll`."""
+
+import shlex
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from quakemesh.administration.enrollment import (
+    draw_node_port,
+    enroll_member,
+    get_config_path,
+    write_member_config,
+)
+from quakemesh.cli.file_errors import report_file_errors
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("enroll")(enroll_machine)
+
+
+@report_file_errors()
+def enroll_machine(
+    registrar_url: Annotated[str, typer.Argument(metavar="URL", help="From the organizer.")],
+    code: Annotated[str, typer.Argument(help="The one-time code from the organizer.")],
+    directory: Annotated[Path, typer.Option(help="Where to keep the key, settings and data.")] = Path(),
+    port: Annotated[int | None, typer.Option(min=1, max=65535, help="The UDP port. Default: random.")] = None,
+) -> None:
+    """Join a network as a node or a gateway. The private key stays on this machine."""
+    enrollment = enroll_member(directory, registrar_url, code, port or draw_node_port())
+    path = get_config_path(directory, enrollment)
+    print(f"Enrolled as {enrollment.node_id} in network {enrollment.network_key}")
+    if path.exists():
+        print(
+            f"Kept the existing {path}. Check that [mesh] has that network_key and port = {enrollment.port}."
+        )
+    else:
+        write_member_config(path, enrollment)
+        print(f"Wrote {path}. Set its {'listener' if enrollment.is_gateway else '[sensor] table'}.")
+    print(f"Start it with: quakemesh {path.stem} --config {shlex.quote(str(path))}")

@@ -1,0 +1,40 @@
+"""`quakemesh network`: the organizer's commands."""
+
+from collections.abc import Callable
+
+import typer
+
+from quakemesh.cli.file_errors import report_file_errors
+from quakemesh.cli.network import coverage, members, orders, setup
+
+_PANELS: dict[str, dict[str, Callable[..., None]]] = {
+    "Set-up": {
+        "coverage": coverage.preview_coverage,
+        "create": setup.create_directory,
+        "serve": setup.start_registrar,
+        "publish": setup.publish_changes,
+        "history": setup.print_history,
+        "backup": setup.back_up_directory,
+        "restore": setup.restore_directory,
+    },
+    "Members": {
+        "import": members.import_members,
+        "add-gateway": members.add_gateway,
+        "invite": members.invite_members,
+        "register": members.register_key,
+        "list": members.list_members,
+        "move": members.move_member,
+        "set-address": members.set_address,
+        "replace": members.replace_member,
+        "revoke": members.revoke_members,
+    },
+    "Alerts": {"drill": orders.start_drill, "cancel": orders.cancel_event},
+}
+
+
+def register_commands(app: typer.Typer) -> None:
+    group = typer.Typer(no_args_is_help=True, help="Create a network and manage its members.")
+    for panel, commands in _PANELS.items():
+        for name, function in commands.items():
+            group.command(name, rich_help_panel=panel)(report_file_errors()(function))
+    app.add_typer(group, name="network")

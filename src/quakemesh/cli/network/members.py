@@ -1,0 +1,186 @@
+"""The commands that add and change members."""
+
+import time
+from collections import Counter
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from quakemesh.administration import membership
+from quakemesh.administration.enrollment import draw_node_port, get_config_path, write_member_config
+from quakemesh.administration.invitations import build_response, issue_codes
+from quakemesh.administration.network import Network
+from quakemesh.administration.registry import Entry
+from quakemesh.cli.network.options import (
+    Directory,
+    MembersFile,
+    NodeId,
+    format_ids,
+    get_actor,
+    refuse_existing_file,
+)
+from quakemesh.formats.atomic_file import stage_replacement
+from quakemesh.formats.csv_table import write_table
+from quakemesh.formats.stations_csv import STATION_COLUMNS
+from quakemesh.formats.timestamps import format_time
+from quakemesh.seismology.types import Station
+
+_SECONDS_PER_DAY = 86_400
+_ADDRESS_HELP = "The public HOST:PORT at which the member receives UDP."
+_PUBLICATION_NOTICE = (
+    "It takes effect with the next roster version; `quakemesh network publish` signs one now."
+)
+
+
+def import_members(members_file: MembersFile, directory: Directory = Path()) -> None:
+    """Add the new rows of a spreadsheet as members."""
+    with Network(directory).open_registry(get_actor()) as registry:
+        added_ids, differing_ids = membership.import_members(registry, members_file)
+    print(f"Members added: {len(added_ids)}")
+    if differing_ids:
+        print(f"Existing members whose row differs were not changed: {format_ids(differing_ids)}")
+        print("If they have moved, use `quakemesh network move`.")
+    if added_ids:
+        print("Next: `quakemesh network invite --output codes.csv`.")
+
+
+def add_gateway(
+    node_id: NodeId,
+    address: Annotated[str, typer.Argument(help=_ADDRESS_HELP)],
+    directory: Directory = Path(),
+) -> None:
+    """Add a gateway. It enrolls like a node."""
+    parsed_address = membership.parse_address(address)
+    with Network(directory).open_registry(get_actor()) as registry:
+        membership.add_gateway(registry, node_id, parsed_address)
+    print(f"Added gateway {node_id}. Next: `quakemesh network invite {node_id}`.")
+
+
+def invite_members(
+    node_ids: Annotated[
+        list[str] | None, typer.Argument(help="Default: all without a key or valid code.")
+    ] = None,
+    output_file: Annotated[
+        Path | None, typer.Option("--output", help="Write a CSV for a mail merge.")
+    ] = None,
+    valid_days: Annotated[int, typer.Option(min=1, max=366, help="The lifetime of the codes.")] = 30,
+    directory: Directory = Path(),
+) -> None:
+    """Issue one-time enrollment codes. They cannot be shown again."""
+    network = Network(directory)
+    expiry_time = time.time() + valid_days * _SECONDS_PER_DAY
+    with network.open_registry(get_actor()) as registry:
+        commands = {
+            node_id: f"quakemesh enroll {network.settings.registrar.url} {code}"
+            for node_id, code in issue_codes(registry, node_ids or (), expiry_time).items()
+        }
+        # Inside the transaction: if the file cannot be written, no code is issued.
+        if output_file is not None:
+            refuse_existing_file(output_file)
+            with stage_replacement(output_file, mode=0o600) as temporary_path:
+                rows = ((*item, format_time(expiry_time)) for item in commands.items())
+                write_table(temporary_path, ("node_id", "command", "expiry_time"), rows)
+    if output_file is None:
+        print("\n".join(f"{node_id}: {command}" for node_id, command in commands.items()))
+    else:
+        print(f"Codes written to {output_file}: {len(commands)}. Send each host only their own row.")
+
+
+def register_key(
+    node_id: NodeId,
+    public_key: Annotated[str, typer.Argument(help="Printed by `quakemesh keygen` on the member's machine.")],
+    output_directory: Annotated[
+        Path, typer.Option("--output", help="Where to write the member's TOML file.")
+    ],
+    address: Annotated[str | None, typer.Option(help=_ADDRESS_HELP)] = None,
+    directory: Directory = Path(),
+) -> None:
+    """Register a member's public key by hand, instead of by an enrollment code."""
+    network = Network(directory)
+    parsed_address = None if address is None else membership.parse_address(address)
+    with network.open_registry(get_actor()) as registry:
+        entry = membership.register_key(
+            registry, node_id, membership.parse_public_key(public_key), parsed_address
+        )
+        enrollment = build_response(network.settings, entry, draw_node_port())
+        path = get_config_path(output_directory, enrollment)
+        refuse_existing_file(path)
+        output_directory.mkdir(parents=True, exist_ok=True)
+        write_member_config(path, enrollment)
+    print(f"Registered {node_id}. {_PUBLICATION_NOTICE}")
+    print(f"Copy {path} into the directory that holds the member's key.")
+
+
+def list_members(
+    output_file: Annotated[Path | None, typer.Option("--output", help="Write a CSV, with positions.")] = None,
+    directory: Directory = Path(),
+) -> None:
+    """List the members and whether each is new, invited, enrolled or revoked."""
+    with Network(directory).open_registry(get_actor()) as registry:
+        entries = registry.list_entries()
+        version, has_changes = registry.get_published_version(), registry.has_unpublished_changes()
+    if output_file is None:
+        id_width = max((len(entry.node_id) for entry in entries), default=0)
+        for entry in entries:
+            kind, state, address = _describe_entry(entry)
+            print(f"{entry.node_id:{id_width}}  {kind:7}  {state:8}  {address}".rstrip())
+    else:
+        refuse_existing_file(output_file)
+        with stage_replacement(output_file, mode=0o600) as temporary_path:
+            rows = ((*msgspec.structs.astuple(entry.station), *_describe_entry(entry)) for entry in entries)
+            write_table(temporary_path, (*STATION_COLUMNS, "kind", "state", "address"), rows)
+    state_counts = Counter(entry.state for entry in entries)
+    print("Members:", ", ".join(f"{count} {state}" for state, count in state_counts.items()) or "none")
+    print(f"Roster version: {version or 'none'}" + (", with changes to publish" if has_changes else ""))
+
+
+def move_member(
+    node_id: NodeId,
+    site_id: Annotated[str, typer.Option("--site", help="The site_id of the new building.")],
+    latitude: Annotated[float, typer.Option(help="Degrees north.")],
+    longitude: Annotated[float, typer.Option(help="Degrees east.")],
+    elevation_m: Annotated[float, typer.Option(help="Meters above sea level.")],
+    directory: Directory = Path(),
+) -> None:
+    """Change a node's site and position. It keeps its key."""
+    with Network(directory).open_registry(get_actor()) as registry:
+        membership.move_member(registry, Station(node_id, site_id, latitude, longitude, elevation_m))
+    print(f"Moved {node_id}. {_PUBLICATION_NOTICE}")
+
+
+def set_address(
+    node_id: NodeId,
+    address: Annotated[str, typer.Argument(help=_ADDRESS_HELP)],
+    directory: Directory = Path(),
+) -> None:
+    """Change the address at which other members first contact this one."""
+    parsed_address = membership.parse_address(address)
+    with Network(directory).open_registry(get_actor()) as registry:
+        membership.set_address(registry, node_id, parsed_address)
+    print(f"Changed the address of {node_id}. {_PUBLICATION_NOTICE}")
+
+
+def replace_member(
+    node_id: NodeId,
+    new_node_id: Annotated[str, typer.Argument(help="The node_id of the new device.")],
+    directory: Directory = Path(),
+) -> None:
+    """Revoke a broken or reinstalled member, and add its successor at the same position."""
+    with Network(directory).open_registry(get_actor()) as registry:
+        membership.replace_member(registry, node_id, new_node_id)
+    print(f"Revoked {node_id} and added {new_node_id}. Next: `quakemesh network invite {new_node_id}`.")
+
+
+def revoke_members(node_ids: list[str], directory: Directory = Path()) -> None:
+    """Remove members for good. Their keys and enrollment codes stop working."""
+    with Network(directory).open_registry(get_actor()) as registry:
+        for node_id in node_ids:
+            membership.revoke_member(registry, node_id)
+    print(f"Revoked {', '.join(node_ids)}. {_PUBLICATION_NOTICE}")
+
+
+def _describe_entry(entry: Entry) -> tuple[str, str, str]:
+    address = "{}:{}".format(*entry.address) if entry.address else ""
+    return "gateway" if entry.is_gateway else "node", entry.state, address

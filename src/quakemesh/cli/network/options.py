@@ -1,0 +1,34 @@
+"""What the `quakemesh network` commands share."""
+
+import getpass
+import os
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from quakemesh.errors import InputError
+from quakemesh.formats.stations_csv import STATION_COLUMNS
+
+Directory = Annotated[Path, typer.Option(envvar="QUAKEMESH_NETWORK", help="The network's directory.")]
+NodeId = Annotated[str, typer.Argument(help="The member's node_id.")]
+MembersFile = Annotated[Path, typer.Argument(help=f"CSV with the columns {', '.join(STATION_COLUMNS)}.")]
+
+_LISTED_ID_COUNT_MAX = 50
+
+
+def format_ids(node_ids: list[str]) -> str:
+    omitted_count = len(node_ids) - _LISTED_ID_COUNT_MAX
+    return ", ".join(node_ids[:_LISTED_ID_COUNT_MAX]) + (
+        f" and {omitted_count} more" if omitted_count > 0 else ""
+    )
+
+
+def get_actor() -> str:
+    """Return the login name for the action log, which under sudo is that of the person who ran it."""
+    return os.environ.get("SUDO_USER") or getpass.getuser()
+
+
+def refuse_existing_file(path: Path) -> None:
+    if path.exists():
+        raise InputError(f"{path} already exists; choose another file name")

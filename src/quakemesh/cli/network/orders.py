@@ -1,0 +1,75 @@
+"""The commands that start a drill and cancel an alert."""
+
+import asyncio
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from quakemesh.administration.network import Network
+from quakemesh.administration.orders import (
+    UnconfirmedOrderError,
+    build_cancellation,
+    build_drill,
+    execute_order,
+)
+from quakemesh.cli.network.options import Directory, get_actor
+from quakemesh.protocol.alerts import Alert
+from quakemesh.protocol.orders import ORDER_AGE_S_MAX, Cancellation, Drill
+
+GatewayUrls = Annotated[
+    list[str] | None,
+    typer.Option("--gateway", help="A gateway's URL. Default: gateway_urls in network.toml."),
+]
+Timeout = Annotated[
+    float, typer.Option("--timeout", min=1, max=ORDER_AGE_S_MAX, help="Seconds to wait for the alert.")
+]
+IsConfirmed = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
+
+_DEFAULT_TIMEOUT_S = 15.0
+
+
+def start_drill(
+    latitude: Annotated[float, typer.Option(min=-90, max=90, help="Of the epicenter.")],
+    longitude: Annotated[float, typer.Option(min=-180, max=180, help="Of the epicenter.")],
+    magnitude: Annotated[float, typer.Option(min=0, max=10)] = 6.0,
+    depth_km: Annotated[float, typer.Option(min=0, max=700)] = 10.0,
+    gateway_urls: GatewayUrls = None,
+    timeout_s: Timeout = _DEFAULT_TIMEOUT_S,
+    is_confirmed: IsConfirmed = False,
+    directory: Directory = Path(),
+) -> None:
+    """Send every node and subscriber an alert that is labelled as a drill."""
+    network = Network(directory)
+    if not is_confirmed:
+        typer.confirm(f"Send a magnitude {magnitude:.1f} drill to every siren and subscriber?", abort=True)
+    alert = _run_order(
+        network, build_drill(latitude, longitude, depth_km, magnitude), gateway_urls, timeout_s
+    )
+    print(f"Drill {alert.event_id} was signed by the committee and received from a gateway.")
+
+
+def cancel_event(
+    event_id: Annotated[str, typer.Argument(help="As shown in the console.")],
+    gateway_urls: GatewayUrls = None,
+    timeout_s: Timeout = _DEFAULT_TIMEOUT_S,
+    is_confirmed: IsConfirmed = False,
+    directory: Directory = Path(),
+) -> None:
+    """Cancel a false alert or a drill."""
+    network = Network(directory)
+    if not is_confirmed:
+        typer.confirm(f"Cancel event {event_id}? A cancellation cannot be undone.", abort=True)
+    alert = _run_order(network, build_cancellation(event_id), gateway_urls, timeout_s)
+    print(f"The cancellation of {alert.event_id} was signed by the committee and received from a gateway.")
+
+
+def _run_order(
+    network: Network, order: Cancellation | Drill, gateway_urls: list[str] | None, timeout_s: float
+) -> Alert:
+    urls = gateway_urls or network.settings.gateway_urls
+    try:
+        return asyncio.run(execute_order(network, get_actor(), order, urls, timeout_s))
+    except UnconfirmedOrderError as error:
+        sys.exit(f"quakemesh: {error}")

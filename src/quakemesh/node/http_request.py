@@ -1,0 +1,52 @@
+"""HTTP requests with the standard library, which keeps a node's memory small."""
+
+import asyncio
+import contextlib
+import http.client
+import threading
+import urllib.error
+import urllib.request
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import TypeVar
+
+_TIMEOUT_S = 15.0
+_REASON_BYTES_MAX = 300
+
+_ResultT = TypeVar("_ResultT")
+
+
+def send_request(url: str, body: bytes | None = None, response_bytes_max: int = 4096) -> bytes:
+    """POST `body`, or GET without one, and return the response body cut to `response_bytes_max`.
+
+    Raises OSError. An HTTPError's `reason` is the server's plain-text explanation, if it gave one. Like
+    the mesh, requests bypass any configured proxy.
+    """
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        request = urllib.request.Request(url, body, {"Content-Type": "application/octet-stream"})
+        with opener.open(request, timeout=_TIMEOUT_S) as response:
+            return bytes(response.read(response_bytes_max))
+    except urllib.error.HTTPError as error:
+        with error, contextlib.suppress(http.client.HTTPException):
+            if error.headers.get_content_type() == "text/plain":
+                reason = error.read(_REASON_BYTES_MAX).decode(errors="replace")
+                error.msg = "".join(filter(str.isprintable, reason)) or error.msg
+        raise
+    except (http.client.HTTPException, ValueError) as error:
+        raise OSError(f"invalid URL or HTTP response: {error!r}") from error
+
+
+async def run_in_daemon_thread(function: Callable[[], _ResultT]) -> _ResultT:
+    """Unlike `asyncio.to_thread`, an unresponsive server does not delay the exit of the process."""
+    future: Future[_ResultT] = Future()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    future.set_running_or_notify_cancel()
+    threading.Thread(target=run_function, name="http", daemon=True).start()
+    return await asyncio.wrap_future(future)

@@ -1,0 +1,99 @@
+"""Keeps a member's roster file current. See `quakemesh.protocol.roster_transfer` for the protocol."""
+
+import asyncio
+import logging
+import random
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+
+from quakemesh.errors import InputError, VerificationError
+from quakemesh.formats.atomic_file import stage_replacement
+from quakemesh.node.endpoint import MeshConfig
+from quakemesh.node.http_request import run_in_daemon_thread, send_request
+from quakemesh.protocol.keys import read_signing_key
+from quakemesh.protocol.roster import Roster, read_roster
+from quakemesh.protocol.roster_transfer import (
+    ROSTER_BYTES_MAX,
+    ROSTER_PATH,
+    ROSTER_VERSION_PATH,
+    decode_delta,
+    encode_roster_request,
+)
+
+POLL_INTERVAL_S = 300.0
+
+_RETRY_DELAY_S_MIN = 1.0
+_RETRY_DELAY_S_MAX = 30.0
+_DOWNLOAD_ERRORS = (OSError, InputError, VerificationError, msgspec.DecodeError)
+
+logger = logging.getLogger(__name__)
+
+
+async def ensure_roster(config: MeshConfig, catalog_url: str) -> None:
+    """Return once `config.roster_file` is valid. A new member waits here until a roster includes it."""
+    download = partial(download_roster, config, catalog_url, None)
+    if config.roster_file.exists():
+        try:
+            read_roster(config.roster_file, config.network_key)
+        except InputError as file_error:
+            # A download repairs a damaged file, but no number of retries repairs a wrong network_key.
+            try:
+                await run_in_daemon_thread(download)
+            except _DOWNLOAD_ERRORS as error:
+                raise file_error from error
+        return
+    delay_s = _RETRY_DELAY_S_MIN
+    while True:
+        try:
+            await run_in_daemon_thread(download)
+            return
+        except _DOWNLOAD_ERRORS as error:
+            logger.info("waiting for a roster that includes this member from %s: %s", catalog_url, error)
+        await asyncio.sleep(delay_s)
+        delay_s = min(2 * delay_s, _RETRY_DELAY_S_MAX)
+
+
+async def run_roster_sync(
+    config: MeshConfig,
+    catalog_url: str,
+    roster: Roster,
+    on_new_roster: Callable[[Roster], None],
+    poll_interval_s: float = POLL_INTERVAL_S,
+) -> None:
+    """Pass each verified successor of `roster` to `on_new_roster`, until cancelled."""
+    # The delays are random because the end of a power cut starts thousands of nodes together.
+    await asyncio.sleep(poll_interval_s * random.uniform(0, 0.1))
+    while True:
+        try:
+            successor = await run_in_daemon_thread(partial(_poll_catalog, config, catalog_url, roster))
+        except _DOWNLOAD_ERRORS as error:
+            logger.warning("keeping roster version %d: %s: %s", roster.version, catalog_url, error)
+        else:
+            if successor is not None:
+                roster = successor
+                on_new_roster(roster)
+                logger.info("updated to roster version %d", roster.version)
+        await asyncio.sleep(poll_interval_s * random.uniform(0.8, 1))
+
+
+def download_roster(config: MeshConfig, catalog_url: str, current: Roster | None) -> Roster:
+    """Replace `config.roster_file` with the catalog's, only if that is genuine and newer than `current`."""
+    key = read_signing_key(config.key_file)
+    url = catalog_url.rstrip("/") + ROSTER_PATH
+    delta = send_request(url, encode_roster_request(key, current), ROSTER_BYTES_MAX)
+    with stage_replacement(config.roster_file, mode=0o600) as temporary_path:
+        with temporary_path.open("wb") as temporary_file:
+            temporary_file.writelines(decode_delta(key, current, delta))
+        roster = read_roster(temporary_path, config.network_key)
+        if current is not None and roster.version <= current.version:
+            raise VerificationError(
+                f"received version {roster.version}; expected more than {current.version}"
+            )
+    return roster
+
+
+def _poll_catalog(config: MeshConfig, catalog_url: str, current: Roster) -> Roster | None:
+    version = msgspec.json.decode(send_request(catalog_url.rstrip("/") + ROSTER_VERSION_PATH), type=int)
+    return download_roster(config, catalog_url, current) if version > current.version else None

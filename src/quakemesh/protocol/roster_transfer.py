@@ -1,0 +1,101 @@
+"""How a member updates its roster from the catalog without downloading all of it.
+
+The member sends a signed list of the hashes of its roster's blocks. The catalog replies with the blocks
+that differ, compressed and encrypted to the member's key. It needs no history of versions, and neither an
+eavesdropper nor a replayed request learns a position. The member verifies the assembled roster's
+signature, so it does not have to trust the catalog.
+"""
+
+import hashlib
+import zlib
+from collections.abc import Iterator
+from typing import Annotated
+
+import msgspec
+from nacl.exceptions import CryptoError
+from nacl.public import SealedBox
+from nacl.signing import SigningKey, VerifyKey
+
+from quakemesh.errors import VerificationError
+from quakemesh.protocol.keys import Signature, sign_value, verify_value
+from quakemesh.protocol.roster import Roster
+
+ROSTER_PATH = "/v1/roster"
+ROSTER_VERSION_PATH = "/v1/roster/version"
+ROSTER_EPOCHS_PATH = "/v1/roster/epochs"
+ROSTER_BYTES_MAX = 32 * 1024 * 1024
+"""About 200,000 members."""
+
+_BLOCK_BYTES = 8192
+_HASH_BYTES = 8
+_SIGNATURE_DOMAIN = "roster request"
+_BLOCK_COUNT_MAX = ROSTER_BYTES_MAX // _BLOCK_BYTES
+
+_Delta = Annotated[list[int | bytes], msgspec.Meta(max_length=_BLOCK_COUNT_MAX)]
+"""Each item is the index of a block that the member has, or a compressed block."""
+
+
+class RosterRequest(msgspec.Struct, frozen=True, array_like=True):
+    """It names the member by key, because a new member has no roster in which to find its index."""
+
+    public_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+    block_hashes: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=_BLOCK_COUNT_MAX)]
+
+
+def _split_blocks(roster: Roster | None) -> list[memoryview]:
+    """The header is a block by itself, so that a change of its length does not shift the records."""
+    if roster is None:
+        return []
+    data = memoryview(roster.data)
+    offsets = range(roster.records_offset, len(data), _BLOCK_BYTES)
+    return [data[: roster.records_offset], *(data[offset : offset + _BLOCK_BYTES] for offset in offsets)]
+
+
+def _hash_block(block: memoryview) -> bytes:
+    return hashlib.blake2b(block, digest_size=_HASH_BYTES).digest()
+
+
+def encode_roster_request(key: SigningKey, roster: Roster | None) -> bytes:
+    request = RosterRequest(bytes(key.verify_key), tuple(map(_hash_block, _split_blocks(roster))))
+    return msgspec.msgpack.encode((request, sign_value(key, _SIGNATURE_DOMAIN, request)))
+
+
+class DeltaEncoder:
+    """Answers requests for one roster version, whose blocks it hashes and compresses once."""
+
+    def __init__(self, roster: Roster) -> None:
+        self.roster = roster
+        self._blocks = [(_hash_block(block), zlib.compress(block)) for block in _split_blocks(roster)]
+
+    def encode_delta(self, request_body: bytes) -> bytes:
+        """Raise VerificationError unless a member that is not revoked signed the request."""
+        try:
+            request, signature = msgspec.msgpack.decode(request_body, type=tuple[RosterRequest, Signature])
+        except (msgspec.DecodeError, RecursionError) as error:
+            raise VerificationError(f"malformed roster request: {error}") from error
+        node_index = self.roster.find_index_by_key(request.public_key)
+        if node_index is None:
+            raise VerificationError(f"the key is not in roster version {self.roster.version}")
+        public_key = self.roster.get_public_key(node_index)
+        verify_value(public_key, _SIGNATURE_DOMAIN, request, signature)
+        known_blocks = {block_hash: index for index, block_hash in enumerate(request.block_hashes)}
+        delta = [known_blocks.get(block_hash, compressed) for block_hash, compressed in self._blocks]
+        box = SealedBox(VerifyKey(public_key).to_curve25519_public_key())
+        return box.encrypt(msgspec.msgpack.encode(delta))
+
+
+def decode_delta(
+    key: SigningKey, roster: Roster | None, response_body: bytes
+) -> Iterator[bytes | memoryview]:
+    """Yield the new roster's blocks, which the caller must verify. `roster` is the one in the request."""
+    old_blocks = _split_blocks(roster)
+    try:
+        plaintext = SealedBox(key.to_curve25519_private_key()).decrypt(response_body)
+        for item in msgspec.msgpack.decode(plaintext, type=_Delta):
+            yield (
+                old_blocks[item]
+                if isinstance(item, int)
+                else zlib.decompressobj().decompress(item, _BLOCK_BYTES)
+            )
+    except (CryptoError, msgspec.DecodeError, IndexError, zlib.error) as error:
+        raise VerificationError(f"malformed roster delta: {error}") from error
