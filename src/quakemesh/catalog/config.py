@@ -16,3 +16,5 @@ class CatalogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     """Accepted in addition to the tokens made by `quakemesh catalog add-operator`."""
     database_url: str | None = None
     """A postgresql:// URL. The default is a SQLite file in `data_directory`."""
+    offline_timeout_s: Annotated[float, msgspec.Meta(gt=0)] = 390.0
+    """The console shows a node as offline after this long without an upload. Nodes report every 300 s."""

@@ -7,9 +7,10 @@ from collections.abc import Sequence
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from quakemesh.catalog.api import events, monitoring, picks
+from quakemesh.catalog.api import events, monitoring, picks, rosters
 from quakemesh.catalog.api.uploads import UploadService
 from quakemesh.catalog.config import CatalogConfig
+from quakemesh.catalog.console.routes import add_console_routes
 from quakemesh.catalog.context import CATALOG, Catalog
 from quakemesh.catalog.database import DATABASE_ERRORS, open_database
 from quakemesh.errors import InputError
@@ -46,7 +47,8 @@ async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef
 def build_app(catalog: Catalog, extra_routes: Sequence[web.RouteDef] = ()) -> web.Application:
     app = web.Application(middlewares=[_handle_database_errors])
     app[CATALOG] = catalog
-    app.add_routes([*extra_routes, *monitoring.routes, *events.routes, *picks.routes])
+    app.add_routes([*extra_routes, *monitoring.routes, *events.routes, *picks.routes, *rosters.routes])
+    add_console_routes(app)
     return app
 
 

@@ -1,0 +1,154 @@
+"""The JSON that the console's page polls. Whatever depends on a member's exact position needs an operator."""
+
+import asyncio
+import logging
+import time
+
+import msgspec
+from aiohttp import web
+
+from quakemesh.catalog.api.events import require_event
+from quakemesh.catalog.api.parameters import Parameters, parse_parameters
+from quakemesh.catalog.console.event_analysis import compute_warnings, find_first_alert, select_arrivals
+from quakemesh.catalog.console.snapshot import Grid, SnapshotCache
+from quakemesh.catalog.context import CATALOG
+from quakemesh.catalog.event_store import EventQuery, select_events
+from quakemesh.catalog.events import build_event_record
+from quakemesh.catalog.operators import require_operator
+from quakemesh.catalog.pick_store import PickQuery, select_picks
+from quakemesh.protocol.alerts import EventId
+from quakemesh.protocol.picks import NodeIndex, SafeInteger
+from quakemesh.protocol.roster import Roster
+from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S, S_VELOCITY_KM_S
+from quakemesh.seismology.types import PICK_AGE_S_MAX
+
+SNAPSHOTS = web.AppKey("console snapshots", SnapshotCache)
+
+_RECENT_EVENT_COUNT = 20
+
+logger = logging.getLogger(__name__)
+routes = web.RouteTableDef()
+
+
+class _GridParameters(Parameters, frozen=True, kw_only=True):
+    detailed: bool = False
+
+
+class _EventParameters(_GridParameters, frozen=True):
+    event_id: EventId
+
+
+class _NodeParameters(Parameters, frozen=True):
+    node_index: NodeIndex
+
+
+class _PickParameters(Parameters, frozen=True):
+    after: SafeInteger = 0
+
+
+@routes.get("/console/status")
+async def get_status(request: web.Request) -> web.Response:
+    catalog = request.app[CATALOG]
+    events = await catalog.read(select_events, EventQuery(limit=_RECENT_EVENT_COUNT))
+    return _build_response(
+        time=time.time(),
+        roster_version=catalog.roster.version,
+        velocities_km_s={"P": P_VELOCITY_KM_S, "S": S_VELOCITY_KM_S},
+        events=[build_event_record(event, catalog.get_node_id) for event in events],
+    )
+
+
+@routes.get("/console/coverage")
+async def get_coverage(request: web.Request) -> web.Response:
+    grid = await _get_grid(request, parse_parameters(request, _GridParameters))
+    survey = (await request.app[SNAPSHOTS].get_snapshot()).survey
+    return _build_response(
+        area_degrees=grid.area_degrees,
+        areas=grid.areas,
+        node_count=len(survey.roster.sensor_indexes),
+        working_count=len(survey.working_indexes),
+    )
+
+
+@routes.get("/console/events/{event_id}/warnings")
+async def get_event_warnings(request: web.Request) -> web.Response:
+    catalog, parameters = request.app[CATALOG], parse_parameters(request, _EventParameters)
+    grid = await _get_grid(request, parameters)
+    event = await require_event(catalog, parameters.event_id)
+    first_alert = await catalog.read(find_first_alert, event)
+    areas = await asyncio.to_thread(compute_warnings, event.solution, first_alert, grid.areas)
+    return _build_response(area_degrees=grid.area_degrees, areas=areas)
+
+
+@routes.get("/console/operator")
+async def get_operator(request: web.Request) -> web.Response:
+    return _build_response(name=await require_operator(request))
+
+
+@routes.get("/console/events/{event_id}/arrivals")
+async def list_event_arrivals(request: web.Request) -> web.Response:
+    await require_operator(request)
+    catalog = request.app[CATALOG]
+    event = await require_event(catalog, parse_parameters(request, _EventParameters).event_id)
+    return _build_response(arrivals=await catalog.read(select_arrivals, catalog.roster, event))
+
+
+@routes.get("/console/nodes")
+async def list_nodes(request: web.Request) -> web.Response:
+    logger.info("operator=%r read the members' positions", await require_operator(request))
+    roster = request.app[CATALOG].roster
+    return _build_response(
+        roster_version=roster.version, nodes=await asyncio.to_thread(_describe_nodes, roster)
+    )
+
+
+@routes.get("/console/problems")
+async def list_problems(request: web.Request) -> web.Response:
+    await require_operator(request)
+    return _build_response(problems=(await request.app[SNAPSHOTS].get_snapshot()).survey.problems)
+
+
+@routes.get("/console/nodes/{node_index}")
+async def get_node(request: web.Request) -> web.Response:
+    await require_operator(request)
+    node_index = parse_parameters(request, _NodeParameters).node_index
+    survey = (await request.app[SNAPSHOTS].get_snapshot()).survey
+    if node_index >= len(survey.roster):
+        raise web.HTTPNotFound(text=f"node_index {node_index} is not in the roster")
+    status = survey.statuses.get(node_index)
+    return _build_response(
+        contact_time=status and status.contact_time_ms / 1000,
+        health=status and status.health,
+        pick_count=survey.pick_counts.get(node_index, 0),
+    )
+
+
+@routes.get("/console/picks")
+async def list_live_picks(request: web.Request) -> web.Response:
+    await require_operator(request)
+    after, now = parse_parameters(request, _PickParameters).after, time.time()
+    query = PickQuery(after, round((now - PICK_AGE_S_MAX) * 1000), round((now + PICK_AGE_S_MAX) * 1000))
+    stored_picks = await request.app[CATALOG].read(select_picks, query)
+    return _build_response(
+        picks=[(stored.pick.node_index, stored.pick.arrival_time) for stored in stored_picks],
+        after=stored_picks[-1].pick_id if stored_picks else after,
+    )
+
+
+async def _get_grid(request: web.Request, parameters: _GridParameters) -> Grid:
+    if parameters.detailed:
+        await require_operator(request)
+    snapshot = await request.app[SNAPSHOTS].get_snapshot()
+    return snapshot.detailed_grid if parameters.detailed else snapshot.public_grid
+
+
+def _describe_nodes(roster: Roster) -> list[dict[str, object]]:
+    """Revoked members and gateways are included, so that the list is indexed by node index."""
+    return [
+        msgspec.structs.asdict(member.station) | {"is_sensor": not (member.is_gateway or member.is_revoked)}
+        for member in map(roster.get_member, range(len(roster)))
+    ]
+
+
+def _build_response(**fields: object) -> web.Response:
+    return web.json_response(body=msgspec.json.encode(fields), headers={"Cache-Control": "no-store"})

@@ -1,0 +1,94 @@
+"""The data behind an event's page: the picks around its origin time, and the warning each area had."""
+
+from collections.abc import Sequence
+from typing import Literal
+
+import msgspec
+import sqlalchemy as sa
+
+from quakemesh.catalog.event_store import select_certificates
+from quakemesh.catalog.events import Event
+from quakemesh.catalog.pick_store import PickQuery, build_event_pick_query, select_picks
+from quakemesh.protocol.alerts import Alert
+from quakemesh.protocol.picks import Pick
+from quakemesh.protocol.roster import Roster
+from quakemesh.seismology.coverage import Area
+from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.seismology.ground_motion import predict_shaking
+from quakemesh.seismology.types import Solution
+
+_WINDOW_START_S, _WINDOW_END_S = -1.0, 60.0
+_PICK_COUNT_MAX = 100_000
+
+_Role = Literal["evidence", "associated", "other"]
+
+
+class Arrival(msgspec.Struct, frozen=True):
+    """A pick relative to the event. The role "evidence" marks the signed quorum of the first alert."""
+
+    node_index: int
+    distance_km: float
+    travel_time_s: float
+    peak_amplitude: float
+    role: _Role
+
+
+class AreaWarning(msgspec.Struct, frozen=True):
+    """`warning_s` runs from the first alert's issue to the S arrival. It is None if there was no alert."""
+
+    latitude: float
+    longitude: float
+    intensity: float
+    warning_s: float | None
+
+
+def find_first_alert(connection: sa.Connection, event: Event) -> Alert | None:
+    alerts = (certificate.alert for certificate in select_certificates(connection, event))
+    return min(alerts, key=lambda alert: alert.issued_time_ms, default=None)
+
+
+def select_arrivals(connection: sa.Connection, roster: Roster, event: Event) -> list[Arrival]:
+    solution = event.solution
+    roles = _select_pick_roles(connection, event)
+    # Another catalog process may have stored picks under a newer roster.
+    picks = [pick for pick in roles if pick.node_index < len(roster)]
+    node_indexes = [pick.node_index for pick in picks]
+    positions = (roster.stations.latitude[node_indexes], roster.stations.longitude[node_indexes])
+    distances_km = compute_distance_km(solution.latitude, solution.longitude, *positions).round(2).tolist()
+    return [
+        Arrival(
+            pick.node_index,
+            distance_km,
+            round(pick.arrival_time - solution.origin_time, 3),
+            pick.peak_amplitude,
+            roles[pick],
+        )
+        for pick, distance_km in zip(picks, distances_km, strict=True)
+    ]
+
+
+def compute_warnings(
+    solution: Solution, first_alert: Alert | None, areas: Sequence[Area]
+) -> list[AreaWarning]:
+    warnings = []
+    for area in areas:
+        intensity, s_arrival_time = predict_shaking(solution, area.latitude, area.longitude)
+        warning_s = None if first_alert is None else round(s_arrival_time - first_alert.issued_time, 2)
+        warnings.append(AreaWarning(area.latitude, area.longitude, round(intensity, 1), warning_s))
+    return warnings
+
+
+def _select_pick_roles(connection: sa.Connection, event: Event) -> dict[Pick, _Role]:
+    query = PickQuery(
+        start_time_ms=round((event.solution.origin_time + _WINDOW_START_S) * 1000),
+        end_time_ms=round((event.solution.origin_time + _WINDOW_END_S) * 1000),
+        limit=_PICK_COUNT_MAX,
+    )
+    associated_ids = set(connection.scalars(build_event_pick_query(event.event_id)))
+    roles: dict[Pick, _Role] = {
+        stored.pick: "associated" if stored.pick_id in associated_ids else "other"
+        for stored in select_picks(connection, query)
+    }
+    if first_alert := find_first_alert(connection, event):
+        roles.update(dict.fromkeys(first_alert.evidence, "evidence"))
+    return roles

@@ -1,0 +1,76 @@
+"""Judges each node from its uploads to the catalog."""
+
+import statistics
+from collections.abc import Iterator
+from typing import Literal, get_args
+
+import msgspec
+import numpy as np
+import sqlalchemy as sa
+
+from quakemesh.catalog.node_store import NodeStatus, select_node_statuses
+from quakemesh.catalog.pick_store import count_picks_by_node
+from quakemesh.protocol.roster import Roster
+from quakemesh.protocol.upload import Health
+from quakemesh.seismology.types import IndexArray
+
+Problem = Literal["offline", "sensor", "isolated", "clock", "disk", "noisy", "backlog", "roster"]
+
+CLOCK_OFFSET_S_MAX = 0.25
+BACKLOG_COUNT_MAX = 20
+PICK_COUNT_WINDOW_S = 3600.0
+
+# A node is noisy above both limits. The second keeps an aftershock sequence from flagging every node.
+_NOISY_PICK_COUNT = 20
+_NOISY_MEDIAN_RATIO = 4
+_DISABLING_PROBLEMS: tuple[Problem, ...] = ("offline", "sensor", "isolated", "clock")
+_UNKNOWN_HEALTH = Health()
+
+
+class HealthSurvey(msgspec.Struct, frozen=True):
+    """The state of the sensor nodes of `roster`. The mappings are keyed by, or list, node indexes."""
+
+    roster: Roster
+    statuses: dict[int, NodeStatus]
+    pick_counts: dict[int, int]
+    problems: dict[Problem, list[int]]
+    working_indexes: IndexArray
+    """The nodes that can contribute to a quorum."""
+
+
+def survey_health(
+    connection: sa.Connection, roster: Roster, now: float, offline_timeout_s: float
+) -> HealthSurvey:
+    statuses = {status.node_index: status for status in select_node_statuses(connection)}
+    pick_counts = count_picks_by_node(connection, round((now - PICK_COUNT_WINDOW_S) * 1000))
+    node_indexes: list[int] = roster.sensor_indexes.tolist()
+    median_pick_count = statistics.median(pick_counts.get(node_index, 0) for node_index in node_indexes)
+    pick_count_max = max(_NOISY_PICK_COUNT, _NOISY_MEDIAN_RATIO * median_pick_count)
+    problems: dict[Problem, list[int]] = {problem: [] for problem in get_args(Problem)}
+    for node_index in node_indexes:
+        status = statuses.get(node_index)
+        if status is None or now - status.contact_time_ms / 1000 > offline_timeout_s:
+            problems["offline"].append(node_index)
+            continue
+        if pick_counts.get(node_index, 0) > pick_count_max:
+            problems["noisy"].append(node_index)
+        for problem in _find_reported_problems(status.health or _UNKNOWN_HEALTH, roster.version):
+            problems[problem].append(node_index)
+    disabled_indexes = [index for problem in _DISABLING_PROBLEMS for index in problems[problem]]
+    working_indexes = roster.sensor_indexes[~np.isin(roster.sensor_indexes, disabled_indexes)]
+    return HealthSurvey(roster, statuses, pick_counts, problems, working_indexes)
+
+
+def _find_reported_problems(health: Health, roster_version: int) -> Iterator[Problem]:
+    if health.sensor_state not in (None, "ok"):
+        yield "sensor"
+    if health.reachable_peer_count == 0 or health.is_committee_reachable is False:
+        yield "isolated"
+    if abs(health.clock_offset_s or 0) > CLOCK_OFFSET_S_MAX:
+        yield "clock"
+    if health.is_disk_ok is False:
+        yield "disk"
+    if (health.backlog_count or 0) > BACKLOG_COUNT_MAX:
+        yield "backlog"
+    if (health.roster_version or roster_version) < roster_version:
+        yield "roster"

@@ -1,0 +1,61 @@
+// Requests to the catalog, with the operator's token if there is one.
+
+import { getElement } from "./dom.js";
+
+const TOKEN_KEY = "quakemesh-operator-token";
+const REQUEST_TIMEOUT_MS = 15_000;
+
+const failingTasks = new Set();
+
+export class HttpError extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+export function getToken() {
+  return sessionStorage.getItem(TOKEN_KEY);
+}
+
+/** The token lasts as long as the tab. An empty `token` signs out. */
+export function setToken(token) {
+  sessionStorage.setItem(TOKEN_KEY, token);
+}
+
+export async function fetchJson(path, { signal, method = "GET" } = {}) {
+  const headers = getToken() ? { Authorization: `Bearer ${getToken()}` } : {};
+  if (method === "POST") headers["Content-Type"] = "application/json";
+  const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const response = await fetch(path, {
+    method,
+    headers,
+    signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
+  });
+  if (!response.ok) throw new HttpError(response.status, await response.text());
+  return response.json();
+}
+
+/** Run `task` every `intervalMs` until `signal` aborts. The page says that it is stale while any task fails. */
+export async function pollTask(task, intervalMs, signal) {
+  while (!signal?.aborted) {
+    try {
+      await task();
+      setTaskFailing(task, false);
+    } catch (error) {
+      if (signal?.aborted) break;
+      // The token was revoked. Reloading also discards the positions that the page holds.
+      if (error.status === 401) return location.reload();
+      console.warn(error);
+      setTaskFailing(task, true);
+    }
+    await new Promise((resolve) => setTimeout(resolve, intervalMs));
+  }
+  setTaskFailing(task, false);
+}
+
+function setTaskFailing(task, isFailing) {
+  if (isFailing) failingTasks.add(task);
+  else failingTasks.delete(task);
+  getElement("connection-error").hidden = failingTasks.size === 0;
+}

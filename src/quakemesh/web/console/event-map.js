@@ -1,0 +1,117 @@
+// An event's map, in one of three modes: warning time, predicted intensity or observed acceleration.
+
+import { createElement, createLegendItems, renderChildren } from "./dom.js";
+import { AreaLayer, createEpicenterMarker } from "./map.js";
+import { PointLayer } from "./point-layer.js";
+
+// A value belongs to the first class whose `limit` it is below.
+const WARNING_MODE = {
+  label: "Warning time",
+  note: "From the issue of the first alert to the predicted S wave. Delivery to residents is not included.",
+  getAreaValue: (area) => area.warning_s ?? -Infinity,
+  classes: [
+    { limit: 0, label: "No warning", color: "#e03131" },
+    { limit: 2, label: "Under 2 s", color: "#f08c3a" },
+    { limit: 4, label: "2 to 4 s", color: "#e9d66b" },
+    { limit: 6, label: "4 to 6 s", color: "#74c69d" },
+    { limit: 10, label: "6 to 10 s", color: "#3aa6b9" },
+    { limit: Infinity, label: "10 s or more", color: "#3b6fc4" },
+  ],
+};
+const INTENSITY_MODE = {
+  label: "Predicted intensity",
+  note: "The Modified Mercalli intensity that the magnitude and distance predict on soil.",
+  getAreaValue: (area) => area.intensity,
+  classes: [
+    { limit: 1.5, label: "I Not felt", color: "#56677a" },
+    { limit: 3.5, label: "II–III Weak", color: "#5b9bd5" },
+    { limit: 4.5, label: "IV Light", color: "#5fd4d0" },
+    { limit: 5.5, label: "V Moderate", color: "#8ce07a" },
+    { limit: 6.5, label: "VI Strong", color: "#ffe14d" },
+    { limit: 7.5, label: "VII Very strong", color: "#ffa23a" },
+    { limit: Infinity, label: "VIII+ Severe", color: "#f03e3e" },
+  ],
+};
+const OBSERVED_MODE = {
+  label: "Observed shaking",
+  note: "Each node's acceleration when it emitted its pick. The shaking that followed was stronger.",
+  classes: [
+    { limit: 0.01, label: "Under 0.01 m/s²", color: "#5f5aa2" },
+    { limit: 0.03, label: "0.01 to 0.03 m/s²", color: "#a14fa8" },
+    { limit: 0.1, label: "0.03 to 0.1 m/s²", color: "#e8597a" },
+    { limit: 0.3, label: "0.1 to 0.3 m/s²", color: "#fd9a5a" },
+    { limit: Infinity, label: "0.3 m/s² or more", color: "#fcf4a3" },
+  ],
+};
+const AREA_OPACITY = 0.62;
+const BACKGROUND_AREA_STYLE = { color: "#56677a", opacity: 0.15 };
+
+export class EventMap {
+  #network;
+  #areaLayer = new AreaLayer();
+  #pointLayer = new PointLayer("picks");
+  #epicenterLayer = L.layerGroup();
+  #mode = WARNING_MODE;
+  #warnings;
+  #arrivals;
+
+  constructor({ layers, network }) {
+    this.#network = network;
+    layers.addLayer(this.#areaLayer).addLayer(this.#pointLayer).addLayer(this.#epicenterLayer);
+  }
+
+  /** `arrivals` is null for the public and for a drill. */
+  setEvent(event, warnings, arrivals) {
+    this.#warnings = warnings;
+    this.#arrivals = arrivals;
+    this.#epicenterLayer.clearLayers().addLayer(createEpicenterMarker(event));
+    this.#showMode(this.#mode);
+  }
+
+  #showMode(mode) {
+    this.#mode = mode;
+    const isObserved = mode === OBSERVED_MODE;
+    const buttons = [WARNING_MODE, INTENSITY_MODE, ...(this.#arrivals ? [OBSERVED_MODE] : [])].map((option) =>
+      createElement(
+        "button",
+        { ariaPressed: String(option === mode), onclick: () => this.#showMode(option) },
+        option.label,
+      ),
+    );
+    renderChildren("map-modes", ...buttons);
+    renderChildren("map-note", mode.note);
+    renderChildren(
+      "legend",
+      createElement("strong", {}, mode.label),
+      ...createLegendItems(mode.classes, isObserved ? "dot" : "square"),
+    );
+    this.#areaLayer.setGrid(this.#warnings, (area) => ({
+      ...(isObserved
+        ? BACKGROUND_AREA_STYLE
+        : { color: findClass(mode.classes, mode.getAreaValue(area)).color, opacity: AREA_OPACITY }),
+      label: describeArea(area),
+    }));
+    this.#pointLayer.setGroups(isObserved ? this.#groupNodesByAmplitude() : [], this.#network.nodeSpacing);
+  }
+
+  #groupNodesByAmplitude() {
+    const groups = OBSERVED_MODE.classes.map((amplitudeClass) => ({ ...amplitudeClass, nodeIndexes: [] }));
+    for (const { node_index, peak_amplitude, role } of this.#arrivals) {
+      if (role !== "other") findClass(groups, peak_amplitude).nodeIndexes.push(node_index);
+    }
+    return groups.map(({ color, nodeIndexes }) => ({
+      color,
+      nodes: this.#network.getNodes(nodeIndexes),
+      scale: 1.5,
+    }));
+  }
+}
+
+function findClass(classes, value) {
+  return classes.find(({ limit }) => value < limit);
+}
+
+function describeArea({ warning_s, intensity }) {
+  const warning = warning_s > 0 ? `${warning_s.toFixed(1)} s of warning` : "No warning";
+  return `${warning}, predicted intensity ${intensity.toFixed(1)}`;
+}

@@ -1,0 +1,136 @@
+// The page of one event: its solution, versions, map and arrival times.
+
+import { fetchJson, pollTask } from "./api.js";
+import { drawArrivalChart, ROLE_STYLES } from "./arrival-chart.js";
+import {
+  createDescriptionList,
+  createElement,
+  createLegendItems,
+  createNote,
+  getElement,
+  renderChildren,
+} from "./dom.js";
+import { createBadge } from "./event-list.js";
+import { EventMap } from "./event-map.js";
+import {
+  classifyEvent,
+  formatCount,
+  formatMagnitude,
+  formatPosition,
+  formatTime,
+  parseTime,
+} from "./format.js";
+import { PHASE_STYLES } from "./wavefronts.js";
+
+const EVENT_INTERVAL_MS = 2000;
+const ARRIVAL_REFRESH_DURATION_S = 70;
+const VERSION_COLUMNS = ["Version", "After origin", "Magnitude", "Depth", "Sites", "Status"];
+
+export function showEventView(view, eventId) {
+  const { network, signal } = view;
+  const eventMap = new EventMap(view);
+  const path = `events/${encodeURIComponent(eventId)}`;
+  let renderedContent = "";
+  let redrawChart = () => {};
+
+  async function refreshEvent() {
+    let event;
+    try {
+      event = await fetchJson(`v1/${path}`, { signal });
+    } catch (error) {
+      if (error.status !== 400 && error.status !== 404) throw error;
+      return renderChildren("event-summary", createNote(`The catalog has no event ${eventId}.`));
+    }
+    const content = JSON.stringify(event);
+    const isRecent = network.getTime() < parseTime(event.origin_time) + ARRIVAL_REFRESH_DURATION_S;
+    if (content === renderedContent && !isRecent) return;
+    const [warnings, { arrivals }] = await Promise.all([
+      network.fetchGrid(`console/${path}/warnings`, signal),
+      network.isOperator && !event.drill
+        ? fetchJson(`console/${path}/arrivals`, { signal })
+        : { arrivals: null },
+    ]);
+    renderedContent = content;
+    getElement("event-details").hidden = false;
+    renderSummary(event);
+    renderVersions(event);
+    eventMap.setEvent(event, warnings, arrivals);
+    redrawChart = () => renderArrivals(event, arrivals, network.velocitiesKmS);
+    redrawChart();
+  }
+
+  getElement("event-details").hidden = true;
+  renderChildren("event-summary", createNote("Loading…"));
+  renderChildren("legend");
+  renderChildren("map-modes");
+  addEventListener("resize", () => redrawChart(), { signal });
+  pollTask(refreshEvent, EVENT_INTERVAL_MS, signal);
+}
+
+function renderSummary(event) {
+  const firstIssuedTime = Math.min(...event.versions.map((version) => parseTime(version.issued_time)));
+  const descriptions = {
+    "Origin time": formatTime(parseTime(event.origin_time)),
+    Epicenter: `${formatPosition(event.latitude, event.longitude)} ± ${event.horizontal_uncertainty_km} km`,
+    Depth: `${event.depth_km} ± ${event.depth_uncertainty_km} km`,
+    Solution: `${formatCount(event.site_count)} sites${event.refined ? ", refined by the catalog" : ""}`,
+    "First alert": event.versions.length
+      ? `${formatDelay(event, firstIssuedTime)} after the origin`
+      : "none: found later, in uploaded picks",
+    "Event ID": event.event_id,
+  };
+  if (event.linked_event_ids.length) descriptions["Merged IDs"] = event.linked_event_ids.join(", ");
+  const title = createElement("h2", {}, formatMagnitude(event), createBadge(event));
+  renderChildren("event-summary", title, createDescriptionList(descriptions));
+}
+
+function renderVersions(event) {
+  const createRow = (tagName, cells) =>
+    createElement("tr", {}, ...cells.map((cell) => createElement(tagName, {}, cell)));
+  const eventIds = new Set(event.versions.map((version) => version.event_id));
+  const tables = [...eventIds].map((eventId) => {
+    const rows = event.versions
+      .filter((version) => version.event_id === eventId)
+      .map((version) =>
+        createRow("td", [
+          version.version,
+          formatDelay(event, parseTime(version.issued_time)),
+          formatMagnitude(version),
+          `${version.depth_km.toFixed(1)} km`,
+          formatCount(version.site_count),
+          classifyEvent(version).label + (version.emergency ? " (in a partition)" : ""),
+        ]),
+      );
+    return createElement(
+      "table",
+      {},
+      createElement("caption", {}, eventId),
+      createRow("th", VERSION_COLUMNS),
+      ...rows,
+    );
+  });
+  renderChildren("versions", ...(tables.length ? tables : [createNote("No alert was issued.")]));
+}
+
+function renderArrivals(event, arrivals, velocitiesKmS) {
+  getElement("arrivals").hidden = event.drill;
+  getElement("chart").hidden = getElement("chart-legend").hidden = !arrivals;
+  if (!arrivals)
+    return renderChildren("chart-note", "Distances would locate members' homes. Sign in to see the picks.");
+  drawArrivalChart(getElement("chart"), arrivals, event.depth_km, velocitiesKmS);
+  renderChildren(
+    "chart-legend",
+    ...createLegendItems(Object.values(ROLE_STYLES).reverse(), "dot"),
+    ...createLegendItems(Object.values(PHASE_STYLES), "line"),
+  );
+  const pickCount = arrivals.filter((arrival) => arrival.role !== "other").length;
+  renderChildren(
+    "chart-note",
+    `${formatCount(pickCount)} picks belong to this event. A quake's picks follow the P curve across the network; ` +
+      "local noise stays at one distance.",
+  );
+}
+
+function formatDelay(event, time) {
+  return `${(time - parseTime(event.origin_time)).toFixed(2)} s`;
+}

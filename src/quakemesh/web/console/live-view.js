@@ -1,0 +1,69 @@
+// The live map: coverage, wavefronts and, for an operator, nodes and picks.
+
+import { fetchJson, pollTask } from "./api.js";
+import { createLegendItems, getElement, renderChildren } from "./dom.js";
+import { AreaLayer } from "./map.js";
+import { NODE_STYLE, NodePanel } from "./node-panel.js";
+import { PointLayer } from "./point-layer.js";
+import { PHASE_STYLES, WavefrontLayer } from "./wavefronts.js";
+
+const COVERAGE_STYLES = {
+  full: { label: "Covered", color: "#2f9e8f", opacity: 0.16 },
+  reduced: { label: "Strong shaking only", color: "#f59f00", opacity: 0.3 },
+  none: { label: "No quorum", color: "#e03131", opacity: 0.3 },
+};
+const PICK_STYLE = { label: "Pick", color: "#ffe066", scale: 1.35 };
+const PICK_INTERVAL_MS = 500;
+const PICK_FADE_STEP_S = 5;
+const PICK_OPACITIES = [1, 0.7, 0.4, 0.2];
+
+/** `view` is `{ map, layers, network, signal }`. Its layers are removed, and `signal` aborts, when it closes. */
+export function showLiveView(view) {
+  const { layers, network, signal } = view;
+  const areaLayer = new AreaLayer().addTo(layers);
+  const wavefrontLayer = new WavefrontLayer(network).addTo(layers);
+  const drawCoverage = () => areaLayer.setGrid(network.coverage, (area) => COVERAGE_STYLES[area.coverage]);
+  const drawWavefronts = () =>
+    wavefrontLayer.setEvents(network.getCurrentEvents().filter((event) => event.status === "active"));
+  network.addEventListener("coverage", drawCoverage, { signal });
+  network.addEventListener("status", drawWavefronts, { signal });
+  drawCoverage();
+  renderChildren(
+    "legend",
+    ...createLegendItems(network.isOperator ? [NODE_STYLE, PICK_STYLE] : [], "dot"),
+    ...createLegendItems(Object.values(PHASE_STYLES), "line"),
+    ...createLegendItems(Object.values(COVERAGE_STYLES), "square"),
+  );
+  getElement("public-note").hidden = network.isOperator;
+  if (network.isOperator) {
+    new NodePanel(view).start();
+    showPicks(view);
+  }
+}
+
+function showPicks({ layers, network, signal }) {
+  const layer = new PointLayer("picks").addTo(layers);
+  const arrivalTimes = new Map();
+  let after = 0;
+
+  async function refreshPicks() {
+    const page = await fetchJson(`console/picks?after=${after}`, { signal });
+    for (const [nodeIndex, arrivalTime] of page.picks) arrivalTimes.set(nodeIndex, arrivalTime);
+    const now = network.getTime();
+    const indexesByAge = PICK_OPACITIES.map(() => []);
+    for (const [nodeIndex, arrivalTime] of arrivalTimes) {
+      const step = Math.floor(Math.max(0, now - arrivalTime) / PICK_FADE_STEP_S);
+      if (step < indexesByAge.length) indexesByAge[step].push(nodeIndex);
+      else arrivalTimes.delete(nodeIndex);
+    }
+    after = page.after;
+    const groups = indexesByAge.map((indexes, step) => ({
+      ...PICK_STYLE,
+      nodes: network.getNodes(indexes),
+      opacity: PICK_OPACITIES[step],
+    }));
+    layer.setGroups(groups, network.nodeSpacing);
+  }
+
+  pollTask(refreshPicks, PICK_INTERVAL_MS, signal);
+}

@@ -1,0 +1,55 @@
+// Operator sign-in, from the dialog or from `#token=...` in the URL.
+
+import { fetchJson, getToken, setToken } from "./api.js";
+import { getElement } from "./dom.js";
+
+const HEADER_VALUE_PATTERN = /^[ -~]+$/;
+
+export function getFragmentParameter(name) {
+  return new URLSearchParams(location.hash.slice(1)).get(name);
+}
+
+/** Move a token from the URL to the session, out of the address bar. Return whether there was one. */
+export function takeTokenFromUrl() {
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  if (!parameters.has("token")) return false;
+  setToken(parameters.get("token"));
+  parameters.delete("token");
+  history.replaceState(null, "", `#${parameters}`);
+  return true;
+}
+
+/** Set up the sign-in controls and return whether the visitor is an operator. */
+export async function authenticateVisitor() {
+  const dialog = getElement("sign-in-dialog");
+  const isOperator = Boolean(getToken()) && (await isTokenValid());
+  if (getToken() && !isOperator) {
+    setToken("");
+    getElement("sign-in-error").textContent = "That token is wrong or was revoked.";
+    dialog.showModal();
+  }
+  Object.assign(getElement("sign-in"), { hidden: isOperator, onclick: () => dialog.showModal() });
+  Object.assign(getElement("sign-out"), { hidden: !isOperator, onclick: () => reloadWithToken("") });
+  getElement("sign-in-cancel").onclick = () => dialog.close();
+  getElement("sign-in-form").onsubmit = (submission) => {
+    submission.preventDefault();
+    reloadWithToken(getElement("token").value.trim());
+  };
+  return isOperator;
+}
+
+async function isTokenValid() {
+  if (!HEADER_VALUE_PATTERN.test(getToken())) return false;
+  try {
+    await fetchJson("console/operator");
+    return true;
+  } catch (error) {
+    if (error.status === 401) return false;
+    throw error;
+  }
+}
+
+function reloadWithToken(token) {
+  setToken(token);
+  location.reload();
+}
