@@ -13,6 +13,7 @@ _COMMANDS: tuple[str, ...] = (
     "node",
     "demo",
     "simulate",
+    "replay",
     "check",
     "catalog",
     "gateway",

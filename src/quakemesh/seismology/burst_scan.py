@@ -39,6 +39,7 @@ class BurstScan:
 
     evidence: float
     strongest_sites: IndexArray
+    is_wide_burst_plausible: bool = False
 
 
 def scan_bursts(sites: SiteMap, candidate: Candidate, evidence_min: float) -> BurstScan:
@@ -71,7 +72,9 @@ def scan_bursts(sites: SiteMap, candidate: Candidate, evidence_min: float) -> Bu
         reductions[stale] = _compute_reductions(
             columns.take(neighbors[stale], axis=1) @ is_inside, costs[stale]
         )
-    return BurstScan(evidence, strongest_sites)
+    return BurstScan(
+        evidence, strongest_sites, bool(costs[:, sizes <= BURST_SITE_COUNT_MAX].max() < 2 * _BURST_COST)
+    )
 
 
 def _compute_costs(sites: SiteMap, distances_km: FloatArray, sizes: IndexArray) -> FloatArray:

@@ -35,6 +35,7 @@ class Candidate:
     """
 
     wave: Wave
+    data: WaveData
     horizon_time: float
     rows: IndexArray
     sites: IndexArray
@@ -87,6 +88,7 @@ def associate_picks(sites: SiteMap, window: Window, wave: Wave) -> Candidate:
     passed = compute_logistic((window.horizon_time - arrivals) / (wave.sigma_s * SCALE_PER_SIGMA))
     return Candidate(
         wave=wave,
+        data=data,
         horizon_time=window.horizon_time,
         rows=window.rows[members],
         sites=window.sites[members],

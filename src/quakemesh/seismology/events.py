@@ -12,7 +12,7 @@ from quakemesh.seismology.magnitude import estimate_magnitude
 from quakemesh.seismology.solutions import Onset, build_p_wave, build_solution, get_onset
 from quakemesh.seismology.types import Detection, Observation, Solution, StationTable
 from quakemesh.seismology.wave import WaveData
-from quakemesh.seismology.wave_fit import fit_wave
+from quakemesh.seismology.wave_fit import estimate_source, fit_wave
 from quakemesh.seismology.wave_search import search_wave, select_evenly, thin_data
 
 _SLOWEST_S_VELOCITY_KM_S = 3.0
@@ -118,11 +118,14 @@ def refine_solution(stations: StationTable, previous: Solution, detections: Sequ
     members = np.flatnonzero(np.less(*wave.compute_likelihoods(data)))
     if not len(members):
         return best
-    magnitude = estimate_magnitude(wave, positions[:, members], [observations[index] for index in members])
+    source = estimate_source(sample, wave)
+    magnitude = estimate_magnitude(
+        source.wave, positions[:, members], [observations[index] for index in members]
+    )
     site_count = max(
         len(set(stations.site_index[nodes[members]].tolist())), *(s.site_count for s in solutions)
     )
-    return build_solution(projection, wave, magnitude, site_count, onset)
+    return build_solution(projection, source, magnitude, site_count, onset)
 
 
 def _compute_path_km(solution: Solution, onset: Onset) -> float:

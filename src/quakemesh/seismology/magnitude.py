@@ -17,8 +17,12 @@ _LOG_S_AMPLITUDES = np.log10(
 _DISTANCE_EDGES_KM = np.sqrt(_DISTANCES_KM[1:] * _DISTANCES_KM[:-1])
 
 # How far (log10) the peak after each duration falls short of the peak of the whole P wave.
-_DURATIONS_S = (0.0, 0.25, 0.5, 1.0)
-_LOG_SHORTFALLS = (0.8, 0.4, 0.12, 0.0)
+_DURATIONS_S = (0.25, 0.5, 1.0)
+_LOG_SHORTFALLS = (0.5, 0.15, 0.0)
+# At the trigger, a small peak says little more than that the threshold was crossed. A large one comes from an
+# impulsive onset, which is already near its maximum.
+_TRIGGER_LOG_AMPLITUDES = (-2.0, -1.0, 0.0)
+_TRIGGER_LOG_SHORTFALLS = (0.95, 0.2, 0.05)
 # The part of the uncertainty that more sites do not reduce: the rupture may still be growing.
 _SYSTEMATIC_DURATIONS_S = (0.0, 0.25, 0.5, 1.0, 3.0)
 _SYSTEMATIC_UNCERTAINTIES = (0.9, 0.6, 0.45, 0.35, 0.25)
@@ -38,7 +42,11 @@ def estimate_magnitude(
         [(item.arrival_time, item.peak_amplitude, item.duration_s) for item in observations]
     ).T
     log_amplitudes = np.log10(np.maximum(amplitudes, 1e-9))
-    log_amplitudes += np.interp(durations_s, _DURATIONS_S, _LOG_SHORTFALLS)
+    log_amplitudes += np.where(
+        durations_s > 0,
+        np.interp(durations_s, _DURATIONS_S, _LOG_SHORTFALLS),
+        np.interp(log_amplitudes, _TRIGGER_LOG_AMPLITUDES, _TRIGGER_LOG_SHORTFALLS),
+    )
     p_times, s_times = wave.predict_phases(positions)
     s_share = ((arrival_times + durations_s - s_times) / _S_RISE_S).clip(0, 1)
     s_share[arrival_times > (p_times + s_times) / 2] = 1

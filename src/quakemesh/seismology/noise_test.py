@@ -1,9 +1,12 @@
 """The decision rule: whether a fitted wave is a quake. docs/detection.md explains each step."""
 
 import math
+import statistics
 from enum import Enum, auto
 
-from quakemesh.seismology.burst_scan import BurstScan, scan_bursts
+import numpy as np
+
+from quakemesh.seismology.burst_scan import scan_bursts
 from quakemesh.seismology.candidate import Candidate
 from quakemesh.seismology.pick_buffer import UNCLAIMED, PickBuffer
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, QUORUM_SITE_COUNT, fits_one_footprint
@@ -43,7 +46,11 @@ _SLOW_FRONT_SHARE_MAX = 0.5
 _SLOW_FRONT_PICK_COUNT_MIN = 16
 
 _SATURATED_SHARE_MIN = 0.3
-_STRONG_SHAKING_M_S2 = 0.1
+_COMPACT_RADIUS_KM = 1.2
+_WEAK_SATURATED_PICK_COUNT_MIN = 100
+_STRONG_SHAKING_M_S2 = 0.09
+_LOCAL_SHAKING_M_S2 = 0.15
+_SHAKING_SITE_COUNT_MAX = 64
 _SUSTAINED_DURATION_S = 0.45
 _SUSTAINED_AMPLITUDE_RATIO = 0.25
 
@@ -93,7 +100,8 @@ def judge_candidate(
     if is_patchy and not (is_wide or pick_count >= _OVERWHELMING_PICK_COUNT):
         return Verdict.LOCAL_SOURCES
     if moveout_evidence < _compute_moveout_threshold(sites, pick_count, caution) and not (
-        caution < 1 and _is_shaking_strongly(picks, candidate)
+        caution < 1
+        and (_measure_shaking(picks, candidate, _SUSTAINED_DURATION_S) or 0) >= _STRONG_SHAKING_M_S2
     ):
         return Verdict.COMMON_CAUSE
     if (
@@ -103,12 +111,9 @@ def judge_candidate(
     ):
         return Verdict.SLOW_FRONT
 
-    evidence_min += _EARLY_EVIDENCE_SURCHARGE * caution
-    scan = scan_bursts(sites, candidate, evidence_min)
-    is_local = fits_one_footprint(*sites.positions[:2, candidate.sites])
-    if scan.evidence >= evidence_min and not is_local:
-        return Verdict.QUAKE
-    is_quake = _is_compact_quake(picks, candidate, scan, is_available, is_local)
+    is_compact = radius_km < _COMPACT_RADIUS_KM and pick_count >= _CLUSTERING_PICK_COUNT_MIN
+    evidence_min = math.inf if is_compact else evidence_min + _EARLY_EVIDENCE_SURCHARGE * caution
+    is_quake = _excludes_bursts(sites, picks, candidate, is_available, evidence_min)
     return Verdict.QUAKE if is_quake else Verdict.LOCAL_SOURCES
 
 
@@ -142,31 +147,45 @@ def _find_available_sites(sites: SiteMap, picks: PickBuffer, candidate: Candidat
     return is_available | candidate.site_has_pick
 
 
-def _is_compact_quake(
-    picks: PickBuffer, candidate: Candidate, scan: BurstScan, is_available: BoolArray, is_local: bool
+def _excludes_bursts(
+    sites: SiteMap, picks: PickBuffer, candidate: Candidate, is_available: BoolArray, evidence_min: float
 ) -> bool:
-    """Decide for a network so small that a few bursts could cover it, once the wave has crossed all of it."""
-    if candidate.site_passed[is_available].min() < 0.5:
-        return False
+    """Return whether the extent of the picks, or else their strength, rules out local sources."""
+    passed_min = candidate.site_passed[is_available].min()
     share = candidate.site_has_pick[is_available].mean()
-    if is_local or any(item.duration_s for item in picks.get_first_observations(candidate.rows)):
-        return bool(share > (0.5 if is_local else _SATURATED_SHARE_MIN)) and _is_shaking_strongly(
-            picks, candidate
-        )
-    # A picks file has no amplitude updates, so the sites outside the strongest burst must decide.
+    if fits_one_footprint(*sites.positions[:2, candidate.sites]):
+        shaking = _measure_shaking(picks, candidate, _SUSTAINED_DURATION_S)
+        return bool(min(passed_min, share) > 0.5 and shaking is not None and shaking >= _LOCAL_SHAKING_M_S2)
+    scan = scan_bursts(sites, candidate, evidence_min)
+    shaking = _measure_shaking(picks, candidate)
     is_outside = is_available.copy()
     is_outside[scan.strongest_sites] = False
-    outside_count = candidate.site_has_pick[is_outside].sum()
-    is_complete = candidate.site_passed[is_available].min() > 0.95
-    return bool(is_complete and outside_count >= _SATURATED_SHARE_MIN * is_outside.sum() + 0.7)
+    outside_count = np.count_nonzero(candidate.site_has_pick[is_outside])
+    if scan.evidence >= evidence_min:
+        is_one_burst = outside_count < _CLUSTERING_PICK_COUNT_MIN // 2 and scan.is_wide_burst_plausible
+        return not is_one_burst or shaking is None or shaking >= _STRONG_SHAKING_M_S2
+    # What remains is a network so small that a few bursts could cover it, once the wave has crossed it all.
+    if passed_min < 0.5 or share < _SATURATED_SHARE_MIN:
+        return False
+    if shaking is not None and shaking >= _STRONG_SHAKING_M_S2:
+        return True
+    if shaking is not None and len(candidate.sites) < _WEAK_SATURATED_PICK_COUNT_MIN:
+        return False
+    return bool(passed_min > 0.9 and outside_count >= _SATURATED_SHARE_MIN * (is_outside.sum() - 1) + 1)
 
 
-def _is_shaking_strongly(picks: PickBuffer, candidate: Candidate) -> bool:
-    """Return whether most of the picking sites report strong shaking that has not died down."""
-    strong_count = sum(
-        item.duration_s >= _SUSTAINED_DURATION_S
-        and item.recent_amplitude
-        >= max(_STRONG_SHAKING_M_S2, _SUSTAINED_AMPLITUDE_RATIO * item.peak_amplitude)
-        for item in picks.get_first_observations(candidate.rows)
+def _measure_shaking(picks: PickBuffer, candidate: Candidate, duration_s_min: float = 0.0) -> float | None:
+    """Return the amplitude at which most of the earliest sites still shake, or None without any update.
+
+    A picks file has no amplitude updates. A site whose shaking has died down counts as 0.
+    """
+    observations = picks.get_first_observations(candidate.rows[:_SHAKING_SITE_COUNT_MAX])
+    if not picks.has_amplitude_updates:
+        return None
+    return statistics.median_low(
+        item.recent_amplitude
+        if item.duration_s >= duration_s_min
+        and item.recent_amplitude >= _SUSTAINED_AMPLITUDE_RATIO * item.peak_amplitude
+        else 0.0
+        for item in observations
     )
-    return 2 * strong_count > len(candidate.rows)

@@ -52,6 +52,7 @@ class PickBuffer:
         self._long_counts = np.zeros(sites.site_count)
         self._count_times = np.full(sites.site_count, -math.inf)
         self.revision = 0
+        self.has_amplitude_updates = False
 
     @property
     def times(self) -> FloatArray:
@@ -85,6 +86,7 @@ class PickBuffer:
         site = self._site_map.get_site(observation.node_index)
         if site is None or not self._expired_time < observation.arrival_time < math.inf:
             return
+        self.has_amplitude_updates |= observation.duration_s > 0
         for pick in self._site_picks.get(site, ()):
             if abs(pick.first.arrival_time - observation.arrival_time) <= _SITE_COINCIDENCE_S:
                 self._merge_observation(pick, observation)

@@ -5,7 +5,7 @@ from typing import NamedTuple
 from quakemesh.seismology.geometry import LocalProjection
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
 from quakemesh.seismology.types import Solution
-from quakemesh.seismology.wave import Wave
+from quakemesh.seismology.wave import Source, Wave
 
 _DEPTH_KM_MIN = 1.0
 _HORIZONTAL_UNCERTAINTY_KM_MIN = 0.2
@@ -27,9 +27,10 @@ def get_onset(solution: Solution) -> Onset:
 
 
 def build_solution(
-    projection: LocalProjection, wave: Wave, magnitude: tuple[float, float], site_count: int, onset: Onset
+    projection: LocalProjection, source: Source, magnitude: tuple[float, float], site_count: int, onset: Onset
 ) -> Solution:
     """`magnitude` is the estimate and its standard deviation."""
+    wave = source.wave
     latitude, longitude = projection.to_degrees(wave.east_km, wave.north_km)
     return Solution(
         origin_time=wave.origin_time,
@@ -37,8 +38,8 @@ def build_solution(
         longitude=float(longitude),
         depth_km=wave.depth_km,
         magnitude=magnitude[0],
-        horizontal_uncertainty_km=max(wave.horizontal_uncertainty_km, _HORIZONTAL_UNCERTAINTY_KM_MIN),
-        depth_uncertainty_km=wave.depth_uncertainty_km,
+        horizontal_uncertainty_km=max(source.horizontal_uncertainty_km, _HORIZONTAL_UNCERTAINTY_KM_MIN),
+        depth_uncertainty_km=source.depth_uncertainty_km,
         magnitude_uncertainty=magnitude[1],
         site_count=site_count,
         onset_time=onset.time,

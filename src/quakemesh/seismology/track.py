@@ -12,7 +12,7 @@ from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.solutions import Onset, build_solution
 from quakemesh.seismology.types import Detection
 from quakemesh.seismology.wave import VP_VS_RATIO
-from quakemesh.seismology.wave_fit import fit_wave
+from quakemesh.seismology.wave_fit import estimate_source, fit_wave
 from quakemesh.seismology.wave_search import search_wave, select_evenly, thin_data
 
 UPDATE_INTERVAL_S = 0.15
@@ -42,6 +42,7 @@ class Track:
         latitude, longitude = np.round(position, _ONSET_DECIMAL_COUNT).tolist()
         self.onset = Onset(float(candidate.site_arrivals[first_sites].mean()), latitude, longitude)
         self.is_reported = True
+        self._source = estimate_source(thin_data(candidate.data), self.wave)
         self.detection = self._build_detection(candidate)
         self._fitted_row_count = len(candidate.rows)
         self._updated_time = now
@@ -74,7 +75,8 @@ class Track:
             wave = max(fits, key=lambda fit: fit[1])[0]
         candidate = associate_picks(sites, window, wave)
         if len(candidate.rows) >= QUORUM_SITE_COUNT:
-            self.wave = wave
+            if has_grown:
+                self.wave, self._source = wave, estimate_source(sample, wave)
             self.detection = self._build_detection(candidate)
 
     def claim_picks(self) -> None:
@@ -90,12 +92,12 @@ class Track:
     def _build_detection(self, candidate: Candidate) -> Detection:
         sample = select_evenly(np.arange(len(candidate.rows)), _MAGNITUDE_SITE_COUNT_MAX)
         magnitude = estimate_magnitude(
-            candidate.wave,
+            self._source.wave,
             self._sites.positions[:, candidate.sites[sample]],
             self._picks.get_first_observations(candidate.rows[sample]),
         )
         solution = build_solution(
-            self._sites.projection, candidate.wave, magnitude, len(candidate.rows), self.onset
+            self._sites.projection, self._source, magnitude, len(candidate.rows), self.onset
         )
         observations = self._picks.get_all_observations(candidate.rows)
         return Detection(solution, tuple(sorted(observations, key=lambda item: item.arrival_time)))

@@ -6,7 +6,7 @@ residual. The logistic has heavier tails than a Gaussian, as real residuals do, 
 
 import math
 from dataclasses import dataclass, replace
-from typing import Self
+from typing import NamedTuple, Self
 
 import numpy as np
 
@@ -51,8 +51,6 @@ class Wave:
     elevation_factor: float = 1.0
     sigma_s: float = 0.25
     pick_probability: float = 0.65
-    horizontal_uncertainty_km: float = 0.0
-    depth_uncertainty_km: float = 0.0
     log_prior: float = 0.0
 
     def compute_distances_km(self, positions: FloatArray) -> FloatArray:
@@ -86,6 +84,14 @@ class Wave:
         scale_s = self.sigma_s * SCALE_PER_SIGMA
         passed = compute_logistic((data.times - self.predict_arrivals(data.positions)) / scale_s)
         return compute_likelihood_terms(data, passed, scale_s, self.pick_probability)
+
+
+class Source(NamedTuple):
+    """The hypocenter of `wave`, with standard deviations."""
+
+    wave: Wave
+    horizontal_uncertainty_km: float
+    depth_uncertainty_km: float
 
 
 def compute_likelihood_terms(

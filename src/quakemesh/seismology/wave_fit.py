@@ -1,7 +1,7 @@
 """Local maximum a posteriori fit of a wave to picks and silent sites, by Fisher scoring."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -10,6 +10,7 @@ from quakemesh.seismology.types import FloatArray
 from quakemesh.seismology.wave import (
     SCALE_PER_SIGMA,
     VP_VS_RATIO,
+    Source,
     Wave,
     WaveData,
     compute_likelihood_terms,
@@ -21,6 +22,7 @@ S_WAVE_LOG_PRIOR = -6.0
 # The position is relative to the mean position of the picks and the time is the arrival there, which
 # removes most of the correlation between origin time and distance.
 _EAST, _NORTH, _LOG_DEPTH, _TIME, _LOG_SLOWNESS, _ELEVATION, _LOG_SIGMA, _LOGIT_PROBABILITY = range(8)
+_GEOMETRY = slice(_LOG_SIGMA)
 _PRIOR_MEAN, _PRIOR_SIGMA, _LOWER_BOUND, _UPPER_BOUND = np.array(
     [
         (0.0, 20.0, -300.0, 300.0),
@@ -41,8 +43,11 @@ _REFERENCE_LOG_SIGMA = math.log(0.25)
 _STEP_SIZES = np.array([0.08, 0.35, 1.0, 2.0])[:, None]
 _ITERATION_COUNT_MAX = 10
 _CONVERGED_GAIN = 0.1
-# Site delays are correlated over a neighborhood, so further picks stop reducing the error.
-_INDEPENDENT_PICK_COUNT_MAX = 150
+# Residuals beyond the picking error come from the ground, and nearby sites share a part of them.
+_PICKING_SIGMA_S = 0.06
+_SHARED_VARIANCE_SHARE = 0.4
+_SHARED_SIGMA_S_MIN = 0.005
+_CORRELATION_RADIUS_KM = 0.9
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,7 +76,27 @@ def fit_wave(data: WaveData, start: Wave) -> tuple[Wave, float]:
             point = trial
         if gain < _CONVERGED_GAIN * data.weights[0]:
             break
-    return problem.decode_wave(point, information), point.log_posterior
+    return replace(problem.decode_wave(point.parameters), log_prior=point.log_prior), point.log_posterior
+
+
+def estimate_source(data: WaveData, wave: Wave) -> Source:
+    """Return the hypocenter to publish for `wave`, which has been fitted to `data`.
+
+    The fit treats residuals as independent, so in a small area it takes a gradient of site delays for a
+    distant source. Here the data count only as much as their independent part, in a Gaussian approximation.
+    """
+    problem = _Problem(data, wave)
+    point = problem.select_best(problem.encode_wave(wave)[None])
+    information = problem.compute_derivatives(point)[1]
+    information *= (share := problem.compute_independent_share(point))
+    covariance = np.linalg.inv((information + (1 - share) * np.diag(_PRIOR_PRECISION))[_GEOMETRY, _GEOMETRY])
+    parameters = point.parameters.copy()
+    parameters[_GEOMETRY] -= (
+        (1 - share) * covariance @ (_PRIOR_PRECISION * (parameters - _PRIOR_MEAN))[_GEOMETRY]
+    )
+    source = problem.decode_wave(parameters.clip(_LOWER_BOUND, _UPPER_BOUND))
+    east_km, north_km, log_depth = np.sqrt(covariance.diagonal()[:_TIME]).tolist()
+    return Source(source, math.hypot(east_km, north_km), source.depth_km * log_depth)
 
 
 class _Problem:
@@ -100,11 +125,8 @@ class _Problem:
             ]
         )
 
-    def decode_wave(self, point: _Point, information: FloatArray) -> Wave:
-        east, north, log_depth, time, log_slowness, elevation, log_sigma, logit = point.parameters.tolist()
-        pick_count = float((point.picked / (point.picked + point.unpicked)) @ self._data.weights)
-        share = _INDEPENDENT_PICK_COUNT_MAX / max(pick_count, _INDEPENDENT_PICK_COUNT_MAX)
-        variances = np.linalg.inv(share * information + (1 - share) * np.diag(_PRIOR_PRECISION)).diagonal()
+    def decode_wave(self, parameters: FloatArray) -> Wave:
+        east, north, log_depth, time, log_slowness, elevation, log_sigma, logit = parameters.tolist()
         depth_km, velocity_km_s = math.exp(log_depth), self._velocity_km_s / math.exp(log_slowness)
         return Wave(
             east_km=east + self._center.item(0),
@@ -116,9 +138,6 @@ class _Problem:
             elevation_factor=elevation,
             sigma_s=math.exp(log_sigma),
             pick_probability=1 / (1 + math.exp(-logit)),
-            horizontal_uncertainty_km=math.sqrt(variances[_EAST] + variances[_NORTH]),
-            depth_uncertainty_km=depth_km * math.sqrt(variances[_LOG_DEPTH]),
-            log_prior=point.log_prior,
         )
 
     def select_best(self, candidates: FloatArray) -> _Point:
@@ -168,6 +187,15 @@ class _Problem:
         information[_LOG_SIGMA, _LOG_SIGMA] += pick_count
         information[_LOGIT_PROBABILITY, _LOGIT_PROBABILITY] += pick_count * (1 - probability)
         return gradient, information / 2 + np.diag(_PRIOR_PRECISION)
+
+    def compute_independent_share(self, point: _Point) -> float:
+        """Return the effective number of independent picks, as a share of their number."""
+        weights = self._data.weights * point.picked / (point.picked + point.unpicked) + 1e-9
+        mean_square_km2 = np.average(self._east**2 + self._north**2, weights=weights)
+        patch_count = 1 + mean_square_km2 / _CORRELATION_RADIUS_KM**2
+        variance = math.exp(2 * point.parameters[_LOG_SIGMA])
+        shared = _SHARED_VARIANCE_SHARE * max(variance - _PICKING_SIGMA_S**2, 0) + _SHARED_SIGMA_S_MIN**2
+        return float(1 / (1 + weights.sum() / patch_count * shared / variance))
 
     def _compute_arrival_jacobian(self, point: _Point) -> FloatArray:
         east, north, log_depth, _, log_slowness, elevation = point.parameters[:_LOG_SIGMA].tolist()

@@ -1,0 +1,170 @@
+"""One detector per district and one event planner, joined without delay or loss, on a virtual clock."""
+
+import heapq
+import math
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from quakemesh.mesh.associator import PROPOSAL_OBSERVATION_COUNT
+from quakemesh.mesh.event_merging import KnownEvent
+from quakemesh.mesh.event_planner import EventPlanner
+from quakemesh.protocol.alerts import Alert
+from quakemesh.protocol.picks import Pick
+from quakemesh.protocol.topology import Topology
+from quakemesh.seismology.detector import Detector
+from quakemesh.seismology.events import sample_observations
+from quakemesh.seismology.quorum import select_quorum
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Observation, Solution, StationTable
+
+_EVALUATION_INTERVAL_S = 0.02
+_EVALUATION_INTERVAL_AFTER_WARNING_S = 0.08
+_PLANNING_INTERVAL_S = 0.2
+_EVENT_RETENTION_S = 180.0
+_PLANNER = -1
+
+
+class ReceivedPick(NamedTuple):
+    """A pick, or an amplitude update of one, with the time at which the associators receive it."""
+
+    received_time: float
+    sequence: int
+    observation: Observation
+
+
+class _Proposal(NamedTuple):
+    solution: Solution
+    evidence: tuple[Pick, ...]
+
+
+@dataclass(slots=True)
+class _District:
+    """`proposals` holds the latest one of each quake, by onset time."""
+
+    detector: Detector
+    evaluated_time: float = -math.inf
+    proposals: dict[float, _Proposal] = field(default_factory=dict)
+
+
+def replay_picks(stations: StationTable, picks: Iterable[ReceivedPick]) -> Iterator[Alert]:
+    """Yield the alerts for `picks`, which must be in order of receipt. Every station counts as live."""
+    return Replay(stations).process_picks(picks)
+
+
+class Replay:
+    def __init__(self, stations: StationTable) -> None:
+        self._stations = stations
+        topology = Topology(stations, np.arange(len(stations.site_index)))
+        self._districts: list[_District] = []
+        self._node_districts: list[list[int]] = [[] for _ in stations.site_index]
+        for index in range(len(topology.district_cells)):
+            nodes = topology.get_covered_nodes(index)
+            self._districts.append(_District(Detector(stations, nodes)))
+            for node in nodes.tolist():
+                self._node_districts[node].append(index)
+        self._planner = EventPlanner(stations)
+        self._events: dict[str, Alert] = {}
+        self._warned_until = -math.inf
+        self._timers: list[tuple[float, int]] = []
+        self._due_times = dict.fromkeys(range(_PLANNER, len(self._districts)), math.inf)
+        self._sequences: dict[tuple[int, float], int] = {}
+        self._pruned_time = -math.inf
+
+    def process_picks(self, picks: Iterable[ReceivedPick]) -> Iterator[Alert]:
+        """Yield each alert when it is issued, until no timer is left after the last pick."""
+        for pick in picks:
+            while self._timers and self._timers[0][0] < pick.received_time:
+                yield from self._run_next_timer()
+            self._add_pick(*pick)
+        while self._timers:
+            yield from self._run_next_timer()
+
+    def _add_pick(self, now: float, sequence: int, observation: Observation) -> None:
+        if abs(now - observation.arrival_time) > PICK_AGE_S_MAX:
+            return
+        if now - self._pruned_time > PICK_AGE_S_MAX:
+            self._pruned_time = now
+            self._sequences = {
+                key: value for key, value in self._sequences.items() if now - key[1] <= PICK_AGE_S_MAX
+            }
+        self._sequences.setdefault((observation.node_index, observation.arrival_time), sequence)
+        interval_s = self._get_evaluation_interval_s(now)
+        for index in self._node_districts[observation.node_index]:
+            district = self._districts[index]
+            district.detector.add_observation(observation)
+            self._start_timer(index, max(now, district.evaluated_time + interval_s))
+
+    def _get_evaluation_interval_s(self, now: float) -> float:
+        return _EVALUATION_INTERVAL_AFTER_WARNING_S if now < self._warned_until else _EVALUATION_INTERVAL_S
+
+    def _start_timer(self, index: int, due_time: float) -> None:
+        if due_time < self._due_times[index]:
+            self._due_times[index] = due_time
+            heapq.heappush(self._timers, (due_time, index))
+
+    def _run_next_timer(self) -> list[Alert]:
+        now, index = heapq.heappop(self._timers)
+        if self._due_times[index] == now:
+            self._due_times[index] = math.inf
+            if index == _PLANNER:
+                return self._issue_alerts(now)
+            self._evaluate_district(index, now)
+        return []
+
+    def _evaluate_district(self, index: int, now: float) -> None:
+        district = self._districts[index]
+        district.evaluated_time = now
+        detections, _, next_time = district.detector.evaluate(now)
+        if next_time is not None:
+            self._start_timer(index, max(next_time, now + self._get_evaluation_interval_s(now)))
+        if detections or district.proposals:
+            district.proposals = {
+                item.solution.onset_time: self._propose_detection(index, item, now) for item in detections
+            }
+
+    def _propose_detection(self, index: int, detection: Detection, now: float) -> _Proposal:
+        previous = self._districts[index].proposals.get(detection.solution.onset_time)
+        if previous is not None and previous.solution == detection.solution:
+            return previous
+        is_new = previous is None or not previous.evidence
+        evidence = previous.evidence if previous and not is_new else self._select_evidence(detection, now)
+        if evidence:
+            sample = sample_observations(self._stations, detection, PROPOSAL_OBSERVATION_COUNT)
+            self._planner.add_detection(index, Detection(detection.solution, sample), evidence, now)
+            self._start_timer(_PLANNER, now if is_new else now + _PLANNING_INTERVAL_S)
+        return _Proposal(detection.solution, evidence)
+
+    def _select_evidence(self, detection: Detection, now: float) -> tuple[Pick, ...]:
+        """Return a quorum as unsigned picks with the fields that an alert record shows."""
+        fresh = [item for item in detection.observations if now - item.arrival_time < PICK_AGE_S_MAX]
+        return tuple(
+            Pick(
+                item.node_index,
+                self._sequences[item.node_index, item.arrival_time],
+                round(item.arrival_time * 1000),
+                0,
+                0,
+                b"",
+            )
+            for item in select_quorum(self._stations, fresh) or ()
+        )
+
+    def _issue_alerts(self, now: float) -> list[Alert]:
+        alerts = self._planner.plan_alerts(now)
+        if alerts:
+            self._events = {
+                key: alert
+                for key, alert in self._events.items()
+                if now - alert.issued_time < _EVENT_RETENTION_S
+            }
+            self._events.update((alert.event_id, alert) for alert in alerts)
+            self._warned_until = max(alert.expiry_time for alert in self._events.values())
+            self._planner.set_events(map(KnownEvent, self._events.values()))
+            solutions = [alert.solution for alert in self._events.values() if alert.status == "active"]
+            for district in self._districts:
+                district.detector.set_known_events(solutions)
+        if alerts or self._planner.has_pending_updates():
+            self._start_timer(_PLANNER, now + _PLANNING_INTERVAL_S)
+        return alerts

@@ -1,0 +1,1 @@
+"""Synthetic picks without waveforms, for exposures of weeks and for thousands of quakes."""
