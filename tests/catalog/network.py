@@ -12,6 +12,10 @@ from nacl.signing import SigningKey
 
 from quakemesh.catalog import client
 from quakemesh.catalog.config import CatalogConfig
+from quakemesh.catalog.database import open_database
+from quakemesh.catalog.ingest import ingest_uploads
+from quakemesh.catalog.node_store import select_node_statuses
+from quakemesh.catalog.review.reviewer import Reviewer
 from quakemesh.catalog.server import run_catalog
 from quakemesh.protocol.alerts import Alert, Ballot, Certificate, EpochChange
 from quakemesh.protocol.certificates import sign_vote
@@ -60,11 +64,14 @@ class Network:
             port=find_free_port(),
             **{"operator_token": OPERATOR_TOKEN} | config_fields,
         )
-        self.url = f"http://127.0.0.1:{self.config.port}"
         self.roster = None
         self.write_roster()
         self._sequences = itertools.count(1)
         self._cursors = {}
+
+    @property
+    def url(self):
+        return f"http://127.0.0.1:{self.config.port}"
 
     def write_roster(self):
         """Replace the roster file with the next version, built from `members`."""
@@ -96,6 +103,26 @@ class Network:
     def _sign_votes(self, epoch, value):
         voters = epoch.members[: epoch.majority]
         return tuple(sign_vote(self.keys[index], index, epoch, BALLOT, value) for index in voters)
+
+    def ingest_records(self, picks=(), certificates=()):
+        """Commit an upload from each node of `picks`, and `certificates` from node 0, without HTTP."""
+        node_picks = {0: []}
+        for pick in picks:
+            node_picks.setdefault(pick.node_index, []).append(pick)
+        with open_database(self.config) as database:
+            cursors = {status.node_index: status.cursor for status in database.read(select_node_statuses)}
+            uploads = {
+                index: Upload(cursors.get(index, Cursor()), None, items, () if index else certificates)
+                for index, items in node_picks.items()
+            }
+            ingest_uploads(database, self.roster, uploads)
+
+    def review_picks(self, now=None):
+        """Do the work of the review process at time `now`, which defaults to a minute from now."""
+        with open_database(self.config) as database:
+            reviewer = Reviewer(database)
+            while reviewer.review_due_windows(self.roster, now or time.time() + 60):
+                pass
 
     @contextlib.asynccontextmanager
     async def serve_catalog(self):

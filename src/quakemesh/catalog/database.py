@@ -33,6 +33,9 @@ class Database:
         self.engine = engine
         self.is_sqlite = engine.dialect.name == "sqlite"
 
+    def close(self) -> None:
+        self.engine.dispose()
+
     def read(
         self, function: Callable[[sa.Connection, *ArgumentsT], ResultT], *arguments: *ArgumentsT
     ) -> ResultT:
@@ -57,16 +60,13 @@ class Database:
 @contextlib.contextmanager
 def open_database(config: CatalogConfig) -> Iterator[Database]:
     """Connect to the configured database, and create or upgrade its schema."""
-    database = Database(create_engine(config))
-    try:
+    with contextlib.closing(Database(create_engine(config))) as database:
         try:
             database.write(upgrade_schema, "head")
         except (sa.exc.DBAPIError, alembic.util.CommandError) as error:
             cause = error.orig if isinstance(error, sa.exc.DBAPIError) else f"unknown schema version: {error}"
             raise InputError(f"cannot open the database {database.engine.url}: {cause}") from error
         yield database
-    finally:
-        database.engine.dispose()
 
 
 def upgrade_schema(connection: sa.Connection, revision: str) -> None:
@@ -91,11 +91,12 @@ def create_engine(config: CatalogConfig) -> sa.Engine:
         raise InputError("database_url needs the PostgreSQL driver: install quakemesh[postgresql]") from error
 
 
-def create_sqlite_engine(path: Path) -> sa.Engine:
+def create_sqlite_engine(path: Path, journal_mode: str = "WAL") -> sa.Engine:
     def configure_connection(connection: sqlite3.Connection, _record: object) -> None:
         connection.isolation_level = None  # `Database` issues BEGIN itself.
-        for pragma in ("journal_mode = WAL", "synchronous = FULL", f"cache_size = -{_SQLITE_CACHE_KIB}"):
-            connection.execute(f"PRAGMA {pragma}")
+        connection.execute(f"PRAGMA journal_mode = {journal_mode}")
+        connection.execute("PRAGMA synchronous = FULL")
+        connection.execute(f"PRAGMA cache_size = -{_SQLITE_CACHE_KIB}")
 
     try:
         path.parent.mkdir(parents=True, exist_ok=True)

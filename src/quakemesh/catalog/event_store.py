@@ -1,7 +1,8 @@
 """Stores certificates and epoch changes, links the IDs of one quake, and queries events."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import Literal
 
 import msgspec
@@ -16,6 +17,8 @@ from quakemesh.protocol.alerts import Certificate, EpochChange
 
 EVENT_PAGE_SIZE_MAX = 10_000
 
+_EVENT_DECODER = msgspec.msgpack.Decoder(Event)
+
 RangeColumn = Literal["origin_time", "latitude", "longitude", "depth_km", "magnitude", "updated_time"]
 
 
@@ -26,6 +29,8 @@ class EventQuery:
     include_merged: bool = False
     include_cancelled: bool = True
     include_drills: bool = True
+    predicate: Callable[[Event], bool] = lambda event: True
+    """A further condition, applied before `offset` and `limit`."""
     order_by: RangeColumn = "origin_time"
     descending: bool = True
     offset: int = 0
@@ -46,8 +51,9 @@ def select_events(connection: sa.Connection, query: EventQuery) -> list[Event]:
     if not query.include_drills:
         statement = statement.where(~events.c.drill)
     order = events.c[query.order_by].desc() if query.descending else events.c[query.order_by].asc()
-    statement = statement.order_by(order, events.c.event_id).offset(query.offset).limit(query.limit)
-    return _decode_events(connection, statement)
+    with connection.scalars(statement.order_by(order, events.c.event_id)) as states:
+        matches = filter(query.predicate, map(_EVENT_DECODER.decode, states))
+        return list(islice(matches, query.offset, query.offset + query.limit))
 
 
 def find_event(connection: sa.Connection, event_id: str) -> Event | None:
@@ -140,4 +146,4 @@ def _select_by_ids(connection: sa.Connection, ids: Collection[str]) -> list[Even
 
 
 def _decode_events(connection: sa.Connection, statement: sa.Select[bytes]) -> list[Event]:
-    return [msgspec.msgpack.decode(state, type=Event) for state in connection.scalars(statement)]
+    return [_EVENT_DECODER.decode(state) for state in connection.scalars(statement)]

@@ -35,9 +35,16 @@ class Event(msgspec.Struct, frozen=True):
 
     @property
     def solution(self) -> Solution:
-        """The catalog's own solution if it rests on more sites than the alert's, otherwise the alert's."""
+        """The alert's solution, with the review's hypocenter if that is based on more sites.
+
+        The magnitude stays the alert's, because a stored pick lacks the amplitude updates.
+        """
         refined, certified = self.refined_solution, self.alert.solution
-        return refined if refined is not None and refined.site_count > certified.site_count else certified
+        if refined is None or refined.site_count <= certified.site_count:
+            return certified
+        return msgspec.structs.replace(
+            refined, magnitude=certified.magnitude, magnitude_uncertainty=certified.magnitude_uncertainty
+        )
 
 
 def choose_surviving_id(events: Sequence[Event]) -> str:

@@ -13,12 +13,14 @@ from quakemesh.catalog import event_store
 from quakemesh.catalog.database import Database
 from quakemesh.catalog.node_store import NodeStatus, select_node_statuses, upsert_node_statuses
 from quakemesh.catalog.pick_store import insert_picks
+from quakemesh.catalog.review.windows import queue_windows
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.certificates import EpochChain, UnknownEpochError, verify_certificate
 from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.upload import Cursor, Receipt, Upload
+from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 OutcomeCounts = Counter[tuple[str, str]]
 """Counts by kind ("upload", "pick", "certificate" or "epoch_change") and outcome."""
@@ -59,7 +61,8 @@ class _Transaction:
         self.counts: OutcomeCounts = Counter()
         self._connection = connection
         self._roster = roster
-        self._time_ms = round(time.time() * 1000)
+        self._now = time.time()
+        self._time_ms = round(self._now * 1000)
 
     def apply_uploads(
         self, uploads: Mapping[int, Upload], valid_picks: Mapping[int, list[Pick]]
@@ -90,6 +93,7 @@ class _Transaction:
             insert_picks(self._connection, picks, self._time_ms)
         ).items():
             self.counts["pick", outcome] += count
+        queue_windows(self._connection, [pick.arrival_time for pick in picks], self._now)
         upsert_node_statuses(self._connection, statuses)
         stored_number = event_store.select_last_epoch_number(self._connection)
         epoch_number = max(self._roster.initial_epoch.number, stored_number)
@@ -121,5 +125,7 @@ class _Transaction:
             return "deferred"
         except VerificationError:
             return "invalid"
-        is_new = event_store.insert_certificate(self._connection, certificate, self._time_ms / 1000)
-        return "stored" if is_new else "duplicate"
+        if not event_store.insert_certificate(self._connection, certificate, self._now):
+            return "duplicate"
+        queue_windows(self._connection, [certificate.alert.solution.origin_time + PICK_AGE_S_MAX], self._now)
+        return "stored"

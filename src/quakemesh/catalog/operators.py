@@ -1,4 +1,4 @@
-"""Operator tokens. Only their digests are stored."""
+"""Bearer tokens of operators and gateways. The database holds only digests."""
 
 import hashlib
 import logging
@@ -50,19 +50,36 @@ async def require_operator(request: web.Request) -> str:
     return name
 
 
+def require_gateway(request: web.Request) -> None:
+    """Raise HTTP 401 unless `request` carries the configured `gateway_token`."""
+    if not _has_token(request, request.app[CATALOG].config.gateway_token):
+        raise web.HTTPUnauthorized(
+            headers={"WWW-Authenticate": "Bearer"},
+            text="expected the catalog's gateway_token as bearer token",
+        )
+
+
 async def _find_operator(request: web.Request) -> str | None:
-    catalog = request.app[CATALOG]
-    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-    if scheme.lower() != "bearer" or not token:
-        return None
-    digest, configured_token = _hash_token(token), catalog.config.operator_token
-    if configured_token and secrets.compare_digest(digest, _hash_token(configured_token)):
+    catalog, token = request.app[CATALOG], _get_bearer_token(request)
+    if _has_token(request, catalog.config.operator_token):
         return _CONFIGURED_OPERATOR_NAME
-    return await catalog.read(_select_operator_name, digest)
+    return await catalog.read(_select_operator_name, _hash_token(token)) if token else None
+
+
+def _get_bearer_token(request: web.Request) -> str:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    return token if scheme.lower() == "bearer" else ""
+
+
+def _has_token(request: web.Request, expected_token: str | None) -> bool:
+    if not expected_token:
+        return False
+    return secrets.compare_digest(_hash_token(_get_bearer_token(request)), _hash_token(expected_token))
 
 
 def _select_operator_name(connection: sa.Connection, token_digest: bytes) -> str | None:
-    return connection.scalar(sa.select(operators.c.name).where(operators.c.token_digest == token_digest))
+    name: str | None = connection.scalar(sa.select(operators.c.name).filter_by(token_digest=token_digest))
+    return name
 
 
 def _hash_token(token: str) -> bytes:

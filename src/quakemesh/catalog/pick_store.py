@@ -12,6 +12,19 @@ from quakemesh.protocol.picks import Pick
 
 PICK_PAGE_SIZE_MAX = 10_000
 
+_FINGERPRINT_BYTES = 8
+_DELETE_ARCHIVED = sa.text("""
+    DELETE FROM picks WHERE pick_id > :after AND EXISTS (
+        SELECT 1 FROM archived_picks WHERE node_index = picks.node_index AND sequence = picks.sequence
+    ) RETURNING signature
+""")
+_SELECT_FINGERPRINT = sa.text(f"""
+    SELECT substr(signature, 1, {_FINGERPRINT_BYTES}) FROM picks
+    WHERE node_index = :node_index AND sequence = :sequence
+    UNION ALL
+    SELECT fingerprint FROM archived_picks WHERE node_index = :node_index AND sequence = :sequence
+""")
+
 
 class StoredPick(msgspec.Struct, frozen=True):
     pick_id: int
@@ -29,9 +42,11 @@ class PickQuery:
     node_index: int | None = None
     event_id: str | None = None
     """Any ID of the event with which the picks are associated."""
-    limit: int = PICK_PAGE_SIZE_MAX
+    limit: int | None = PICK_PAGE_SIZE_MAX
     conflicting: bool = False
     """Select from the picks that reused a sequence number."""
+    unassociated: bool = False
+    """Select only picks that belong to no event."""
 
 
 @dataclass(frozen=True)
@@ -43,22 +58,25 @@ class InsertCounts:
 
 def insert_picks(connection: sa.Connection, picks: Sequence[Pick], received_time_ms: int) -> InsertCounts:
     """Insert verified `picks`. One whose key belongs to a different pick goes to `conflicting_picks`."""
-    table = schema.picks
-    new_signatures = _insert_new_picks(connection, table, picks, received_time_ms)
-    signature_query = sa.select(table.c.signature).where(
-        table.c.node_index == sa.bindparam("node_index"), table.c.sequence == sa.bindparam("sequence")
-    )
-    # Ed25519 signatures are deterministic, so equal signatures mean equal picks.
+    last_pick_id = select_last_pick_id(connection)
+    new_signatures = _insert_new_picks(connection, schema.picks, picks, received_time_ms)
+    new_signatures.difference_update(connection.scalars(_DELETE_ARCHIVED, {"after": last_pick_id}))
     conflicts = [
-        pick
-        for pick in picks
-        if pick.signature not in new_signatures
-        and pick.signature
-        != connection.scalar(signature_query, {"node_index": pick.node_index, "sequence": pick.sequence})
+        pick for pick in picks if pick.signature not in new_signatures and not _is_duplicate(connection, pick)
     ]
     conflict_count = len(_insert_new_picks(connection, schema.conflicting_picks, conflicts, received_time_ms))
     stored_count = len(new_signatures)
     return InsertCounts(stored_count, len(picks) - stored_count - conflict_count, conflict_count)
+
+
+def get_fingerprint(pick: Pick) -> bytes:
+    """Ed25519 signatures are deterministic and pseudorandom, so a prefix serves as a content hash."""
+    return pick.signature[:_FINGERPRINT_BYTES]
+
+
+def _is_duplicate(connection: sa.Connection, pick: Pick) -> bool:
+    key = {"node_index": pick.node_index, "sequence": pick.sequence}
+    return get_fingerprint(pick) in connection.scalars(_SELECT_FINGERPRINT, key).all()
 
 
 def _insert_new_picks(
@@ -87,6 +105,8 @@ def select_picks(connection: sa.Connection, query: PickQuery) -> list[StoredPick
         statement = statement.where(table.c.node_index == query.node_index)
     if query.event_id is not None:
         statement = statement.where(table.c.pick_id.in_(build_event_pick_query(query.event_id)))
+    if query.unassociated:
+        statement = statement.where(~sa.exists().where(schema.event_picks.c.pick_id == table.c.pick_id))
     rows = connection.execute(statement.order_by(table.c.pick_id).limit(query.limit))
     return [StoredPick(pick_id, Pick(*fields), time_ms) for pick_id, time_ms, *fields in rows]
 
@@ -100,6 +120,16 @@ def build_event_pick_query(event_id: str) -> sa.Select[int]:
         .join(requested, requested.c.surviving_id == linked.c.surviving_id)
         .where(requested.c.event_id == event_id)
     )
+
+
+def replace_event_picks(connection: sa.Connection, event_id: str, pick_ids: set[int]) -> None:
+    """Associate `pick_ids`, and no others, with `event_id`. A pick of another quake stays with that one."""
+    table, query = schema.event_picks, build_event_pick_query(event_id)
+    current_ids = set(connection.scalars(query))
+    if removed := [{"id": pick_id} for pick_id in current_ids - pick_ids]:
+        connection.execute(table.delete().where(table.c.pick_id == sa.bindparam("id")), removed)
+    if added := [{"pick_id": pick_id, "event_id": event_id} for pick_id in pick_ids - current_ids]:
+        connection.execute(build_insert(connection, table).on_conflict_do_nothing(), added)
 
 
 def count_event_picks(connection: sa.Connection, event_id: str) -> int:

@@ -36,6 +36,16 @@ conflicting_picks = sa.Table(
     sqlite_autoincrement=True,
 )
 
+# The keys of picks that were moved to archive files, so that a repeated upload is still recognized.
+archived_picks = sa.Table(
+    "archived_picks",
+    metadata,
+    sa.Column("node_index", sa.BigInteger, primary_key=True),
+    sa.Column("sequence", sa.BigInteger, primary_key=True),
+    sa.Column("fingerprint", sa.LargeBinary, nullable=False),
+    sqlite_with_rowid=False,
+)
+
 nodes = sa.Table(
     "nodes",
     metadata,
@@ -91,6 +101,21 @@ event_picks = sa.Table(
     sa.Column("pick_id", sa.BigInteger, primary_key=True, autoincrement=False),
     sa.Column("event_id", sa.Text, nullable=False),
     sa.Index("event_picks_event_id", "event_id"),
+)
+
+# The intervals of arrival time that have gained picks or certificates since they were last reviewed.
+review_windows = sa.Table(
+    "review_windows",
+    metadata,
+    sa.Column("window_index", sa.BigInteger, primary_key=True, autoincrement=False),
+    sa.Column("changed_time", sa.Double, nullable=False),
+)
+
+push_subscriptions = sa.Table(
+    "push_subscriptions",
+    metadata,
+    sa.Column("id", sa.Text, primary_key=True),
+    sa.Column("data", sa.Text, nullable=False),
 )
 
 operators = sa.Table(

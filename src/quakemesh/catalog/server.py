@@ -7,14 +7,15 @@ from collections.abc import Sequence
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from quakemesh.catalog.api import events, monitoring, picks, rosters
+from quakemesh.catalog.api import events, fdsn, geojson, monitoring, picks, push_subscriptions, rosters
 from quakemesh.catalog.api.uploads import UploadService
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.console.routes import add_console_routes
 from quakemesh.catalog.context import CATALOG, Catalog
 from quakemesh.catalog.database import DATABASE_ERRORS, open_database
+from quakemesh.catalog.review.supervisor import supervise_review
+from quakemesh.catalog.roster_file import RosterFile
 from quakemesh.errors import InputError
-from quakemesh.protocol.roster import read_roster
 from quakemesh.protocol.upload import UPLOAD_PATH
 
 _LISTEN_BACKLOG = 4096
@@ -26,9 +27,9 @@ logger = logging.getLogger(__name__)
 
 async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef] = ()) -> None:
     """Serve the catalog until cancelled. `extra_routes` are those of an embedding program."""
-    roster = read_roster(config.roster_file, config.network_key)
+    roster_file = RosterFile(config)
     with open_database(config) as database:
-        catalog = Catalog(config, roster, database)
+        catalog = Catalog(config, roster_file.roster, database)
         uploads = UploadService(catalog)
         app = build_app(catalog, [web.post(UPLOAD_PATH, uploads.post_upload), *extra_routes])
         runner = web.AppRunner(
@@ -39,7 +40,8 @@ async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef
             await _start_site(runner, config)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(uploads.run_commits())
-                tasks.create_task(_watch_roster(catalog))
+                tasks.create_task(_watch_roster(catalog, roster_file))
+                tasks.create_task(supervise_review(config))
         finally:
             await runner.cleanup()
 
@@ -47,7 +49,18 @@ async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef
 def build_app(catalog: Catalog, extra_routes: Sequence[web.RouteDef] = ()) -> web.Application:
     app = web.Application(middlewares=[_handle_database_errors])
     app[CATALOG] = catalog
-    app.add_routes([*extra_routes, *monitoring.routes, *events.routes, *picks.routes, *rosters.routes])
+    app.add_routes(
+        [
+            *extra_routes,
+            *monitoring.routes,
+            *events.routes,
+            *picks.routes,
+            *fdsn.routes,
+            *geojson.routes,
+            *push_subscriptions.routes,
+            *rosters.routes,
+        ]
+    )
     add_console_routes(app)
     return app
 
@@ -72,19 +85,7 @@ async def _start_site(runner: web.AppRunner, config: CatalogConfig) -> None:
     logger.info("serving on %s", site.name)
 
 
-async def _watch_roster(catalog: Catalog) -> None:
-    config, last_identity = catalog.config, None
+async def _watch_roster(catalog: Catalog, roster_file: RosterFile) -> None:
     while True:
         await asyncio.sleep(_ROSTER_POLL_INTERVAL_S)
-        try:
-            status = config.roster_file.stat()
-            if last_identity == (identity := (status.st_ino, status.st_mtime_ns)):
-                continue
-            last_identity = identity
-            roster = await asyncio.to_thread(read_roster, config.roster_file, config.network_key)
-        except (OSError, InputError) as error:
-            logger.error("keeping roster_version=%d: %s", catalog.roster.version, error)
-            continue
-        if roster.version > catalog.roster.version:
-            catalog.roster = roster
-            logger.info("loaded roster_version=%d", roster.version)
+        catalog.roster = await asyncio.to_thread(roster_file.reload_roster)

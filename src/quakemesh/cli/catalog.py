@@ -1,20 +1,26 @@
 """`quakemesh catalog` and its maintenance commands."""
 
+import time
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from quakemesh.catalog import operators
+from quakemesh.catalog.archive import archive_picks
+from quakemesh.catalog.backup import restore_backup, write_backup
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.database import open_database
 from quakemesh.catalog.server import run_catalog
 from quakemesh.formats.toml_file import read_toml
+from quakemesh.protocol.roster import read_roster
 from quakemesh.service import run_service
 
 _ConfigOption = Annotated[
     Path | None, typer.Option("--config", help="The TOML file.", show_default="catalog.toml")
 ]
+
+_DAY_S = 86_400
 
 _commands = typer.Typer()
 
@@ -51,6 +57,40 @@ def list_operators(context: typer.Context, config_file: _ConfigOption = None) ->
     with open_database(_read_config(context, config_file)) as database:
         for name in database.read(operators.select_operator_names):
             print(name)
+
+
+@_commands.command("backup")
+def create_backup(context: typer.Context, output_file: Path, config_file: _ConfigOption = None) -> None:
+    """Write a snapshot of the database to a new file. The catalog may be running."""
+    with open_database(_read_config(context, config_file)) as database:
+        row_counts = write_backup(database, output_file)
+    print(f"Wrote {row_counts['picks']} picks and {row_counts['events']} events to {output_file}")
+
+
+@_commands.command("restore")
+def restore_database(context: typer.Context, backup_file: Path, config_file: _ConfigOption = None) -> None:
+    """Fill an empty database from a backup. The nodes then upload what the backup lacks."""
+    row_counts = restore_backup(_read_config(context, config_file), backup_file)
+    print(f"Restored {row_counts['picks']} picks and {row_counts['events']} events from {backup_file}")
+
+
+@_commands.command("archive")
+def archive_old_picks(
+    context: typer.Context,
+    output_directory: Path,
+    keep_days: Annotated[int, typer.Option(min=0, help="Whole UTC days to keep, besides today.")] = 30,
+    config_file: _ConfigOption = None,
+) -> None:
+    """Move old picks that belong to no event to compressed CSV files. The catalog may be running."""
+    config = _read_config(context, config_file)
+    roster = read_roster(config.roster_file, config.network_key)
+    before_time = time.time() - keep_days * _DAY_S
+    pick_count = 0
+    with open_database(config) as database:
+        for path, file_pick_count in archive_picks(database, roster, output_directory, before_time):
+            print(path)
+            pick_count += file_pick_count
+    print(f"Archived {pick_count} picks")
 
 
 def _read_config(context: typer.Context, config_file: Path | None) -> CatalogConfig:

@@ -4,19 +4,18 @@ import asyncio
 import contextlib
 import logging
 import random
-import threading
 import time
 import urllib.error
 from collections.abc import Callable
-from concurrent.futures import Future
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
 from nacl.signing import SigningKey
 
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.node.environment import PostRequest
-from quakemesh.node.http_client import send_request
+from quakemesh.node.http_request import run_in_daemon_thread, send_request
 from quakemesh.node.pick_log import Batch
 from quakemesh.node.recorder import Recorder
 from quakemesh.protocol.upload import (
@@ -29,8 +28,6 @@ from quakemesh.protocol.upload import (
     decode_receipt,
     encode_upload,
 )
-
-_RECEIPT_BYTES_MAX = 4096
 
 logger = logging.getLogger(__name__)
 
@@ -60,10 +57,6 @@ class UploadSchedule:
 _DEFAULT_SCHEDULE = UploadSchedule()
 
 
-def post_request(url: str, body: bytes) -> bytes:
-    return send_request(url, body, {"Content-Type": "application/octet-stream"}, _RECEIPT_BYTES_MAX)
-
-
 async def run_forwarder(
     recorder: Recorder,
     catalog_url: str,
@@ -77,7 +70,7 @@ async def run_forwarder(
     if not catalog_url.startswith(("http://", "https://")):
         raise InputError(f"catalog_url is {catalog_url!r}; expected it to start with http:// or https://")
     url = catalog_url.rstrip("/") + UPLOAD_PATH
-    post = wrap_post(post_request)
+    post = wrap_post(send_request)
     receipt = await recorder.read_receipt()
     if await recorder.count_backlog():
         recorder.entry_saved.set()
@@ -90,7 +83,7 @@ async def run_forwarder(
         batch = await recorder.read_batch(receipt.cursor.entry_id)
         upload = _build_upload(recorder, receipt, batch, get_health() if get_health else Health())
         try:
-            response = await _post_in_thread(post, url, encode_upload(key, node_index, upload))
+            response = await run_in_daemon_thread(partial(post, url, encode_upload(key, node_index, upload)))
             receipt = _decode_next_receipt(response, receipt)
         except (OSError, VerificationError) as error:
             if outage_start is None:
@@ -133,18 +126,3 @@ async def _wait_for_entry(recorder: Recorder, timeout_s: float) -> None:
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(timeout_s):
             await recorder.entry_saved.wait()
-
-
-async def _post_in_thread(post: PostRequest, url: str, body: bytes) -> bytes:
-    # An executor's threads are joined at exit, so an unresponsive catalog would delay the node's shutdown.
-    future: Future[bytes] = Future()
-
-    def run_request() -> None:
-        try:
-            future.set_result(post(url, body))
-        except Exception as error:
-            future.set_exception(error)
-
-    future.set_running_or_notify_cancel()
-    threading.Thread(target=run_request, name="upload", daemon=True).start()
-    return await asyncio.wrap_future(future)

@@ -34,7 +34,7 @@ def decode_frames(data: bytes) -> Iterator[Record]:
             return
         _, length, checksum = _HEADER.unpack_from(data, match.start())
         content = data[content_offset : content_offset + length]
-        if content and zlib.crc32(content) == checksum:
+        if content and content[0] < len(_RECORD_TYPES) and zlib.crc32(content) == checksum:
             try:
                 yield msgspec.msgpack.decode(content[1:], type=_RECORD_TYPES[content[0]])
             except msgspec.ValidationError:

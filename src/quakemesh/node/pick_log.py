@@ -19,6 +19,16 @@ LOG_FILE_NAME = "picks.sqlite"
 RETENTION_MS = 7 * 86_400_000
 """Delivered entries are kept this long, to refill a catalog that was restored from a backup."""
 
+LOG_ERRORS = (sqlite3.Error, OSError, UnicodeDecodeError)
+"""UnicodeDecodeError occurs when SQLite's error message quotes a damaged schema."""
+
+_ENVIRONMENT_ERROR_CODES = (
+    sqlite3.SQLITE_BUSY,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_PROTOCOL,
+)
 _SCHEMA_VERSION = 1
 # `entry_id` is random because a disk restored from an old image assigns the same `position` again.
 _SCHEMA = f"""
@@ -65,12 +75,13 @@ class Batch:
 
 
 def is_corruption(error: Exception) -> bool:
-    """The sqlite3 module raises the base class itself only for SQLITE_CORRUPT and SQLITE_NOTADB."""
-    return type(error) is sqlite3.DatabaseError
+    """Return whether the file's content caused `error`. A damaged header or schema gives many error codes."""
+    primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+    return not isinstance(error, OSError) and primary_code not in _ENVIRONMENT_ERROR_CODES
 
 
 class PickLog:
-    """Raises sqlite3.Error or OSError when the disk fails. Use an instance from one thread only."""
+    """Raises one of `LOG_ERRORS` when the disk fails. Use an instance from one thread only."""
 
     def __init__(self, data_directory: Path) -> None:
         self.allocate_sequence = SequenceAllocator().allocate_sequence

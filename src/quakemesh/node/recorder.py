@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import sqlite3
 import time
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +10,14 @@ from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
 from quakemesh.node.log_frames import Record
-from quakemesh.node.pick_log import Batch, PickLog, SequenceAllocator, is_corruption, quarantine_log
+from quakemesh.node.pick_log import (
+    LOG_ERRORS,
+    Batch,
+    PickLog,
+    SequenceAllocator,
+    is_corruption,
+    quarantine_log,
+)
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.upload import INITIAL_RECEIPT, Receipt
@@ -20,7 +26,6 @@ UNSAVED_RECORD_COUNT_MAX = 4096
 _WRITE_RETRY_INTERVAL_S = 2.0
 _OPEN_TIMEOUT_S = 5.0
 _CLOSE_TIMEOUT_S = 5.0
-_DISK_ERRORS = (sqlite3.Error, OSError)
 
 _ResultT = TypeVar("_ResultT")
 _ArgumentsT = TypeVarTuple("_ArgumentsT")
@@ -62,35 +67,35 @@ class Recorder:
         self._queue_record(change)
 
     async def read_batch(self, after_entry_id: int | None) -> Batch:
-        with contextlib.suppress(*_DISK_ERRORS):
+        with contextlib.suppress(*LOG_ERRORS):
             return await self._call_log(PickLog.read_batch, after_entry_id)
         return Batch(after_entry_id)
 
     async def count_backlog(self) -> int | None:
         """Return the number of entries that the catalog has not acknowledged, or None if the disk failed."""
-        with contextlib.suppress(*_DISK_ERRORS):
+        with contextlib.suppress(*LOG_ERRORS):
             return await self._call_log(PickLog.count_backlog)
         return None
 
     async def read_receipt(self) -> Receipt:
-        with contextlib.suppress(*_DISK_ERRORS):
+        with contextlib.suppress(*LOG_ERRORS):
             return await self._call_log(PickLog.read_receipt)
         return INITIAL_RECEIPT
 
     async def save_receipt(self, receipt: Receipt) -> None:
-        with contextlib.suppress(*_DISK_ERRORS):
+        with contextlib.suppress(*LOG_ERRORS):
             await self._call_log(PickLog.save_receipt, receipt, round(time.time() * 1000))
             self.is_disk_ok |= not self._unsaved
 
     async def open(self) -> None:
         """Load the stored epoch changes. If the disk does not supply them in time, the mesh does."""
-        with contextlib.suppress(*_DISK_ERRORS):
+        with contextlib.suppress(*LOG_ERRORS):
             changes = await asyncio.wait_for(self._call_log(PickLog.read_epoch_changes), _OPEN_TIMEOUT_S)
             self._epoch_changes = {change.successor.number: change for change in changes}
 
     async def close(self) -> None:
         self._closing.set()
-        with contextlib.suppress(*_DISK_ERRORS):
+        with contextlib.suppress(*LOG_ERRORS):
             async with asyncio.timeout(_CLOSE_TIMEOUT_S):
                 if self._writer is not None:
                     await self._writer
@@ -110,7 +115,7 @@ class Recorder:
         while records := self._unsaved.copy():
             try:
                 await self._call_log(PickLog.append_records, records)
-            except _DISK_ERRORS:
+            except LOG_ERRORS:
                 if self._closing.is_set():
                     return
                 with contextlib.suppress(TimeoutError):
@@ -130,7 +135,7 @@ class Recorder:
         def call_with_recovery() -> _ResultT:
             try:
                 return method(self._open_log(), *arguments)
-            except _DISK_ERRORS as error:
+            except LOG_ERRORS as error:
                 self._close_log()
                 if not is_corruption(error):
                     raise
@@ -140,7 +145,7 @@ class Recorder:
 
         try:
             return await asyncio.get_running_loop().run_in_executor(self._executor, call_with_recovery)
-        except _DISK_ERRORS as error:
+        except LOG_ERRORS as error:
             if self.is_disk_ok:
                 logger.error("the pick log in %s failed: %s", self._data_directory, error)
             self.is_disk_ok = False

@@ -1,5 +1,6 @@
 """Typed query parameters."""
 
+from collections.abc import Mapping
 from typing import TypeVar
 
 import msgspec
@@ -19,9 +20,11 @@ class Parameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 _ParametersT = TypeVar("_ParametersT", bound=Parameters)
 
 
-def parse_parameters(request: web.Request, parameters_type: type[_ParametersT]) -> _ParametersT:
+def parse_parameters(
+    request: web.Request, parameters_type: type[_ParametersT], aliases: Mapping[str, str] = {}
+) -> _ParametersT:
     """Return the query and path parameters of `request`, or raise HTTP 400 naming the invalid one."""
-    values = {**request.query, **request.match_info}
+    values = {aliases.get(name, name): value for name, value in request.query.items()} | request.match_info
     try:
         return msgspec.convert(
             values, parameters_type, strict=False, dec_hook=lambda _, text: Timestamp(parse_time(text))

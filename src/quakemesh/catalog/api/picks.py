@@ -1,9 +1,6 @@
 """GET /v1/picks, for operators only: pick times show when a household is active and where it is."""
 
-import csv
 import dataclasses
-import io
-from collections.abc import Iterable, Sequence
 from typing import Annotated
 
 import msgspec
@@ -13,9 +10,9 @@ from quakemesh.catalog.api.events import require_event
 from quakemesh.catalog.api.parameters import Parameters, Timestamp, parse_parameters
 from quakemesh.catalog.context import CATALOG, Catalog
 from quakemesh.catalog.operators import require_operator
-from quakemesh.catalog.pick_store import PICK_PAGE_SIZE_MAX, PickQuery, StoredPick, select_picks
-from quakemesh.formats.csv_table import escape_formulas
-from quakemesh.formats.picks_csv import PICK_COLUMNS, PickRow, format_pick
+from quakemesh.catalog.pick_export import encode_csv_rows, format_stored_pick
+from quakemesh.catalog.pick_store import PICK_PAGE_SIZE_MAX, PickQuery, select_picks
+from quakemesh.formats.picks_csv import PICK_COLUMNS
 from quakemesh.protocol.alerts import EventId
 from quakemesh.protocol.picks import SafeInteger
 
@@ -41,7 +38,9 @@ async def list_picks(request: web.Request) -> web.Response:
     catalog, parameters = request.app[CATALOG], parse_parameters(request, _PageParameters)
     query = await _build_query(catalog, parameters, parameters.after, parameters.limit)
     picks = await catalog.read(select_picks, query)
-    records = [dict(zip(PICK_COLUMNS, _format_cells(catalog, pick), strict=True)) for pick in picks]
+    records = [
+        dict(zip(PICK_COLUMNS, format_stored_pick(pick, catalog.get_node_id), strict=True)) for pick in picks
+    ]
     next_after = picks[-1].pick_id if len(picks) == query.limit else None
     return web.json_response({"picks": records, "next_after": next_after})
 
@@ -54,9 +53,9 @@ async def export_picks(request: web.Request) -> web.StreamResponse:
     query = await _build_query(catalog, parse_parameters(request, _FilterParameters), 0, PICK_PAGE_SIZE_MAX)
     response = web.StreamResponse(headers={"Content-Type": "text/csv; charset=utf-8"})
     await response.prepare(request)
-    await response.write(_encode_rows([PICK_COLUMNS]))
+    await response.write(encode_csv_rows([PICK_COLUMNS]))
     while picks := await catalog.read(select_picks, query):
-        await response.write(_encode_rows(_format_cells(catalog, pick) for pick in picks))
+        await response.write(encode_csv_rows(format_stored_pick(pick, catalog.get_node_id) for pick in picks))
         query = dataclasses.replace(query, after=picks[-1].pick_id)
     return response
 
@@ -75,17 +74,3 @@ async def _build_query(catalog: Catalog, parameters: _FilterParameters, after: i
         for bound in (parameters.start_time, parameters.end_time)
     )
     return PickQuery(after, start_time_ms, end_time_ms, node_index, event_id, limit, parameters.conflicting)
-
-
-def _format_cells(catalog: Catalog, stored: StoredPick) -> Sequence[str | float]:
-    pick, node_id = stored.pick, catalog.get_node_id(stored.pick.node_index)
-    received_time = stored.received_time_ms / 1000
-    return format_pick(
-        PickRow(node_id, pick.sequence, pick.arrival_time, pick.peak_amplitude, pick.quality, received_time)
-    )
-
-
-def _encode_rows(rows: Iterable[Sequence[str | float]]) -> bytes:
-    text = io.StringIO()
-    csv.writer(text, lineterminator="\n").writerows(map(escape_formulas, rows))
-    return text.getvalue().encode()

@@ -110,8 +110,12 @@ class UploadService:
         try:
             with self._commit_seconds.time():
                 receipts, counts = ingest_uploads(self._catalog.database, self._catalog.roster, uploads)
-        except DATABASE_ERRORS as error:
-            logger.error("commit failed: upload_count=%d error=%r", len(uploads), error)
+        except Exception as error:
+            # Whatever the cause, nothing was acknowledged, so the nodes retry.
+            is_unexpected = not isinstance(error, DATABASE_ERRORS)
+            logger.error(
+                "commit failed: upload_count=%d error=%r", len(uploads), error, exc_info=is_unexpected
+            )
             return {}
         for labels, count in counts.items():
             self._outcomes.labels(*labels).inc(count)

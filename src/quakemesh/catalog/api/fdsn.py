@@ -1,0 +1,137 @@
+"""The FDSN event web service, version 1.2. It never returns a drill."""
+
+import sqlalchemy as sa
+from aiohttp import web
+
+from quakemesh.catalog.api.fdsn_parameters import ALIASES, QueryParameters, encode_wadl
+from quakemesh.catalog.api.geojson import build_geojson_response
+from quakemesh.catalog.api.parameters import parse_parameters
+from quakemesh.catalog.context import CATALOG, Catalog
+from quakemesh.catalog.event_store import (
+    EVENT_PAGE_SIZE_MAX,
+    EventQuery,
+    find_event,
+    select_certificates,
+    select_events,
+)
+from quakemesh.catalog.events import Event
+from quakemesh.catalog.operators import require_operator
+from quakemesh.catalog.pick_store import PickQuery, select_picks
+from quakemesh.catalog.quakeml import AGENCY_ID, MAGNITUDE_TYPE, EventDetail, encode_quakeml, get_event_type
+from quakemesh.formats.timestamps import format_time
+from quakemesh.seismology.geometry import KM_PER_DEGREE, compute_distance_km
+
+_BASE_PATH = "/fdsnws/event/1/"
+_ALL_ORIGINS_EVENT_COUNT_MAX = 200
+_TEXT_HEADER = (
+    "#EventID|Time|Latitude|Longitude|Depth/km|Author|Catalog|Contributor|ContributorID"
+    "|MagType|Magnitude|MagAuthor|EventLocationName|EventType\n"
+)
+
+routes = web.RouteTableDef()
+
+
+@routes.get(_BASE_PATH + "version")
+async def get_version(_request: web.Request) -> web.Response:
+    return web.Response(text="1.2.0")
+
+
+@routes.get(_BASE_PATH + "application.wadl")
+async def get_wadl(request: web.Request) -> web.Response:
+    return web.Response(
+        body=encode_wadl(str(request.url.with_path(_BASE_PATH))), content_type="application/xml"
+    )
+
+
+@routes.get(_BASE_PATH + "{name:catalog|contributor}s")
+async def list_agencies(request: web.Request) -> web.Response:
+    tag = request.match_info["name"].capitalize()
+    return web.Response(text=f"<{tag}s><{tag}>{AGENCY_ID}</{tag}></{tag}s>", content_type="application/xml")
+
+
+@routes.get(_BASE_PATH + "query")
+async def query_events(request: web.Request) -> web.Response:
+    catalog, parameters = request.app[CATALOG], parse_parameters(request, QueryParameters, ALIASES)
+    if parameters.includearrivals:
+        await require_operator(request)
+        if parameters.eventid is None:
+            raise web.HTTPBadRequest(text="includearrivals needs eventid")
+    events = await catalog.read(_select_matching_events, parameters)
+    if not events:
+        return web.Response(status=int(parameters.nodata))
+    if parameters.format == "text":
+        return web.Response(text=_TEXT_HEADER + "".join(map(_format_text_row, events)))
+    if parameters.format == "geojson":
+        return build_geojson_response(request, events)
+    body = await catalog.read(_encode_events, catalog, events, parameters)
+    return web.Response(body=body, content_type="application/xml")
+
+
+def _select_matching_events(connection: sa.Connection, parameters: QueryParameters) -> list[Event]:
+    if parameters.eventid is not None:
+        event = find_event(connection, parameters.eventid)
+        return [] if event is None or event.alert.drill else [event]
+    is_own_magnitude = parameters.magnitudetype.lower() in (MAGNITUDE_TYPE.lower(), "all", "preferred")
+    if not is_own_magnitude or {parameters.catalog, parameters.contributor} != {AGENCY_ID}:
+        return []
+    has_all_origins = parameters.includeallorigins or parameters.includeallmagnitudes
+    count_max = _ALL_ORIGINS_EVENT_COUNT_MAX if has_all_origins else EVENT_PAGE_SIZE_MAX
+    query = EventQuery(
+        {
+            "origin_time": (parameters.starttime, parameters.endtime),
+            "updated_time": (parameters.updatedafter, None),
+            "latitude": (parameters.minlatitude, parameters.maxlatitude),
+            "depth_km": (parameters.mindepth, parameters.maxdepth),
+            "magnitude": (parameters.minmagnitude, parameters.maxmagnitude),
+        },
+        include_drills=False,
+        predicate=lambda event: _is_match(event, parameters),
+        order_by="magnitude" if parameters.orderby.startswith("magnitude") else "origin_time",
+        descending=not parameters.orderby.endswith("-asc"),
+        offset=parameters.offset - 1,
+        limit=min(parameters.limit or count_max + 1, count_max + 1),
+    )
+    events = select_events(connection, query)
+    if len(events) > count_max:
+        message = f"more than {count_max} events match; narrow the query or use limit and offset"
+        raise web.HTTPRequestEntityTooLarge(count_max, len(events), text=message)
+    return events
+
+
+def _is_match(event: Event, parameters: QueryParameters) -> bool:
+    """Apply the conditions that are not a range of one column. A box may cross the antimeridian."""
+    latitude, longitude = event.solution.latitude, event.solution.longitude
+    west, east = parameters.minlongitude, parameters.maxlongitude
+    distance_km = float(compute_distance_km(parameters.latitude, parameters.longitude, latitude, longitude))
+    event_types = (parameters.eventtype or "earthquake").lower().split(",")
+    return (
+        (west <= longitude <= east if west <= east else not east < longitude < west)
+        and parameters.minradius <= distance_km / KM_PER_DEGREE <= parameters.maxradius
+        and (get_event_type(event) in event_types or "*" in event_types)
+    )
+
+
+def _encode_events(
+    connection: sa.Connection, catalog: Catalog, events: list[Event], parameters: QueryParameters
+) -> bytes:
+    details = []
+    for event in events:
+        certificates, picks = [], []
+        if parameters.includeallorigins or parameters.includeallmagnitudes:
+            certificates = select_certificates(connection, event)
+        if parameters.includearrivals:
+            picks = select_picks(connection, PickQuery(event_id=event.event_id, limit=None))
+        details.append(
+            EventDetail(event, [item.alert for item in certificates], [item.pick for item in picks])
+        )
+    return encode_quakeml(details, catalog.get_node_id)
+
+
+def _format_text_row(event: Event) -> str:
+    solution = event.solution
+    return (
+        f"{event.event_id}|{format_time(solution.origin_time).removesuffix('Z')}"
+        f"|{solution.latitude:.4f}|{solution.longitude:.4f}|{solution.depth_km:.1f}"
+        f"|{AGENCY_ID}|{AGENCY_ID}|{AGENCY_ID}|{event.event_id}"
+        f"|{MAGNITUDE_TYPE}|{solution.magnitude:.2f}|{AGENCY_ID}||{get_event_type(event)}\n"
+    )

@@ -1,0 +1,69 @@
+"""Durable storage of the residents' Web Push subscriptions, for gateways, which validate the content."""
+
+from typing import Annotated
+
+import msgspec
+import sqlalchemy as sa
+from aiohttp import web
+
+from quakemesh.catalog.api.parameters import Parameters, parse_parameters
+from quakemesh.catalog.context import CATALOG
+from quakemesh.catalog.database import build_upsert
+from quakemesh.catalog.operators import require_gateway
+from quakemesh.catalog.schema import push_subscriptions
+
+_PATH = "/v1/push-subscriptions"
+_ITEM_PATH = _PATH + "/{id:[0-9a-f]{32}}"
+_DATA_BYTES_MAX = 4096
+_PAGE_SIZE = 1000
+# IDs are hashes, so limiting each of the 4,096 prefixes bounds the table without counting all its rows.
+_PREFIX_LENGTH = 3
+_PREFIX_ROW_COUNT_MAX = 5_000_000 // 16**_PREFIX_LENGTH
+
+routes = web.RouteTableDef()
+
+
+class _PageParameters(Parameters, frozen=True):
+    after: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{0,32}\Z")] = ""
+
+
+@routes.get(_PATH)
+async def list_subscriptions(request: web.Request) -> web.Response:
+    require_gateway(request)
+    after, table = parse_parameters(request, _PageParameters).after, push_subscriptions
+    statement = sa.select(table).where(table.c.id > after).order_by(table.c.id).limit(_PAGE_SIZE)
+    rows = await request.app[CATALOG].read(lambda connection: connection.execute(statement).all())
+    return web.json_response([tuple(row) for row in rows])
+
+
+@routes.put(_ITEM_PATH)
+async def put_subscription(request: web.Request) -> web.Response:
+    require_gateway(request)
+    body = await request.read()
+    if len(body) > _DATA_BYTES_MAX:
+        raise web.HTTPRequestEntityTooLarge(_DATA_BYTES_MAX, len(body))
+    try:
+        data = body.decode()
+        msgspec.json.decode(data)
+    except (ValueError, RecursionError) as error:
+        raise web.HTTPBadRequest(text=f"the body is not JSON: {error}") from error
+    await request.app[CATALOG].write(_upsert_subscription, request.match_info["id"], data)
+    return web.Response(status=204)
+
+
+@routes.delete(_ITEM_PATH)
+async def delete_subscription(request: web.Request) -> web.Response:
+    require_gateway(request)
+    statement = push_subscriptions.delete().filter_by(id=request.match_info["id"])
+    await request.app[CATALOG].write(lambda connection: connection.execute(statement))
+    return web.Response(status=204)
+
+
+def _upsert_subscription(connection: sa.Connection, subscription_id: str, data: str) -> None:
+    prefix, column = subscription_id[:_PREFIX_LENGTH], push_subscriptions.c.id
+    statement = sa.select(sa.func.count()).where(
+        column.between(prefix, prefix + "g"), column != subscription_id
+    )
+    if connection.execute(statement).scalar_one() >= _PREFIX_ROW_COUNT_MAX:
+        raise web.HTTPInsufficientStorage(text="the table of push subscriptions is full")
+    connection.execute(build_upsert(connection, push_subscriptions), {"id": subscription_id, "data": data})

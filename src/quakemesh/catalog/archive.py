@@ -1,0 +1,70 @@
+"""Moves old picks from the database to compressed picks files."""
+
+import gzip
+import hashlib
+import itertools
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import sqlalchemy as sa
+
+from quakemesh.catalog import schema
+from quakemesh.catalog.database import Database, build_insert
+from quakemesh.catalog.pick_export import encode_csv_rows, format_stored_pick
+from quakemesh.catalog.pick_store import PickQuery, StoredPick, get_fingerprint, select_picks
+from quakemesh.errors import InputError
+from quakemesh.formats.atomic_file import replace_file
+from quakemesh.formats.picks_csv import PICK_COLUMNS
+from quakemesh.formats.timestamps import format_time
+from quakemesh.protocol.roster import Roster
+
+_FILE_PICK_COUNT_MAX = 50_000
+_DAY_MS = 86_400_000
+
+
+def archive_picks(
+    database: Database, roster: Roster, output_directory: Path, before_time: float
+) -> Iterator[tuple[Path, int]]:
+    """Move the picks received before the UTC day of `before_time`, except those associated with an event.
+
+    Yields each file with its pick count. A file is durable before its picks are deleted. Its name contains
+    a hash of its content, so a run repeated after a crash rewrites it and never replaces a different one.
+    """
+    after = 0
+    while picks := database.read(
+        select_picks, PickQuery(after, limit=_FILE_PICK_COUNT_MAX, unassociated=True)
+    ):
+        day, day_picks = next(itertools.groupby(picks, key=lambda item: item.received_time_ms // _DAY_MS))
+        picks = list(day_picks)
+        after = picks[-1].pick_id
+        if day >= before_time * 1000 // _DAY_MS:
+            return
+        path = _write_file(roster, output_directory, picks)
+        database.write(_delete_picks, picks)
+        yield path, len(picks)
+
+
+def _write_file(roster: Roster, output_directory: Path, picks: Sequence[StoredPick]) -> Path:
+    rows = [
+        (*format_stored_pick(item, roster.get_node_id), item.pick.node_index, item.pick.signature.hex())
+        for item in picks
+    ]
+    content = encode_csv_rows([(*PICK_COLUMNS, "node_index", "signature"), *rows])
+    date = format_time(picks[0].received_time_ms / 1000).partition("T")[0]
+    path = output_directory / f"picks-{date}-{hashlib.blake2b(content, digest_size=8).hexdigest()}.csv.gz"
+    try:
+        output_directory.mkdir(parents=True, exist_ok=True)
+        replace_file(path, gzip.compress(content, compresslevel=6), 0o600)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+    return path
+
+
+def _delete_picks(connection: sa.Connection, picks: Sequence[StoredPick]) -> None:
+    keys = [
+        {"node_index": pick.node_index, "sequence": pick.sequence, "fingerprint": get_fingerprint(pick)}
+        for pick in (item.pick for item in picks)
+    ]
+    connection.execute(build_insert(connection, schema.archived_picks).on_conflict_do_nothing(), keys)
+    statement = schema.picks.delete().where(schema.picks.c.pick_id == sa.bindparam("id"))
+    connection.execute(statement, [{"id": item.pick_id} for item in picks])

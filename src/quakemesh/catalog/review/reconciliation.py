@@ -1,0 +1,83 @@
+"""Updates the stored events with the quakes that a review has detected."""
+
+import secrets
+from collections.abc import Sequence
+
+import sqlalchemy as sa
+from msgspec.structs import replace
+
+from quakemesh.catalog.event_store import EventQuery, link_events, select_events, upsert_event
+from quakemesh.catalog.events import Event
+from quakemesh.catalog.review.windows import Window
+from quakemesh.protocol.alerts import Alert, Status
+from quakemesh.seismology.events import compute_onset_residual_s, is_same_quake
+from quakemesh.seismology.types import Solution
+
+_ORIGIN_MARGIN_S = 120.0
+
+
+def reconcile_events(
+    connection: sa.Connection, window: Window, solutions: Sequence[Solution], now: float
+) -> list[Event]:
+    """Refine, create, link or withdraw the events of `window`, and return them.
+
+    `solutions` are all the quakes detected in `window` and its margins.
+    """
+    _link_backlog_events(connection, _select_nearby_events(connection, window), now)
+    events = _select_nearby_events(connection, window)
+    for solution in filter(window.contains_onset, solutions):
+        if window.is_settled(now) and not any(is_same_quake(solution, event.solution) for event in events):
+            events.append(_insert_backlog_event(connection, solution, now))
+    return [
+        _update_event(connection, event, solutions, now)
+        for event in events
+        if window.contains_onset(event.solution)
+    ]
+
+
+def _select_nearby_events(connection: sa.Connection, window: Window) -> list[Event]:
+    time_range = (window.start_time - _ORIGIN_MARGIN_S, window.end_time + _ORIGIN_MARGIN_S)
+    return select_events(connection, EventQuery({"origin_time": time_range}, include_drills=False))
+
+
+def _link_backlog_events(connection: sa.Connection, events: Sequence[Event], now: float) -> None:
+    """A quake's certificates can arrive after its picks. The certified ID then survives."""
+    certified = [event for event in events if event.source != "backlog"]
+    for event in events:
+        if event.source == "backlog":
+            index = _find_same_quake(event.solution, [other.solution for other in certified])
+            if index is not None:
+                link_events(connection, (event.event_id, certified[index].event_id), now)
+
+
+def _find_same_quake(solution: Solution, candidates: Sequence[Solution]) -> int | None:
+    matches = [index for index, candidate in enumerate(candidates) if is_same_quake(solution, candidate)]
+    return min(matches, key=lambda index: compute_onset_residual_s(candidates[index], solution), default=None)
+
+
+def _insert_backlog_event(connection: sa.Connection, solution: Solution, now: float) -> Event:
+    event_id = f"backlog{secrets.randbelow(16**9):09x}"
+    event = Event(
+        Alert(event_id, 0, "active", round(now * 1000), solution, ()), "backlog", now, now, event_id
+    )
+    upsert_event(connection, event)
+    link_events(connection, (event_id,), now)
+    return event
+
+
+def _update_event(
+    connection: sa.Connection, event: Event, solutions: Sequence[Solution], now: float
+) -> Event:
+    index = _find_same_quake(event.solution, solutions)
+    solution = None if index is None else solutions[index]
+    if event.source == "backlog":
+        # Nodes that upload later can show that the first picks were no quake.
+        status: Status = "cancelled" if solution is None else "active"
+        updated = replace(
+            event, alert=replace(event.alert, status=status, solution=solution or event.solution)
+        )
+    else:
+        updated = replace(event, refined_solution=solution)
+    if updated != event:
+        upsert_event(connection, replace(updated, updated_time=now))
+    return updated

@@ -1,0 +1,65 @@
+"""The durable queue of arrival time windows that need a review."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import sqlalchemy as sa
+
+from quakemesh.catalog.database import build_upsert
+from quakemesh.catalog.schema import events, review_windows
+from quakemesh.seismology.solutions import get_onset
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Solution
+
+WINDOW_S = 120
+"""Stored window indexes depend on this value, so changing it needs a migration."""
+
+_SETTLING_S = PICK_AGE_S_MAX + 15.0
+_DEBOUNCE_S = 2.0
+
+
+class Window(NamedTuple):
+    """A window owns the quakes whose onset is from `start_time` to before `end_time`."""
+
+    window_index: int
+    changed_time: float
+
+    @property
+    def start_time(self) -> float:
+        return self.window_index * WINDOW_S
+
+    @property
+    def end_time(self) -> float:
+        return self.start_time + WINDOW_S
+
+    def contains_onset(self, solution: Solution) -> bool:
+        return self.start_time <= get_onset(solution).time < self.end_time
+
+    def is_settled(self, now: float) -> bool:
+        """Return whether any live alert for this window has had time to reach the catalog."""
+        return self.end_time + _SETTLING_S <= now
+
+
+def queue_windows(connection: sa.Connection, arrival_times: Iterable[float], now: float) -> None:
+    """Queue every window that can own the quake of a pick at one of `arrival_times`."""
+    indexes = {int((time - age_s) // WINDOW_S) for time in arrival_times for age_s in (0, PICK_AGE_S_MAX)}
+    if indexes:
+        rows = [{"window_index": index, "changed_time": now} for index in indexes]
+        connection.execute(build_upsert(connection, review_windows), rows)
+
+
+def select_due_windows(connection: sa.Connection, now: float, limit: int) -> list[Window]:
+    """Return, newest first, the windows that have a known event or are settled and no longer changing."""
+    start_time = review_windows.c.window_index * WINDOW_S
+    has_event = sa.exists().where(
+        events.c.origin_time.between(start_time - PICK_AGE_S_MAX, start_time + WINDOW_S), ~events.c.drill
+    )
+    is_settled = start_time + WINDOW_S <= int(now - _SETTLING_S)
+    is_quiet = sa.func.abs(review_windows.c.changed_time - now) >= _DEBOUNCE_S
+    statement = sa.select(review_windows).where(has_event | (is_settled & is_quiet))
+    rows = connection.execute(statement.order_by(review_windows.c.window_index.desc()).limit(limit))
+    return [Window(row.window_index, row.changed_time) for row in rows]
+
+
+def dequeue_window(connection: sa.Connection, window: Window) -> None:
+    """Remove `window`, unless it has changed since it was selected."""
+    connection.execute(review_windows.delete().filter_by(**window._asdict()))

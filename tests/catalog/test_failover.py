@@ -1,0 +1,44 @@
+import asyncio
+import copy
+import random
+
+from msgspec.structs import replace
+
+from tests.catalog.crash_points import run_crashing_catalog, start_process
+from tests.catalog.network import Network, find_free_port, wait_until
+from tests.catalog.nodes import deliver_picks
+from tests.catalog.postgresql import start_server
+
+
+async def test_standby_promoted_during_a_reconnect_storm(tmp_path):
+    """Two catalog processes share a primary with a synchronous standby. Each upload goes to either."""
+    with start_server() as primary, start_server(primary) as standby:
+        primary.execute_sql("ALTER SYSTEM SET synchronous_standby_names = '*'")
+        primary.execute_sql("SELECT pg_reload_conf()")
+        query = "SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'"
+        await wait_until(lambda: asyncio.to_thread(primary.execute_sql, query))
+        database_url = f"postgresql://postgres@/postgres?host={primary.address}&host={standby.address}"
+        first = Network(tmp_path, database_url=database_url)
+        second = copy.copy(first)
+        second.config = replace(first.config, port=find_free_port())
+        picks = [first.build_pick(index % 12, 100.0 * index) for index in range(12 * 1100)]
+
+        def wrap_post(post):
+            return lambda url, body: post(url.replace(first.url, random.choice([first, second]).url), body)
+
+        async def have_both_stored_picks():
+            return all([await network.fetch_ingest_count("pick", "stored") for network in (first, second)])
+
+        with start_process(run_crashing_catalog, None, second.config):
+            async with first.serve_catalog():
+                await wait_until(second.is_healthy)
+                async with asyncio.TaskGroup() as tasks:
+                    for index, key in enumerate(first.keys):
+                        node = (first.url, key, index, tmp_path / str(index))
+                        tasks.create_task(deliver_picks(*node, picks[index::12], wrap_post=wrap_post))
+                    await wait_until(have_both_stored_picks)
+                    primary.crash()
+                    await wait_until(lambda: first.fetch_ingest_count("upload", "failed"))
+                    assert (await second.send_request("/health"))[0] == 503
+                    standby.run_program("pg_ctl", "promote")
+                assert await second.fetch_pick_keys() == first.get_pick_keys(picks)

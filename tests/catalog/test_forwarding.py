@@ -1,0 +1,104 @@
+"""The real recorder and forwarder against the real catalog."""
+
+import asyncio
+import itertools
+import shutil
+import time
+
+import pytest
+
+from quakemesh.catalog.api import uploads
+from quakemesh.catalog.database import open_database
+from quakemesh.catalog.node_store import select_node_statuses
+from quakemesh.node.forwarder import UploadSchedule
+from quakemesh.protocol.alerts import Epoch
+from quakemesh.protocol.upload import EPOCH_CHANGE_COUNT_MAX, Health
+from tests.catalog.network import wait_until
+from tests.catalog.nodes import deliver_picks, start_node
+
+
+@pytest.fixture
+def node(sqlite_network, tmp_path):
+    return sqlite_network.url, sqlite_network.keys[0], 0, tmp_path / "node"
+
+
+async def test_lost_duplicated_and_garbled_messages(sqlite_network, node):
+    faults = itertools.cycle(["lost request", "lost receipt", "duplicate", "captive portal", None])
+
+    def wrap_post(post):
+        def post_with_fault(url, body):
+            fault = next(faults)
+            if fault in ("lost receipt", "duplicate"):
+                post(url, body)
+            if fault in ("lost request", "lost receipt"):
+                raise ConnectionResetError
+            return b"<html>Log in</html>" if fault == "captive portal" else post(url, body)
+
+        return post_with_fault
+
+    picks = [sqlite_network.build_pick(0) for _ in range(1000)]
+    await deliver_picks(*node, picks, wrap_post=wrap_post)
+    assert await sqlite_network.fetch_pick_keys() == sqlite_network.get_pick_keys(picks)
+
+
+async def test_node_returns_with_an_old_and_then_an_empty_disk(sqlite_network, node, tmp_path):
+    picks = [sqlite_network.build_pick(0) for _ in range(8)]
+    await deliver_picks(*node, picks[:2])
+    shutil.copytree(tmp_path / "node", tmp_path / "old")
+    await deliver_picks(*node, picks[2:5])
+    await deliver_picks(*node[:3], tmp_path / "old", picks[5:6])
+    await deliver_picks(*node[:3], tmp_path / "empty", picks[6:7])
+    await deliver_picks(*node, picks[7:])
+    assert await sqlite_network.fetch_pick_keys() == sqlite_network.get_pick_keys(picks)
+
+
+async def test_overloaded_catalog_paces_nodes_without_loss(sqlite_network, tmp_path, monkeypatch):
+    network = sqlite_network
+    monkeypatch.setattr(uploads, "QUEUED_COST_MAX", 0)
+    picks = [network.build_pick(node_index) for node_index in range(12)]
+    async with asyncio.TaskGroup() as tasks:
+        for index, pick in enumerate(picks):
+            tasks.create_task(
+                deliver_picks(network.url, network.keys[index], index, tmp_path / str(index), [pick])
+            )
+        await wait_until(lambda: network.fetch_ingest_count("upload", "overloaded"))
+        monkeypatch.setattr(uploads, "QUEUED_COST_MAX", 1)
+    assert await network.fetch_pick_keys() == network.get_pick_keys(picks)
+
+
+async def test_certificate_arrives_with_a_chain_longer_than_one_upload(sqlite_network, node):
+    async def has_event():
+        return (await sqlite_network.send_request("/v1/events/e1"))[0] == 200
+
+    epoch = sqlite_network.roster.initial_epoch
+    async with start_node(*node) as recorder:
+        for number in range(1, 2 * EPOCH_CHANGE_COUNT_MAX + 2):
+            successor = Epoch(number, tuple((number + offset) % 12 for offset in range(5)))
+            recorder.save_epoch_change(sqlite_network.build_epoch_change(epoch, successor))
+            epoch = successor
+        recorder.save_certificate(sqlite_network.build_certificate("e1", epoch=epoch))
+        await wait_until(has_event)
+
+
+async def test_idle_node_with_a_failed_disk_reports_its_health(sqlite_network, node):
+    node[3].write_text("not a directory")
+    async with start_node(*node, get_health=lambda: Health(clock_offset_s=0.5)):
+        await wait_until(lambda: sqlite_network.fetch_ingest_count("upload", "stored"))
+    with open_database(sqlite_network.config) as database:
+        (status,) = database.read(select_node_statuses)
+    assert (status.health.clock_offset_s, status.health.is_disk_ok) == (0.5, False)
+
+
+async def test_upload_of_a_new_pick_is_delayed(sqlite_network, node):
+    schedule = UploadSchedule(pick_delay_s=0.2, health_interval_s=1e9)
+    start_time = time.monotonic()
+    await deliver_picks(*node, [sqlite_network.build_pick(0)], schedule=schedule)
+    assert time.monotonic() - start_time >= 0.2
+
+
+def test_retry_delay_is_jittered_capped_and_paced():
+    schedule = UploadSchedule()
+    delays_s = {schedule.draw_retry_delay(0, 0) for _ in range(100)}
+    assert len(delays_s) > 1 and min(delays_s) >= 2 and max(delays_s) <= 4
+    assert 15 <= schedule.draw_retry_delay(1e6, 0) <= 30
+    assert (schedule.draw_retry_delay(0, 7), schedule.draw_retry_delay(0, 1e9)) == (7, 30)

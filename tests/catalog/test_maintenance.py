@@ -1,0 +1,124 @@
+"""Migrations, backup, restore, archiving and operator tokens, through the command line."""
+
+import contextlib
+import gzip
+import time
+
+import pytest
+import sqlalchemy as sa
+from alembic.autogenerate import compare_metadata
+from alembic.migration import MigrationContext
+from msgspec.structs import asdict, replace
+from typer.testing import CliRunner
+
+from quakemesh.catalog import archive, schema
+from quakemesh.catalog.database import Database, create_sqlite_engine, open_database, upgrade_schema
+from quakemesh.catalog.pick_store import PickQuery, select_picks
+from quakemesh.cli.main import build_app
+from quakemesh.errors import InputError
+from quakemesh.formats.picks_csv import read_picks
+from quakemesh.formats.toml_file import write_toml
+from tests.catalog.network import ORIGIN_TIME, Network, wait_until
+from tests.catalog.nodes import deliver_picks, start_node
+
+
+def run_command(network, *arguments):
+    config_path = network.directory / "catalog.toml"
+    write_toml(config_path, network.config)
+    arguments = ["catalog", *map(str, arguments), "--config", str(config_path)]
+    result = CliRunner().invoke(build_app(("catalog",)), arguments, catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.stdout.strip()
+
+
+def test_migrations_produce_the_declared_schema(tmp_path, database_url):
+    with open_database(Network(tmp_path, database_url=database_url).config) as database:
+        assert (
+            database.read(
+                lambda connection: compare_metadata(MigrationContext.configure(connection), schema.metadata)
+            )
+            == []
+        )
+
+
+def test_database_of_a_later_release_is_refused(tmp_path):
+    network = Network(tmp_path)
+    with open_database(network.config) as database:
+        database.write(sa.Connection.exec_driver_sql, "UPDATE alembic_version SET version_num = '9999'")
+    with pytest.raises(InputError, match=r"unknown schema version.*9999"):
+        run_command(network, "list-operators")
+
+
+def test_backup_of_the_first_schema_is_restored_and_migrated(tmp_path, database_url):
+    network = Network(tmp_path, database_url=database_url)
+    pick = network.build_pick(0)
+    with contextlib.closing(Database(create_sqlite_engine(tmp_path / "old #1", "DELETE"))) as backup:
+        backup.write(upgrade_schema, "0001")
+        backup.write(sa.Connection.execute, schema.picks.insert().values(**asdict(pick), received_time_ms=0))
+    run_command(network, "restore", tmp_path / "old #1")
+    network.ingest_records([pick])
+    with open_database(network.config) as database:
+        assert [item.pick for item in database.read(select_picks, PickQuery())] == [pick]
+
+
+async def test_restored_catalog_is_refilled_by_an_idle_node(tmp_path, database_url, request):
+    network = Network(tmp_path, database_url=database_url)
+    node = (network.url, network.keys[0], 0, tmp_path / "node")
+    picks = [network.build_pick(0) for _ in range(600)]
+    async with network.serve_catalog():
+        await deliver_picks(*node, picks[:100])
+        await network.upload_records(1, certificates=[network.build_certificate("e1")])
+        assert "100 picks and 1 events" in run_command(network, "backup", tmp_path / "backup")
+        await deliver_picks(*node, picks[100:])
+    for command, message in (("backup", "the file exists"), ("restore", "is not empty")):
+        with pytest.raises(InputError, match=message):
+            run_command(network, command, tmp_path / "backup")
+    new_url = database_url and request.getfixturevalue("postgresql_server").create_database()
+    network.config = replace(network.config, data_directory=tmp_path / "new", database_url=new_url)
+    (tmp_path / "truncated").write_bytes((tmp_path / "backup").read_bytes()[:-5000])
+    with pytest.raises(InputError, match="nothing was restored"):
+        run_command(network, "restore", tmp_path / "truncated")
+    run_command(network, "restore", tmp_path / "backup")
+
+    async def is_refilled():
+        return await network.fetch_pick_keys() == network.get_pick_keys(picks)
+
+    async with network.serve_catalog(), start_node(*node):
+        await wait_until(is_refilled)
+        assert await network.fetch_ingest_count("pick", "duplicate") == 0
+        assert len((await network.fetch_json("/v1/events/e1"))["versions"]) == 1
+
+
+async def test_archive_keeps_each_pick_exactly_once_even_if_interrupted(network, tmp_path, monkeypatch):
+    certificate = network.build_certificate("e1")
+    old_picks = [network.build_pick(2, ORIGIN_TIME - 1000 * index) for index in range(1, 8)]
+    network.ingest_records([*old_picks, *certificate.alert.evidence], [certificate])
+    network.review_picks()
+    with open_database(network.config) as database:
+        received_time_ms = round((time.time() - 32 * 86_400) * 1000)
+        database.write(sa.Connection.execute, schema.picks.update().values(received_time_ms=received_time_ms))
+    network.ingest_records([new_pick := network.build_pick(2, ORIGIN_TIME + 1000)])
+    monkeypatch.setattr(archive, "_FILE_PICK_COUNT_MAX", 3)
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(archive, "_delete_picks", lambda *_: 1 / 0)
+        run_command(network, "archive", tmp_path / "archive")
+    assert run_command(network, "archive", tmp_path / "archive").endswith("Archived 7 picks")
+    archived_keys = []
+    for path in (tmp_path / "archive").iterdir():
+        (tmp_path / "picks.csv").write_bytes(gzip.decompress(path.read_bytes()))
+        archived_keys += [(row.node_id, row.sequence) for row in read_picks(tmp_path / "picks.csv")]
+    assert sorted(archived_keys) == network.get_pick_keys(old_picks)
+    different_pick = network.build_pick(2, sequence=old_picks[0].sequence)
+    network.ingest_records([*old_picks, different_pick])
+    assert await network.fetch_pick_keys() == network.get_pick_keys([new_pick, *certificate.alert.evidence])
+    assert await network.fetch_pick_keys(conflicting="true") == network.get_pick_keys([different_pick])
+
+
+async def test_revoked_token_stops_working_at_once(network):
+    token = run_command(network, "add-operator", "night shift")
+    assert run_command(network, "list-operators") == "night shift"
+    assert (await network.send_request("/v1/picks", token=token))[0] == 200
+    run_command(network, "revoke-operator", "night shift")
+    assert (await network.send_request("/v1/picks", token=token))[0] == 401
+    with pytest.raises(InputError, match="no operator"):
+        run_command(network, "revoke-operator", "night shift")

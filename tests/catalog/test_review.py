@@ -1,0 +1,130 @@
+"""Stored picks are associated with events, refine them, and reveal quakes that had no alert."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.catalog.database import open_database
+from quakemesh.catalog.event_store import EventQuery, find_event, select_events
+from quakemesh.catalog.pick_store import PickQuery, select_picks
+from quakemesh.catalog.review.reconciliation import reconcile_events
+from quakemesh.catalog.review.windows import WINDOW_S, Window
+from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.seismology.quorum import select_quorum
+from quakemesh.simulation.city import generate_city
+from quakemesh.simulation.quake import Quake, compute_p_arrival_times, compute_s_arrival_times
+from tests.catalog.network import ORIGIN_TIME, SOLUTION, Network, wait_until
+
+CITY = generate_city(120, "citywide", seed=1)
+QUAKE = Quake(ORIGIN_TIME, CITY.projection.latitude + 0.03, CITY.projection.longitude, 8.0, 4.5)
+
+
+@pytest.fixture
+def network(tmp_path, database_url):
+    return Network(tmp_path, CITY.stations, database_url=database_url)
+
+
+@pytest.fixture
+def database(network):
+    with open_database(network.config) as database:
+        yield database
+
+
+def build_picks(network, arrival_times):
+    return [
+        network.build_pick(index, time)
+        for index, time in enumerate((arrival_times + CITY.clock_offset_s).tolist())
+    ]
+
+
+def build_noise_picks(network):
+    return build_picks(network, ORIGIN_TIME + np.random.default_rng(1).uniform(-700, 700, len(CITY.stations)))
+
+
+def build_rough_certificate(network, picks, **alert_fields):
+    quorum = select_quorum(network.roster.stations, [pick.to_observation() for pick in picks])
+    solution = replace(SOLUTION, latitude=QUAKE.latitude + 0.04, longitude=QUAKE.longitude)
+    evidence = tuple(picks[item.node_index] for item in quorum)
+    return network.build_certificate("e1", solution=solution, evidence=evidence, **alert_fields)
+
+
+def compute_error_km(event):
+    return compute_distance_km(
+        event.solution.latitude, event.solution.longitude, QUAKE.latitude, QUAKE.longitude
+    )
+
+
+def test_quake_in_backlog_becomes_one_event_and_is_linked_to_a_late_certificate(network, database):
+    network.ingest_records(build_noise_picks(network))
+    network.review_picks()
+    assert database.read(select_events, EventQuery()) == []
+    picks = build_picks(network, compute_p_arrival_times(CITY, QUAKE))
+    for part in (picks[::2], picks[1::2], build_picks(network, compute_s_arrival_times(CITY, QUAKE))):
+        network.ingest_records(part)
+        network.review_picks()
+    (event,) = database.read(select_events, EventQuery(include_merged=True))
+    assert (event.source, event.alert.status, event.alert.version) == ("backlog", "active", 0)
+    assert compute_error_km(event) < 2
+    network.ingest_records(certificates=[build_rough_certificate(network, picks)])
+    network.review_picks()
+    assert database.read(find_event, event.event_id).event_id == "e1"
+    assert len(database.read(select_events, EventQuery())) == 1
+    assert {item.pick for item in database.read(select_picks, PickQuery(event_id="e1"))} == set(picks)
+
+
+def test_late_picks_refine_the_hypocenter_but_not_the_certified_version(network, database):
+    picks = build_picks(network, compute_p_arrival_times(CITY, QUAKE))
+    certificate = build_rough_certificate(network, picks)
+    network.ingest_records(certificate.alert.evidence, [certificate])
+    network.review_picks(ORIGIN_TIME + 10)
+    assert compute_error_km(database.read(find_event, "e1")) > 4
+    assert len(database.read(select_picks, PickQuery(event_id="e1"))) == 4
+    network.ingest_records(picks)
+    network.review_picks()
+    (event,) = database.read(select_events, EventQuery(include_merged=True))
+    assert compute_error_km(event) < 2
+    assert (event.alert, event.solution.magnitude) == (certificate.alert, SOLUTION.magnitude)
+
+
+def test_cancelled_alert_does_not_return_as_a_backlog_event(network, database):
+    picks = build_picks(network, compute_p_arrival_times(CITY, QUAKE))
+    network.ingest_records(picks, [build_rough_certificate(network, picks, status="cancelled")])
+    network.review_picks()
+    assert database.read(select_events, EventQuery(include_cancelled=False)) == []
+
+
+def test_recent_quake_waits_for_its_certificate(network, database):
+    network.ingest_records(build_picks(network, compute_p_arrival_times(CITY, QUAKE)))
+    network.review_picks(ORIGIN_TIME + 30)
+    assert database.read(select_events, EventQuery()) == []
+    network.review_picks(ORIGIN_TIME + 200)
+    assert len(database.read(select_events, EventQuery())) == 1
+
+
+def test_quakes_at_window_boundaries_are_found_once(network, database):
+    boundary_time = ORIGIN_TIME // WINDOW_S * WINDOW_S
+    for index, offset_s in enumerate((-4.0, -2.0, -1.5, 0.0)):
+        quake = replace(QUAKE, origin_time=boundary_time + 2 * index * WINDOW_S + offset_s)
+        for compute_times in (compute_p_arrival_times, compute_s_arrival_times):
+            network.ingest_records(build_picks(network, compute_times(CITY, quake)))
+    network.review_picks()
+    assert len(database.read(select_events, EventQuery(include_merged=True))) == 4
+
+
+def test_backlog_event_is_withdrawn_while_the_picks_do_not_support_it(database):
+    window, now = Window(int(ORIGIN_TIME // WINDOW_S), 0), ORIGIN_TIME + 1000
+    (event,) = database.write(reconcile_events, window, [SOLUTION], now)
+    for solutions, expected_status in (([], "cancelled"), ([SOLUTION], "active")):
+        assert len(database.write(reconcile_events, window, solutions, now)) == 1
+        assert database.read(find_event, event.event_id).alert.status == expected_status
+
+
+async def test_running_catalog_reviews_its_backlog(tmp_path):
+    network = Network(tmp_path, CITY.stations)
+    network.ingest_records(build_picks(network, compute_p_arrival_times(CITY, QUAKE)))
+
+    async def fetch_events():
+        return (await network.fetch_json("/v1/events"))["events"]
+
+    async with network.serve_catalog():
+        assert [event["source"] for event in await wait_until(fetch_events)] == ["backlog"]
