@@ -1,15 +1,17 @@
 """The first tier: collects the picks and liveness of one cell, and sends summaries to the associators."""
 
+import math
 from dataclasses import dataclass
 
 from quakemesh.errors import VerificationError
-from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, Context
+from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, Context, ExpiringFlag
+from quakemesh.mesh.peers import TIMEOUT_S_MIN
 from quakemesh.mesh.role import IDLE_TIMEOUT_S, RoleMachine
 from quakemesh.mesh.routing import Routes
-from quakemesh.protocol.messages import Heartbeat, PickReport, Poll, Summary
+from quakemesh.protocol.messages import Heartbeat, PickReport, Summary
 from quakemesh.protocol.observations import pack_observation
 from quakemesh.protocol.picks import Pick
-from quakemesh.seismology.types import Observation
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Observation
 
 OBSERVATION_COUNT_MAX = 56
 SIGNED_PICK_COUNT_MAX = 4
@@ -17,7 +19,8 @@ SIGNED_PICK_COUNT_MAX = 4
 _PICK_INTERVAL_S = 0.03
 _AMPLITUDE_INTERVAL_S = 0.08
 _INTERVAL_RATIO_AFTER_WARNING = 4
-_RETENTION_S = 6.0
+# A change is repeated in every summary for this long, so only the latest summary needs retransmission.
+_REPETITION_S = 0.4
 _MEMBER_PICK_COUNT_MAX = 3
 _POLL_SILENCE_S_MIN = 0.5
 
@@ -35,7 +38,7 @@ class Aggregator(RoleMachine):
 
     def __init__(self, context: Context, routes: Routes, cell: int, district: int) -> None:
         super().__init__(context, routes, cell, district)
-        self._infer_degradation(routes.get_cell_route(cell))
+        self._own_route = routes.get_cell_route(cell)
         topology = context.roster.topology
         self._members: list[int] = topology.cell_members[cell].tolist()
         self._members_checksum = topology.compute_cell_checksum(cell)
@@ -45,6 +48,8 @@ class Aggregator(RoleMachine):
         self._picks: dict[int, dict[int, _CellPick]] = {member: {} for member in self._members}
         self._members_without_sensor: set[int] = set()
         self._sent_offline_mask = 0
+        self._summary_time = -math.inf
+        self._is_polled = ExpiringFlag(context.clock, TIMEOUT_S_MIN)
         self._summary_timer = self._create_timer(self._send_summary)
         self._heartbeat_timer = self._create_timer(self._send_heartbeats)
         self._heartbeat_timer.start()
@@ -82,9 +87,10 @@ class Aggregator(RoleMachine):
             interval_s * (_INTERVAL_RATIO_AFTER_WARNING if context.has_warned else 1)
         )
 
-    def handle_poll(self, poll: Poll) -> None:
+    def handle_poll(self) -> None:
         self._probe_members(_POLL_SILENCE_S_MIN)
-        if poll.needs_summary:
+        self._is_polled.set()
+        if self._sent_offline_mask or self._list_recent_picks():
             self._summary_timer.start_throttled(_PICK_INTERVAL_S)
 
     def handle_suspects_changed(self) -> None:
@@ -113,13 +119,18 @@ class Aggregator(RoleMachine):
             if member in suspects or member in self._members_without_sensor
         )
 
+    def _list_recent_picks(self) -> list[_CellPick]:
+        picks = [pick for member_picks in self._picks.values() for pick in member_picks.values()]
+        cutoff = self._context.clock.monotonic - PICK_AGE_S_MAX
+        if not self._is_polled:
+            cutoff = max(cutoff, min(self._summary_time, self._context.clock.monotonic - _REPETITION_S))
+        recent = [pick for pick in picks if pick.updated_time >= cutoff]
+        return sorted(recent, key=lambda pick: pick.updated_time)[-OBSERVATION_COUNT_MAX:]
+
     def _send_summary(self) -> None:
         clock = self._context.clock
-        cutoff = clock.monotonic - _RETENTION_S
-        recent = [
-            pick for picks in self._picks.values() for pick in picks.values() if pick.updated_time > cutoff
-        ]
-        recent = sorted(recent, key=lambda pick: pick.updated_time)[-OBSERVATION_COUNT_MAX:]
+        recent = self._list_recent_picks()
+        self._summary_time = clock.monotonic
         self._sent_offline_mask = self._compute_offline_mask()
         summary = Summary(
             clock.wall_ms,
@@ -129,7 +140,7 @@ class Aggregator(RoleMachine):
             self._sent_offline_mask,
         )
         for route in self._district_routes:
-            route.publish(Summary, summary, _RETENTION_S)
+            route.publish(Summary, summary, PICK_AGE_S_MAX)
             route.probe_suspects()
 
     def _select_signed_picks(self, picks: list[_CellPick]) -> tuple[Pick, ...]:
@@ -140,7 +151,8 @@ class Aggregator(RoleMachine):
         for pick in sorted(picks, key=lambda pick: pick.signed_count):
             if first_of_site.setdefault(site_indexes.item(pick.report.pick.node_index), pick) is not pick:
                 others.append(pick)
-        selected = [*first_of_site.values(), *others][:SIGNED_PICK_COUNT_MAX]
+        count = 1 if self._context.has_warned and not self._is_polled else SIGNED_PICK_COUNT_MAX
+        selected = [*first_of_site.values(), *others][:count]
         for pick in selected:
             pick.signed_count += 1
         return tuple(pick.report.pick for pick in selected)

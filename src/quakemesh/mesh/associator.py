@@ -46,7 +46,7 @@ class _Track:
 class Associator(RoleMachine):
     def __init__(self, context: Context, routes: Routes, cell: int, district: int) -> None:
         super().__init__(context, routes, cell, district)
-        self._infer_degradation(routes.get_district_route(district))
+        self._own_route = routes.get_district_route(district)
         topology = context.roster.topology
         self._district_count = len(topology.district_cells)
         self._is_refining = district % math.ceil(self._district_count / _REFINING_DISTRICT_COUNT) == 0
@@ -134,10 +134,9 @@ class Associator(RoleMachine):
         self._poll_time = self._context.clock.monotonic
         if self._context.is_urgent:
             self._routes.get_committee_route().send_heartbeat(is_urgent=True)
-        poll = Poll(self._needs_summaries)
         self._needs_summaries = False
         for view in self._cells.values():
-            view.route.publish(Poll, poll)
+            view.route.publish(Poll, Poll())
             view.route.probe_suspects()
 
     def _update_track(self, detection: Detection, unmatched_tracks: list[_Track]) -> _Track:

@@ -56,6 +56,7 @@ class Context:
         self.chain = EpochChain(roster)
         self.events = EventTable()
         self.effects = Effects()
+        self.active_roles: set[Role] = set()
         self.is_sensing = True
         self.is_urgent = ExpiringFlag(self.clock, 3.0)
         """A fresh pick is involved, so a search for role holders may cover a whole ranking."""

@@ -174,6 +174,9 @@ class EventPlanner:
         self._reports = [
             report for report in self._reports if abs(now - report.received_time) < _REPORT_RETENTION_S
         ]
+        for report in self._reports:
+            # A new leader must not replace a published estimate with one from reports that it got earlier.
+            report.is_refined |= now - report.received_time > 2 * _UPDATE_INTERVAL_S_MAX
         self._orders = [
             order for order in self._orders if now - order.issued_time_ms / 1000 < ORDER_AGE_S_MAX
         ]

@@ -111,6 +111,9 @@ class Gossip:
         if (entry := context.events.add_certificate(certificate, now)) is None:
             return
         entry.requested_roles.add(announcement.role)
+        if context.clock.is_fresh(certificate.alert.issued_time):
+            # However it arrived, those who depend on this node's roles may not have it yet.
+            entry.requested_roles |= context.active_roles - {Role.COMMITTEE}
         if entry.is_trusted or context.is_majority_missing(_FAILURE_AGE_S_MAX):
             self._deliver_entry(entry)
         else:
@@ -131,10 +134,10 @@ class Gossip:
     def _deliver_entry(self, entry: TableEntry) -> None:
         context, alert = self._context, entry.alert
         entry.is_trusted = True
-        is_new_event = self._delivery_filter.get_warning_id(alert.event_id) is None
+        entry.is_first_delivery = self._delivery_filter.get_warning_id(alert.event_id) is None
         if (warning_id := self._delivery_filter.admit(alert, context.clock.wall)) is not None:
             context.effects.deliveries.append(Delivery(entry.certificate, warning_id))
-            if is_new_event and warning_id == alert.event_id and not alert.drill:
+            if entry.is_first_delivery and warning_id == alert.event_id and not alert.drill:
                 context.has_warned.set()
         entry.warning_id = self._delivery_filter.get_warning_id(alert.event_id)
         if context.node_index in entry.certificate.epoch.members:
@@ -154,7 +157,8 @@ class Gossip:
             self._relay_from_district(entry.certificate, district)
         if Role.AGGREGATOR in roles:
             members = self._context.roster.topology.cell_members[cell].tolist()
-            self._announce(members, Role.MEMBER, entry.certificate)
+            # Each member gets an update from three aggregators, which makes acknowledgements redundant.
+            self._announce(members, Role.MEMBER, entry.certificate, needs_ack=entry.is_first_delivery)
 
     def _relay_from_committee(self, certificate: Certificate, own_district: int) -> None:
         roster = self._context.roster
@@ -180,12 +184,16 @@ class Gossip:
         for district in dict.fromkeys(districts):
             self._routes.get_district_route(district).publish(certificate.alert.event_id, announcement)
 
-    def _announce(self, peers: Iterable[int], role: Role, certificate: Certificate) -> None:
+    def _announce(
+        self, peers: Iterable[int], role: Role, certificate: Certificate, needs_ack: bool = True
+    ) -> None:
         announcement = Announcement(role, certificate)
         key = (role, certificate.alert.event_id, certificate.epoch.emergency)
         for peer in peers:
-            if peer != self._context.node_index:
+            if needs_ack:
                 self._context.peers.send_reliably(peer, key, announcement)
+            else:
+                self._context.peers.send(peer, announcement)
 
     def _handle_inventory(self, sender: int, inventory: Inventory) -> None:
         context = self._context

@@ -198,7 +198,7 @@ class MeshNode:
                 case messages.Heartbeat():
                     self._handle_heartbeat(sender, message)
                 case messages.Poll():
-                    self._request_role(Aggregator).handle_poll(message)
+                    self._request_role(Aggregator).handle_poll()
                 case messages.Ping() | messages.Ack():
                     pass
                 case _:
@@ -231,8 +231,7 @@ class MeshNode:
             if cell is None or district is None:
                 raise VerificationError(f"only a sensor node can run {role_type.__name__}")
             role = self._roles[role_type] = role_type(self._context, self._routes, cell, district)
-            self.counters["started." + role_type.__name__] += 1
-        role.is_requested.set()
+        role.handle_request()
         return role
 
     def _send_heartbeat(self) -> None:

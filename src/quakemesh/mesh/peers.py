@@ -26,6 +26,8 @@ _LAG_S_MIN = 0.01
 _PAUSE_S_MIN = 1.0
 _OUTAGE_S_MIN = 1.0
 _RECOVERY_PROBE_INTERVAL_S = 3.0
+_ISOLATION_PEER_COUNT = 100
+_OWN_OUTAGE_TIMEOUT_COUNT = 8
 _PING = Ping()
 
 
@@ -58,6 +60,9 @@ class Peers:
         self._peers: dict[int, _Peer] = {}
         self._waiting_peers: dict[int, _Peer] = {}
         self._round_trips_s: deque[float] = deque([0.0], maxlen=_ROUND_TRIP_COUNT)
+        self._unanswered_count, self._isolation_time = 0, math.inf
+        self._timeout_count = 0
+        self._last_ack_time = self._outage_start_time = self._outage_end_time = -math.inf
         self._lag_s = 0.0
         self._lag_time = -math.inf
         self._scan_timer = Timer(scheduler, self._scan_pending)
@@ -71,6 +76,13 @@ class Peers:
         round_trip_s = sorted(self._round_trips_s)[len(self._round_trips_s) // 2]
         return min(
             _TIMEOUT_S_MAX, max(TIMEOUT_S_MIN, _ATTEMPT_COUNT * (round_trip_s + 2 * self._get_lag_s()))
+        )
+
+    @property
+    def is_isolated(self) -> bool:
+        """True if many peers were addressed since anything was last received: the Wi-Fi is probably down."""
+        return (
+            self._clock.monotonic - self._isolation_time >= self.timeout_s / _ATTEMPT_COUNT - _SCAN_INTERVAL_S
         )
 
     def send(self, peer: int, message: Message) -> None:
@@ -89,6 +101,9 @@ class Peers:
         if not state.pending:
             state.waiting_since = self._clock.monotonic
             self._waiting_peers[peer] = state
+            self._unanswered_count += 1
+            if self._unanswered_count == _ISOLATION_PEER_COUNT:
+                self._isolation_time = self._clock.monotonic
             self._scan_timer.start(TIMEOUT_S_MIN / _ATTEMPT_COUNT)
         self._transmit(peer, state, key, message)
 
@@ -132,6 +147,7 @@ class Peers:
         (peer, counter, needs_ack), message = received
         state = self._get_state(peer)
         state.heard_time = self._clock.monotonic
+        self._unanswered_count, self._isolation_time = 0, math.inf
         if isinstance(message, Ack):
             self._handle_ack(peer, state, message, source)
             return None
@@ -194,7 +210,10 @@ class Peers:
         # A resumed peer acknowledges its whole backlog at once, which must count as one sample.
         if transmission.sent_time >= state.ack_time:
             self._round_trips_s.append(round_trip_s)
-        state.ack_time = state.waiting_since = now
+        if self._timeout_count >= _OWN_OUTAGE_TIMEOUT_COUNT:
+            self._outage_start_time, self._outage_end_time = self._last_ack_time, now
+        self._timeout_count = 0
+        self._last_ack_time = state.ack_time = state.waiting_since = now
         pending = state.pending.get(transmission.key)
         if pending is not None and pending.message is transmission.message:
             del state.pending[transmission.key]
@@ -203,14 +222,20 @@ class Peers:
         if not self._waiting_peers:
             self._scan_timer.cancel()
         if peer in self.suspects:
-            if self.get_outage_s(peer) >= _OUTAGE_S_MIN:
+            if (
+                self._outage_start_time < state.suspected_since
+                and now - self._outage_end_time < TIMEOUT_S_MIN
+            ):
+                # Nobody answered meanwhile, so it was this node's own link that failed.
+                self.suspects.clear()
+            elif self.get_outage_s(peer) >= _OUTAGE_S_MIN:
                 # The end of one outage is often the end of a partition.
                 self._recovery_timer.start_throttled(_RECOVERY_PROBE_INTERVAL_S)
-            self.suspects.remove(peer)
+            self.suspects.discard(peer)
             self._on_change()
 
     def _scan_pending(self) -> None:
-        now, timeout_s = self._clock.monotonic, self.timeout_s
+        now, timeout_s, is_isolated = self._clock.monotonic, self.timeout_s, self.is_isolated
         # Rounding each deadline to the nearest scan keeps a timeout from growing by a scan interval.
         due_time = now + _SCAN_INTERVAL_S / 2
         for peer, state in list(self._waiting_peers.items()):
@@ -218,12 +243,14 @@ class Peers:
                 self._suspect_peer(peer, state)
                 continue
             for transmission in list(state.pending.values()):
-                if due_time - transmission.sent_time >= timeout_s / _ATTEMPT_COUNT:
+                is_due = due_time - transmission.sent_time >= timeout_s / _ATTEMPT_COUNT
+                if is_due and not (is_isolated and transmission.key is Ping):
                     self._transmit(peer, state, transmission.key, transmission.message)
         if self._waiting_peers:
             self._scan_timer.start(_SCAN_INTERVAL_S * timeout_s / TIMEOUT_S_MIN)
 
     def _suspect_peer(self, peer: int, state: _Peer) -> None:
+        self._timeout_count += 1
         state.pending.clear()
         # The last transmissions are kept, so that a late acknowledgement still clears the suspicion.
         state.transmissions = dict(list(state.transmissions.items())[-_ATTEMPT_COUNT:])

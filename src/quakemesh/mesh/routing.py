@@ -8,7 +8,7 @@ without waiting for the timeout. Receivers apply the same ranking to decide whos
 import math
 from collections.abc import Hashable
 from dataclasses import dataclass, field
-from itertools import filterfalse, islice
+from itertools import filterfalse, islice, takewhile
 
 from quakemesh.mesh.context import Context
 from quakemesh.mesh.peers import TIMEOUT_S_MIN
@@ -16,9 +16,12 @@ from quakemesh.protocol.alerts import COMMITTEE_SIZE
 from quakemesh.protocol.messages import Heartbeat, Message, Role
 from quakemesh.protocol.topology import COMMITTEE_CANDIDATE_COUNT, REPLICA_COUNT, Ranking
 
-_WATCH_INTERVAL_S = TIMEOUT_S_MIN / 4
+ANSWER_DELAY_S = TIMEOUT_S_MIN / 4
+"""The time within which nearly all reachable peers answer a probe."""
+
 _OVERDUE_TIMEOUT_SHARE = 0.45
 _RESULT_AGE_S_MAX = 0.2
+_ISOLATED_BATCH_SIZE = 32
 _PUBLICATION_COUNT_MAX = 32
 _PUBLICATION_LIFETIME_S = 3.0
 
@@ -34,7 +37,7 @@ class Route:
     def __init__(self, context: Context, role: Role, ranking: Ranking) -> None:
         self._context = context
         self._peers = context.peers
-        self._role = role
+        self.role = role
         self.ranking = ranking
         self._holder_count = COMMITTEE_SIZE if role is Role.COMMITTEE else REPLICA_COUNT
         self._publications: dict[Hashable, _Publication] = {}
@@ -70,6 +73,16 @@ class Route:
         """Return whether `peer` would hold the role only after more failures than there are holders."""
         return peer not in self._get_candidates(2 * self._holder_count)
 
+    def is_outranked(self) -> bool:
+        """Return whether enough candidates have just answered `probe_near_candidates` to fill the role."""
+        start_time = self._context.clock.monotonic - _RESULT_AGE_S_MAX - ANSWER_DELAY_S
+        near = takewhile(self._context.node_index.__ne__, self._get_candidates(2 * self._holder_count))
+        return sum(self._peers.has_answered_since(peer, start_time) for peer in near) >= self._holder_count
+
+    def probe_near_candidates(self) -> None:
+        for candidate in self._get_candidates(2 * self._holder_count):
+            self._peers.probe(candidate, _RESULT_AGE_S_MAX)
+
     def are_holders_confirmed(self, age_s_max: float) -> bool:
         start_time = self._context.clock.monotonic - age_s_max
         return all(self._peers.has_answered_since(holder, start_time) for holder in self.get_holders())
@@ -94,7 +107,7 @@ class Route:
         self._start_watching(is_failure_likely or bool(self._context.is_degraded))
 
     def send_heartbeat(self, is_urgent: bool = False) -> None:
-        self.publish(Heartbeat, self._context.build_heartbeat(self._role, is_urgent))
+        self.publish(Heartbeat, self._context.build_heartbeat(self.role, is_urgent))
         self.probe_suspects()
 
     def probe_suspects(self) -> None:
@@ -111,6 +124,9 @@ class Route:
         if not self._publications:
             return
         targets = self.get_holders() + self._get_responders()
+        if self.role is not Role.AGGREGATOR and self._is_alone():
+            # A node alone can confirm nothing, so it spares itself the upper roles.
+            targets = [target for target in targets if target != self._context.node_index]
         for key, publication in list(self._publications.items()):
             if publication.expiry_time < self._context.clock.monotonic:
                 del self._publications[key]
@@ -119,15 +135,18 @@ class Route:
             for target in targets:
                 if target not in publication.recipients:
                     publication.recipients.add(target)
-                    self._peers.send_reliably(target, (self._role, key), publication.message)
-                    self._watch_timer.start(_WATCH_INTERVAL_S)
+                    self._peers.send_reliably(target, (self.role, key), publication.message)
+                    self._watch_timer.start(ANSWER_DELAY_S)
+
+    def _is_alone(self) -> bool:
+        return self._peers.is_isolated and self._context.node_index not in self.ranking[: self._holder_count]
 
     def _get_candidates(self, count: int) -> list[int]:
         return list(islice(filterfalse(self._peers.suspects.__contains__, self.ranking), count))
 
     def _get_responders(self) -> list[int]:
         """Return the best candidates that answered the running search, once they have had time to."""
-        if self._context.clock.monotonic - self._search_start_time < _WATCH_INTERVAL_S * 0.9:
+        if self._context.clock.monotonic - self._search_start_time < ANSWER_DELAY_S * 0.9:
             return []
         start_time = self._search_start_time - _RESULT_AGE_S_MAX
         responders = (peer for peer in self.ranking if self._peers.has_answered_since(peer, start_time))
@@ -138,12 +157,17 @@ class Route:
         if is_failure_likely and not is_searching and not self.are_holders_confirmed(_RESULT_AGE_S_MAX):
             self._search_candidates(COMMITTEE_CANDIDATE_COUNT)
             self._watch_timer.cancel()
-        self._watch_timer.start(_WATCH_INTERVAL_S)
+        self._watch_timer.start(ANSWER_DELAY_S)
 
     def _search_candidates(self, count: int) -> None:
         now = self._context.clock.monotonic
         self._search_start_time = min(self._search_start_time, now)
-        for candidate in self._get_candidates(count):
+        candidates = self._get_candidates(count)
+        if self._peers.is_isolated and count > _ISOLATED_BATCH_SIZE:
+            # Search slowly. The random part lets the nodes of a tiny fragment meet sooner.
+            others = self._context.rng.sample(self.ranking, min(len(self.ranking), _ISOLATED_BATCH_SIZE))
+            candidates = candidates[:_ISOLATED_BATCH_SIZE] + others
+        for candidate in candidates:
             self._peers.probe(candidate, now - self._search_start_time + _RESULT_AGE_S_MAX)
 
     def _watch_holders(self) -> None:
@@ -153,10 +177,8 @@ class Route:
         overdue_count = sum(wait_s >= overdue_s for wait_s in waits_s)
         search_duration_s = context.clock.monotonic - self._search_start_time
         if search_duration_s >= overdue_s:
-            if context.is_urgent and len(self._get_responders()) < self._holder_count:
-                self._search_candidates(len(self.ranking))
-            elif context.is_urgent:
-                self._search_candidates(self._count_candidates_above(self._get_responders()[-1]))
+            if context.is_urgent and not self._peers.is_isolated:
+                self._search_candidates(self._count_unresolved_candidates())
         elif overdue_count >= 2:
             if overdue_count == len(waits_s):
                 context.is_degraded.set()
@@ -165,12 +187,15 @@ class Route:
             self._search_candidates(4 * self._holder_count)
         self.deliver_publications()
         if any(self._peers.get_wait_s(holder) >= 0 for holder in self.get_holders()):
-            self._watch_timer.start(_WATCH_INTERVAL_S)
+            self._watch_timer.start(ANSWER_DELAY_S)
         else:
             self._search_start_time = math.inf
 
-    def _count_candidates_above(self, peer: int) -> int:
-        above = self.ranking[: self.ranking.index(peer)]
+    def _count_unresolved_candidates(self) -> int:
+        """Return how many unsuspected candidates may still turn out to be holders."""
+        responders = self._get_responders()
+        is_filled = len(responders) == self._holder_count
+        above = self.ranking[: self.ranking.index(responders[-1])] if is_filled else self.ranking
         return len(above) - len(self._peers.suspects.intersection(above))
 
 

@@ -66,13 +66,13 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         self.execute_effects(self.node.replace_roster(roster, self.read_clock()))
 
     def execute_effects(self, effects: Effects) -> None:
-        for datagram in effects.datagrams:
-            self._send(datagram)
         self._schedule_timer()
         for delivery in effects.deliveries:
             self._environment.observer.on_delivery(delivery)
         if effects.deliveries or effects.certificates_to_upload or effects.epoch_changes:
             self._handle_effects(effects)
+        for datagram in effects.datagrams:
+            self._send(datagram)
 
     def _send_datagram(self, datagram: Datagram) -> None:
         if not self._transport.is_closing():

@@ -90,9 +90,7 @@ class Summary(_Record, frozen=True, tag=4):
 
 
 class Poll(_Record, frozen=True, tag=5):
-    """From an associator to aggregators: probe the cell's members, and report changes in liveness."""
-
-    needs_summary: bool = False
+    """From an associator to aggregators: probe the cell's members, and report all recent picks."""
 
 
 class Proposal(_Record, frozen=True, tag=6):

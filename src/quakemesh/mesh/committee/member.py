@@ -30,6 +30,7 @@ from quakemesh.protocol.messages import (
     Role,
 )
 from quakemesh.protocol.orders import verify_order
+from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 
 _HEARTBEAT_INTERVAL_S = 1.0
 _LEADER_TIMEOUT_S = 3 * _HEARTBEAT_INTERVAL_S
@@ -45,7 +46,7 @@ class CommitteeMember(RoleMachine):
 
     def __init__(self, context: Context, routes: Routes, cell: int, district: int) -> None:
         super().__init__(context, routes, cell, district)
-        self._infer_degradation(routes.get_committee_route())
+        self._own_route = routes.get_committee_route()
         self._planner = EventPlanner(context.roster.stations)
         self._proposals = ProposalTable(context, routes, self._planner)
         self._membership = Membership(context, routes)
@@ -210,12 +211,12 @@ class CommitteeMember(RoleMachine):
             self._step_timer.start(_BUSY_INTERVAL_S)
 
     def _select_epoch(self) -> Epoch | None:
-        """Return the epoch that should issue alerts, or None while the search for its members runs."""
+        """Return the epoch that should issue alerts, or None until enough members for one are found."""
         regular = self._context.chain.current
         if not self._context.is_majority_missing():
             return regular
         route = self._routes.get_committee_route()
-        if not route.are_holders_confirmed(_LEADER_TIMEOUT_S):
+        if len(route.get_holders()) < QUORUM_NODE_COUNT or not route.are_holders_confirmed(_LEADER_TIMEOUT_S):
             return None
         return Epoch(regular.number, tuple(route.get_holders()), emergency=True)
 

@@ -20,6 +20,7 @@ _DISTRICT_COUNT_MAX = 128
 _SENDER_COUNT_MAX = 16
 _TRACK_COUNT_MAX = 6
 _PROBE_INTERVAL_S = 1.0
+_MAGNITUDE_TOLERANCE = 0.1
 _NO_DISTRICT = -1
 
 
@@ -102,10 +103,16 @@ class ProposalTable:
         required_agreement = route.get_required_agreement()
         if len(agreeing) < required_agreement:
             return False
-        # Taking the second largest keeps a single associator from inflating the magnitude.
-        agreed = sorted(agreeing.values(), key=lambda other: other.proposal.solution.magnitude)[
+        # The second largest magnitude is one that no single associator can inflate. Among the proposals
+        # near it, preferring one sender keeps the alert from alternating between replicas' estimates.
+        magnitude = sorted(other.proposal.solution.magnitude for other in agreeing.values())[
             -required_agreement
         ]
+        agreed = next(
+            other
+            for _, other in sorted(agreeing.items())
+            if abs(other.proposal.solution.magnitude - magnitude) <= _MAGNITUDE_TOLERANCE
+        )
         event_ids = [other.proposal.event_id for other in agreeing.values()]
         event_id = (
             agreed.proposal.event_id

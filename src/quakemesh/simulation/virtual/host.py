@@ -132,18 +132,21 @@ class VirtualHost:
             self.apply_input(MeshNode.run_timers)
 
     def _execute_effects(self, effects: Effects) -> None:
-        """A send hook can kill or pause the process between any two datagrams."""
-        for index, datagram in enumerate(effects.datagrams):
-            self.load.add_datagram(self._network.now, datagram.payload)
-            self._network.transmit_datagram(self._member, self._address, datagram)
-            for hook in self.send_hooks.copy():
-                hook(datagram)
-            if self.node is None or self._pause_count:
-                del effects.datagrams[: index + 1]
-                self.apply_input(lambda _node, _now: effects)
-                return
         self.stored_changes += effects.epoch_changes
         for delivery in effects.deliveries:
             alert = convert_certificate(delivery.certificate, self._roster.get_node_id)
             member_id, now = self._roster.get_node_id(self._member), START_TIME + self._network.now
             self._history.receipts.append(Receipt(member_id, self._kind, now, alert, delivery.warning_id))
+        for index, datagram in enumerate(effects.datagrams):
+            self.load.add_datagram(self._network.now, datagram.payload)
+            self._network.transmit_datagram(self._member, self._address, datagram)
+            # A hook can kill or pause the process between any two datagrams.
+            for hook in self.send_hooks.copy():
+                hook(datagram)
+            if self.node is None or self._pause_count:
+                self.apply_input(partial(_resume_sending, effects.datagrams[index + 1 :]))
+                return
+
+
+def _resume_sending(datagrams: list[Datagram], _node: MeshNode, _now: Instant) -> Effects:
+    return Effects(datagrams)
