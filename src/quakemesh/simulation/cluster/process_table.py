@@ -17,6 +17,8 @@ from quakemesh.simulation.cluster.processes import fork_child
 from quakemesh.simulation.scenario import SignalFault
 
 _FORK_BATCH_S = 0.02
+# Reading the memory map of one process takes milliseconds.
+_MEASURED_COUNT_PER_ROLE = 15
 _MIB = 2**20
 
 
@@ -70,6 +72,12 @@ class ProcessTable:
         self._running: dict[int, Process] = {}
         self._dying_ids: set[int] = set()
         self._pending = dict.fromkeys(self.processes)
+        role_processes = defaultdict(list)
+        for process in self.processes:
+            role_processes[host.plan.roles[process.members[0]]].append(process)
+        self._measured = {
+            process for group in role_processes.values() for process in group[:_MEASURED_COUNT_PER_ROLE]
+        }
 
     @property
     def running_count(self) -> int:
@@ -146,13 +154,13 @@ class ProcessTable:
         self._wait_for_dying()
 
     def reset_usage(self) -> None:
-        for process_id, process in self._running.items():
+        for process_id, process in self._sample_processes():
             process.measured_since_time = time.time()
             process.initial_cpu_s = sum(psutil.Process(process_id).cpu_times()[:2])
 
     def measure_usage(self) -> list[records.Record]:
         usages: list[records.Record] = []
-        for process_id, process in self._running.items():
+        for process_id, process in self._sample_processes():
             handle, now = psutil.Process(process_id), time.time()
             try:
                 cpu_s, memory = sum(handle.cpu_times()[:2]), handle.memory_full_info()
@@ -170,6 +178,9 @@ class ProcessTable:
                 )
             )
         return usages
+
+    def _sample_processes(self) -> list[tuple[int, Process]]:
+        return [item for item in self._running.items() if item[1] in self._measured]
 
     def _send_signal(self, process: Process, signal_number: signal.Signals) -> None:
         if process.process_id is not None:

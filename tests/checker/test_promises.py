@@ -1,0 +1,207 @@
+"""For each promise, a correct history passes and each way of breaking it is caught."""
+
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.simulation.checker.check import check_history
+from quakemesh.simulation.checker.history import DiskLoss, Outage, Partition
+from tests.checker.histories import (
+    EAST,
+    build_alert,
+    build_alerted_history,
+    build_partitioned_history,
+    build_silent_history,
+    deliver_alert,
+    list_violations,
+)
+
+
+def test_correct_histories_pass():
+    assert list_violations(build_alerted_history()) == set()
+    assert list_violations(build_partitioned_history(merge_time=179.0)) == set()
+
+
+class TestDurable:
+    def test_missing_pick(self):
+        history = build_alerted_history()
+        history.catalog_picks.pop()
+        assert list_violations(history) == {"durable: missing_pick"}
+        assert not check_history(history).has_converged
+
+    def test_unacknowledged_pick_may_be_missing(self):
+        history = build_alerted_history()
+        history.catalog_picks.pop()
+        history.picks[-1].saved_time = None
+        assert list_violations(history) == set()
+
+    @pytest.mark.parametrize(("loss_time", "expected"), [(110.0, set()), (90.0, {"durable: missing_pick"})])
+    def test_disk_loss_excuses_only_earlier_picks(self, loss_time, expected):
+        history = build_alerted_history()
+        history.catalog_picks.pop()
+        history.disk_losses.append(DiskLoss("n11", 0.0, loss_time))
+        assert list_violations(history) == expected
+
+    def test_duplicate_pick(self):
+        history = build_alerted_history()
+        history.catalog_picks.append(history.catalog_picks[0])
+        assert list_violations(history) == {"durable: duplicate_pick"}
+
+    @pytest.mark.parametrize("change", [{"arrival_time": 100.002}, {"peak_amplitude": 0.2}])
+    def test_altered_pick(self, change):
+        history = build_alerted_history()
+        history.catalog_picks[0] = replace(history.catalog_picks[0], **change)
+        assert list_violations(history) == {"durable: altered_pick"}
+
+    def test_reused_sequence(self):
+        history = build_alerted_history()
+        last = history.picks[-1]
+        history.picks.append(
+            replace(last, pick=replace(last.pick, arrival_time=200.0), true_arrival_time=200.0)
+        )
+        assert "durable: reused_sequence" in list_violations(history)
+
+
+class TestQuorum:
+    @pytest.mark.parametrize("nodes", [(0, 1, 2), (0, 1, 2, 2)])
+    def test_three_nodes(self, nodes):
+        history = build_silent_history()
+        deliver_alert(history, build_alert(history, nodes=nodes), 100.8)
+        assert list_violations(history) == {"quorum: no_quorum"}
+
+    @pytest.mark.parametrize(("site_ids", "expected"), [("aabcde", set()), ("aabbde", {"quorum: no_quorum"})])
+    def test_site_count(self, site_ids, expected):
+        history = build_silent_history(range(6), site_ids)
+        deliver_alert(history, build_alert(history), 100.8)
+        assert list_violations(history) == expected
+
+    @pytest.mark.parametrize(("last_km", "expected"), [(14.9, set()), (15.1, {"quorum: no_quorum"})])
+    def test_distance(self, last_km, expected):
+        history = build_silent_history([0, 1, 2, last_km, 4, 5])
+        deliver_alert(history, build_alert(history), 101.7)
+        assert list_violations(history) == expected
+
+    def test_arrivals_of_no_single_wave(self):
+        history = build_silent_history()
+        early_pick = replace(history.picks[3].pick, sequence=2, arrival_time=97.0)
+        history.picks.append(
+            replace(history.picks[3], pick=early_pick, true_arrival_time=97.0, saved_time=None)
+        )
+        deliver_alert(history, build_alert(history, nodes=(0, 1, 2, 12)), 100.8)
+        assert list_violations(history) == {"quorum: no_quorum"}
+
+    def test_invented_evidence(self):
+        history = build_silent_history()
+        alert = build_alert(history)
+        evidence = (*alert.evidence[:3], replace(alert.evidence[3], sequence=9))
+        deliver_alert(history, replace(alert, evidence=evidence), 100.8)
+        assert list_violations(history) == {"quorum: invented_evidence"}
+
+
+class TestTimely:
+    @pytest.mark.parametrize(("time", "expected"), [(101.79, set()), (101.81, {"timely: late_alert"})])
+    def test_alert_leaves_at_first_receipt_outside_committee(self, time, expected):
+        history = build_silent_history()
+        deliver_alert(history, build_alert(history), 100.5, "n0")
+        deliver_alert(history, build_alert(history), time)
+        assert list_violations(history) == expected
+
+    @pytest.mark.parametrize(("age_s", "expected"), [(29, set()), (31, {"timely: stale_alert"})])
+    def test_pick_age(self, age_s, expected):
+        history = build_alerted_history()
+        deliver_alert(history, build_alert(history), 100.0 + age_s, "n9")
+        assert list_violations(history) == expected
+
+    def test_one_stale_pick_hidden_by_a_wrong_clock(self):
+        history = build_alerted_history()
+        history.picks[3].true_arrival_time -= 31
+        assert list_violations(history) == {"timely: stale_alert"}
+
+    def test_late_update_of_a_warning_is_allowed(self):
+        history = build_alerted_history()
+        deliver_alert(history, build_alert(history, version=2), 150.0)
+        assert list_violations(history) == set()
+
+    def test_every_side_with_quorum_must_alert(self):
+        history = build_alerted_history()
+        history.partitions.append(Partition([EAST], 50.0, 120.0))
+        assert list_violations(history) == {"timely: no_alert"}
+
+
+class TestOneEvent:
+    @pytest.mark.parametrize(
+        ("killed_ids", "expected"), [(["n0"], {"one_event: duplicate_id"}), (["n0", "n1"], set())]
+    )
+    def test_second_id_needs_the_loss_of_a_majority(self, killed_ids, expected):
+        history = build_partitioned_history(merge_time=125.0)
+        history.partitions.clear()
+        history.outages = [Outage(node_id, "kill", 100.9, 120.0) for node_id in killed_ids]
+        assert list_violations(history) == expected
+
+    @pytest.mark.parametrize("version", [0, 1])
+    def test_version_that_does_not_increase(self, version):
+        history = build_alerted_history()
+        deliver_alert(history, build_alert(history, version=version), 102.0)
+        assert list_violations(history) == {"one_event: version_regression"}
+
+    def test_restarted_receiver_may_receive_a_version_again(self):
+        history = build_alerted_history()
+        history.outages.append(Outage("n5", "kill", 105.0, 106.0))
+        deliver_alert(history, build_alert(history), 107.0)
+        assert list_violations(history) == set()
+
+    def test_version_with_two_contents(self):
+        history = build_alerted_history()
+        deliver_alert(history, replace(build_alert(history), magnitude=6.0), 101.0, "n6")
+        assert list_violations(history) == {"one_event: conflicting_version"}
+
+    def test_second_warning(self):
+        history = build_partitioned_history(merge_time=125.0)
+        deliver_alert(history, build_alert(history), 126.0, "n11", "a")
+        assert list_violations(history) == {"one_event: warned_twice"}
+
+    def test_missing_merge(self):
+        assert list_violations(build_partitioned_history()) == {"one_event: unmerged_id"}
+
+    def test_late_merge(self):
+        assert list_violations(build_partitioned_history(merge_time=181.0)) == {"one_event: late_merge"}
+
+    def test_merge_cycle(self):
+        history = build_partitioned_history(merge_time=125.0)
+        deliver_alert(history, build_alert(history, "a", 3, "merged", merged_into="b"), 126.0)
+        assert "one_event: merge_cycle" in list_violations(history)
+
+    def test_catalog_must_merge_too(self):
+        history = build_partitioned_history(merge_time=125.0)
+        history.catalog_statuses = {"a": "active", "b": "active"}
+        assert list_violations(history) == {"one_event: catalog_mismatch"}
+
+
+class TestRefusal:
+    def test_alert_in_a_group_of_three(self):
+        history = build_alerted_history()
+        history.partitions.append(Partition([EAST[3:]], 50.0, 120.0))
+        assert list_violations(history) == set()
+        deliver_alert(history, build_alert(history), 101.5, "n11")
+        assert list_violations(history) == {"refusal: alert_without_quorum"}
+
+    def test_isolated_node_must_keep_logging(self):
+        history = build_alerted_history()
+        history.partitions.append(Partition([EAST[3:]], 50.0, 120.0))
+        history.picks[-1].saved_time = None
+        assert list_violations(history) == {"refusal: unsaved_pick"}
+
+
+class TestDetection:
+    def test_quake_is_missed_even_if_no_node_picked(self):
+        history = replace(build_silent_history(), picks=[], catalog_picks=[])
+        assert list_violations(history) == {"no_missed_quake: missed_quake"}
+
+    def test_unwarned_subscriber(self):
+        history = build_alerted_history()
+        history.subscriber_gateways = {"phone": ["gateway"]}
+        assert list_violations(history) == {"no_missed_quake: unwarned_subscriber"}
+        history.outages.append(Outage("gateway", "kill", 0.0, 200.0))
+        assert list_violations(history) == set()
+
+    def test_false_alert(self):
+        assert list_violations(replace(build_alerted_history(), quakes=[])) == {"no_false_alert: false_alert"}
