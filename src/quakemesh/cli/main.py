@@ -21,6 +21,7 @@ _COMMANDS: tuple[str, ...] = (
     "network",
     "enroll",
     "keygen",
+    "sensor",
 )
 
 

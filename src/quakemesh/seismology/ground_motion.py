@@ -15,6 +15,7 @@ from quakemesh.seismology.types import FloatArray, Solution
 
 P_VELOCITY_KM_S = 6.0
 S_VELOCITY_KM_S = 3.5
+GRAVITY_M_S2 = 9.80665
 
 _CM_PER_M = 100.0
 _INTENSITY_BREAK_LOG_CM_S2 = 1.57

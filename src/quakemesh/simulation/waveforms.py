@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from quakemesh.seismology.ground_motion import GRAVITY_M_S2
 from quakemesh.seismology.types import FloatArray, SampleBlock
 from quakemesh.simulation.city import City
 from quakemesh.simulation.household import HOUR_S, build_household_packets
@@ -18,7 +19,6 @@ from quakemesh.simulation.random_streams import Stream, create_rng
 from quakemesh.simulation.wave_packet import WavePacket
 
 SAMPLE_RATE_HZ = 100.0
-GRAVITY_M_S2 = 9.80665
 FULL_SCALE_M_S2 = 2 * GRAVITY_M_S2
 
 _CHUNK_SAMPLE_COUNT = 200

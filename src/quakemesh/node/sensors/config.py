@@ -3,10 +3,11 @@
 from datetime import datetime
 from ipaddress import IPv4Address
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
+Host = Annotated[str, msgspec.Meta(min_length=1)]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 SampleRate = Annotated[float, msgspec.Meta(ge=10, le=2000)]
 SeedCode = Annotated[str, msgspec.Meta(pattern=r"^[A-Z0-9]{1,5}\Z")]
@@ -54,26 +55,27 @@ class RaspberryShakeConfig(_Sensor, frozen=True, tag="raspberry-shake"):
 class OpenEewConfig(_Sensor, frozen=True, tag="openeew"):
     """One OpenEEW device through an MQTT broker. `sample_rate_hz` applies to messages without `sr`."""
 
-    host: str
-    device_id: str
+    host: Host
+    device_id: Annotated[str, msgspec.Meta(pattern=r"^[^/+#]+\Z")]
     port: Port = 1883
     topic: Annotated[str, msgspec.Meta(min_length=1)] | None = None
     username: str | None = None
     password_file: Path | None = None
     use_tls: bool = False
     sample_rate_hz: SampleRate = 31.25
-    vertical_axis: Annotated[str, msgspec.Meta(pattern=r"^[xyz]\Z")] = "x"
+    vertical_axis: Literal["x", "y", "z"] = "x"
 
 
 class SeedLinkConfig(_Sensor, frozen=True, tag="seedlink"):
-    """One accelerometer on a SeedLink 3 server. `selector` is an optional location code and a channel."""
+    """One accelerometer on a SeedLink 3 server. Its channels are `channel_prefix` and an axis letter."""
 
-    host: str
+    host: Host
     network: SeedCode
     station: SeedCode
     counts_per_m_s2: Sensitivity
     port: Port = 18000
-    selector: Annotated[str, msgspec.Meta(pattern=r"^([A-Z0-9-]{2})?[A-Z]{2}\?\Z")] = "HN?"
+    location: Annotated[str, msgspec.Meta(pattern=r"^([A-Z0-9]{2})?\Z")] = ""
+    channel_prefix: Annotated[str, msgspec.Meta(pattern=r"^[A-Z][NGL]\Z")] = "HN"
 
 
 SensorConfig = StdinConfig | MiniseedConfig | RaspberryShakeConfig | OpenEewConfig | SeedLinkConfig

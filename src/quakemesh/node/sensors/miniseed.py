@@ -1,10 +1,12 @@
 """Recorded accelerometer channels from a miniSEED file."""
 
 import asyncio
+import importlib
 import io
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import Iterator
 from pathlib import Path
+from types import ModuleType
 from typing import Any
 
 import msgspec
@@ -12,17 +14,23 @@ import msgspec
 from quakemesh.errors import InputError
 from quakemesh.node.sensors.channels import ChannelAligner, get_axis_index
 from quakemesh.node.sensors.config import MiniseedConfig, Sensitivity
-from quakemesh.node.sensors.extras import require_extra
+from quakemesh.node.sensors.feed import BlockStream
 from quakemesh.seismology.types import SampleBlock
 
 _PLAYBACK_BLOCK_S = 0.05
 
 
+def import_obspy() -> ModuleType:
+    """Import the optional ObsPy package, which is too large to load on nodes that do not need it."""
+    try:
+        return importlib.import_module("obspy")
+    except ImportError as error:
+        raise InputError(f"miniSEED and SeedLink need ObsPy ({error}): install quakemesh[seismic]") from error
+
+
 def decode_traces(data: bytes) -> list[Any]:
     """Return the ObsPy traces of miniSEED `data` in order of time. Raises `ValueError` if it is malformed."""
-    require_extra("obspy", "seismic")
-    import obspy
-
+    obspy = import_obspy()
     try:
         return sorted(obspy.read(io.BytesIO(data), format="MSEED"), key=lambda trace: trace.stats.starttime)
     except Exception as error:  # ObsPy raises the base class for several kinds of malformed input.
@@ -81,7 +89,7 @@ def split_block(block: SampleBlock, sample_count: int) -> Iterator[SampleBlock]:
         )
 
 
-async def stream_miniseed(config: MiniseedConfig) -> AsyncIterator[SampleBlock]:
+async def stream_miniseed(config: MiniseedConfig) -> BlockStream:
     """Yield the recording without pacing, or in real time from `config.play_at`."""
     blocks = await asyncio.to_thread(
         read_miniseed_blocks, config.file, config.station, config.counts_per_m_s2, _PLAYBACK_BLOCK_S

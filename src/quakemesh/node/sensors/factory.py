@@ -1,0 +1,33 @@
+"""Opens the configured sensor."""
+
+from quakemesh.node.sensors.config import (
+    MiniseedConfig,
+    OpenEewConfig,
+    RaspberryShakeConfig,
+    SeedLinkConfig,
+    SensorConfig,
+    StdinConfig,
+)
+from quakemesh.node.sensors.feed import BlockStream
+from quakemesh.node.sensors.miniseed import stream_miniseed
+from quakemesh.node.sensors.raspberry_shake import stream_raspberry_shake
+from quakemesh.node.sensors.seedlink import stream_seedlink
+from quakemesh.node.sensors.stdin import stream_stdin
+
+
+def open_sensor(config: SensorConfig) -> BlockStream:
+    """Return the sensor's blocks. Network inputs reconnect and never end; a file or standard input ends."""
+    match config:
+        case StdinConfig():
+            return stream_stdin(config)
+        case MiniseedConfig():
+            return stream_miniseed(config)
+        case RaspberryShakeConfig():
+            return stream_raspberry_shake(config)
+        case SeedLinkConfig():
+            return stream_seedlink(config)
+        case OpenEewConfig():
+            # Imported here so that only nodes with this sensor load the MQTT client.
+            from quakemesh.node.sensors.openeew import stream_openeew
+
+            return stream_openeew(config)

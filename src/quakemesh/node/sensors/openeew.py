@@ -1,0 +1,101 @@
+"""An OpenEEW device through an MQTT broker.
+
+The samples are in the object `traces` (main firmware), in a list of such objects (Watson and AWS firmware),
+or at the top level (the public archive). They are in gal, and `device_t` is the time of the last one.
+"""
+
+import ssl
+import time
+from collections import deque
+from functools import partial
+
+import aiomqtt
+import msgspec
+
+from quakemesh.errors import InputError
+from quakemesh.node.sensors.channels import build_block
+from quakemesh.node.sensors.config import OpenEewConfig, SampleRate
+from quakemesh.node.sensors.feed import BlockStream, WarningLog, compute_start_time, stream_with_reconnect
+from quakemesh.seismology.types import SampleBlock
+
+_GAL_PER_M_S2 = 100.0
+_KEEPALIVE_S = 10
+_QUEUE_LENGTH_MAX = 256
+_RECENT_BLOCK_COUNT = 32
+
+
+class _Axes(msgspec.Struct):
+    x: list[float] = []
+    y: list[float] = []
+    z: list[float] = []
+
+
+class _Message(_Axes, kw_only=True):
+    device_id: str
+    device_t: int | float
+    sr: SampleRate | None = None
+    traces: _Axes | list[_Axes] | None = None
+
+
+class OpenEewDecoder:
+    def __init__(self, config: OpenEewConfig) -> None:
+        self._config = config
+        self._axis_names = "xyz".replace(config.vertical_axis, "") + config.vertical_axis
+        self._recent_counts: deque[list[list[float]]] = deque(maxlen=_RECENT_BLOCK_COUNT)
+
+    def decode_block(self, payload: bytes, received_time: float) -> SampleBlock | None:
+        """Return None for another device's or a repeated message. Raises `ValueError` for a malformed one."""
+        try:
+            message = msgspec.json.decode(payload, type=_Message)
+        except msgspec.DecodeError as error:
+            raise ValueError(str(error)) from error
+        if message.device_id != self._config.device_id:
+            return None
+        parts = message.traces if isinstance(message.traces, list) else [message.traces or message]
+        counts = [[value for part in parts for value in getattr(part, name)] for name in self._axis_names]
+        lengths = [len(axis) for axis in counts]
+        if not 0 < min(lengths) == max(lengths):
+            raise ValueError(f"axes {self._axis_names} have {lengths} samples")
+        if counts in self._recent_counts:
+            return None
+        self._recent_counts.append(counts)
+        sample_rate_hz = message.sr or self._config.sample_rate_hz
+        # A time in whole seconds is up to 1 s early; the time of receipt is late only by the network delay.
+        end_time = received_time if isinstance(message.device_t, int) else message.device_t
+        start_time = compute_start_time(end_time, lengths[0], sample_rate_hz)
+        return build_block(start_time, sample_rate_hz, counts, _GAL_PER_M_S2)
+
+
+def stream_openeew(config: OpenEewConfig) -> BlockStream:
+    try:
+        password = config.password_file.read_text("utf-8-sig").strip() if config.password_file else None
+    except (OSError, UnicodeDecodeError) as error:
+        raise InputError(f"cannot read password_file {config.password_file}: {error}") from error
+    source_name = f"OpenEEW device {config.device_id} at {config.host}:{config.port}"
+    connect = partial(_receive_blocks, config, password, WarningLog(source_name))
+    return stream_with_reconnect(source_name, connect, (aiomqtt.MqttError,))
+
+
+async def _receive_blocks(
+    config: OpenEewConfig, password: str | None, warning_log: WarningLog
+) -> BlockStream:
+    decoder = OpenEewDecoder(config)
+    async with aiomqtt.Client(
+        config.host,
+        config.port,
+        username=config.username,
+        password=password,
+        keepalive=_KEEPALIVE_S,
+        max_queued_incoming_messages=_QUEUE_LENGTH_MAX,
+        tls_context=ssl.create_default_context() if config.use_tls else None,
+    ) as client:
+        await client.subscribe(config.topic or f"traces/+/{config.device_id}")
+        async for message in client.messages:
+            try:
+                # A retained message is old, but would be dated by its receipt.
+                block = None if message.retain else decoder.decode_block(message.payload, time.time())
+            except ValueError as error:
+                warning_log.log_warning(f"ignored a malformed message: {error}")
+                continue
+            if block is not None:
+                yield block

@@ -1,0 +1,98 @@
+"""Samples as text lines on standard input, so that a short script can connect any sensor."""
+
+import asyncio
+import math
+import os
+import re
+import select
+import sys
+import time
+from collections.abc import Iterator
+
+from quakemesh.formats.timestamps import parse_time
+from quakemesh.node.sensors.channels import build_block
+from quakemesh.node.sensors.config import StdinConfig
+from quakemesh.node.sensors.feed import BlockStream, WarningLog, compute_start_time
+from quakemesh.seismology.types import SampleBlock
+
+LINE_LENGTH_MAX = 1024
+
+_READ_SIZE = 65536
+# Bounds how long the reading thread outlives a cancelled node.
+_POLL_TIMEOUT_S = 0.2
+_SEPARATOR = re.compile(r"\s*[,;]\s*|\s+")
+
+_Row = tuple[float | None, list[float]]
+
+
+class LineDecoder:
+    """Turns a byte stream into blocks. Lines without a time are dated backward from their receipt."""
+
+    def __init__(self, config: StdinConfig) -> None:
+        self._config = config
+        self._partial_line = b""
+        self._line_number = 0
+        self._warning_log = WarningLog("standard input")
+
+    def decode_blocks(self, data: bytes, received_time: float) -> Iterator[SampleBlock]:
+        sample_rate_hz = self._config.sample_rate_hz
+        rows = list(self._parse_rows(data))
+        runs: list[tuple[float, list[list[float]]]] = []
+        expected_time = math.inf
+        for index, (sample_time, counts) in enumerate(rows):
+            if sample_time is None:
+                sample_time = compute_start_time(received_time, len(rows) - index, sample_rate_hz)
+            if abs(sample_time - expected_time) > 0.5 / sample_rate_hz:
+                runs.append((sample_time, []))
+                expected_time = sample_time
+            runs[-1][1].append(counts)
+            expected_time += 1 / sample_rate_hz
+        for start_time, samples in runs:
+            axes = list(zip(*samples, strict=True))
+            yield build_block(start_time, sample_rate_hz, axes, self._config.counts_per_m_s2)
+
+    def _parse_rows(self, data: bytes) -> Iterator[_Row]:
+        *lines, partial_line = (self._partial_line + data).split(b"\n")
+        self._partial_line = partial_line[: LINE_LENGTH_MAX + 1]
+        for line in lines:
+            self._line_number += 1
+            try:
+                if line.strip():
+                    yield _parse_line(line)
+            except ValueError as error:
+                self._warning_log.log_warning(f"skipped line {self._line_number}: {error}")
+
+
+async def stream_stdin(config: StdinConfig) -> BlockStream:
+    """Yield blocks until the end of input. A thread reads, since an event loop cannot poll a regular file."""
+    decoder = LineDecoder(config)
+    data = None
+    while data != b"":
+        data = await asyncio.to_thread(_read_available, sys.stdin.fileno())
+        if data is not None:
+            # At the end of input, the newline completes an unterminated last line.
+            for block in decoder.decode_blocks(data or b"\n", time.time()):
+                yield block
+
+
+def _read_available(file_descriptor: int) -> bytes | None:
+    readable, _, _ = select.select([file_descriptor], [], [], _POLL_TIMEOUT_S)
+    return os.read(file_descriptor, _READ_SIZE) if readable else None
+
+
+def _parse_line(line: bytes) -> _Row:
+    if len(line) > LINE_LENGTH_MAX:
+        raise ValueError(f"longer than {LINE_LENGTH_MAX} bytes")
+    text = line.decode("utf-8-sig").strip()
+    if len({separator.strip() for separator in _SEPARATOR.findall(text)}) > 1:
+        raise ValueError(f"mixed separators or a decimal comma in {text!r}")
+    fields = _SEPARATOR.split(text)
+    if len(fields) not in (3, 4):
+        raise ValueError(f"expected [time] east north vertical, got {text!r}")
+    counts = [float(field) for field in fields[-3:]]
+    if len(fields) == 3:
+        return None, counts
+    sample_time = parse_time(fields[0]) if ":" in fields[0] else float(fields[0])
+    if not math.isfinite(sample_time):
+        raise ValueError(f"time {fields[0]!r} is not finite")
+    return sample_time, counts
