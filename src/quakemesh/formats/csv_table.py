@@ -7,6 +7,7 @@ extra columns, padding, empty rows and title rows above the header do not matter
 import csv
 import math
 import re
+import unicodedata
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import islice
@@ -17,6 +18,7 @@ from quakemesh.formats.timestamps import parse_time
 
 HEADER_ROW_NUMBER_MAX = 50
 
+_CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _SEPARATORS = ",;\t|"
 _FORMULA_PREFIXES = ("=", "+", "-", "@", "'")
 _GROUPED_NUMBER = re.compile(
@@ -55,6 +57,8 @@ class TableRow:
         text = self.get_optional_text(column)
         if not text:
             raise self.build_error(f"{column} is empty")
+        if _CONTROL_CHARACTER.search(text):
+            raise self.build_error(f"{column} {text!r} contains a control character")
         return text
 
     def get_float(self, column: str, minimum: float, maximum: float) -> float:
@@ -131,6 +135,11 @@ def escape_formulas(cells: Sequence[str | float]) -> list[str | float]:
     ]
 
 
+def _normalize_text(cell: str) -> str:
+    """Make IDs that look alike equal. Two spellings of one `site_id` would count as two sites of a quorum."""
+    return " ".join(unicodedata.normalize("NFC", cell).split())
+
+
 def _normalize_column_name(cell: str) -> str:
     return re.sub(r"[\W_]+", "_", cell.casefold()).strip("_")
 
@@ -161,7 +170,7 @@ def _read_rows(table: _Table, lines: Iterator[str]) -> Iterator[TableRow]:
     row_number = table.header_row_number
     try:
         for row_number, padded_cells in enumerate(reader, start=table.header_row_number + 1):
-            cells = [cell.strip() for cell in padded_cells]
+            cells = [_normalize_text(cell) for cell in padded_cells]
             row = TableRow(table, row_number, cells)
             if any(cells[table.column_count :]):
                 raise row.build_error(
