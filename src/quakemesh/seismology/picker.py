@@ -1,17 +1,14 @@
 """The node's trigger: three-axis samples in, onsets and amplitude updates out.
 
-1. The STA crosses the threshold: `TRIGGER_RATIO` times the LTA.
-2. `CONFIRMATION_S` later the crossing becomes a `Trigger`, unless spikes or a step explain it. If so, the
+1. The STA crosses the threshold: `TRIGGER_RATIO` times the LTA, and during shaking the `RetriggerThreshold`.
+2. `CONFIRMATION_S` later the crossing becomes a `Trigger`, unless spikes or steps explain it. If so, the
    test repeats until `GLITCH_TIMEOUT_S`, and then the glitch is removed from the filter and the averages.
-3. While the shaking lasts, the threshold is also `RETRIGGER_RATIO` times the largest STA of the last seconds.
-   A coda only decays and never reaches it; a stronger arrival does. There is no fixed blackout beyond
-   `HOLDOFF_S`.
+3. An `AmplitudeTracker` follows each trigger.
 
 All deadlines are sample counts, so the output does not depend on how the stream is divided into blocks.
 """
 
 import math
-from collections import deque
 from dataclasses import dataclass
 from itertools import islice
 
@@ -23,35 +20,29 @@ from quakemesh.seismology.picker_onset import (
     measure_frequency_hz,
     measure_peak,
 )
+from quakemesh.seismology.picker_rearm import RetriggerThreshold
 from quakemesh.seismology.sta_lta import StaLta
 from quakemesh.seismology.types import AmplitudeUpdate, SampleBlock, Trigger
 
 STA_S = 0.1
 LTA_S = 10.0
 TRIGGER_RATIO = 4.0
-RETRIGGER_RATIO = 4.0
 WARM_UP_S = 3.0
 CONFIRMATION_S = 0.03
 GLITCH_TIMEOUT_S = 0.3
-HOLDOFF_S = 1.25
 GAP_S_MAX = 0.25
 """A longer gap or clock step restarts the filter. Shaking that began inside it has no known onset."""
 
 NOISE_FLOOR_M_S2 = 5e-4
-"""A quieter sensor is treated as having this RMS noise, so that it ignores motion far below any felt quake."""
+"""A quieter sensor is treated as having this RMS noise, so that it ignores motion far below a felt quake."""
 
 # A shorter STA would fluctuate up to the threshold on sensor noise at low sample rates.
 _STA_LENGTH_MIN = 8
 _CONFIRMATION_LENGTH_MIN = 2
+_RETEST_INTERVAL_S = 0.01
 _DEGLITCHED_RATIO = 2.5
 _ONSET_SEARCH_S = 1.0
 _FULL_QUALITY_RATIO = 100.0
-# The retrigger level is the largest STA of the last 12 intervals except the latest 2, which may hold
-# the beginning of an emergent arrival.
-_INTERVAL_S = 0.25
-_INTERVAL_COUNT = 12
-_EXCLUDED_INTERVAL_COUNT = 2
-_SHAKING_S_MAX = 120.0
 _SAMPLE_RATE_TOLERANCE = 0.05
 
 
@@ -63,17 +54,6 @@ class _Crossing:
     due_count: int
     background_energy: float
     previous_lta: float
-
-
-@dataclass
-class _Shaking:
-    """The period after a trigger or a gap. It ends once the STA has stayed under `quiet_sta`."""
-
-    start_count: int
-    due_count: int
-    quiet_sta: float
-    sta_peaks: deque[float]
-    retrigger_level: float = math.inf
 
 
 class Picker:
@@ -99,9 +79,9 @@ class _StreamPicker:
         self._confirmation_length = max(self._count_samples(CONFIRMATION_S), _CONFIRMATION_LENGTH_MIN)
         history_length = self._count_samples(_ONSET_SEARCH_S) + 3 * self._sta_length
         self._sta_lta = StaLta(sample_rate_hz, self._sta_length, self._count_samples(LTA_S), history_length)
+        self._retrigger = RetriggerThreshold(self._sta_lta, sample_rate_hz)
         self._latest_time = start_time
         self._crossing: _Crossing | None = None
-        self._shaking: _Shaking | None = None
         self._trackers: list[AmplitudeTracker] = []
 
     def process_block(self, block: SampleBlock) -> list[Trigger | AmplitudeUpdate]:
@@ -111,14 +91,11 @@ class _StreamPicker:
         index, block_length = 0, len(block.vertical)
         while index < block_length:
             sample_time = block.start_time + index / block.sample_rate_hz
-            if abs(sample_time - self._latest_time) > GAP_S_MAX + 1 / block.sample_rate_hz:
+            if abs(sample_time - self._latest_time) > GAP_S_MAX + 0.5 / block.sample_rate_hz:
                 self._handle_gap()
             previous_count = sta_lta.sample_count
-            run_length = block_length - index
-            for timer in (self._crossing, self._shaking, *self._trackers):
-                if timer is not None:
-                    run_length = min(run_length, timer.due_count - previous_count)
-            index += sta_lta.consume_samples(islice(samples, run_length), TRIGGER_RATIO, self._get_sta_min())
+            run = islice(samples, self._get_due_count() - previous_count)
+            index += sta_lta.consume_samples(run, TRIGGER_RATIO, self._get_sta_min())
             if accepted_count := sta_lta.sample_count - previous_count:
                 self._latest_time = sample_time + (accepted_count - 1) / block.sample_rate_hz
                 self._advance_state(outputs)
@@ -127,11 +104,19 @@ class _StreamPicker:
     def _count_samples(self, duration_s: float) -> int:
         return max(1, round(duration_s * self.sample_rate_hz))
 
+    def _get_due_count(self) -> int:
+        due_count = self._retrigger.due_count
+        for tracker in self._trackers:
+            due_count = min(due_count, tracker.due_count)
+        return due_count if self._crossing is None else min(due_count, self._crossing.due_count)
+
     def _get_sta_min(self) -> float:
         if self._crossing is not None:
             return math.inf
-        retrigger_sta = 0.0 if self._shaking is None else RETRIGGER_RATIO * self._shaking.retrigger_level
-        return max(retrigger_sta, TRIGGER_RATIO * NOISE_FLOOR_M_S2**2)
+        return max(self._retrigger.sta_min, TRIGGER_RATIO * NOISE_FLOOR_M_S2**2)
+
+    def _get_background_energy(self, lta: float) -> float:
+        return max(lta, self._retrigger.shaking_energy, NOISE_FLOOR_M_S2**2)
 
     def _advance_state(self, outputs: list[Trigger | AmplitudeUpdate]) -> None:
         """Handle the crossing and the deadlines that fall on the latest sample."""
@@ -140,32 +125,34 @@ class _StreamPicker:
             for tracker in self._trackers:
                 if tracker.due_count == sample_count and (update := tracker.measure_update()):
                     outputs.append(update)
-            self._trackers = [tracker for tracker in self._trackers if not tracker.is_finished]
+            is_shaking = self._retrigger.is_shaking
+            self._trackers = [tracker for tracker in self._trackers if is_shaking and not tracker.is_finished]
         if self._sta_lta.is_above_threshold:
             self._handle_crossing()
         elif self._crossing is not None and self._crossing.due_count == sample_count:
             outputs += self._confirm_crossing(self._crossing)
-        if self._shaking is not None and self._shaking.due_count == sample_count:
-            self._update_shaking(self._shaking)
+        if self._retrigger.due_count == sample_count:
+            if self._crossing is None:
+                self._retrigger.close_interval()
+            else:
+                # The STA may hold a glitch, which must not raise the retrigger threshold.
+                self._retrigger.skip_interval()
 
     def _handle_gap(self) -> None:
         if self._crossing is not None:
             self._remove_glitch(self._crossing)
         self._sta_lta.restart_filter()
         self._trackers = []
-        self._start_shaking(self._sta_lta.lta)
+        self._retrigger.start_holdoff(TRIGGER_RATIO * self._get_background_energy(self._sta_lta.lta))
 
     def _handle_crossing(self) -> None:
-        sta_lta = self._sta_lta
-        previous_lta = sta_lta.previous_lta
-        if sta_lta.sample_count < self._count_samples(WARM_UP_S):
-            self._start_shaking(previous_lta)
-            return
-        # The peaks of an STA are about twice its mean.
-        shaking_energy = 0.0 if self._shaking is None else self._shaking.retrigger_level / 2
-        background_energy = max(previous_lta, shaking_energy, NOISE_FLOOR_M_S2**2)
-        due_count = sta_lta.sample_count + self._confirmation_length
-        self._crossing = _Crossing(sta_lta.sample_count, due_count, background_energy, previous_lta)
+        sample_count, previous_lta = self._sta_lta.sample_count, self._sta_lta.previous_lta
+        background_energy = self._get_background_energy(previous_lta)
+        if sample_count < self._count_samples(WARM_UP_S):
+            self._retrigger.start_holdoff(TRIGGER_RATIO * background_energy)
+        else:
+            due_count = sample_count + self._confirmation_length
+            self._crossing = _Crossing(sample_count, due_count, background_energy, previous_lta)
 
     def _confirm_crossing(self, crossing: _Crossing) -> list[Trigger]:
         elapsed_count = self._sta_lta.sample_count - crossing.sample_count
@@ -176,7 +163,7 @@ class _StreamPicker:
         if elapsed_count >= self._count_samples(GLITCH_TIMEOUT_S):
             self._remove_glitch(crossing)
         else:
-            crossing.due_count += max(1, self._confirmation_length // 2)
+            crossing.due_count += self._count_samples(_RETEST_INTERVAL_S)
         return []
 
     def _remove_glitch(self, crossing: _Crossing) -> None:
@@ -192,38 +179,14 @@ class _StreamPicker:
         # Rounding removes the floating-point error, which depends on the block boundaries.
         arrival_time = round(self._latest_time - (len(signal) - 1) / self.sample_rate_hz, 4)
         if is_mostly_vertical(signal):
-            # A new P wave: its amplitude must not be attributed to a foreshock. An S wave belongs to its P.
-            self._trackers = []
+            # A P wave in decaying shaking is a new source, whose amplitude is not that of the earlier picks.
+            # An S wave, or a rupture that is still growing, belongs to them.
+            self._trackers = [tracker for tracker in self._trackers if not tracker.is_decaying]
         onset_count = sta_lta.sample_count - len(signal)
         self._trackers.append(AmplitudeTracker(sta_lta, self.sample_rate_hz, arrival_time, onset_count))
         self._crossing = None
-        self._start_shaking(crossing.background_energy)
+        self._retrigger.start_holdoff(TRIGGER_RATIO * crossing.background_energy)
         ratio = min(max(sta_lta.sta / crossing.background_energy, TRIGGER_RATIO), _FULL_QUALITY_RATIO)
         quality = math.log(ratio, _FULL_QUALITY_RATIO)
         frequency_hz = measure_frequency_hz(signal, self.sample_rate_hz)
         return Trigger(arrival_time, measure_peak(signal), quality, frequency_hz)
-
-    def _start_shaking(self, background_energy: float) -> None:
-        sample_count = self._sta_lta.sample_count
-        quiet_sta = TRIGGER_RATIO * background_energy if self._shaking is None else self._shaking.quiet_sta
-        due_count = sample_count + self._count_samples(_INTERVAL_S)
-        self._shaking = _Shaking(sample_count, due_count, quiet_sta, deque(maxlen=_INTERVAL_COUNT))
-        self._sta_lta.sta_peak = self._sta_lta.sta
-
-    def _update_shaking(self, shaking: _Shaking) -> None:
-        sta_lta = self._sta_lta
-        shaking.due_count += self._count_samples(_INTERVAL_S)
-        if self._crossing is not None:
-            return
-        shaking.sta_peaks.append(sta_lta.sta_peak)
-        sta_lta.sta_peak = 0.0
-        if len(shaking.sta_peaks) * _INTERVAL_S < HOLDOFF_S:
-            return
-        shaking.retrigger_level = max(list(shaking.sta_peaks)[:-_EXCLUDED_INTERVAL_COUNT])
-        # An unconstrained LTA would remember strong shaking for minutes and hide the aftershocks.
-        sta_lta.lta = min(sta_lta.lta, shaking.retrigger_level)
-        is_expired = sta_lta.sample_count - shaking.start_count > self._count_samples(_SHAKING_S_MAX)
-        is_quiet = len(shaking.sta_peaks) == _INTERVAL_COUNT and max(shaking.sta_peaks) < shaking.quiet_sta
-        if is_expired or is_quiet:
-            self._shaking = None
-            self._trackers = []

@@ -2,7 +2,7 @@
 
 import math
 
-from quakemesh.seismology.picker_onset import measure_frequency_hz
+from quakemesh.seismology.picker_onset import measure_frequency_hz, measure_peak
 from quakemesh.seismology.sta_lta import StaLta
 from quakemesh.seismology.types import AmplitudeUpdate
 
@@ -14,6 +14,7 @@ LATE_UPDATE_GROWTH = 1.5
 
 TRACKING_DURATION_S = 25
 
+_DECAY_RATIO = 0.7
 _CHECK_DURATIONS_S = (*UPDATE_DURATIONS_S, *range(int(UPDATE_DURATIONS_S[-1]) + 1, TRACKING_DURATION_S + 1))
 
 
@@ -26,25 +27,32 @@ class AmplitudeTracker:
         self._sample_rate_hz = sample_rate_hz
         self._arrival_time = arrival_time
         self._onset_count = onset_count
-        self._amplitudes: list[float] = []
+        self._measured_count = 0
+        self._interval_peaks: list[float] = []
         self._reported_peak = 0.0
         self._durations_s = iter(_CHECK_DURATIONS_S)
         self._duration_s = 0.0
         self.due_count = 0
+        self.is_decaying = False
         self.is_finished = False
         self._schedule_check()
 
     def measure_update(self) -> AmplitudeUpdate | None:
-        new_count = self.due_count - self._onset_count - len(self._amplitudes)
-        samples = self._sta_lta.get_filtered(new_count)
-        self._amplitudes += [max(abs(east), abs(north), abs(vertical)) for east, north, vertical in samples]
-        self._amplitudes += [0.0] * (new_count - len(samples))
-        peak, duration_s = max(self._amplitudes), self._duration_s
+        duration_s, sample_count = self._duration_s, self.due_count - self._onset_count
+        samples = self._sta_lta.get_filtered(sample_count - self._measured_count)
+        self._measured_count = sample_count
+        self._interval_peaks.append(measure_peak(samples))
+        peak = max(self._interval_peaks)
+        self.is_decaying = self._interval_peaks[-1] < _DECAY_RATIO * peak
         self._schedule_check()
-        if duration_s > UPDATE_DURATIONS_S[-1] and peak < LATE_UPDATE_GROWTH * self._reported_peak:
+        if duration_s <= UPDATE_DURATIONS_S[-1]:
+            recent_peak = measure_peak(samples[-math.ceil(sample_count / 3) :])
+        elif peak >= LATE_UPDATE_GROWTH * self._reported_peak:
+            # The peak grew in the latest second, which lies within the last third.
+            recent_peak = peak
+        else:
             return None
         self._reported_peak = peak
-        recent_peak = max(self._amplitudes[len(self._amplitudes) * 2 // 3 :])
         frequency_hz = measure_frequency_hz(samples, self._sample_rate_hz)
         return AmplitudeUpdate(self._arrival_time, duration_s, peak, recent_peak, frequency_hz)
 

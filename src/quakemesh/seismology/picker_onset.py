@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from itertools import accumulate, chain
+from itertools import accumulate, chain, pairwise
 from statistics import fmean, median
 
 from quakemesh.seismology.sta_lta import Vector, compute_energy
@@ -10,6 +10,7 @@ from quakemesh.seismology.sta_lta import Vector, compute_energy
 # A median of this many samples ignores one spike.
 _SEGMENT_LENGTH_MIN = 3
 _SPIKE_COUNT_MAX = 2
+_ISOLATED_JUMP_RATIO = 3.0
 
 
 def measure_peak(samples: Sequence[Vector]) -> float:
@@ -18,16 +19,17 @@ def measure_peak(samples: Sequence[Vector]) -> float:
 
 
 def measure_deglitched_energy(raw_samples: Sequence[Vector], recent_count: int) -> float:
-    """Return the mean energy of the last `recent_count` samples that one step and two spikes cannot explain.
+    """Return the mean energy of the last `recent_count` samples that steps and two spikes cannot explain.
 
     Ground motion oscillates, so most of its energy remains. An electrical glitch or a sudden tilt leaves
     only the background noise. The samples are unfiltered, since a high-pass spreads a glitch over time.
     """
     if len(raw_samples) < 2 * _SEGMENT_LENGTH_MIN:
         return 0.0
-    step_index = _find_step_index(raw_samples)
+    step_indexes = _find_isolated_jumps(raw_samples) or [_find_step_index(raw_samples)]
     energies = []
-    for segment in (raw_samples[:step_index], raw_samples[step_index:]):
+    for start, stop in pairwise([0, *step_indexes, len(raw_samples)]):
+        segment = raw_samples[start:stop]
         level = [median(axis) for axis in zip(*segment, strict=True)]
         energies += [math.dist(sample, level) ** 2 for sample in segment]
     return fmean(sorted(energies[-recent_count:])[:-_SPIKE_COUNT_MAX])
@@ -70,8 +72,18 @@ def is_mostly_vertical(samples: Sequence[Vector]) -> bool:
     return 3 * sum(vertical**2 for _, _, vertical in samples) > sum(map(compute_energy, samples))
 
 
+def _find_isolated_jumps(samples: Sequence[Vector]) -> list[int]:
+    """Return each index whose change from the previous sample far exceeds the two changes on either side."""
+    jumps = [0.0, 0.0, *map(math.dist, samples, samples[1:]), 0.0, 0.0]
+    return [
+        index - 1
+        for index in range(2, len(jumps) - 2)
+        if jumps[index] > _ISOLATED_JUMP_RATIO * max(jumps[index - 2 : index] + jumps[index + 1 : index + 3])
+    ]
+
+
 def _find_step_index(samples: Sequence[Vector]) -> int:
-    """Return the least-squares split of `samples` into two constant levels."""
+    """Return the least-squares split of `samples` into two levels, which finds a step near the noise."""
     count = len(samples)
     sums = list(zip(*map(accumulate, zip(*samples, strict=True)), strict=True))
     east_mean, north_mean, vertical_mean = (total / count for total in sums[-1])
