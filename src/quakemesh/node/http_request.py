@@ -16,7 +16,9 @@ _REASON_BYTES_MAX = 300
 _ResultT = TypeVar("_ResultT")
 
 
-def send_request(url: str, body: bytes | None = None, response_bytes_max: int = 4096) -> bytes:
+def send_request(
+    url: str, body: bytes | None = None, response_bytes_max: int = 4096, *, token: str | None = None
+) -> bytes:
     """POST `body`, or GET without one, and return the response body cut to `response_bytes_max`.
 
     Raises OSError. An HTTPError's `reason` is the server's plain-text explanation, if it gave one. Like
@@ -25,6 +27,8 @@ def send_request(url: str, body: bytes | None = None, response_bytes_max: int = 
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
         request = urllib.request.Request(url, body, {"Content-Type": "application/octet-stream"})
+        if token is not None:
+            request.add_unredirected_header("Authorization", f"Bearer {token}")
         with opener.open(request, timeout=_TIMEOUT_S) as response:
             return bytes(response.read(response_bytes_max))
     except urllib.error.HTTPError as error:
