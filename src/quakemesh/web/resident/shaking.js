@@ -1,0 +1,30 @@
+const EARTH_RADIUS_KM = 6371;
+const AREA_SIZE_DEGREES = 0.05;
+
+export function computeDistanceKm(a, b) {
+  const toRadians = (degrees) => (degrees * Math.PI) / 180;
+  const haversine = (degrees) => Math.sin(toRadians(degrees) / 2) ** 2;
+  const scale = Math.cos(toRadians(a.latitude)) * Math.cos(toRadians(b.latitude));
+  const sum = haversine(b.latitude - a.latitude) + scale * haversine(b.longitude - a.longitude);
+  return 2 * EARTH_RADIUS_KM * Math.asin(Math.sqrt(Math.min(sum, 1)));
+}
+
+/** Return the latitude and longitude of the grid cell of `position`: all that ever leaves the device. */
+export function roundToArea(position) {
+  const roundDegrees = (degrees) => Math.round(degrees / AREA_SIZE_DEGREES) * AREA_SIZE_DEGREES;
+  return [position.latitude, position.longitude].map((degrees) => Number(roundDegrees(degrees).toFixed(2)));
+}
+
+/** Interpolate the alert's profile at `position`. Without a position, assume the worst: the epicenter. */
+export function predictShaking(alert, position) {
+  const distanceKm = position ? computeDistanceKm(alert, position) : 0;
+  const rows = alert.profile;
+  const farIndex = rows.findIndex(([rowDistanceKm]) => rowDistanceKm > distanceKm);
+  if (farIndex < 0) return { distanceKm, arrivalTime: Infinity, intensity: 1, upperIntensity: 1 };
+  const [near, far] = [rows[farIndex - 1], rows[farIndex]];
+  const fraction = (distanceKm - near[0]) / (far[0] - near[0]);
+  const [, travelTimeS, intensity, upperIntensity] = near.map(
+    (value, column) => value + fraction * (far[column] - value),
+  );
+  return { distanceKm, arrivalTime: alert.origin_time + travelTimeS, intensity, upperIntensity };
+}
