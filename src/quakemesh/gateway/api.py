@@ -10,7 +10,8 @@ from quakemesh.protocol.picks import SafeInteger
 ALERTS_PATH = "/v1/alerts"
 KEYS_PATH = "/v1/keys"
 EPOCHS_PATH = "/v1/epochs"
-NETWORK_KEY_HEADER = "Quakemesh-Network-Key"
+PUSH_PATH = "/v1/push"
+ORDERS_PATH = "/v1/orders"
 
 HEARTBEAT_INTERVAL_S = 15.0
 EPOCH_PAGE_SIZE = 1000
@@ -24,6 +25,8 @@ class Heartbeat(msgspec.Struct, frozen=True):
 
     time: float
     can_warn: bool
+    network_key: str
+    """Hexadecimal. Empty until a chained gateway has reached its upstream."""
     roster_version: SafeInteger
     epoch_number: SafeInteger
 
@@ -42,4 +45,5 @@ class Area(NamedTuple):
 
     @property
     def center(self) -> tuple[float, float]:
-        return self.latitude_index * AREA_SIZE_DEGREES, self.longitude_index * AREA_SIZE_DEGREES
+        latitude, longitude = (round(index * AREA_SIZE_DEGREES, 2) for index in self)
+        return latitude, longitude

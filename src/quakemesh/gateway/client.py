@@ -2,11 +2,13 @@
 
 import asyncio
 import base64
+import contextlib
 import logging
 import random
 import ssl
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Sequence
+from collections import deque
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -32,6 +34,7 @@ _CONNECT_TIMEOUT_S = 10.0
 _CLOCK_OFFSET_S_MAX = 5.0
 _DOWNLOAD_BYTES_MAX = 64 * 1024 * 1024
 _QUEUE_SIZE = 1024
+_UNVERIFIED_COUNT_MAX = 16
 _GATEWAY_ERRORS = (aiohttp.ClientError, HttpProcessingError, OSError, ValueError, msgspec.DecodeError)
 
 
@@ -40,7 +43,7 @@ class ReceivedAlert:
     """`record` is the public JSON object, built from the verified `certificate`.
 
     `warning_id` is equal for all versions and event IDs of one quake: sound at most once for each. If
-    `is_live` is False, the alert has expired and only updates a warning that was yielded earlier.
+    `is_live` is False, the alert is expired, merged or cancelled, and only updates an earlier warning.
     """
 
     record: dict[str, Any]
@@ -72,7 +75,7 @@ async def subscribe(
         while True:
             delivery, received_time = await subscription.receive_delivery()
             record = build_delivery_record(delivery, trust.get_node_id)
-            is_live = time.time() <= delivery.certificate.alert.expiry_time
+            is_live = delivery.certificate.alert.is_live(time.time())
             yield ReceivedAlert(record, received_time, delivery.warning_id, is_live, delivery.certificate)
 
 
@@ -99,6 +102,8 @@ class Subscription:
         self._filter = DeliveryFilter()
         self._queue: asyncio.Queue[tuple[Certificate, float] | Exception] = asyncio.Queue(_QUEUE_SIZE)
         self._heartbeats: dict[str, api.Heartbeat] = {}
+        self._has_heartbeat = {url: asyncio.Event() for url in urls}
+        self._unverified: deque[Certificate] = deque(maxlen=_UNVERIFIED_COUNT_MAX)
         self._foreign_urls: set[str] = set()
 
     @property
@@ -114,7 +119,11 @@ class Subscription:
             ),
             raise_for_status=True,
         )
-        self._tasks = [asyncio.create_task(self._run_gateway_task(url)) for url in self._base_urls]
+        self._tasks = [
+            asyncio.create_task(self._forward_exception(job, url))
+            for url in self._base_urls
+            for job in (self._follow_gateway, self._refresh_keys)
+        ]
 
     async def __aexit__(self, *_exception_info: object) -> None:
         for task in self._tasks:
@@ -133,9 +142,9 @@ class Subscription:
             if (warning_id := self._filter.admit(certificate.alert, time.time())) is not None:
                 return Delivery(certificate, warning_id), received_time
 
-    async def _run_gateway_task(self, url: str) -> None:
+    async def _forward_exception(self, job: Callable[[str], Awaitable[None]], url: str) -> None:
         try:
-            await self._follow_gateway(url)
+            await job(url)
         except Exception as error:
             await self._queue.put(error)
 
@@ -170,51 +179,72 @@ class Subscription:
                 elif event_type in ("alert", "expired"):
                     certificate = msgspec.msgpack.decode(base64.b64decode(data), type=Certificate)
                     try:
-                        await self._verify_certificate(url, certificate)
+                        await self._accept_certificate(url, certificate)
                     except VerificationError as error:
-                        _logger.warning("%s: dropped an invalid alert: %s", url, error)
-                    else:
-                        await self._queue.put((certificate, time.time()))
+                        _logger.warning("%s: cannot verify an alert: %s", url, error)
+                        self._unverified.append(certificate)
 
     async def _handle_heartbeat(self, url: str, heartbeat: api.Heartbeat) -> None:
+        if not heartbeat.network_key:
+            return
+        self._trust.verify_network_key(bytes.fromhex(heartbeat.network_key))
         previous = self._heartbeats.get(url)
         if previous is None and abs(offset_s := time.time() - heartbeat.time) > _CLOCK_OFFSET_S_MAX:
             _logger.warning("%s: the local clock, which decides expiry, differs by %+.0f s", url, offset_s)
-        if heartbeat.roster_version > self._trust.roster_version:
-            body, offered_key = await self._download(url, api.KEYS_PATH)
-            self._trust.load_directory(body, bytes.fromhex(offered_key))
-        await self._load_epochs(url, heartbeat.epoch_number)
+        if self._trust.roster_version < 0:
+            await self._load_keys(url, heartbeat)
         self._heartbeats[url] = heartbeat
+        self._has_heartbeat[url].set()
         if previous is None or previous.can_warn != heartbeat.can_warn:
             _logger.info("%s: connected; the network %s warn", url, "can" if heartbeat.can_warn else "cannot")
         if previous is None:
             self._on_connected(url)
 
-    async def _verify_certificate(self, url: str, certificate: Certificate) -> None:
+    async def _refresh_keys(self, url: str) -> None:
+        """Follow roster and epoch changes beside the stream, so that a download never delays an alert."""
+        while await self._has_heartbeat[url].wait():
+            self._has_heartbeat[url].clear()
+            try:
+                if url in self._heartbeats:
+                    await self._load_keys(url, self._heartbeats[url])
+                # An alert can overtake the directory that holds its keys.
+                for certificate in list(self._unverified):
+                    with contextlib.suppress(ValueError):
+                        await self._accept_certificate(url, certificate)
+                        self._unverified.remove(certificate)
+            except _GATEWAY_ERRORS as error:
+                _logger.warning("%s: cannot refresh the keys: %s", url, error)
+
+    async def _accept_certificate(self, url: str, certificate: Certificate) -> None:
         try:
             self._trust.verify_certificate(certificate)
         except UnknownEpochError:
-            # The committee changed during the quake, and the alert overtook the heartbeat that says so.
             await self._load_epochs(url, certificate.epoch.number)
             self._trust.verify_certificate(certificate)
+        await self._queue.put((certificate, time.time()))
+
+    async def _load_keys(self, url: str, heartbeat: api.Heartbeat) -> None:
+        if heartbeat.roster_version > self._trust.roster_version:
+            body = await self._download(url, api.KEYS_PATH)
+            self._trust.load_directory(body, bytes.fromhex(heartbeat.network_key))
+        await self._load_epochs(url, heartbeat.epoch_number)
 
     async def _load_epochs(self, url: str, epoch_number: int) -> None:
         while self._trust.epoch_number < epoch_number:
             previous_number = self._trust.epoch_number
-            body, _ = await self._download(url, f"{api.EPOCHS_PATH}?after={previous_number}")
+            body = await self._download(url, f"{api.EPOCHS_PATH}?after={previous_number}")
             self._trust.add_epoch_changes(msgspec.msgpack.decode(body, type=list[EpochChange]))
             if self._trust.epoch_number == previous_number:
                 raise VerificationError(f"the gateway has no epoch change after epoch {previous_number}")
 
-    async def _download(self, url: str, path: str) -> tuple[bytes, str]:
-        """Return the response body and its network key header."""
+    async def _download(self, url: str, path: str) -> bytes:
         body = bytearray()
         async with self._session.get(self._base_urls[url] + path) as response:
             async for chunk in response.content.iter_any():
                 body += chunk
                 if len(body) > _DOWNLOAD_BYTES_MAX:
                     raise VerificationError(f"{path} exceeds {_DOWNLOAD_BYTES_MAX} bytes")
-            return bytes(body), response.headers.get(api.NETWORK_KEY_HEADER, "")
+        return bytes(body)
 
 
 async def read_events(stream: aiohttp.StreamReader) -> AsyncIterator[tuple[str, bytes]]:

@@ -1,14 +1,28 @@
 """The gateway's TOML file."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
+from quakemesh.gateway.texts import validate_language
 from quakemesh.node.alarm import DEFAULT_ALARM_INTENSITY, Intensity
 from quakemesh.node.endpoint import MeshConfig
 
-HttpUrl = Annotated[str, msgspec.Meta(pattern=r"\Ahttps?://[^\s/]\S*\Z")]
+HttpUrl = Annotated[
+    str, msgspec.Meta(pattern=r"\Ahttps?://([\w.-]+|\[[0-9a-f:]+\])(:[1-6]?\d{1,4})?(/\S*)?\Z")
+]
+Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+Latitude = Annotated[float, msgspec.Meta(ge=-90, le=90)]
+Longitude = Annotated[float, msgspec.Meta(ge=-180, le=180)]
+MqttTopic = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_-]+(/[A-Za-z0-9_-]+)*\Z")]
+
+_BROWSER_PUSH_SERVICES = (
+    "https://fcm.googleapis.com",
+    "https://push.services.mozilla.com",
+    "https://push.apple.com",
+    "https://notify.windows.com",
+)
 
 
 class Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -35,6 +49,66 @@ class PageConfig(Table, frozen=True):
     backup_urls: tuple[HttpUrl, ...] = ()
 
 
+class WebhookConfig(Table, frozen=True):
+    """`secret` is at least 24 bytes in base64, with an optional `whsec_` prefix."""
+
+    url: HttpUrl
+    secret: Annotated[
+        str, msgspec.Meta(pattern=r"\A(whsec_)?([A-Za-z0-9+/]{4}){8,}([A-Za-z0-9+/]{2,3}=*)?\Z")
+    ]
+    format: Literal["json", "cap"] = "json"
+
+
+class NtfyConfig(Table, frozen=True):
+    """`url` includes the topic, whose readers are near `latitude` and `longitude`."""
+
+    url: HttpUrl
+    latitude: Latitude
+    longitude: Longitude
+    alarm_intensity: Intensity = DEFAULT_ALARM_INTENSITY
+    language: str = "en"
+    token: str | None = None
+
+    def __post_init__(self) -> None:
+        validate_language(self.language)
+
+
+class MqttConfig(Table, frozen=True):
+    """`port` defaults to 1883, or 8883 with `tls`."""
+
+    host: str
+    latitude: Latitude
+    longitude: Longitude
+    alarm_intensity: Intensity = DEFAULT_ALARM_INTENSITY
+    port: Port | None = None
+    tls: bool = False
+    username: str | None = None
+    password: str | None = None
+    topic: MqttTopic = "quakemesh"
+    discovery_prefix: MqttTopic = "homeassistant"
+
+
+class PushConfig(Table, frozen=True):
+    """The gateway runs one sender process for each of `shard_indexes`, by default all of them.
+
+    An endpoint must be at one of `service_origins` or a subdomain of one.
+    """
+
+    key_file: Path
+    contact: Annotated[str, msgspec.Meta(pattern=r"\A(mailto:|https://)\S+\Z")]
+    catalog_url: HttpUrl
+    catalog_token: str
+    alarm_intensity: Intensity = DEFAULT_ALARM_INTENSITY
+    shard_count: Annotated[int, msgspec.Meta(ge=1, le=1024)] = 1
+    shard_indexes: tuple[int, ...] | None = None
+    refresh_interval_s: Annotated[float, msgspec.Meta(gt=0)] = 60.0
+    service_origins: tuple[HttpUrl, ...] = _BROWSER_PUSH_SERVICES
+
+    def __post_init__(self) -> None:
+        if not set(self.shard_indexes or ()) <= set(range(self.shard_count)):
+            raise ValueError(f"shard_indexes: expected values from 0 to {self.shard_count - 1}")
+
+
 class GatewayConfig(Table, frozen=True):
     """Exactly one of `mesh` and `upstream` is the source of alerts.
 
@@ -43,12 +117,18 @@ class GatewayConfig(Table, frozen=True):
 
     mesh: MeshConfig | None = None
     host: str = "127.0.0.1"
-    port: Annotated[int, msgspec.Meta(ge=1, le=65535)] = 8470
+    port: Port = 8470
     upstream: UpstreamConfig | None = None
+    catalog_url: HttpUrl | None = None
+    """With `mesh`, the catalog from which new rosters are downloaded."""
     tls: TlsConfig | None = None
     worker_count: Annotated[int, msgspec.Meta(ge=1, le=1024)] | None = None
     worker_connection_count_max: Annotated[int, msgspec.Meta(ge=1)] = 100_000
     page: PageConfig = PageConfig()
+    webhook: tuple[WebhookConfig, ...] = ()
+    ntfy: tuple[NtfyConfig, ...] = ()
+    mqtt: tuple[MqttConfig, ...] = ()
+    push: PushConfig | None = None
 
     def __post_init__(self) -> None:
         if (self.mesh is None) == (self.upstream is None):

@@ -63,6 +63,10 @@ class Fanout:
         self._heartbeat_queue: OrderedDict[_Batch, None] = OrderedDict()
         self._has_work = asyncio.Event()
 
+    @property
+    def has_work(self) -> bool:
+        return self._has_work.is_set()
+
     def add_subscriber(self, subscriber: Subscriber) -> bytes:
         """Return the frames that the caller must write to bring `subscriber` up to date."""
         batch = subscriber.batch = self._find_open_batch(subscriber.area, subscriber.stream_format)
@@ -109,7 +113,7 @@ class Fanout:
     async def run(self) -> None:
         while await self._has_work.wait():
             write_count = 0
-            while write_count < BATCH_SIZE and self._has_work.is_set():
+            while write_count < BATCH_SIZE and self.has_work:
                 write_count += self.write_next_batch()
             await asyncio.sleep(0)
 

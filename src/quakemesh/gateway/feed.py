@@ -1,18 +1,21 @@
 """The updates that flow from a gateway's source to its workers, and the state that they add up to."""
 
 import time
+from collections import deque
 from collections.abc import Callable
 
 import msgspec
 
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import EpochChange
+from quakemesh.protocol.orders import SignedOrder
 
 EVENT_COUNT_MAX = 32
 """A gateway keeps the newest version of this many events."""
 
 STATUS_INTERVAL_S = 1.0
 STATUS_TIMEOUT_S = 10.0
+_DELIVERY_COUNT_MAX = 1024
 
 
 class KeysUpdate(msgspec.Struct, frozen=True):
@@ -34,19 +37,25 @@ class StatusUpdate(msgspec.Struct, frozen=True):
 
 Update = KeysUpdate | EpochsUpdate | StatusUpdate | Delivery
 PublishUpdate = Callable[[Update], None]
+SubmitOrder = Callable[[SignedOrder], None]
+"""Operator orders are the only traffic in the other direction."""
 
 
 class FeedState:
     def __init__(self) -> None:
         self.keys: KeysUpdate | None = None
         self.epoch_changes: tuple[EpochChange, ...] = ()
-        self.deliveries: dict[str, Delivery] = {}
+        self.deliveries: deque[Delivery] = deque(maxlen=_DELIVERY_COUNT_MAX)
         self._can_warn_until = 0.0
 
     @property
     def can_warn(self) -> bool:
         """False also when the source has stalled, so that its workers do not look healthy."""
         return time.monotonic() < self._can_warn_until
+
+    @property
+    def network_key(self) -> str:
+        return self.keys.network_key.hex() if self.keys else ""
 
     @property
     def roster_version(self) -> int:
@@ -69,9 +78,7 @@ class FeedState:
             case StatusUpdate():
                 self._can_warn_until = time.monotonic() + STATUS_TIMEOUT_S if update.can_warn else 0.0
             case Delivery():
-                self.deliveries[update.certificate.alert.event_id] = update
-                if len(self.deliveries) > EVENT_COUNT_MAX:
-                    del self.deliveries[next(iter(self.deliveries))]
+                self.deliveries.append(update)
 
     def build_snapshot(self) -> list[Update]:
         """Return the updates that bring an empty `FeedState` to this state."""
@@ -80,5 +87,5 @@ class FeedState:
             *keys,
             EpochsUpdate(self.epoch_changes),
             StatusUpdate(self.can_warn),
-            *self.deliveries.values(),
+            *self.deliveries,
         ]

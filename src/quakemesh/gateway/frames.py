@@ -2,7 +2,7 @@
 
 import base64
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -17,6 +17,13 @@ from quakemesh.seismology.types import Solution
 GetNodeId = Callable[[int], str]
 
 _PROFILE_DISTANCES_KM = (0, 3, 6, 10, 15, 25, 40, 65, 100, 200, 400, 1000)
+
+
+class ProfileRow(NamedTuple):
+    distance_km: int
+    s_travel_time_s: float
+    intensity: float
+    upper_intensity: float
 
 
 def encode_heartbeat(heartbeat: Heartbeat) -> bytes:
@@ -50,7 +57,8 @@ class AlertFrames:
             case "signed":
                 return base64.b64encode(msgspec.msgpack.encode(self.delivery.certificate))
             case "compact":
-                return msgspec.json.encode(build_compact_record(self.delivery))
+                profile = build_shaking_profile(self.alert.solution)
+                return msgspec.json.encode(build_compact_record(self.delivery) | {"profile": profile})
             case "json":
                 return msgspec.json.encode(build_delivery_record(self.delivery, self._get_node_id))
 
@@ -63,7 +71,7 @@ def build_compact_record(delivery: Delivery) -> dict[str, Any]:
     """Return what a phone needs: no evidence or signatures, and Unix times."""
     alert = delivery.certificate.alert
     solution = alert.solution
-    related_ids = {delivery.warning_id, alert.merged_into or alert.event_id, *alert.linked_event_ids}
+    related_ids = alert.related_event_ids | {delivery.warning_id}
     return {
         "event_id": alert.event_id,
         "version": alert.version,
@@ -75,20 +83,19 @@ def build_compact_record(delivery: Delivery) -> dict[str, Any]:
         "latitude": round(solution.latitude, 3),
         "longitude": round(solution.longitude, 3),
         "magnitude": round(solution.magnitude, 1),
-        "profile": build_shaking_profile(solution),
     }
 
 
-def build_shaking_profile(solution: Solution) -> list[tuple[float, ...]]:
-    """Return rows of epicentral distance (km), S travel time (s), intensity and upper intensity.
+def build_shaking_profile(solution: Solution) -> list[ProfileRow]:
+    """Return the forecast at fixed epicentral distances.
 
-    A client interpolates them, so it needs no ground-motion model and keeps its exact position to itself.
+    A client interpolates it, so it needs no ground-motion model and keeps its exact position to itself.
     """
     source = msgspec.structs.replace(solution, origin_time=0.0, latitude=0.0, longitude=0.0)
-    rows: list[tuple[float, ...]] = []
+    rows = []
     for distance_km in _PROFILE_DISTANCES_KM:
         position = (distance_km / KM_PER_DEGREE, 0.0)
         shaking = predict_shaking(source, *position)
         values = (shaking.s_arrival_time, shaking.intensity, predict_upper_intensity(source, *position))
-        rows.append((distance_km, *(round(value, 1) for value in values)))
+        rows.append(ProfileRow(distance_km, *(round(value, 1) for value in values)))
     return rows

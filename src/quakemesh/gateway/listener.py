@@ -7,6 +7,7 @@ parser and a request object per subscriber (journal/gateway-fanout.md).
 import asyncio
 import re
 import socket
+import ssl
 import time
 from collections.abc import Callable
 from http import HTTPStatus
@@ -15,6 +16,7 @@ from urllib.parse import parse_qsl
 
 from quakemesh.gateway.api import ALERTS_PATH, Area, StreamFormat
 from quakemesh.gateway.fanout import Fanout, Subscriber
+from quakemesh.gateway.tls import TlsTransport
 
 REQUEST_HEAD_BYTES_MAX = 16 * 1024
 REQUEST_HEAD_TIMEOUT_S = 10.0
@@ -58,11 +60,13 @@ class Listener:
         encode_heartbeat: Callable[[], bytes],
         create_http_protocol: Callable[[], asyncio.Protocol],
         stream_count_max: int,
+        tls_context: ssl.SSLContext | None,
     ) -> None:
         self.fanout = fanout
         self.encode_heartbeat = encode_heartbeat
         self.create_http_protocol = create_http_protocol
         self.stream_count_max = stream_count_max
+        self.tls_context = tls_context
         self.streams: set[Connection] = set()
         self.request_deadlines: dict[Connection, float] = {}
 
@@ -90,6 +94,7 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self.transport.set_write_buffer_limits(high=1, low=0)
         listener = self._listener
         deadlines = listener.request_deadlines
         if len(listener.streams) + len(deadlines) >= listener.stream_count_max + REQUEST_RESERVE_COUNT:
@@ -98,6 +103,8 @@ class Connection(asyncio.Protocol):
             del deadlines[oldest]
             oldest.transport.abort()
         deadlines[self] = time.monotonic() + REQUEST_HEAD_TIMEOUT_S
+        if listener.tls_context is not None:
+            self.transport = TlsTransport(self.transport, listener.tls_context)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._listener.request_deadlines.pop(self, None)
@@ -121,17 +128,22 @@ class Connection(asyncio.Protocol):
             self._http_protocol.resume_writing()
 
     def data_received(self, data: bytes) -> None:
+        # A client sends nothing more after a stream request, or while it leaves a response unread.
+        if self._subscriber is not None or self.transport.get_write_buffer_size():
+            self.transport.abort()
+        elif isinstance(self.transport, TlsTransport):
+            data = self.transport.decrypt_data(data)
+        if not data or self.transport.is_closing():
+            return
         if self._http_protocol is not None:
             self._http_protocol.data_received(data)
-        elif self._subscriber is not None:
-            self.transport.abort()
-        elif not self.transport.is_closing():
-            self._head += data
-            if self._head.find(b"\r\n\r\n", 0, REQUEST_HEAD_BYTES_MAX) >= 0:
-                self._route_request()
-            elif len(self._head) >= REQUEST_HEAD_BYTES_MAX:
-                message = f"the request head exceeds {REQUEST_HEAD_BYTES_MAX} bytes"
-                self._reject_request(HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE, message)
+            return
+        self._head += data
+        if self._head.find(b"\r\n\r\n", 0, REQUEST_HEAD_BYTES_MAX) >= 0:
+            self._route_request()
+        elif len(self._head) >= REQUEST_HEAD_BYTES_MAX:
+            message = f"the request head exceeds {REQUEST_HEAD_BYTES_MAX} bytes"
+            self._reject_request(HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE, message)
 
     def _route_request(self) -> None:
         head, self._head = self._head, b""
@@ -157,7 +169,6 @@ class Connection(asyncio.Protocol):
         listener.streams.add(self)
         stream_socket = self.transport.get_extra_info("socket")
         stream_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
-        self.transport.set_write_buffer_limits(high=1, low=0)
         self._write(
             _STREAM_HEAD + listener.encode_heartbeat() + listener.fanout.add_subscriber(self._subscriber)
         )

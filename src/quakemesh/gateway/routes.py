@@ -1,18 +1,48 @@
 """The gateway's short requests. None of them returns a member's position or address."""
 
 import contextlib
+import time
+from collections import deque
 from collections.abc import Callable
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from quakemesh.gateway.api import EPOCH_PAGE_SIZE, EPOCHS_PATH, KEYS_PATH, NETWORK_KEY_HEADER
-from quakemesh.gateway.feed import FeedState
+from quakemesh.gateway import api
+from quakemesh.gateway.cap import add_cap_routes
+from quakemesh.gateway.config import GatewayConfig
+from quakemesh.gateway.feed import FeedState, KeysUpdate, SubmitOrder
+from quakemesh.gateway.page import add_page_routes
+from quakemesh.gateway.push.routes import add_push_routes
+from quakemesh.protocol.orders import SignedOrder, verify_order
 
-_REQUEST_BODY_BYTES_MAX = 8 * 1024
+_REQUEST_BODY_BYTES_MAX = 4096
 _CHUNK_BYTES = 64 * 1024
+_RECENT_ORDER_COUNT = 64
 _MSGPACK_TYPE = "application/vnd.msgpack"
+
+
+def build_application(
+    config: GatewayConfig, state: FeedState, count_streams: Callable[[], int], submit_order: SubmitOrder
+) -> web.Application:
+    handlers = _Handlers(state, count_streams, submit_order if config.mesh else None)
+    application = web.Application(
+        middlewares=[_close_after_response], client_max_size=_REQUEST_BODY_BYTES_MAX
+    )
+    application.add_routes(
+        [
+            web.get("/health", handlers.get_health),
+            web.get(api.KEYS_PATH, handlers.get_keys, allow_head=False),
+            web.get(api.EPOCHS_PATH, handlers.get_epochs),
+            web.post(api.ORDERS_PATH, handlers.post_order),
+        ]
+    )
+    add_cap_routes(application, state)
+    add_page_routes(application, config)
+    if config.push is not None:
+        add_push_routes(application, config.push)
+    return application
 
 
 @web.middleware
@@ -26,22 +56,29 @@ async def _close_after_response(request: web.Request, handler: Handler) -> web.S
     return response
 
 
-def build_application(state: FeedState, count_streams: Callable[[], int]) -> web.Application:
-    async def get_health(_request: web.Request) -> web.Response:
+class _Handlers:
+    def __init__(
+        self, state: FeedState, count_streams: Callable[[], int], submit_order: SubmitOrder | None
+    ) -> None:
+        self._state = state
+        self._count_streams = count_streams
+        self._submit_order = submit_order
+        self._recent_orders: deque[SignedOrder] = deque(maxlen=_RECENT_ORDER_COUNT)
+
+    async def get_health(self, _request: web.Request) -> web.Response:
         return web.json_response(
             {
-                "can_warn": state.can_warn,
-                "roster_version": state.roster_version,
-                "epoch_number": state.epoch_number,
-                "worker_subscriber_count": count_streams(),
+                "can_warn": self._state.can_warn,
+                "network_key": self._state.network_key,
+                "roster_version": self._state.roster_version,
+                "epoch_number": self._state.epoch_number,
+                "worker_subscriber_count": self._count_streams(),
             }
         )
 
-    async def get_keys(request: web.Request) -> web.StreamResponse:
-        keys = state.keys
-        if keys is None:
-            raise web.HTTPServiceUnavailable(text="the gateway has no key directory yet")
-        response = web.StreamResponse(headers={NETWORK_KEY_HEADER: keys.network_key.hex()})
+    async def get_keys(self, request: web.Request) -> web.StreamResponse:
+        keys = self._require_keys()
+        response = web.StreamResponse()
         response.content_type = _MSGPACK_TYPE
         response.content_length = len(keys.signed_directory)
         response.force_close()
@@ -52,24 +89,31 @@ def build_application(state: FeedState, count_streams: Callable[[], int]) -> web
                 await response.write(keys.signed_directory[offset : offset + _CHUNK_BYTES])
         return response
 
-    async def get_epochs(request: web.Request) -> web.Response:
+    async def get_epochs(self, request: web.Request) -> web.Response:
         try:
             after = int(request.query.get("after", "0"))
         except ValueError:
             raise web.HTTPBadRequest(text="after: expected an epoch number") from None
-        changes = [change for change in state.epoch_changes if change.successor.number > after]
-        return web.Response(
-            body=msgspec.msgpack.encode(changes[:EPOCH_PAGE_SIZE]), content_type=_MSGPACK_TYPE
-        )
+        changes = [change for change in self._state.epoch_changes if change.successor.number > after]
+        body = msgspec.msgpack.encode(changes[: api.EPOCH_PAGE_SIZE])
+        return web.Response(body=body, content_type=_MSGPACK_TYPE)
 
-    application = web.Application(
-        middlewares=[_close_after_response], client_max_size=_REQUEST_BODY_BYTES_MAX
-    )
-    application.add_routes(
-        [
-            web.get("/health", get_health),
-            web.get(KEYS_PATH, get_keys, allow_head=False),
-            web.get(EPOCHS_PATH, get_epochs),
-        ]
-    )
-    return application
+    async def post_order(self, request: web.Request) -> web.Response:
+        """The order's signature is the authentication."""
+        if self._submit_order is None:
+            raise web.HTTPConflict(text="this gateway is not a mesh member; send the order to its upstream")
+        try:
+            order = msgspec.msgpack.decode(await request.read(), type=SignedOrder)
+            verify_order(self._require_keys().network_key, order, time.time())
+        except (msgspec.DecodeError, ValueError) as error:
+            raise web.HTTPBadRequest(text=f"invalid order: {error}") from error
+        # Anyone can repeat an order while it is valid. Repeats must not load the committee.
+        if order not in self._recent_orders:
+            self._recent_orders.append(order)
+            self._submit_order(order)
+        return web.Response(status=web.HTTPAccepted.status_code)
+
+    def _require_keys(self) -> KeysUpdate:
+        if self._state.keys is None:
+            raise web.HTTPServiceUnavailable(text="the gateway has no key directory yet")
+        return self._state.keys

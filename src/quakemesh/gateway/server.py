@@ -5,20 +5,24 @@ import contextlib
 import functools
 import logging
 import socket
-from collections.abc import Callable, Coroutine, Iterator
-from typing import Any
+from collections.abc import Iterator
 
 from quakemesh.errors import InputError
 from quakemesh.gateway.config import GatewayConfig
-from quakemesh.gateway.feed import PublishUpdate
-from quakemesh.gateway.sources import follow_mesh, follow_upstream
-from quakemesh.gateway.worker import LISTEN_BACKLOG, Worker, load_tls_context
-from quakemesh.gateway.worker_pool import WorkerPool
+from quakemesh.gateway.feed import Update
+from quakemesh.gateway.outputs.mqtt import MqttOutput
+from quakemesh.gateway.outputs.ntfy import NtfyOutput
+from quakemesh.gateway.outputs.output import Output
+from quakemesh.gateway.outputs.webhook import WebhookOutput
+from quakemesh.gateway.push.vapid import VapidSigner
+from quakemesh.gateway.sources import MeshSource, Source, UpstreamSource
+from quakemesh.gateway.tls import load_tls_context
+from quakemesh.gateway.worker import LISTEN_BACKLOG, Worker
+from quakemesh.gateway.worker_pool import PushJob, StreamJob, WorkerPool
 from quakemesh.node.environment import Environment
 
 _logger = logging.getLogger(__name__)
 
-Source = Callable[[PublishUpdate], Coroutine[Any, Any, None]]
 
 _DEFAULT_ENVIRONMENT = Environment()
 
@@ -26,11 +30,9 @@ _DEFAULT_ENVIRONMENT = Environment()
 async def run_gateway(config: GatewayConfig, environment: Environment = _DEFAULT_ENVIRONMENT) -> None:
     """Serve the alerts of the configured source until cancelled."""
     if config.mesh is not None:
-        source = functools.partial(follow_mesh, config.mesh, environment)
-    else:
-        assert config.upstream is not None
-        source = functools.partial(follow_upstream, config.upstream)
-    await serve_source(config, source, environment)
+        await serve_source(config, MeshSource(config.mesh, config.catalog_url, environment), environment)
+    elif config.upstream is not None:
+        await serve_source(config, UpstreamSource(config.upstream), environment)
 
 
 async def serve_source(
@@ -42,20 +44,49 @@ async def serve_source(
         _logger.info("serving on %s://%s:%d", "https" if config.tls else "http", config.host, config.port)
         environment.observer.on_ready()
 
-    if config.tls is not None:
-        load_tls_context(config.tls)  # Report an invalid file once, before any worker starts.
+    def publish_update(update: Update) -> None:
+        workers.publish_update(update)
+        for output in outputs:
+            # As callbacks, so that the workers' pipes are written first and an exception stops nothing else.
+            asyncio.get_running_loop().call_soon(output.publish_update, update)
+
+    _validate_key_files(config)
+    outputs = _create_outputs(config, source)
     with _bind_sockets(config) as server_sockets:
-        workers = (
-            Worker(config, server_sockets[0], environment.get_wall_time)
-            if len(server_sockets) == 1
-            else WorkerPool(config, server_sockets)
-        )
+        workers: Worker | WorkerPool
+        if len(server_sockets) == 1:
+            workers = Worker(config, server_sockets[0], source.submit_order, environment.get_wall_time)
+        else:
+            jobs = [StreamJob(config, server_socket.fileno()) for server_socket in server_sockets]
+            workers = WorkerPool(jobs, source.submit_order)
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(source(workers.publish_update))
+                tasks.create_task(source.run(publish_update))
                 tasks.create_task(workers.run(report_ready))
+                for output in outputs:
+                    tasks.create_task(output.run())
         except* InputError as errors:
             raise errors.exceptions[0] from None
+
+
+def _validate_key_files(config: GatewayConfig) -> None:
+    """Report an invalid file once, before any child process fails on it."""
+    if config.tls is not None:
+        load_tls_context(config.tls)
+    if config.push is not None:
+        VapidSigner(config.push)
+
+
+def _create_outputs(config: GatewayConfig, source: Source) -> list[Output | WorkerPool]:
+    outputs: list[Output | WorkerPool] = [
+        *map(WebhookOutput, config.webhook),
+        *map(NtfyOutput, config.ntfy),
+        *map(MqttOutput, config.mqtt),
+    ]
+    if (push := config.push) is not None:
+        shard_indexes = range(push.shard_count) if push.shard_indexes is None else push.shard_indexes
+        outputs.append(WorkerPool([PushJob(push, index) for index in shard_indexes], source.submit_order))
+    return outputs
 
 
 @contextlib.contextmanager

@@ -1,58 +1,110 @@
-"""Where a gateway's alerts come from: the mesh, or other gateways. Each source runs until cancelled."""
+"""Where a gateway's alerts come from: the mesh, or other gateways."""
 
 import asyncio
 import contextlib
+import logging
+from abc import ABC, abstractmethod
 
+from quakemesh.errors import VerificationError
 from quakemesh.gateway.client import Subscription
 from quakemesh.gateway.config import UpstreamConfig
 from quakemesh.gateway.feed import STATUS_INTERVAL_S, EpochsUpdate, KeysUpdate, PublishUpdate, StatusUpdate
 from quakemesh.gateway.trust import TrustStore
 from quakemesh.mesh.effects import Delivery, Effects
-from quakemesh.node.endpoint import MeshConfig, open_endpoint
+from quakemesh.node.endpoint import MeshConfig, MeshEndpoint, open_endpoint
 from quakemesh.node.environment import Environment
+from quakemesh.node.roster_sync import ensure_roster, run_roster_sync
+from quakemesh.protocol.orders import SignedOrder
+from quakemesh.protocol.roster import Roster
+
+_logger = logging.getLogger(__name__)
 
 
-async def follow_mesh(config: MeshConfig, environment: Environment, publish: PublishUpdate) -> None:
-    # Effects can arrive before `open_endpoint` returns, so they are published from this task.
-    deliveries: list[Delivery] = []
-    has_effects = asyncio.Event()
+def build_keys_update(roster: Roster) -> KeysUpdate:
+    node_ids = [roster.get_node_id(node_index) for node_index in range(len(roster))]
+    return KeysUpdate(roster.network_key, roster.version, node_ids, roster.export_key_directory())
 
-    def handle_effects(effects: Effects) -> None:
-        deliveries.extend(effects.deliveries)
-        has_effects.set()
 
-    async with open_endpoint(config, environment, handle_effects) as endpoint:
+class Source(ABC):
+    @abstractmethod
+    async def run(self, publish: PublishUpdate) -> None:
+        """Until cancelled, publish the keys, verified alerts, and a status every `STATUS_INTERVAL_S`."""
+
+    def submit_order(self, order: SignedOrder) -> None:
+        _logger.error("dropped an order for event %s: not connected to the mesh", order.order.event_id)
+
+
+class MeshSource(Source):
+    def __init__(self, config: MeshConfig, catalog_url: str | None, environment: Environment) -> None:
+        self._catalog_url = catalog_url
+        self._config = config
+        self._environment = environment
+        self._endpoint: MeshEndpoint | None = None
+        self._deliveries: list[Delivery] = []
+        self._has_effects = asyncio.Event()
+
+    async def run(self, publish: PublishUpdate) -> None:
+        config, catalog_url = self._config, self._catalog_url
+        if catalog_url is not None:
+            await ensure_roster(config, catalog_url)
+        async with (
+            open_endpoint(config, self._environment, self._handle_effects) as endpoint,
+            asyncio.TaskGroup() as tasks,
+        ):
+            self._endpoint = endpoint
+            if catalog_url is not None:
+                tasks.create_task(
+                    run_roster_sync(config, catalog_url, endpoint.node.roster, endpoint.replace_roster)
+                )
+            await self._publish_updates(endpoint, publish)
+
+    def submit_order(self, order: SignedOrder) -> None:
+        if (endpoint := self._endpoint) is None:
+            return super().submit_order(order)
+        try:
+            endpoint.execute_effects(endpoint.node.submit_order(order, endpoint.read_clock()))
+        except VerificationError as error:
+            _logger.error("dropped an order for event %s: %s", order.order.event_id, error)
+        else:
+            _logger.info("submitted operator order %s", order.order)
+
+    def _handle_effects(self, effects: Effects) -> None:
+        # Effects can arrive before `open_endpoint` returns, so a task publishes them.
+        self._deliveries.extend(effects.deliveries)
+        self._has_effects.set()
+
+    async def _publish_updates(self, endpoint: MeshEndpoint, publish: PublishUpdate) -> None:
         roster_version = epoch = None
         while True:
-            has_effects.clear()
+            self._has_effects.clear()
             roster, chain = endpoint.node.roster, endpoint.node.chain
             if roster.version != roster_version:
-                node_ids = [roster.get_node_id(node_index) for node_index in range(len(roster))]
-                publish(
-                    KeysUpdate(roster.network_key, roster.version, node_ids, roster.export_key_directory())
-                )
+                publish(build_keys_update(roster))
             if chain.current != epoch:
                 publish(EpochsUpdate(tuple(chain.changes)))
             roster_version, epoch = roster.version, chain.current
-            while deliveries:
-                publish(deliveries.pop(0))
+            while self._deliveries:
+                publish(self._deliveries.pop(0))
             publish(StatusUpdate(endpoint.node.is_committee_reachable()))
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(STATUS_INTERVAL_S):
-                    await has_effects.wait()
+                    await self._has_effects.wait()
 
 
-async def follow_upstream(config: UpstreamConfig, publish: PublishUpdate) -> None:
-    def publish_status(_url: str = "") -> None:
-        publish(StatusUpdate(subscription.can_warn))
+class UpstreamSource(Source):
+    def __init__(self, config: UpstreamConfig) -> None:
+        self._config = config
 
-    subscription: Subscription = Subscription(
-        config.urls, TrustStore(config.network_key, publish), publish_status
-    )
-    async with subscription:
-        while True:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(STATUS_INTERVAL_S):
-                    delivery, _ = await subscription.receive_delivery()
-                publish(delivery)
-            publish_status()
+    async def run(self, publish: PublishUpdate) -> None:
+        def publish_status(_url: str = "") -> None:
+            publish(StatusUpdate(subscription.can_warn))
+
+        trust = TrustStore(self._config.network_key, publish)
+        subscription: Subscription = Subscription(self._config.urls, trust, publish_status)
+        async with subscription:
+            while True:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(STATUS_INTERVAL_S):
+                        delivery, _ = await subscription.receive_delivery()
+                    publish(delivery)
+                publish_status()

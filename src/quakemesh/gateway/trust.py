@@ -42,10 +42,14 @@ class TrustStore:
         assert self._directory is not None
         return self._directory.get_node_id(node_index)
 
-    def load_directory(self, signed_directory: bytes, offered_key: bytes) -> None:
-        """Adopt the directory if it is newer. `offered_key` is the network key according to the gateway."""
+    def verify_network_key(self, offered_key: bytes) -> None:
+        """`offered_key` is the network key according to a gateway."""
         if self._network_key not in (None, offered_key):
             raise NetworkKeyError(f"the gateway has network key {offered_key.hex()}, not the pinned one")
+
+    def load_directory(self, signed_directory: bytes, offered_key: bytes) -> None:
+        """Adopt the directory if it is newer."""
+        self.verify_network_key(offered_key)
         directory = KeyDirectory.from_bytes(signed_directory, offered_key)
         if self._network_key is None:
             self._network_key = offered_key

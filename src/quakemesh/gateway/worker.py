@@ -3,35 +3,25 @@
 import asyncio
 import resource
 import socket
-import ssl
 import time
 from collections.abc import Callable
 
 from aiohttp import web
 
-from quakemesh.errors import InputError
 from quakemesh.gateway.api import HEARTBEAT_INTERVAL_S, Heartbeat
-from quakemesh.gateway.config import GatewayConfig, TlsConfig
+from quakemesh.gateway.config import GatewayConfig
 from quakemesh.gateway.fanout import Fanout
-from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, Update
+from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, SubmitOrder, Update
 from quakemesh.gateway.frames import AlertFrames, encode_heartbeat
-from quakemesh.gateway.listener import REQUEST_HEAD_TIMEOUT_S, REQUEST_RESERVE_COUNT, Listener
+from quakemesh.gateway.listener import REQUEST_RESERVE_COUNT, Listener
 from quakemesh.gateway.routes import build_application
+from quakemesh.gateway.tls import load_tls_context
 from quakemesh.mesh.effects import Delivery
 
 LISTEN_BACKLOG = 65535
 """The kernel lowers it to net.core.somaxconn."""
 
 _RESERVED_FILE_COUNT = 128
-
-
-def load_tls_context(config: TlsConfig) -> ssl.SSLContext:
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    try:
-        context.load_cert_chain(config.certificate_file, config.key_file)
-    except OSError as error:
-        raise InputError(f"{config.certificate_file}, {config.key_file}: {error.strerror}") from error
-    return context
 
 
 def raise_open_file_limit(file_count: int) -> int:
@@ -48,10 +38,12 @@ class Worker:
         self,
         config: GatewayConfig,
         server_socket: socket.socket,
+        submit_order: SubmitOrder,
         get_wall_time: Callable[[], float] = time.time,
     ) -> None:
         self._config = config
         self._server_socket = server_socket
+        self._submit_order = submit_order
         self._get_wall_time = get_wall_time
         self._state = FeedState()
         self._fanout = Fanout(get_wall_time, self._encode_heartbeat)
@@ -63,25 +55,26 @@ class Worker:
             self._fanout.queue_alert(AlertFrames(update, self._state.get_node_id))
         self._announce_status_change()
 
-    async def run(self, on_ready: Callable[[], None]) -> None:
+    async def run(self, on_ready: Callable[[], object]) -> None:
         """Serve until cancelled."""
         config = self._config
         overhead_count = REQUEST_RESERVE_COUNT + _RESERVED_FILE_COUNT
         file_count = raise_open_file_limit(config.worker_connection_count_max + overhead_count)
-        application = build_application(self._state, lambda: len(listener.streams))
+        application = build_application(
+            config, self._state, lambda: len(listener.streams), self._submit_order
+        )
         # No access log: a gateway keeps no record of who connects.
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=1.0)
         await runner.setup()
         assert runner.server is not None
+        tls_context = load_tls_context(config.tls) if config.tls else None
         listener: Listener = Listener(
-            self._fanout, self._encode_heartbeat, runner.server, file_count - overhead_count
+            self._fanout, self._encode_heartbeat, runner.server, file_count - overhead_count, tls_context
         )
         server = await asyncio.get_running_loop().create_server(
             listener.create_protocol,
             sock=self._server_socket,
             backlog=LISTEN_BACKLOG,
-            ssl=load_tls_context(config.tls) if config.tls else None,
-            ssl_handshake_timeout=REQUEST_HEAD_TIMEOUT_S if config.tls else None,
         )
         try:
             on_ready()
@@ -105,8 +98,9 @@ class Worker:
             listener.abort_overdue_requests()
             self._announce_status_change()
 
-    def _get_status(self) -> tuple[bool, int, int]:
-        return self._state.can_warn, self._state.roster_version, self._state.epoch_number
+    def _get_status(self) -> tuple[bool, str, int, int]:
+        state = self._state
+        return state.can_warn, state.network_key, state.roster_version, state.epoch_number
 
     def _announce_status_change(self) -> None:
         if (status := self._get_status()) != self._announced_status:

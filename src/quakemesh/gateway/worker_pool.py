@@ -1,8 +1,8 @@
-"""Runs one worker process per listening socket, and replaces those that exit or stall.
+"""Runs stream workers and push senders in child processes, and replaces those that exit or stall.
 
-The parent writes length-prefixed pickles to a worker's standard input: its configuration, then every update.
-The worker answers each status update with one byte, and exits at the end of its input, so it never outlives
-the parent. Only the parent can write to that pipe, so the pickles are trusted.
+The parent writes length-prefixed pickles to a child's standard input: its job, then every update. The child
+writes back None as a heartbeat, and any operator order. It exits at the end of its input, so it never
+outlives the parent. No other process can write to these pipes, so the pickles are trusted.
 """
 
 import asyncio
@@ -14,11 +14,14 @@ import socket
 import struct
 import sys
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import Any
 
-from quakemesh.gateway.config import GatewayConfig
-from quakemesh.gateway.feed import FeedState, StatusUpdate, Update
+from quakemesh.gateway.config import GatewayConfig, PushConfig
+from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, SubmitOrder, Update
+from quakemesh.gateway.push.sender import PushSender
 from quakemesh.gateway.worker import Worker
+from quakemesh.protocol.orders import SignedOrder
 from quakemesh.service import run_service
 
 _logger = logging.getLogger(__name__)
@@ -26,23 +29,30 @@ _logger = logging.getLogger(__name__)
 STALL_TIMEOUT_S = 20.0
 _START_TIMEOUT_S = 120.0
 _RESTART_DELAY_S = 0.5
+_PUSH_NICENESS = 10
 _LENGTH_PREFIX = struct.Struct("<I")
+_CHILD_COMMAND = (sys.executable, "-P", "-c", f"from {__name__} import run_child; run_child()")
 
 
-def _encode_message(value: object) -> bytes:
-    payload = pickle.dumps(value)
-    return _LENGTH_PREFIX.pack(len(payload)) + payload
+@dataclass(frozen=True)
+class StreamJob:
+    config: GatewayConfig
+    socket_descriptor: int
 
 
-async def _read_message(reader: asyncio.StreamReader) -> Any:
-    (length,) = _LENGTH_PREFIX.unpack(await reader.readexactly(_LENGTH_PREFIX.size))
-    return pickle.loads(await reader.readexactly(length))
+@dataclass(frozen=True)
+class PushJob:
+    config: PushConfig
+    shard_index: int
+
+
+Job = StreamJob | PushJob
 
 
 class WorkerPool:
-    def __init__(self, config: GatewayConfig, server_sockets: Sequence[socket.socket]) -> None:
-        self._config = config
-        self._server_sockets = server_sockets
+    def __init__(self, jobs: Sequence[Job], submit_order: SubmitOrder) -> None:
+        self._jobs = jobs
+        self._submit_order = submit_order
         self._state = FeedState()
         self._pipes: set[asyncio.StreamWriter] = set()
 
@@ -53,27 +63,28 @@ class WorkerPool:
             if not pipe.is_closing():
                 pipe.write(message)
 
-    async def run(self, on_ready: Callable[[], None]) -> None:
+    async def run(self, on_ready: Callable[[], None] = lambda: None) -> None:
         """Serve until cancelled."""
-        ready_events = {server_socket: asyncio.Event() for server_socket in self._server_sockets}
+        ready_events = {job: asyncio.Event() for job in self._jobs}
         async with asyncio.TaskGroup() as tasks:
-            for server_socket, is_ready in ready_events.items():
-                tasks.create_task(self._supervise_worker(server_socket, is_ready))
+            for job, is_ready in ready_events.items():
+                tasks.create_task(self._supervise_child(job, is_ready))
             for is_ready in ready_events.values():
                 await is_ready.wait()
             on_ready()
 
-    async def _supervise_worker(self, server_socket: socket.socket, is_ready: asyncio.Event) -> None:
+    async def _supervise_child(self, job: Job, is_ready: asyncio.Event) -> None:
         # The parent keeps the socket open, so connections wait in its backlog while a worker restarts.
+        descriptors = [job.socket_descriptor] if isinstance(job, StreamJob) else []
         while True:
             process = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-P", "-m", "quakemesh.gateway.worker_pool"),
+                *_CHILD_COMMAND,
                 stdin=asyncio.subprocess.PIPE,
                 stdout=asyncio.subprocess.PIPE,
-                pass_fds=[server_socket.fileno()],
+                pass_fds=descriptors,
             )
             try:
-                await self._feed_worker(process, server_socket, is_ready)
+                await self._feed_child(process, job, is_ready)
             finally:
                 with contextlib.suppress(ProcessLookupError):
                     process.kill()
@@ -81,53 +92,74 @@ class WorkerPool:
             await asyncio.sleep(_RESTART_DELAY_S)
             _logger.error("restarting worker %d, which exited with code %s", process.pid, process.returncode)
 
-    async def _feed_worker(
-        self, process: asyncio.subprocess.Process, server_socket: socket.socket, is_ready: asyncio.Event
+    async def _feed_child(
+        self, process: asyncio.subprocess.Process, job: Job, is_ready: asyncio.Event
     ) -> None:
-        """Return when the worker has exited or stalled. The timeout also bounds the pipe's buffer."""
+        """Return when the child has exited or stalled. The timeout also bounds the pipe's buffer."""
         assert process.stdin is not None and process.stdout is not None
-        process.stdin.write(
-            _encode_message((self._config, server_socket.fileno(), self._state.build_snapshot()))
-        )
+        process.stdin.write(_encode_message((job, self._state.build_snapshot())))
         self._pipes.add(process.stdin)
         timeout_s = _START_TIMEOUT_S
         try:
             while True:
                 async with asyncio.timeout(timeout_s):
-                    if not await process.stdout.read(1024):
-                        return
+                    order = await _read_message(process.stdout)
+                if order is not None:
+                    self._submit_order(order)
                 is_ready.set()
                 timeout_s = STALL_TIMEOUT_S
+        except (asyncio.IncompleteReadError, ConnectionError):
+            return
         except TimeoutError:
             _logger.error("worker %d did not respond within %g s", process.pid, timeout_s)
         finally:
             self._pipes.remove(process.stdin)
 
 
-def _acknowledge_parent() -> None:
-    os.write(sys.stdout.fileno(), b".")
+def run_child() -> None:
+    run_service(_serve_parent())
 
 
-async def _run_worker_process() -> None:
+async def _serve_parent() -> None:
     reader = asyncio.StreamReader()
     await asyncio.get_running_loop().connect_read_pipe(
         lambda: asyncio.StreamReaderProtocol(reader), sys.stdin
     )
     try:
-        config, descriptor, snapshot = await _read_message(reader)
-        worker = Worker(config, socket.socket(fileno=descriptor))
+        job, snapshot = await _read_message(reader)
+        worker = _create_worker(job)
         for update in snapshot:
             worker.publish_update(update)
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(worker.run(_acknowledge_parent))
+            tasks.create_task(worker.run(on_ready=lambda: tasks.create_task(_send_heartbeats())))
             while True:
-                update = await _read_message(reader)
-                worker.publish_update(update)
-                if isinstance(update, StatusUpdate):
-                    _acknowledge_parent()
-    except* (asyncio.IncompleteReadError, BrokenPipeError):
+                worker.publish_update(await _read_message(reader))
+    except* (asyncio.IncompleteReadError, ConnectionError):
         _logger.info("the parent process has exited")
 
 
-if __name__ == "__main__":
-    run_service(_run_worker_process())
+async def _send_heartbeats() -> None:
+    while True:
+        _write_to_parent(None)
+        await asyncio.sleep(STATUS_INTERVAL_S)
+
+
+def _create_worker(job: Job) -> Worker | PushSender:
+    if isinstance(job, StreamJob):
+        return Worker(job.config, socket.socket(fileno=job.socket_descriptor), _write_to_parent)
+    os.nice(_PUSH_NICENESS)  # Push takes seconds of CPU, and must not slow the streams on the same core.
+    return PushSender(job.config, job.shard_index)
+
+
+def _write_to_parent(order: SignedOrder | None) -> None:
+    os.write(sys.stdout.fileno(), _encode_message(order))
+
+
+def _encode_message(value: object) -> bytes:
+    payload = pickle.dumps(value)
+    return _LENGTH_PREFIX.pack(len(payload)) + payload
+
+
+async def _read_message(reader: asyncio.StreamReader) -> Any:
+    (length,) = _LENGTH_PREFIX.unpack(await reader.readexactly(_LENGTH_PREFIX.size))
+    return pickle.loads(await reader.readexactly(length))

@@ -1,0 +1,105 @@
+"""Publishes to an MQTT broker, and announces the alarm to Home Assistant as an event entity."""
+
+import asyncio
+import contextlib
+import functools
+import json
+import ssl
+import time
+
+import aiomqtt
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.properties import Properties
+
+from quakemesh.formats.timestamps import format_time
+from quakemesh.gateway.config import MqttConfig
+from quakemesh.gateway.feed import STATUS_INTERVAL_S
+from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, Message, Output
+from quakemesh.node.alarm import Alarm
+from quakemesh.seismology.ground_motion import predict_shaking
+
+_KEEPALIVE_S = 15
+
+
+class MqttOutput(Output):
+    def __init__(self, config: MqttConfig) -> None:
+        alarm = Alarm(config.latitude, config.longitude, config.alarm_intensity)
+        super().__init__(f"MQTT {config.host}", sends_versions=True, alarm=alarm)
+        self._config = config
+        self._status_topic = f"{config.topic}/status"
+        self._alarm_topic = f"{config.topic}/alarm"
+        self._tls_context = ssl.create_default_context() if config.tls else None
+
+    async def _run_connection(self) -> None:
+        config = self._config
+        client = aiomqtt.Client(
+            config.host,
+            config.port or (8883 if config.tls else 1883),
+            username=config.username,
+            password=config.password,
+            tls_context=self._tls_context,
+            will=aiomqtt.Will(self._status_topic, "offline", retain=True),
+            keepalive=_KEEPALIVE_S,
+            protocol=aiomqtt.ProtocolVersion.V5,
+            timeout=REQUEST_TIMEOUT_S,
+        )
+        async with client, asyncio.TaskGroup() as tasks:
+            await self._publish_discovery(client)
+            tasks.create_task(self._publish_status(client))
+            tasks.create_task(self._send_messages(functools.partial(self._publish_message, client)))
+            # There is no subscription. This raises as soon as the connection is lost, not at the next alert.
+            await anext(client.messages)
+
+    async def _publish_discovery(self, client: aiomqtt.Client) -> None:
+        object_id = self._config.topic.replace("/", "_")
+        entity = {
+            "name": "Earthquake alarm",
+            "unique_id": f"{object_id}_alarm",
+            "state_topic": self._alarm_topic,
+            "event_types": ["earthquake", "drill", "cancelled"],
+            "device": {"identifiers": [object_id], "name": self._config.topic},
+        }
+        # A separate entity and not the alarm's availability, which would hide an alarm sent during an outage.
+        status_entity = {
+            "name": "Can warn",
+            "unique_id": f"{object_id}_status",
+            "state_topic": self._status_topic,
+            "payload_on": "online",
+            "payload_off": "offline",
+            "device_class": "connectivity",
+            "device": entity["device"],
+        }
+        for component, payload in (("event", entity), ("binary_sensor", status_entity)):
+            topic = f"{self._config.discovery_prefix}/{component}/{object_id}/config"
+            await client.publish(topic, json.dumps(payload), retain=True)
+
+    async def _publish_status(self, client: aiomqtt.Client) -> None:
+        published_status = ""
+        try:
+            while True:
+                if (status := "online" if self._state.can_warn else "offline") != published_status:
+                    await client.publish(self._status_topic, status, retain=True)
+                    published_status = status
+                await asyncio.sleep(STATUS_INTERVAL_S)
+        finally:
+            # The broker discards the will on an orderly disconnection.
+            with contextlib.suppress(aiomqtt.MqttError):
+                await client.publish(self._status_topic, "offline", retain=True)
+
+    async def _publish_message(self, client: aiomqtt.Client, message: Message) -> None:
+        config, alert = self._config, message.delivery.certificate.alert
+        shaking = predict_shaking(alert.solution, config.latitude, config.longitude)
+        record = self._build_record(message.delivery) | {
+            "intensity": round(shaking.intensity, 1),
+            "s_arrival_time": format_time(shaking.s_arrival_time),
+        }
+        if message.action is not None:
+            record["event_type"] = (
+                "cancelled" if message.action == "cancel" else "drill" if alert.drill else "earthquake"
+            )
+        # The expiry keeps the broker from delivering a live message later to a subscriber that was offline.
+        properties = Properties(PacketTypes.PUBLISH)  # type: ignore[no-untyped-call]
+        deadline = alert.expiry_time if record["live"] else message.deadline
+        properties.MessageExpiryInterval = max(1, round(deadline - time.time()))
+        topic = self._alarm_topic if message.action else f"{config.topic}/alerts"
+        await client.publish(topic, json.dumps(record), qos=1, properties=properties)

@@ -1,0 +1,142 @@
+"""The queue and retry loop shared by the outputs."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from abc import ABC, abstractmethod
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import dataclass
+from http import HTTPStatus
+from typing import Any
+
+import aiohttp
+
+from quakemesh.gateway.fanout import REPLAY_DURATION_S
+from quakemesh.gateway.feed import EVENT_COUNT_MAX, FeedState, Update
+from quakemesh.gateway.frames import build_delivery_record
+from quakemesh.mesh.effects import Delivery
+from quakemesh.node.alarm import Alarm, AlarmAction
+
+_logger = logging.getLogger(__name__)
+
+REQUEST_TIMEOUT_S = 3.0
+_RETRY_DELAY_S_MIN = 0.1
+_RETRY_DELAY_S_MAX = 5.0
+
+
+@dataclass(frozen=True, slots=True)
+class Message:
+    """`action` is None for the copy of every version, and set for an alarm or its cancellation."""
+
+    delivery: Delivery
+    action: AlarmAction | None = None
+
+    @property
+    def deadline(self) -> float:
+        """The Unix time after which the message is dropped. A late alarm would be a false one."""
+        alert = self.delivery.certificate.alert
+        return alert.expiry_time if self.action == "sound" else alert.issued_time + REPLAY_DURATION_S
+
+
+class Output(ABC):
+    """`name` is for the log, and so must not contain a URL's path, which is often the secret."""
+
+    def __init__(self, name: str, *, sends_versions: bool, alarm: Alarm | None = None) -> None:
+        self._name = name
+        self._sends_versions = sends_versions
+        self._alarm = alarm
+        self._state = FeedState()
+        self._queue: dict[tuple[str, str], Message] = {}
+        self._has_new_message = asyncio.Event()
+        self._retry_delay_s = _RETRY_DELAY_S_MIN
+
+    @abstractmethod
+    async def _run_connection(self) -> None:
+        """Connect, and call `_send_messages`. It is called again after any exception."""
+
+    def publish_update(self, update: Update) -> None:
+        self._state.apply_update(update)
+        if isinstance(update, Delivery):
+            if self._alarm is not None and (action := self._alarm.select_action(update)):
+                self._queue_message(("alarm", update.warning_id), Message(update, action))
+            if self._sends_versions:
+                self._queue_message(("version", update.certificate.alert.event_id), Message(update))
+
+    async def run(self) -> None:
+        while True:
+            try:
+                await self._run_connection()
+            except* Exception as errors:
+                _logger.warning("%s: %s; retrying", self._name, describe_error(errors.exceptions[0]))
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._retry_delay_s):
+                    await self._has_new_message.wait()
+            self._has_new_message.clear()
+            self._retry_delay_s = min(2 * self._retry_delay_s, _RETRY_DELAY_S_MAX)
+
+    def _queue_message(self, key: tuple[str, str], message: Message) -> None:
+        """A message replaces an unsent one with the same `key`."""
+        self._queue[key] = message
+        if len(self._queue) > 2 * EVENT_COUNT_MAX:
+            del self._queue[next(iter(self._queue))]
+        self._retry_delay_s = _RETRY_DELAY_S_MIN
+        self._has_new_message.set()
+
+    async def _send_messages(self, send: Callable[[Message], Awaitable[None]]) -> None:
+        """Send until `send` raises. The message then stays in the queue."""
+        while True:
+            self._has_new_message.clear()
+            if not self._queue:
+                await self._has_new_message.wait()
+                continue
+            key, message = max(self._queue.items(), key=lambda item: _rank_message(item[1]))
+            if time.time() <= message.deadline:
+                await send(message)
+            else:
+                _logger.error("%s: dropped an expired message for event %s", self._name, key[1])
+            if self._queue.get(key) is message:
+                del self._queue[key]
+
+    def _build_record(self, delivery: Delivery) -> dict[str, Any]:
+        is_live = delivery.certificate.alert.is_live(time.time())
+        return build_delivery_record(delivery, self._state.get_node_id) | {"live": is_live}
+
+
+class HttpOutput(Output):
+    @abstractmethod
+    def _build_request(self, message: Message) -> tuple[str, Mapping[str, str], bytes]:
+        """Return the URL, headers and body to post."""
+
+    async def _run_connection(self) -> None:
+        async def post_message(message: Message) -> None:
+            url, headers, body = self._build_request(message)
+            async with session.post(url, headers=headers, data=body, allow_redirects=False) as response:
+                if is_temporary_failure(response.status):
+                    response.raise_for_status()
+                if response.status >= HTTPStatus.MULTIPLE_CHOICES:
+                    _logger.error("%s: a message was refused with status %d", self._name, response.status)
+
+        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_S)) as session:
+            await self._send_messages(post_message)
+
+
+def is_temporary_failure(status: int) -> bool:
+    return (
+        status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
+        or status >= HTTPStatus.INTERNAL_SERVER_ERROR
+    )
+
+
+def describe_error(error: BaseException) -> str:
+    """Unlike aiohttp's own messages, the result contains no URL."""
+    if isinstance(error, aiohttp.ClientResponseError):
+        return f"status {error.status}"
+    if isinstance(error, aiohttp.ClientError) and not isinstance(error, aiohttp.ClientConnectorError):
+        return type(error).__name__
+    return str(error) or type(error).__name__
+
+
+def _rank_message(message: Message) -> tuple[bool, bool]:
+    """The highest is sent first. Equal ones keep their order."""
+    return message.action == "sound", message.delivery.certificate.alert.is_live(time.time())

@@ -1,0 +1,51 @@
+"""Serves the resident's page from memory."""
+
+import functools
+from pathlib import PurePath
+
+import msgspec
+from aiohttp import web
+from yarl import URL
+
+from quakemesh.gateway.config import GatewayConfig
+from quakemesh.gateway.push.vapid import VapidSigner
+from quakemesh.gateway.texts import PAGE_DIRECTORY, load_locales
+
+_CONTENT_TYPES = {
+    ".css": "text/css",
+    ".html": "text/html",
+    ".js": "text/javascript",
+    ".json": "application/json",
+    ".png": "image/png",
+    ".svg": "image/svg+xml",
+}
+
+
+def add_page_routes(application: web.Application, config: GatewayConfig) -> None:
+    files = {
+        path.name: path.read_bytes()
+        for path in PAGE_DIRECTORY.iterdir()
+        if PurePath(path.name).suffix in _CONTENT_TYPES
+    }
+    settings = msgspec.structs.asdict(config.page) | {
+        "files": sorted(files),
+        "locales": load_locales(),
+        "push_key": VapidSigner(config.push).public_key if config.push else None,
+    }
+    files["settings.json"] = msgspec.json.encode(settings)
+    backup_origins = " ".join(str(URL(url).origin()) for url in config.page.backup_urls)
+    headers = {
+        "Cache-Control": "no-cache",
+        "Content-Security-Policy": f"default-src 'self'; connect-src 'self' {backup_origins}",
+        "X-Content-Type-Options": "nosniff",
+        "X-Frame-Options": "DENY",
+    }
+
+    async def get_file(name: str, _request: web.Request) -> web.Response:
+        return web.Response(
+            body=files[name], content_type=_CONTENT_TYPES[PurePath(name).suffix], headers=headers
+        )
+
+    application.router.add_get("/", functools.partial(get_file, "index.html"))
+    for name in files:
+        application.router.add_get(f"/{name}", functools.partial(get_file, name))

@@ -1,0 +1,1 @@
+"""Web Push, for phones whose page is closed."""

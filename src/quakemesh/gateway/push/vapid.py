@@ -1,0 +1,43 @@
+"""Identifies the network to push services (RFC 8292)."""
+
+import time
+
+import jwt
+from cachetools import TTLCache
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from jwt.utils import base64url_encode
+
+from quakemesh.errors import InputError
+from quakemesh.gateway.config import PushConfig
+
+_TOKEN_LIFETIME_S = 12 * 3600
+_ORIGIN_COUNT_MAX = 256
+
+
+class VapidSigner:
+    def __init__(self, config: PushConfig) -> None:
+        try:
+            key = serialization.load_pem_private_key(config.key_file.read_bytes(), password=None)
+        except OSError as error:
+            raise InputError(f"{config.key_file}: {error.strerror}") from error
+        except (TypeError, ValueError):
+            key = None
+        if not isinstance(key, ec.EllipticCurvePrivateKey) or not isinstance(key.curve, ec.SECP256R1):
+            raise InputError(f"{config.key_file}: expected an unencrypted P-256 private key in PEM format")
+        point = key.public_key().public_bytes(
+            serialization.Encoding.X962, serialization.PublicFormat.UncompressedPoint
+        )
+        self.public_key = base64url_encode(point).decode()
+        self._key = jwt.Key.load(key, "ES256")
+        self._contact = config.contact
+        self._headers: TTLCache[str, str] = TTLCache(_ORIGIN_COUNT_MAX, _TOKEN_LIFETIME_S / 2)
+
+    def get_authorization(self, origin: str) -> str:
+        """Return the Authorization header for the push service at `origin`."""
+        header = self._headers.get(origin)
+        if header is None:
+            claims = {"aud": origin, "sub": self._contact, "exp": int(time.time()) + _TOKEN_LIFETIME_S}
+            token = jwt.encode(claims, self._key, algorithm="ES256")
+            header = self._headers[origin] = f"vapid t={token}, k={self.public_key}"
+        return header

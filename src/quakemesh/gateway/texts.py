@@ -1,0 +1,47 @@
+"""The wording of warnings. Notifications and CAP use the language files of the resident's page."""
+
+import functools
+import json
+from importlib import resources
+from typing import NamedTuple
+
+from quakemesh.protocol.alerts import Alert
+from quakemesh.seismology.ground_motion import predict_shaking
+
+PAGE_DIRECTORY = resources.files("quakemesh.web") / "resident"
+
+
+class Wording(NamedTuple):
+    title: str
+    instruction: str
+    description: str
+
+    @property
+    def body(self) -> str:
+        return f"{self.instruction} {self.description}".strip()
+
+
+@functools.cache
+def load_locales() -> dict[str, dict[str, str]]:
+    """Return the texts of each language, by language code."""
+    paths = sorted((PAGE_DIRECTORY / "locales").iterdir(), key=lambda path: path.name)
+    return {path.name.removesuffix(".json"): json.loads(path.read_bytes()) for path in paths}
+
+
+def validate_language(language: str) -> None:
+    if language not in load_locales():
+        raise ValueError(f"language: expected one of {', '.join(load_locales())}")
+
+
+def describe_alert(alert: Alert, language: str, position: tuple[float, float] | None = None) -> Wording:
+    """Describe the shaking at `position`, or at the epicenter if there is none."""
+    texts, solution = load_locales()[language], alert.solution
+    if alert.status == "cancelled":
+        title = texts["drill_cancelled_title" if alert.drill else "cancelled_title"]
+        return Wording(title, "", texts["cancelled_detail"])
+    intensity = predict_shaking(solution, *position or (solution.latitude, solution.longitude)).intensity
+    template = f"{texts['shaking_here' if position else 'shaking_at_epicenter']} {texts['magnitude']}"
+    description = template.format(
+        level=texts[f"intensity_{round(intensity)}"], magnitude=f"{solution.magnitude:.1f}"
+    )
+    return Wording(texts["drill_title" if alert.drill else "alarm_title"], f"{texts['action']}.", description)

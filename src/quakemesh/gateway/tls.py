@@ -1,0 +1,80 @@
+"""TLS for the listener's connections.
+
+The event loop's own TLS transport hides the TCP transport under it. The listener needs that one, to count
+connections that are still in the handshake and to notice a stalled reader before 128 KiB have queued up.
+"""
+
+import asyncio
+import contextlib
+import ssl
+from typing import Any
+
+from quakemesh.errors import InputError
+from quakemesh.gateway.config import TlsConfig
+
+_RECORD_BYTES_MAX = 16 * 1024
+
+
+def load_tls_context(config: TlsConfig) -> ssl.SSLContext:
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.options |= ssl.OP_NO_RENEGOTIATION
+    try:
+        context.load_cert_chain(config.certificate_file, config.key_file)
+    except OSError as error:
+        raise InputError(f"{config.certificate_file}, {config.key_file}: {error.strerror}") from error
+    return context
+
+
+class TlsTransport(asyncio.Transport):
+    """Encrypts into `tcp_transport` with no buffer of its own, so flow control passes straight through."""
+
+    __slots__ = ("_incoming", "_outgoing", "_session", "_tcp_transport")
+
+    def __init__(self, tcp_transport: asyncio.Transport, context: ssl.SSLContext) -> None:
+        self._tcp_transport = tcp_transport
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._session = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+
+    def decrypt_data(self, ciphertext: bytes) -> bytes:
+        """Continue the handshake and return any plaintext. Aborts on an error or the peer's close_notify."""
+        self._incoming.write(ciphertext)
+        plaintext = bytearray()
+        try:
+            while record := self._session.read(_RECORD_BYTES_MAX):
+                plaintext += record
+        except ssl.SSLWantReadError:
+            self._tcp_transport.write(self._outgoing.read())
+            return bytes(plaintext)
+        except ssl.SSLError:
+            self._tcp_transport.write(self._outgoing.read())
+        self.abort()
+        return b""
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        self._session.write(data)
+        self._tcp_transport.write(self._outgoing.read())
+
+    def close(self) -> None:
+        if not self.is_closing():
+            with contextlib.suppress(ssl.SSLError):
+                self._session.unwrap()
+            self._tcp_transport.write(self._outgoing.read())
+            self._tcp_transport.close()
+
+    def abort(self) -> None:
+        self._tcp_transport.abort()
+
+    def is_closing(self) -> bool:
+        return self._tcp_transport.is_closing()
+
+    def pause_reading(self) -> None:
+        self._tcp_transport.pause_reading()
+
+    def resume_reading(self) -> None:
+        self._tcp_transport.resume_reading()
+
+    def get_write_buffer_size(self) -> int:
+        return self._tcp_transport.get_write_buffer_size()
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return self._tcp_transport.get_extra_info(name, default)
