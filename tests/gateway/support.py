@@ -1,0 +1,209 @@
+"""A network whose keys the test holds, and real gateways that serve what the test publishes."""
+
+import asyncio
+import contextlib
+import json
+import socket
+import time
+from types import SimpleNamespace
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+from nacl.signing import SigningKey
+
+from quakemesh.gateway.client import read_events, subscribe
+from quakemesh.gateway.config import GatewayConfig, UpstreamConfig
+from quakemesh.gateway.feed import StatusUpdate
+from quakemesh.gateway.server import serve_source
+from quakemesh.gateway.sources import Source, build_keys_update
+from quakemesh.mesh.effects import Delivery
+from quakemesh.node.environment import Environment, Observer
+from quakemesh.protocol.alerts import Alert, Ballot, Certificate, Epoch, EpochChange
+from quakemesh.protocol.certificates import sign_vote
+from quakemesh.protocol.picks import sign_pick
+from quakemesh.protocol.roster import Member, Roster, build_roster
+from quakemesh.protocol.versions import compute_next_version
+from quakemesh.seismology.types import Solution, Station, Trigger
+
+TIMEOUT_S = 30
+LATITUDE, LONGITUDE = 37.8, -122.2
+BALLOT = Ballot(1, 0, 1)
+
+
+def find_free_port():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return server.getsockname()[1]
+
+
+async def wait_until(predicate):
+    async with asyncio.timeout(TIMEOUT_S):
+        while not predicate():
+            await asyncio.sleep(0.01)
+
+
+async def wait_for_port(port):
+    def is_listening():
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", port)) == 0
+
+    await wait_until(is_listening)
+
+
+async def cancel_task(task):
+    task.cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+
+
+class Network:
+    def __init__(self):
+        self.signing_key = SigningKey.generate()
+        self.network_key = bytes(self.signing_key.verify_key).hex()
+        self.keys, self.members, self.epoch_changes, self.versions = [], [], [], {}
+        self.initial_epoch = self.epoch = Epoch(0, (0, 1, 2, 3, 4))
+        for _ in range(6):
+            self.add_member()
+
+    def add_member(self):
+        index = len(self.members)
+        self.keys.append(SigningKey.generate())
+        station = Station(f"node-{index}", f"home-{index}", 37.81234 + 0.01 * index, -122.23456, 0.0)
+        self.members.append(Member(station, bytes(self.keys[-1].verify_key), ("127.9.8.7", 4000 + index)))
+        data = build_roster(self.signing_key, self.members, len(self.members), self.initial_epoch)
+        self.roster = Roster(data, bytes.fromhex(self.network_key))
+
+    def change_epoch(self, members):
+        successor = Epoch(self.epoch.number + 1, members)
+        self.epoch_changes.append(EpochChange(successor, BALLOT, self._sign_votes(successor)))
+        self.epoch = successor
+
+    def issue_alert(
+        self,
+        event_id="a",
+        *,
+        status="active",
+        age_s=0.0,
+        warning_id=None,
+        drill=False,
+        merged_into=None,
+        linked_event_ids=(),
+        **solution_fields,
+    ):
+        """Return the `Delivery` of the next version of `event_id`, whose picks are `age_s` old."""
+        now = time.time()
+        solution = Solution(now - age_s - 1, LATITUDE, LONGITUDE, 8.0, 6.0, 1.0, 2.0, 0.3, 40)
+        solution = msgspec.structs.replace(solution, **solution_fields)
+        trigger = Trigger(now - age_s, 0.2, 0.9)
+        evidence = tuple(sign_pick(key, index, 7, trigger) for index, key in list(enumerate(self.keys))[-4:])
+        version = self.versions[event_id] = compute_next_version(self.versions.get(event_id, 0), status)
+        alert = Alert(
+            event_id,
+            version,
+            status,
+            round(now * 1000),
+            solution,
+            evidence,
+            linked_event_ids,
+            merged_into,
+            drill,
+        )
+        return Delivery(
+            Certificate(alert, self.epoch, BALLOT, self._sign_votes(alert)), warning_id or event_id
+        )
+
+    def _sign_votes(self, value):
+        voters = self.epoch.members[: self.epoch.majority]
+        return tuple(sign_vote(self.keys[index], index, self.epoch, BALLOT, value) for index in voters)
+
+
+class Gateway(Source, Observer):
+    """A gateway whose source is the test: `publish` passes any update on, unverified."""
+
+    def __init__(self, network, **config_fields):
+        self.network = network
+        defaults = {"port": find_free_port(), "upstream": UpstreamConfig((), network.network_key)}
+        self.config = GatewayConfig(**defaults | config_fields)
+        self.url = f"{'https' if self.config.tls else 'http'}://127.0.0.1:{self.config.port}"
+        self.can_warn = True
+        self.orders = []
+
+    async def start(self):
+        self._ready = asyncio.get_running_loop().create_future()
+        self._task = asyncio.create_task(serve_source(self.config, self, Environment(observer=self)))
+        done, _ = await asyncio.wait([self._ready, self._task], return_when=asyncio.FIRST_COMPLETED)
+        done.pop().result()
+
+    async def stop(self):
+        await cancel_task(self._task)
+
+    def on_ready(self):
+        self._ready.set_result(None)
+
+    def submit_order(self, order):
+        self.orders.append(order)
+
+    async def run(self, publish):
+        self.publish = publish
+        publish(build_keys_update(self.network.roster))
+        while True:
+            publish(StatusUpdate(self.can_warn))
+            await asyncio.sleep(0.05)
+
+
+class Client:
+    """Collects what `subscribe` yields."""
+
+    def __init__(self, urls, network_key, **options):
+        self.alerts, self.connected_urls = [], []
+        self.task = asyncio.create_task(self._collect_alerts(urls, network_key, options))
+
+    async def wait_for_alerts(self, count):
+        await wait_until(lambda: len(self.alerts) >= count)
+        return [alert.certificate for alert in self.alerts]
+
+    async def _collect_alerts(self, urls, network_key, options):
+        async for alert in subscribe(urls, network_key, on_connected=self.connected_urls.append, **options):
+            self.alerts.append(alert)
+
+
+class Receiver:
+    """An HTTP server that records posts. It answers with each of `statuses` in turn, then with 201."""
+
+    def __init__(self, statuses):
+        self.requests = []
+        self.is_responsive = asyncio.Event()
+        self.is_responsive.set()
+        self._statuses = iter(statuses)
+        self.server = RawTestServer(self._handle_request)
+
+    @property
+    def url(self):
+        return f"http://127.0.0.1:{self.server.port}"
+
+    async def wait_for_requests(self, count):
+        await wait_until(lambda: len(self.requests) >= count)
+        return self.requests
+
+    async def _handle_request(self, request):
+        self.requests.append(
+            SimpleNamespace(path=request.path, headers=request.headers, body=await request.read())
+        )
+        await self.is_responsive.wait()
+        return web.Response(status=next(self._statuses, 201))
+
+
+@contextlib.asynccontextmanager
+async def open_stream(url, query=""):
+    """Yield a function that returns the next event other than a heartbeat, as its type and JSON value."""
+    async with aiohttp.request("GET", f"{url}/v1/alerts{query}", raise_for_status=True) as response:
+        events = read_events(response.content)
+
+        async def read_alert():
+            async with asyncio.timeout(TIMEOUT_S):
+                async for event_type, data in events:
+                    if event_type != "status":
+                        return event_type, json.loads(data)
+
+        yield read_alert

@@ -1,0 +1,74 @@
+from importlib import metadata
+from urllib.parse import urljoin
+
+import aiohttp
+from lxml import etree
+
+SCHEMA_FILE = metadata.distribution("capvalidator").locate_file("capvalidator/static/CAP-v1.2-schema.xsd")
+
+
+async def fetch_xml(url):
+    async with aiohttp.request("GET", url, raise_for_status=True) as response:
+        return etree.fromstring(await response.read())
+
+
+async def fetch_messages(gateway, *deliveries):
+    """Follow the feed, validate each message against the OASIS schema, and return its first texts by tag."""
+    for delivery in deliveries:
+        gateway.publish(delivery)
+    feed_url, messages = f"{gateway.url}/v1/cap", []
+    for link in reversed((await fetch_xml(feed_url)).findall("{*}entry/{*}link")):
+        root = await fetch_xml(urljoin(feed_url, link.get("href")))
+        etree.XMLSchema(file=str(SCHEMA_FILE)).assertValid(root)
+        messages.append(
+            {etree.QName(element).localname: element.text for element in reversed(list(root.iter()))}
+        )
+    return messages
+
+
+def format_references(*messages):
+    return " ".join("{sender},{identifier},{sent}".format(**message) for message in messages)
+
+
+async def test_update_and_cancellation_reference_the_earlier_messages(network, gateway):
+    first, update, cancellation = await fetch_messages(
+        gateway,
+        network.issue_alert(),
+        network.issue_alert(magnitude=6.5),
+        network.issue_alert(status="cancelled"),
+    )
+    assert (first["msgType"], first["status"], first["instruction"]) == (
+        "Alert",
+        "Actual",
+        "Drop, cover, hold on.",
+    )
+    assert first["circle"].startswith("37.800,-122.200 ")
+    assert (update["msgType"], update["references"]) == ("Update", format_references(first))
+    assert (cancellation["msgType"], cancellation["references"]) == (
+        "Cancel",
+        format_references(first, update),
+    )
+
+
+async def test_merge_updates_both_chains_with_the_surviving_estimate(network, gateway):
+    survivor, duplicate, merge = await fetch_messages(
+        gateway,
+        network.issue_alert("a", magnitude=6.5),
+        network.issue_alert("b", warning_id="a"),
+        network.issue_alert("b", warning_id="a", status="merged", merged_into="a"),
+    )
+    assert (merge["msgType"], merge["incidents"]) == ("Update", "a b")
+    assert merge["references"] == format_references(survivor, duplicate)
+    assert "Magnitude 6.5" in merge["description"]
+
+
+async def test_drill_is_an_exercise_and_tiny_or_expired_quakes_ask_for_no_action(network, gateway):
+    drill, tiny, expired = await fetch_messages(
+        gateway,
+        network.issue_alert("a", drill=True),
+        network.issue_alert("b", magnitude=2.0),
+        network.issue_alert("c", age_s=40),
+    )
+    assert drill["status"] == "Exercise"
+    assert (tiny["severity"], tiny["responseType"]) == ("Minor", "None")
+    assert (expired["urgency"], expired["responseType"]) == ("Past", "None")

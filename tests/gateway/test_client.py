@@ -1,0 +1,136 @@
+import asyncio
+import json
+import sys
+
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.errors import InputError
+from quakemesh.gateway.client import Subscription, subscribe
+from quakemesh.gateway.feed import EpochsUpdate
+from quakemesh.gateway.sources import build_keys_update
+from quakemesh.mesh.effects import Delivery
+from tests.gateway.support import TIMEOUT_S, Client, Network, cancel_task, find_free_port, wait_until
+
+
+async def test_two_gateways_yield_each_version_once_and_never_a_lower_one(
+    network, start_gateway, connect_client
+):
+    current, lagging = await start_gateway(), await start_gateway()
+    client = await connect_client(current.url, lagging.url)
+    first, second, third = (network.issue_alert() for _ in range(3))
+    current.publish(second)
+    await client.wait_for_alerts(1)
+    for delivery in (first, second, third):
+        lagging.publish(delivery)
+        await asyncio.sleep(0.05)
+    assert await client.wait_for_alerts(2) == [second.certificate, third.certificate]
+
+
+async def test_invalid_certificates_are_dropped(network, gateway, connect_client):
+    client = await connect_client(gateway.url)
+    altered = network.issue_alert("altered").certificate
+    minority = network.issue_alert("minority").certificate
+    gateway.publish(Delivery(replace(altered, alert=replace(altered.alert, drill=True)), "altered"))
+    gateway.publish(Delivery(replace(minority, votes=minority.votes[:2]), "minority"))
+    gateway.publish(Network().issue_alert("foreign"))
+    await asyncio.sleep(0.05)
+    gateway.publish(valid := network.issue_alert("valid"))
+    assert await client.wait_for_alerts(1) == [valid.certificate]
+
+
+async def test_expired_alert_continues_a_warning_but_does_not_start_one(network, gateway, connect_client):
+    client = await connect_client(gateway.url)
+    gateway.publish(network.issue_alert("old", age_s=300))
+    gateway.publish(network.issue_alert("new"))
+    await client.wait_for_alerts(1)
+    gateway.publish(network.issue_alert("new", age_s=31))
+    await client.wait_for_alerts(2)
+    assert [(alert.warning_id, alert.is_live) for alert in client.alerts] == [("new", True), ("new", False)]
+
+
+async def test_reconnecting_client_gets_the_current_version(network, gateway, connect_client):
+    client = await connect_client(gateway.url)
+    gateway.publish(first := network.issue_alert())
+    await client.wait_for_alerts(1)
+    await gateway.stop()
+    await gateway.start()
+    gateway.publish(network.issue_alert())
+    gateway.publish(cancellation := network.issue_alert(status="cancelled"))
+    assert await client.wait_for_alerts(2) == [first.certificate, cancellation.certificate]
+
+
+async def test_keys_and_epochs_are_loaded_before_the_alert(network, gateway, connect_client, monkeypatch):
+    network.change_epoch((5, 4, 3, 2, 1))
+    gateway.publish(EpochsUpdate(tuple(network.epoch_changes)))
+    client = await connect_client(gateway.url)
+    monkeypatch.delattr(Subscription, "_download")
+    gateway.publish(delivery := network.issue_alert())
+    assert await client.wait_for_alerts(1) == [delivery.certificate]
+
+
+async def test_alert_right_after_an_epoch_change_is_verified(network, gateway, connect_client):
+    client = await connect_client(gateway.url)
+    network.change_epoch((5, 4, 3, 2, 1))
+    gateway.publish(EpochsUpdate(tuple(network.epoch_changes)))
+    gateway.publish(delivery := network.issue_alert())
+    assert await client.wait_for_alerts(1) == [delivery.certificate]
+
+
+async def test_alert_right_after_a_roster_change_is_verified(network, gateway, connect_client):
+    client = await connect_client(gateway.url)
+    network.add_member()
+    gateway.publish(build_keys_update(network.roster))
+    gateway.publish(network.issue_alert())
+    await client.wait_for_alerts(1)
+    assert client.alerts[0].record["evidence"][-1]["node_id"] == "node-6"
+
+
+async def test_dead_and_foreign_gateways_do_not_block_a_working_one(network, gateway, start_gateway, caplog):
+    foreign = await start_gateway(Network())
+    client = Client([f"http://127.0.0.1:{find_free_port()}", foreign.url, gateway.url], network.network_key)
+    await wait_until(lambda: "not the pinned one" in caplog.text)
+    gateway.publish(network.issue_alert())
+    await client.wait_for_alerts(1)
+    await cancel_task(client.task)
+    assert client.connected_urls == [gateway.url]
+
+
+async def test_wrong_network_key_is_an_input_error(gateway):
+    with pytest.raises(InputError, match="not the pinned one"):
+        await anext(subscribe(gateway.url, Network().network_key))
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ({"urls": "not a URL"}, "expected http://"),
+        ({"urls": []}, "at least one"),
+        ({"network_key": "abc"}, "64 hexadecimal digits"),
+        ({"position": (-122.2, 37.8)}, "expected degrees"),
+    ],
+)
+async def test_invalid_argument_is_an_input_error(gateway, arguments, message):
+    with pytest.raises(InputError, match=message):
+        await anext(subscribe(**{"urls": gateway.url} | arguments))
+
+
+async def test_command_needs_only_a_url(network, gateway):
+    process = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-m", "quakemesh", "subscribe", f"{gateway.url}/v1/alerts", "--count", "1"),
+        stdout=asyncio.subprocess.PIPE,
+        stderr=asyncio.subprocess.PIPE,
+    )
+    try:
+        async with asyncio.timeout(TIMEOUT_S):
+            assert f"pinned {network.network_key} on first use" in (await process.stderr.readline()).decode()
+            gateway.publish(delivery := network.issue_alert())
+            output, _ = await process.communicate()
+    finally:
+        if process.returncode is None:
+            process.kill()
+    record = json.loads(output)
+    assert process.returncode == 0
+    assert (record["event_id"], record["status"], record["live"]) == ("a", "active", True)
+    assert record["version"] == delivery.certificate.alert.version
+    assert [pick["node_id"] for pick in record["evidence"]] == ["node-2", "node-3", "node-4", "node-5"]

@@ -1,0 +1,83 @@
+"""`quakemesh gateway` as a process with two workers, chained to another gateway."""
+
+import asyncio
+import contextlib
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from quakemesh.gateway import worker_pool
+from tests.gateway.support import find_free_port, open_stream, wait_until
+
+COMMAND = (sys.executable, "-m", "quakemesh", "gateway", "--config")
+
+
+def has_exited(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+async def read_current_versions(url):
+    """Connect often enough to reach both workers."""
+    versions = set()
+    for _ in range(20):
+        async with open_stream(url) as read_alert:
+            versions.add((await read_alert())[1]["version"])
+    return versions
+
+
+@pytest.fixture
+async def chained_gateway(network, gateway, tmp_path):
+    port = find_free_port()
+    config_file = tmp_path / "gateway.toml"
+    config_file.write_text(
+        f"port = {port}\nworker_count = 2\n"
+        f'[upstream]\nurls = ["{gateway.url}"]\nnetwork_key = "{network.network_key}"\n'
+    )
+    process = await asyncio.create_subprocess_exec(*COMMAND, str(config_file))
+    yield f"http://127.0.0.1:{port}", psutil.Process(process.pid)
+    with contextlib.suppress(ProcessLookupError):
+        process.terminate()
+    await process.wait()
+
+
+async def test_chained_gateway_replaces_a_killed_worker_and_leaves_none_behind(
+    network, gateway, chained_gateway, connect_client
+):
+    url, process = chained_gateway
+    client = await connect_client(url)
+    gateway.publish(delivery := network.issue_alert())
+    assert await client.wait_for_alerts(1) == [delivery.certificate]
+
+    killed_worker, _ = process.children()
+    killed_worker.kill()
+    await wait_until(lambda: has_exited(killed_worker))
+    assert await read_current_versions(url) == {network.versions["a"]}
+
+    workers = process.children()
+    assert len(workers) == 2
+    process.kill()
+    await wait_until(lambda: all(map(has_exited, workers)))
+
+
+async def test_stalled_worker_is_replaced(network, start_gateway, monkeypatch):
+    monkeypatch.setattr(worker_pool, "STALL_TIMEOUT_S", 2.0)
+    other_children = set(psutil.Process().children())
+    gateway = await start_gateway(worker_count=2)
+    stalled_worker, _ = set(psutil.Process().children()) - other_children
+    stalled_worker.suspend()
+    gateway.publish(network.issue_alert())
+    assert await read_current_versions(gateway.url) == {network.versions["a"]}
+    assert has_exited(stalled_worker)
+
+
+def test_configuration_without_a_source_exits_2(tmp_path):
+    config_file = tmp_path / "gateway.toml"
+    config_file.write_text(f"port = {find_free_port()}\n")
+    result = subprocess.run([*COMMAND, config_file], capture_output=True, text=True)
+    assert result.returncode == 2
+    assert f"{config_file}: expected exactly one of the tables [mesh] and [upstream]" in result.stderr

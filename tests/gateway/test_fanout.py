@@ -1,0 +1,137 @@
+import json
+import time
+
+import pytest
+from hypothesis import given, settings, strategies
+
+from quakemesh.gateway.api import Area
+from quakemesh.gateway.fanout import AREA_COUNT_MAX, REPLAY_DURATION_S, Fanout, Subscriber
+from quakemesh.gateway.frames import AlertFrames
+from tests.gateway.support import LATITUDE, LONGITUDE, Network
+
+
+class Harness:
+    """Records each frame as the subscriber's name and the alert's event ID and revision, such as "a1"."""
+
+    def __init__(self):
+        self.network = Network()
+        self.clock_offset_s = 0
+        self.fanout = Fanout(lambda: time.time() + self.clock_offset_s, lambda: b"data: {}\n\n")
+        self.writes = []
+
+    def add_subscriber(self, name, north_degrees=None, stream_format="json"):
+        def record_write(data):
+            for frame in data.split(b"\n\n")[:-1]:
+                record = {} if stream_format == "signed" else json.loads(frame.partition(b"data: ")[2])
+                self.writes.append(
+                    (name, f"{record['event_id']}{record['version'] // 10**9}" if record else None)
+                )
+
+        area = None if north_degrees is None else Area.from_position(LATITUDE + north_degrees, LONGITUDE)
+        subscriber = Subscriber(record_write, area, stream_format)
+        self.resume_subscriber(subscriber)
+        return subscriber
+
+    def resume_subscriber(self, subscriber):
+        subscriber.write(self.fanout.add_subscriber(subscriber))
+
+    def queue_alert(self, event_id="a", **fields):
+        self.fanout.queue_alert(AlertFrames(self.network.issue_alert(event_id, **fields), str))
+
+    def drain_queues(self):
+        while self.fanout.has_work:
+            self.fanout.write_next_batch()
+        return self.writes
+
+
+@pytest.fixture
+def harness():
+    return Harness()
+
+
+def test_order_is_chained_gateways_then_distance_then_unknown_areas(harness):
+    for name, north_degrees in [("unknown", None), ("far", 0.4), ("near", 0.0), ("middle", -0.2)]:
+        harness.add_subscriber(name, north_degrees)
+    harness.add_subscriber("gateway", stream_format="signed")
+    harness.queue_alert()
+    assert [name for name, _ in harness.drain_queues()] == ["gateway", "near", "middle", "far", "unknown"]
+
+
+def test_update_and_heartbeat_do_not_delay_a_first_warning(harness):
+    harness.add_subscriber("near", 0.0)
+    harness.add_subscriber("far", 0.4)
+    harness.fanout.queue_heartbeat()
+    harness.queue_alert()
+    harness.fanout.write_next_batch()
+    harness.queue_alert()
+    assert harness.drain_queues() == [
+        ("near", "a1"),
+        ("far", "a2"),
+        ("near", "a2"),
+        ("near", None),
+        ("far", None),
+    ]
+
+
+def test_second_quake_precedes_a_drill_and_an_update_of_the_first(harness):
+    harness.queue_alert("a")
+    harness.add_subscriber("near", 0.0)
+    harness.queue_alert("a")
+    harness.queue_alert("drill", drill=True)
+    harness.queue_alert("b")
+    assert [label for _, label in harness.drain_queues()] == ["a1", "b1", "drill1", "a2"]
+
+
+def test_paused_subscriber_gets_only_the_newest_version_that_it_missed(harness):
+    harness.queue_alert("a")
+    harness.queue_alert("b")
+    subscriber = harness.add_subscriber("slow")
+    harness.fanout.remove_subscriber(subscriber)
+    for _ in range(3):
+        harness.queue_alert("b")
+        harness.drain_queues()
+    harness.resume_subscriber(subscriber)
+    assert [label for _, label in harness.writes] == ["a1", "b1", "b4"]
+
+
+def test_old_event_is_not_replayed(harness):
+    harness.queue_alert()
+    harness.clock_offset_s = REPLAY_DURATION_S + 1
+    harness.add_subscriber("late")
+    assert harness.drain_queues() == []
+
+
+def test_subscribers_beyond_the_area_limit_are_served(harness):
+    names = range(AREA_COUNT_MAX + 300)
+    for name in names:
+        harness.add_subscriber(name, -0.05 * name)
+    harness.queue_alert()
+    assert sorted(harness.drain_queues()) == [(name, "a1") for name in names]
+
+
+@settings(deadline=None, max_examples=60)
+@given(
+    strategies.lists(
+        strategies.sampled_from(["a", "b", "write", "write", 0, 1, 2, 3]), min_size=15, max_size=50
+    )
+)
+def test_any_interleaving_gives_increasing_versions_up_to_the_newest(operations):
+    harness = Harness()
+    subscribers = [harness.add_subscriber(name, 0.1 * (name // 2)) for name in range(4)]
+    for operation in operations:
+        if operation == "write":
+            harness.fanout.write_next_batch()
+        elif operation in ("a", "b"):
+            harness.queue_alert(operation)
+        elif subscribers[operation].batch is None:
+            harness.resume_subscriber(subscribers[operation])
+        else:
+            harness.fanout.remove_subscriber(subscribers[operation])
+    for name, subscriber in enumerate(subscribers):
+        if subscriber.batch is None:
+            harness.resume_subscriber(subscriber)
+        labels = [label for receiver, label in harness.drain_queues() if receiver == name]
+        for event_id in "ab":
+            revisions = [0] + [int(label[1:]) for label in labels if label[0] == event_id]
+            assert revisions == sorted(set(revisions))
+            assert revisions[-1] == operations.count(event_id)

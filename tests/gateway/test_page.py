@@ -1,0 +1,220 @@
+"""The resident's page in Chromium, at the size of a phone."""
+
+import asyncio
+import json
+import re
+import shutil
+import time
+
+import pytest
+from msgspec.structs import replace
+from playwright.async_api import expect
+
+from quakemesh.gateway.config import PageConfig
+from quakemesh.gateway.push.subscriptions import SubscriptionStore
+from quakemesh.gateway.texts import load_locales
+from quakemesh.seismology.ground_motion import predict_shaking
+from tests.browser import open_page
+from tests.gateway.push_devices import Device, create_push_setup
+from tests.gateway.support import TIMEOUT_S, wait_until
+
+HOME = {"latitude": 38.31234, "longitude": -122.21234}
+
+RECORD_OUTPUTS = """
+window.outputs = [];
+const { start } = OscillatorNode.prototype;
+OscillatorNode.prototype.start = function () { outputs.push("sound"); start.call(this); };
+navigator.vibrate = (pattern) => pattern && outputs.push("vibration");
+"""
+ALARM_OUTPUTS = ["vibration", "sound"]
+LIST_NOTIFICATIONS = """
+navigator.locks.request("push-history", () => registration.getNotifications())
+  .then((notifications) => notifications.map(({ title, silent }) => [title, Boolean(silent)]))
+"""
+
+
+@pytest.fixture
+async def page():
+    if shutil.which("chromium") is None:
+        pytest.skip("chromium is not installed")
+    options = {"viewport": {"width": 360, "height": 720}, "geolocation": HOME, "locale": "en-US"}
+    async with open_page(**options, permissions=["geolocation", "notifications"]) as page:
+        await page.add_init_script(RECORD_OUTPUTS)
+        yield page
+
+
+async def take_outputs(page):
+    return await page.evaluate("outputs.splice(0)")
+
+
+async def set_up_page(page, url):
+    await page.goto(url)
+    await page.get_by_role("button", name="Use my location").click()
+    await page.get_by_role("button", name="Test the sound").click()
+    await expect(page.get_by_role("heading", name="Ready to warn you")).to_be_visible()
+    assert await take_outputs(page) == ALARM_OUTPUTS
+
+
+async def test_notice_becomes_one_alarm_and_then_a_cancellation(page, network, gateway):
+    await set_up_page(page, gateway.url)
+    alarm = page.get_by_role("alertdialog")
+    gateway.publish(network.issue_alert(magnitude=4.5))
+    await expect(page.locator("#notice")).to_contain_text(
+        "Expected shaking here: weak. Magnitude 4.5, 57 km away."
+    )
+    assert await take_outputs(page) == []
+
+    gateway.publish(network.issue_alert(magnitude=7.0))
+    await expect(alarm).to_contain_text("Drop, cover, hold on")
+    assert await take_outputs(page) == ALARM_OUTPUTS
+
+    gateway.publish(network.issue_alert("a", status="merged", merged_into="b"))
+    gateway.publish(network.issue_alert("b", age_s=10, magnitude=7.5, linked_event_ids=("a",)))
+    await expect(alarm).to_contain_text("Magnitude 7.5")
+    await page.get_by_role("button", name="Dismiss").click()
+    await expect(alarm).to_be_hidden()
+    gateway.publish(network.issue_alert("b", status="cancelled"))
+    await expect(alarm).to_contain_text("Warning cancelled")
+    assert await take_outputs(page) == []
+
+
+@pytest.mark.parametrize("clock_error_s", [-3600, 3600])
+async def test_countdown_ignores_the_clock_of_the_phone(page, network, gateway, clock_error_s):
+    await page.clock.install(time=time.time() + clock_error_s)
+    await set_up_page(page, gateway.url)
+    assert await page.evaluate("Date.now() / 1000") == pytest.approx(time.time() + clock_error_s, abs=100)
+    gateway.publish(delivery := network.issue_alert(magnitude=7.0))
+    arrival_time = predict_shaking(delivery.certificate.alert.solution, **HOME).s_arrival_time
+    await expect(page.get_by_role("timer")).to_contain_text("seconds until shaking")
+    countdown_s = int(await page.locator("#countdown").inner_text())
+    assert (
+        arrival_time - time.time() - 1.2
+        <= countdown_s
+        <= arrival_time - delivery.certificate.alert.issued_time + 1
+    )
+
+
+async def test_expired_alert_and_reload_do_not_sound(page, network, gateway):
+    await set_up_page(page, gateway.url)
+    gateway.publish(network.issue_alert("old", age_s=100, magnitude=7.1))
+    await expect(page.locator("#notice")).to_contain_text("Magnitude 7.1")
+    await expect(page.get_by_role("alertdialog")).to_be_hidden()
+    gateway.publish(network.issue_alert("new", magnitude=7.2))
+    await expect(page.get_by_role("alertdialog")).to_be_visible()
+    await page.reload()
+    gateway.publish(network.issue_alert("new", magnitude=7.3))
+    await expect(page.locator("#notice")).to_contain_text("Magnitude 7.3")
+    assert await take_outputs(page) == []
+
+
+async def test_drill_is_labelled_and_never_hides_a_quake(page, network, gateway):
+    await page.goto(gateway.url)
+    alarm = page.get_by_role("alertdialog")
+    gateway.publish(network.issue_alert("drill", drill=True))
+    await expect(alarm).to_have_accessible_name("Drill: not a real earthquake")
+    gateway.publish(network.issue_alert("quake"))
+    await expect(alarm).to_have_accessible_name("Earthquake")
+    gateway.publish(network.issue_alert("drill", drill=True, status="cancelled"))
+    await expect(page.locator("#notice")).to_contain_text("Drill cancelled")
+    await expect(alarm).to_have_accessible_description(re.compile("Drop, cover, hold on.*at the epicenter"))
+
+
+async def test_backup_gateway_covers_an_outage_without_a_second_alarm(page, network, start_gateway):
+    backup = await start_gateway()
+    primary = await start_gateway(page=PageConfig(backup_urls=(backup.url,)))
+    urls = []
+    page.on("request", lambda request: urls.append(request.url))
+    await set_up_page(page, primary.url)
+    await page.evaluate("navigator.serviceWorker.ready")
+    primary.publish(first := network.issue_alert("a", magnitude=7.0))
+    await expect(page.get_by_role("alertdialog")).to_contain_text("Magnitude 7.0")
+    await primary.stop()
+    backup.publish(
+        network.issue_alert("b", magnitude=7.2, origin_time=first.certificate.alert.solution.origin_time + 1)
+    )
+    await expect(page.get_by_role("alertdialog")).to_contain_text("Magnitude 7.2")
+    assert await take_outputs(page) == ALARM_OUTPUTS
+    assert {url.partition("area=")[2] for url in urls} == {"", "38.3,-122.2"}
+
+    backup.can_warn = False
+    await page.reload()
+    await expect(page.locator("#status")).to_contain_text("The network cannot warn now")
+    await backup.stop()
+    await expect(page.locator("#status")).to_contain_text("Not connected")
+    await primary.start()
+    await page.get_by_role("button", name="Test the sound").click()
+    await expect(page.locator("#status")).to_contain_text("Ready to warn you")
+
+
+async def test_typed_location_and_language_are_remembered_and_the_page_is_installable(page, network, gateway):
+    await page.goto(gateway.url)
+    await page.get_by_label("Language").select_option("Español")
+    await page.get_by_text("Escribir coordenadas").click()
+    await page.get_by_label("Latitud").fill("37.9")
+    await page.get_by_label("Longitud").fill("-122.2")
+    await page.get_by_role("button", name="Guardar ubicación").click()
+    await page.reload()
+    gateway.publish(network.issue_alert())
+    await expect(page.get_by_role("alertdialog")).to_contain_text("Magnitud 6.0, a 11 km.")
+    session = await page.context.new_cdp_session(page)
+    errors = (await session.send("Page.getInstallabilityErrors"))["installabilityErrors"]
+    assert {error["errorId"] for error in errors} <= {"in-incognito"}
+
+
+async def test_push_message_from_two_gateways_sounds_once(
+    page, network, start_gateway, start_receiver, tmp_path, capfd, exit_stack
+):
+    """A test browser has no push service, so the subscription is a local one and DevTools delivers."""
+    service = await start_receiver()
+    catalog, config = create_push_setup(tmp_path, service.url)
+    await exit_stack.enter_async_context(catalog.serve_catalog())
+    gateway = await start_gateway(push=replace(config, refresh_interval_s=0.1))
+    device = Device(service.url)
+    await page.add_init_script(
+        f"const {{ endpoint, p256dh, auth }} = {json.dumps(device.subscription)};"
+        "PushManager.prototype.subscribe = PushManager.prototype.getSubscription = async () =>"
+        "  ({ endpoint, toJSON: () => ({ endpoint, keys: { p256dh, auth } }), unsubscribe() {} });"
+    )
+    await set_up_page(page, gateway.url)
+    await page.get_by_role("button", name="Turn on notifications").click()
+    await wait_until(lambda: "has 1 subscriptions" in capfd.readouterr().err)
+    gateway.publish(network.issue_alert(magnitude=7.0))
+    await service.wait_for_requests(1)
+    gateway.publish(network.issue_alert(status="cancelled"))
+    alarm, cancellation = await service.wait_for_requests(2)
+
+    session = await page.context.new_cdp_session(page)
+    registrations = []
+    session.on(
+        "ServiceWorker.workerRegistrationUpdated", lambda event: registrations.extend(event["registrations"])
+    )
+    await session.send("ServiceWorker.enable")
+    await wait_until(lambda: registrations)
+    target = {"origin": gateway.url, "registrationId": registrations[0]["registrationId"]}
+    (worker,) = page.context.service_workers
+    for request, expected in [
+        (alarm, ["Earthquake", False]),
+        (alarm, ["Earthquake", True]),
+        (cancellation, ["Warning cancelled", True]),
+    ]:
+        await session.send(
+            "ServiceWorker.deliverPushMessage",
+            target | {"data": json.dumps(device.decrypt_message(request.body))},
+        )
+        async with asyncio.timeout(TIMEOUT_S):
+            while await worker.evaluate(LIST_NOTIFICATIONS) != [expected]:
+                await asyncio.sleep(0.05)
+
+    await page.get_by_role("button", name="Dismiss").click()
+    await page.get_by_role("button", name="Turn off notifications").click()
+    await expect(page.get_by_text("Notifications are off.")).to_be_visible()
+    assert [row async for row in SubscriptionStore(config).read_shard(0, 1)] == []
+
+
+def test_every_language_has_the_same_texts_and_placeholders():
+    placeholders = [
+        {key: set(re.findall(r"\{\w+\}", text)) for key, text in texts.items()}
+        for texts in load_locales().values()
+    ]
+    assert len(placeholders) >= 2
+    assert all(language == placeholders[0] for language in placeholders)

@@ -1,0 +1,170 @@
+import asyncio
+import json
+import logging
+
+import aiohttp
+import jwt
+import msgspec
+import pytest
+from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec.structs import replace
+
+from quakemesh.errors import InputError
+from quakemesh.gateway.config import PushConfig
+from quakemesh.gateway.push import routes, sender
+from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore, find_push_service
+from tests.gateway.push_devices import Device, create_push_setup
+from tests.gateway.support import LATITUDE, TIMEOUT_S, cancel_task, wait_until
+
+
+async def send_subscription(gateway, body, method="PUT"):
+    async with aiohttp.request(method, f"{gateway.url}/v1/push", json=body) as response:
+        return response.status
+
+
+async def read_subscriptions(config, shard_index=0, shard_count=1):
+    return [json.loads(data) async for data in SubscriptionStore(config).read_shard(shard_index, shard_count)]
+
+
+async def save_devices(config, devices):
+    for device in devices:
+        await SubscriptionStore(config).save_subscription(
+            msgspec.convert(device.subscription, PushSubscription)
+        )
+
+
+@pytest.fixture
+def start_sender(exit_stack, tmp_path, caplog, monkeypatch):
+    """Start a sender with one connection per service, so that the order of its requests is fixed."""
+
+    async def start(services, devices):
+        caplog.set_level(logging.INFO)
+        monkeypatch.setattr(sender, "_SERVICE_CONNECTION_COUNT", 1)
+        monkeypatch.setattr(sender, "REQUEST_TIMEOUT_S", 2 * TIMEOUT_S)
+        catalog, config = create_push_setup(tmp_path, *(service.url for service in services))
+        await exit_stack.enter_async_context(catalog.serve_catalog())
+        await save_devices(config, devices)
+        push_sender = sender.PushSender(replace(config, refresh_interval_s=0.1), 0)
+        exit_stack.push_async_callback(cancel_task, asyncio.create_task(push_sender.run(lambda: None)))
+        await wait_until(lambda: f"has {len(devices)} subscriptions" in caplog.text)
+        return push_sender, config
+
+    return start
+
+
+async def test_alarm_is_sent_with_the_catalog_and_the_registering_gateway_stopped(
+    network, start_gateway, start_receiver, tmp_path, capfd
+):
+    service = await start_receiver()
+    catalog, config = create_push_setup(tmp_path, service.url)
+    device = Device(f"{service.url}/phone", language="es")
+    async with catalog.serve_catalog():
+        first_gateway = await start_gateway(push=replace(config, shard_indexes=()))
+        assert await send_subscription(first_gateway, device.subscription) == 204
+        await first_gateway.stop()
+    async with catalog.serve_catalog():
+        gateway = await start_gateway(push=config)
+        await wait_until(lambda: "has 1 subscriptions" in capfd.readouterr().err)
+
+    for magnitude in (2.0, 6.0, 6.5):
+        gateway.publish(network.issue_alert(magnitude=magnitude))
+    await service.wait_for_requests(1)
+    gateway.publish(network.issue_alert(status="cancelled"))
+    alarm, cancellation = await service.wait_for_requests(2)
+    assert device.decrypt_message(alarm.body).items() >= {"title": "Sismo", "magnitude": 6.0}.items()
+    assert device.decrypt_message(cancellation.body)["title"] == "Alerta cancelada"
+    assert int(alarm.headers["TTL"]) <= 30
+    assert alarm.headers["Topic"] == cancellation.headers["Topic"]
+    token, public_key = alarm.headers["Authorization"].removeprefix("vapid t=").split(", k=")
+    key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), jwt.utils.base64url_decode(public_key))
+    assert (
+        jwt.decode(token, jwt.Key.load(key, "ES256"), ["ES256"], audience=service.url)["sub"]
+        == config.contact
+    )
+
+
+async def test_nearest_area_is_first_and_a_stalled_service_delays_no_other(
+    network, start_receiver, start_sender
+):
+    stalled, service = await start_receiver(), await start_receiver(503)
+    stalled.is_responsive.clear()
+    offsets = {"unaffected": 5.0, "far": 0.2, "near": 0.05, "middle": -0.1}
+    devices = [Device(f"{service.url}/{name}", LATITUDE + offset) for name, offset in offsets.items()]
+    push_sender, _ = await start_sender([stalled, service], [Device(stalled.url), *devices])
+    push_sender.publish_update(network.issue_alert())
+    assert [request.path for request in await service.wait_for_requests(4)] == [
+        "/near",
+        "/middle",
+        "/far",
+        "/near",
+    ]
+
+
+async def test_subscription_that_the_service_reports_gone_is_deleted(
+    network, start_receiver, start_sender, caplog
+):
+    service = await start_receiver(410)
+    push_sender, config = await start_sender([service], [Device(service.url)])
+    push_sender.publish_update(network.issue_alert())
+    await wait_until(lambda: "has 0 subscriptions" in caplog.text)
+    assert await read_subscriptions(config) == []
+
+
+async def test_shards_hold_each_subscription_once(tmp_path):
+    catalog, config = create_push_setup(tmp_path)
+    endpoints = sorted(f"https://push.test/{index}" for index in range(30))
+    async with catalog.serve_catalog():
+        await save_devices(config, map(Device, endpoints))
+        shards = [await read_subscriptions(config, index, 3) for index in range(3)]
+    assert all(shards)
+    assert sorted(row["endpoint"] for shard in shards for row in shard) == endpoints
+
+
+async def test_registration_stores_only_valid_subscriptions_and_coarse_areas(
+    start_gateway, start_receiver, tmp_path, monkeypatch
+):
+    service, unlisted_service = await start_receiver(), await start_receiver()
+    catalog, config = create_push_setup(tmp_path, service.url)
+    gateway = await start_gateway(push=replace(config, shard_indexes=()))
+    valid = Device(service.url, latitude=37.81234).subscription
+    assert await send_subscription(gateway, valid) == 503
+    async with catalog.serve_catalog():
+        invalid_fields = {
+            "endpoint": unlisted_service.url,
+            "p256dh": "B" * 87,
+            "auth": "",
+            "area": [91, 0],
+            "language": "xx",
+        }
+        for name, value in invalid_fields.items():
+            assert await send_subscription(gateway, valid | {name: value}) == 400
+        assert await send_subscription(gateway, valid) == 204
+        assert await read_subscriptions(config) == [valid | {"area": [37.8, -122.2]}]
+        assert await send_subscription(gateway, {"endpoint": service.url}, "DELETE") == 204
+        assert await read_subscriptions(config) == []
+        monkeypatch.setattr(routes, "ADDRESS_REQUEST_COUNT_MAX", 8)
+        assert await send_subscription(gateway, valid) == 429
+
+
+@pytest.mark.parametrize(
+    "endpoint",
+    [
+        "http://push.test/a",
+        "https://push.test:8443/a",
+        "https://otherpush.test/a",
+        "https://push.test.other.test/a",
+        "https://push.test@other.test/a",
+    ],
+)
+def test_endpoint_must_match_a_service_exactly(tmp_path, endpoint):
+    config = PushConfig(tmp_path, "", "", "", service_origins=("https://push.test",))
+    assert find_push_service(config, "https://west.push.test/a") == "https://push.test"
+    with pytest.raises(ValueError, match="not at a known push service"):
+        find_push_service(config, endpoint)
+
+
+async def test_invalid_key_file_is_an_input_error(start_gateway, tmp_path):
+    _, config = create_push_setup(tmp_path)
+    config.key_file.write_text("not a key")
+    with pytest.raises(InputError, match="P-256 private key"):
+        await start_gateway(push=config)

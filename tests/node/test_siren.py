@@ -1,0 +1,75 @@
+import pytest
+
+from quakemesh.errors import InputError
+from quakemesh.node import alarm as alarm_module
+from quakemesh.node.alarm import DEFAULT_ALARM_INTENSITY, Alarm
+from quakemesh.node.siren import Siren, SirenConfig
+from quakemesh.seismology.types import Station
+from tests.gateway.support import LATITUDE, LONGITUDE, Network, wait_until
+
+SCHOOL = Station("school-1", "school", LATITUDE + 0.05, LONGITUDE, 0.0)
+
+
+def select_actions(*versions):
+    network, alarm = Network(), Alarm(SCHOOL.latitude, SCHOOL.longitude, DEFAULT_ALARM_INTENSITY)
+    return [alarm.select_action(network.issue_alert(**fields)) for fields in versions]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_action"),
+    [
+        ({"magnitude": 2.0, "magnitude_uncertainty": 5.0}, None),
+        ({"magnitude": 6.0, "latitude": LATITUDE + 3}, None),
+        ({"magnitude": 3.6, "magnitude_uncertainty": 0.1}, None),
+        ({"magnitude": 3.6, "magnitude_uncertainty": 1.0}, "sound"),
+    ],
+)
+def test_default_threshold_allows_for_an_uncertain_magnitude(fields, expected_action):
+    assert select_actions(fields) == [expected_action]
+
+
+def test_update_that_first_crosses_the_threshold_sounds_once():
+    duplicate = {"event_id": "b", "warning_id": "a"}
+    merge = duplicate | {"status": "merged", "merged_into": "a"}
+    assert select_actions({"magnitude": 2.5}, {}, {}, duplicate, merge) == [None, "sound", None, None, None]
+
+
+def test_cancellation_follows_only_an_alarm():
+    cancellation = {"status": "cancelled"}
+    assert select_actions({}, cancellation, cancellation) == ["sound", "cancel", None]
+    assert select_actions({"magnitude": 2.5}, cancellation) == [None, None]
+
+
+def test_update_that_was_issued_or_delivered_late_does_not_sound(monkeypatch):
+    assert select_actions({"magnitude": 2.5}, {"age_s": 31}) == [None, None]
+    monkeypatch.setattr(alarm_module, "PICK_AGE_S_MAX", 0.0)
+    assert select_actions({"magnitude": 2.5}, {}) == [None, None]
+
+
+async def test_commands_run_once_per_quake_and_are_told_of_a_drill(tmp_path):
+    log_file = tmp_path / "siren.log"
+    log_file.touch()
+    command = ("sh", "-c", 'echo "$1 $QUAKEMESH_EVENT_ID $QUAKEMESH_DRILL" >> "$0"', str(log_file))
+    network, siren = Network(), Siren(SirenConfig((*command, "sound"), (*command, "cancel")), SCHOOL)
+    for fields in ({}, {}, {"status": "cancelled"}, {"event_id": "b", "drill": True}):
+        siren.handle_delivery(network.issue_alert(**fields))
+    await wait_until(lambda: log_file.read_text().count("\n") >= 3)
+    assert sorted(log_file.read_text().splitlines()) == ["cancel a 0", "sound a 0", "sound b 1"]
+
+
+@pytest.mark.parametrize(
+    ("config", "message"),
+    [
+        (SirenConfig(("false",)), "exited with code 1"),
+        (SirenConfig(("sleep", "5"), timeout_s=0.05), "timeout_s"),
+    ],
+)
+async def test_failed_command_is_logged(config, message, caplog):
+    Siren(config, SCHOOL).handle_delivery(Network().issue_alert())
+    await wait_until(lambda: caplog.text)
+    assert message in caplog.text
+
+
+def test_missing_program_is_refused_at_start_up(tmp_path):
+    with pytest.raises(InputError, match="not an executable"):
+        Siren(SirenConfig((str(tmp_path / "absent"),)), SCHOOL)
