@@ -12,7 +12,10 @@ Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 SampleRate = Annotated[float, msgspec.Meta(ge=10, le=2000)]
 SeedCode = Annotated[str, msgspec.Meta(pattern=r"^[A-Z0-9]{1,5}\Z")]
 AxisSensitivity = Annotated[float, msgspec.Meta(gt=0, le=1e15)]
-Sensitivity = AxisSensitivity | tuple[AxisSensitivity, AxisSensitivity, AxisSensitivity]
+# msgspec crashes on a union of a constrained number and a fixed-length tuple, hence the length constraint.
+Sensitivity = (
+    AxisSensitivity | Annotated[tuple[AxisSensitivity, ...], msgspec.Meta(min_length=3, max_length=3)]
+)
 """Counts per m/s²: one value for all axes, or east, north and vertical."""
 
 

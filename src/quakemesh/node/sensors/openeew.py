@@ -47,7 +47,7 @@ class OpenEewDecoder:
         """Return None for another device's or a repeated message. Raises `ValueError` for a malformed one."""
         try:
             message = msgspec.json.decode(payload, type=_Message)
-        except msgspec.DecodeError as error:
+        except (msgspec.DecodeError, RecursionError) as error:
             raise ValueError(str(error)) from error
         if message.device_id != self._config.device_id:
             return None

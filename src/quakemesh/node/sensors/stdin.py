@@ -3,7 +3,6 @@
 import asyncio
 import math
 import os
-import re
 import select
 import sys
 import time
@@ -20,7 +19,6 @@ LINE_LENGTH_MAX = 1024
 _READ_SIZE = 65536
 # Bounds how long the reading thread outlives a cancelled node.
 _POLL_TIMEOUT_S = 0.2
-_SEPARATOR = re.compile(r"\s*[,;]\s*|\s+")
 
 _Row = tuple[float | None, list[float]]
 
@@ -84,9 +82,8 @@ def _parse_line(line: bytes) -> _Row:
     if len(line) > LINE_LENGTH_MAX:
         raise ValueError(f"longer than {LINE_LENGTH_MAX} bytes")
     text = line.decode("utf-8-sig").strip()
-    if len({separator.strip() for separator in _SEPARATOR.findall(text)}) > 1:
-        raise ValueError(f"mixed separators or a decimal comma in {text!r}")
-    fields = _SEPARATOR.split(text)
+    separator = next((candidate for candidate in ";," if candidate in text), None)
+    fields = [field.replace(",", ".") for field in text.split(separator)]
     if len(fields) not in (3, 4):
         raise ValueError(f"expected [time] east north vertical, got {text!r}")
     counts = [float(field) for field in fields[-3:]]
