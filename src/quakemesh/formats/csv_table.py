@@ -66,16 +66,20 @@ class TableRow:
         grouped = _GROUPED_NUMBER.fullmatch(text)
         if grouped and max(-minimum, maximum) >= 1000 and self._is_thousands_mark(column, grouped["mark"]):
             text = text.replace(grouped["mark"], "")
-        elif not grouped and ("," in text or "." in text):
+        if "," in text or "." in text:
             self._table.decimal_mark = "," if "," in text else "."
-        return self._parse_number(column, text, minimum, maximum)
+        try:
+            value = float(text.replace(",", "."))
+        except ValueError:
+            value = math.nan
+        if not minimum <= value <= maximum:
+            cell = self.get_text(column)
+            raise self.build_error(f"{column} {cell!r} is not a number from {minimum} to {maximum}")
+        return value
 
     def get_integer(self, column: str, minimum: int, maximum: int) -> int:
         """Return a whole number. The bounds must lie within ±2^53, where floats are exact."""
-        text = self.get_text(column)
-        if grouped := _GROUPED_NUMBER.fullmatch(text):
-            text = text.replace(grouped["mark"], "")
-        value = self._parse_number(column, text, minimum, maximum)
+        text, value = self.get_text(column), self.get_float(column, minimum, maximum)
         # Spreadsheets save long integers as 1.23457E+15, which has lost digits.
         if not value.is_integer() or "e" in text.lower():
             raise self.build_error(f"{column} {text!r} is not an integer written with all its digits")
@@ -96,16 +100,6 @@ class TableRow:
         if mark == "," and self._table.decimal_mark is None:
             raise self.build_error(f"{column} {text!r} is ambiguous: remove the comma or use a decimal point")
         return mark != (self._table.decimal_mark or ".")
-
-    def _parse_number(self, column: str, text: str, minimum: float, maximum: float) -> float:
-        try:
-            value = float(text.replace(",", "."))
-        except ValueError:
-            value = math.nan
-        if not minimum <= value <= maximum:
-            cell = self.get_text(column)
-            raise self.build_error(f"{column} {cell!r} is not a number from {minimum} to {maximum}")
-        return value
 
 
 def read_table(path: Path, required_columns: Sequence[str]) -> Iterator[TableRow]:

@@ -147,19 +147,20 @@ class _StreamPicker:
 
     def _handle_crossing(self) -> None:
         sample_count, previous_lta = self._sta_lta.sample_count, self._sta_lta.previous_lta
-        background_energy = self._get_background_energy(previous_lta)
-        if sample_count < self._count_samples(WARM_UP_S):
-            self._retrigger.start_holdoff(TRIGGER_RATIO * background_energy)
-        else:
-            due_count = sample_count + self._confirmation_length
-            self._crossing = _Crossing(sample_count, due_count, background_energy, previous_lta)
+        due_count = sample_count + self._confirmation_length
+        self._crossing = _Crossing(
+            sample_count, due_count, self._get_background_energy(previous_lta), previous_lta
+        )
 
     def _confirm_crossing(self, crossing: _Crossing) -> list[Trigger]:
         elapsed_count = self._sta_lta.sample_count - crossing.sample_count
         raw_samples = self._sta_lta.get_raw(2 * self._sta_length + elapsed_count)
         energy = measure_deglitched_energy(raw_samples, self._sta_length)
         if energy > _DEGLITCHED_RATIO * crossing.background_energy:
-            return [self._emit_trigger(crossing)]
+            self._crossing = None
+            self._retrigger.start_holdoff(TRIGGER_RATIO * crossing.background_energy)
+            is_warm = crossing.sample_count >= self._count_samples(WARM_UP_S)
+            return [self._emit_trigger(crossing)] if is_warm else []
         if elapsed_count >= self._count_samples(GLITCH_TIMEOUT_S):
             self._remove_glitch(crossing)
         else:
@@ -184,8 +185,6 @@ class _StreamPicker:
             self._trackers = [tracker for tracker in self._trackers if not tracker.is_decaying]
         onset_count = sta_lta.sample_count - len(signal)
         self._trackers.append(AmplitudeTracker(sta_lta, self.sample_rate_hz, arrival_time, onset_count))
-        self._crossing = None
-        self._retrigger.start_holdoff(TRIGGER_RATIO * crossing.background_energy)
         ratio = min(max(sta_lta.sta / crossing.background_energy, TRIGGER_RATIO), _FULL_QUALITY_RATIO)
         quality = math.log(ratio, _FULL_QUALITY_RATIO)
         frequency_hz = measure_frequency_hz(signal, self.sample_rate_hz)

@@ -26,7 +26,7 @@ def measure_deglitched_energy(raw_samples: Sequence[Vector], recent_count: int) 
     """
     if len(raw_samples) < 2 * _SEGMENT_LENGTH_MIN:
         return 0.0
-    step_indexes = _find_isolated_jumps(raw_samples) or [_find_step_index(raw_samples)]
+    step_indexes = sorted({_find_step_index(raw_samples), *_find_isolated_jumps(raw_samples)})
     energies = []
     for start, stop in pairwise([0, *step_indexes, len(raw_samples)]):
         segment = raw_samples[start:stop]

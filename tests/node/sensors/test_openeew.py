@@ -1,0 +1,85 @@
+import asyncio
+import contextlib
+import itertools
+import json
+import shutil
+import subprocess
+
+import aiomqtt
+import pytest
+
+from quakemesh.node.sensors.config import OpenEewConfig
+from quakemesh.node.sensors.openeew import OpenEewDecoder
+from quakemesh.seismology.types import SampleBlock
+from tests.gateway.support import TIMEOUT_S, find_free_port, wait_for_port
+from tests.node.sensors.collector import collect_blocks
+
+CONFIG = OpenEewConfig("127.0.0.1", "a1b2")
+AXES = {"x": [100, 200], "y": [300, 400], "z": [500, 600]}
+MOSQUITTO = shutil.which("mosquitto") or shutil.which("mosquitto", path="/usr/sbin")
+
+
+def encode_message(**fields):
+    return json.dumps({"device_id": "a1b2", "device_t": 100.0, **fields}).encode()
+
+
+@pytest.mark.parametrize(
+    ("fields", "start_time", "sample_rate_hz"),
+    [
+        pytest.param({"traces": AXES, "sr": 125}, 99.992, 125, id="main firmware"),
+        pytest.param({"traces": [AXES], "device_t": 100}, 100.968, 31.25, id="Watson firmware"),
+        pytest.param({**AXES, "sr": 31.25, "cloud_t": 100.3}, 99.968, 31.25, id="archive"),
+    ],
+)
+def test_each_message_shape_is_decoded_once(fields, start_time, sample_rate_hz):
+    decoder = OpenEewDecoder(CONFIG)
+    block = decoder.decode_block(encode_message(**fields), received_time=101.0)
+    assert block == SampleBlock(pytest.approx(start_time), sample_rate_hz, [3, 4], [5, 6], [1, 2])
+    assert decoder.decode_block(encode_message(**fields), received_time=102.0) is None
+
+
+def test_other_devices_are_ignored():
+    assert OpenEewDecoder(CONFIG).decode_block(encode_message(traces=AXES, device_id="c3"), 0.0) is None
+
+
+@pytest.mark.parametrize(
+    "payload",
+    [
+        b"",
+        b"\xff",
+        b"[]",
+        encode_message(),
+        encode_message(traces={**AXES, "x": [1]}),
+        encode_message(**AXES, sr=0),
+        b'{"extra":' + b"[" * 100_000,
+    ],
+    ids=itertools.count(),
+)
+def test_malformed_message_is_rejected(payload):
+    with pytest.raises(ValueError):
+        OpenEewDecoder(CONFIG).decode_block(payload, 0.0)
+
+
+@contextlib.contextmanager
+def run_broker(port):
+    with subprocess.Popen([MOSQUITTO, "-p", str(port)]) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+@pytest.mark.skipif(MOSQUITTO is None, reason="mosquitto is not installed")
+async def test_input_connects_to_a_late_broker_and_reconnects_after_its_crash():
+    port = find_free_port()
+    async with asyncio.timeout(TIMEOUT_S), collect_blocks(OpenEewConfig("127.0.0.1", "a1b2", port)) as blocks:
+        for broker_index in range(2):
+            with run_broker(port):
+                await wait_for_port(port)
+                async with aiomqtt.Client("127.0.0.1", port) as device:
+                    payload = encode_message(traces={**AXES, "x": [100 * broker_index, 0]})
+                    while len(blocks) == broker_index:
+                        await device.publish("traces/user/a1b2", b"not JSON")
+                        await device.publish("traces/user/a1b2", payload)
+                        await asyncio.sleep(0.05)
+    assert [block.vertical for block in blocks] == [[0, 0], [1, 0]]
