@@ -25,7 +25,7 @@ Role = Literal["node", "ordinary", "aggregator", "associator", "committee", "gat
 DiskState = Literal["intact", "wiped", "old", "corrupt"]
 
 
-class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """The options common to all tables of the file."""
 
 
@@ -96,7 +96,9 @@ class BaseFault(_Table, frozen=True, kw_only=True, tag_field="action"):
 class SignalFault(BaseFault, frozen=True, kw_only=True):
     """With `after_sending`, each member is hit when it has sent its first such message after `at_s`."""
 
-    after_sending: tuple[Literal["PickReport", "Proposal", "Accept", "Accepted", "Announcement"], ...] = ()
+    after_sending: tuple[
+        Literal["PickReport", "Summary", "Proposal", "Accept", "Accepted", "Announcement"], ...
+    ] = ()
 
 
 class KillFault(SignalFault, frozen=True, kw_only=True, tag="kill"):
@@ -174,8 +176,6 @@ def load_scenario(name_or_path: str, duration_s: float | None = None) -> Scenari
         raise InputError(f"{path}: no such file; the built-in scenarios are {', '.join(names)}")
     scenario = read_toml(path, Scenario)
     try:
-        return Scenario(
-            **msgspec.structs.asdict(scenario) | {"duration_s": duration_s or scenario.duration_s}
-        )
+        return Scenario(duration_s or scenario.duration_s, *msgspec.structs.astuple(scenario)[1:])
     except ValueError as error:
         raise InputError(f"{name_or_path}: {error}") from error

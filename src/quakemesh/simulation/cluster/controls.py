@@ -10,15 +10,15 @@ from quakemesh.simulation.scenario import KillFault, PartitionFault
 CONTROLS = {
     "quake": ("Earthquake", "The P-wave reaches the first node in 3 s."),
     "bus": ("Bus", "A bus shakes 30 adjacent nodes in 3 s. It must not raise an alert."),
-    "partition": ("Partition", "The western half of the city and one gateway are cut off for 30 s."),
-    "power-cut": ("Power cut", "The western fifth of the nodes lose power for 30 s."),
+    "partition": ("Partition", "The western half of the city and one gateway are cut off for 40 s."),
+    "power-cut": ("Power cut", "The western fifth of the nodes lose power for 40 s."),
 }
 """The label and the response of each control, by name."""
 
 INJECTION_DELAY_S = 3.0
 """Longer than the chunk of samples that a node may already have generated."""
 
-_FAULT_DURATION_S = 30.0
+_FAULT_DURATION_S = 40.0
 
 
 def apply_control(name: str, host: Host, injector: FaultInjector, elapsed_s: float) -> None:

@@ -35,6 +35,7 @@ class FaultInjector:
         self._changes: list[Record] = []
         self._end_s = math.inf if host.options.is_interactive else host.plan.scenario.duration_s
         self._schedule: list[tuple[float, int, Callable[[], None]]] = []
+        self._boot_s = time.time() - (host.options.start_time or math.inf)
         self._tie_breakers = itertools.count()
         self._active_partitions: set[int] = set()
         for index in range(len(self._faults)):
@@ -97,11 +98,13 @@ class FaultInjector:
             case KillFault() if is_active:
                 for process in table.find_processes(members):
                     table.kill_process(process)
-            case KillFault(disk=disk):
+            case KillFault() as spec:
+                # A restarted host replays the schedule, but must not damage a disk a second time.
+                is_replay = spec.at_s + (spec.duration_s or math.inf) < self._boot_s
                 for process in table.find_processes(members):
                     table.restart_process(process)
                     for member in process.members:
-                        self._damage_disk(index, member, disk)
+                        self._damage_disk(index, member, "intact" if is_replay else spec.disk)
 
     def _assign_sides(self) -> None:
         sides = np.zeros(len(self._host.state.sides), dtype=np.int64)

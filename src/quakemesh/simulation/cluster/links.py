@@ -2,7 +2,6 @@
 
 import asyncio
 import errno
-import math
 import random
 import time
 
@@ -29,7 +28,9 @@ class Link:
         if queue_delay_s is None or self._random.random() < self._spec.loss:
             return
         if self._state.is_connected(self._member, datagram.peer):
-            asyncio.get_running_loop().call_later(queue_delay_s + self._draw_delay_s(), send, datagram)
+            asyncio.get_running_loop().call_later(
+                queue_delay_s + self._spec.draw_delay_s(self._random), send, datagram
+            )
 
     def transmit_request(self, post: PostRequest, server: int, url: str, body: bytes) -> bytes:
         """Blocks. A lost response leaves the request committed, which exercises the retry."""
@@ -39,15 +40,9 @@ class Link:
         return response
 
     def _cross_link(self, peer: int) -> None:
-        time.sleep(self._draw_delay_s())
+        time.sleep(self._spec.draw_delay_s(self._random))
         if not self._state.is_connected(self._member, peer) or self._random.random() < self._spec.loss:
             raise OSError(errno.ENETUNREACH, "the simulated link is down")
-
-    def _draw_delay_s(self) -> float:
-        delay_ms = self._random.normalvariate(
-            self._spec.round_trip_ms / 2, self._spec.jitter_ms / math.sqrt(2)
-        )
-        return max(0.0, delay_ms / 1000)
 
     def _reserve_uplink(self, byte_count: int) -> float | None:
         """Return the seconds until `byte_count` bytes have left, or None if the queue is full."""

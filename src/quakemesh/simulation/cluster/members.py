@@ -7,6 +7,7 @@ import asyncio
 import logging
 import time
 
+import msgspec
 import numpy as np
 
 from quakemesh.node.config import NodeConfig
@@ -26,6 +27,9 @@ from quakemesh.simulation.scenario import OfflineFault
 
 _BACKLOG_AGE_S_MIN = 60.0
 _LISTEN_POLL_INTERVAL_S = 0.1
+# Short enough for the demo's power cut to show on the map.
+_DEMO_HEALTH_INTERVAL_S = 10.0
+_DEMO_OFFLINE_TIMEOUT_S = 14.0
 
 
 class _FailureHandler(logging.Handler):
@@ -76,6 +80,8 @@ async def _run_node(host: Host, member: int) -> None:
         host.get_member_directory(member),
         format_url(host.addresses.catalog),
     )
+    if host.options.is_interactive:
+        config = msgspec.structs.replace(config, health_interval_s=_DEMO_HEALTH_INTERVAL_S)
     if time.time() < host.state.start_time:
         for fault in host.plan.faults[: len(host.plan.scenario.faults)]:
             if (
@@ -128,6 +134,8 @@ async def _run_catalog(host: Host, member: int) -> None:
         port=port,
         operator_token=host.operator_token,
     )
+    if host.options.is_interactive:
+        config = msgspec.structs.replace(config, offline_timeout_s=_DEMO_OFFLINE_TIMEOUT_S)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(
             run_catalog(config, build_control_routes(host) if host.options.is_interactive else ())

@@ -1,0 +1,213 @@
+"""Runs the fault matrix on real processes, and prints the tables of docs/fault-tests.md."""
+
+import itertools
+import json
+import re
+import subprocess
+import sys
+from collections import defaultdict
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from quakemesh.formats.toml_file import write_toml
+from quakemesh.simulation.checker.measurements import summarize_values
+from quakemesh.simulation.scenario import (
+    ClockFault,
+    FaultSpec,
+    KillFault,
+    LinkSpec,
+    OfflineFault,
+    PartitionFault,
+    PauseFault,
+    QuakeSpec,
+    Scenario,
+    list_built_in_scenarios,
+    load_scenario,
+)
+
+FIRST_P_S = 14.0
+
+Cases = Iterator[tuple[str, Scenario]]
+Report = dict[str, Any]
+
+
+def build_scenario(*faults: FaultSpec, first_p_s: float = FIRST_P_S) -> Scenario:
+    last_change_s = max(fault.at_s + (fault.duration_s or 0) for fault in faults)
+    return Scenario(max(first_p_s + 14, last_change_s + 8), quakes=(QuakeSpec(first_p_s),), faults=faults)
+
+
+def list_role_cases() -> Cases:
+    targets = [("aggregator", 3), ("associator", 3), *(("committee", count) for count in (1, 2, 3, 5))]
+    messages = {"aggregator": ("Summary",), "associator": ("Proposal",), "committee": ("Accept", "Accepted")}
+    actions = {"kill": (KillFault, 10), "pause-1s": (PauseFault, 1), "pause-45s": (PauseFault, 45)}
+    for (role, count), (action, (fault_type, duration_s)) in itertools.product(targets, actions.items()):
+        moments = {
+            "before": {"at_s": FIRST_P_S - 0.1},
+            "during": {"at_s": FIRST_P_S, "after_sending": messages[role]},
+            "after": {"at_s": FIRST_P_S + 1.0},
+        }
+        if (role, count) == ("committee", 1):
+            moments["announcing"] = {"at_s": FIRST_P_S, "after_sending": ("Announcement",)}
+        for moment, timing in moments.items():
+            fault = fault_type(role=role, count=count, duration_s=duration_s, **timing)
+            yield f"{role}-{count}/{action}-{moment}", build_scenario(fault)
+
+
+def list_partition_cases() -> Cases:
+    sides = {
+        "partition/west": {"order": "west", "share": 0.4},
+        "partition/provider": {"share": 0.35},
+        "partition/no-roles": {"role": "ordinary", "order": "nearest", "count": 12},
+        "no-quorum/three-nodes": {"order": "nearest", "count": 3},
+        "no-quorum/school": {"order": "largest_site", "site_count": 1},
+        "no-quorum/two-sites": {"order": "largest_site", "site_count": 2},
+    }
+    for name, selection in sides.items():
+        old = PartitionFault(at_s=6, duration_s=72, gateway_count=1, **selection)
+        yield f"{name}-before", build_scenario(old, first_p_s=66)
+        fresh = PartitionFault(at_s=FIRST_P_S, duration_s=40, gateway_count=1, **selection)
+        yield f"{name}-during", build_scenario(fresh)
+
+
+def list_age_cases() -> Cases:
+    for age_s in (29, 31):
+        heal_s = FIRST_P_S + age_s
+        fragments = PartitionFault(at_s=6, duration_s=heal_s - 6, order="nearest", group_size=3)
+        yield f"pick-age/heal-{age_s}s", build_scenario(fragments)
+        yield (
+            f"pick-age/heal-{age_s}s-clocks-set-back",
+            build_scenario(fragments, ClockFault(at_s=30, offset_s=-20)),
+        )
+        fast_clocks = ClockFault(at_s=7, duration_s=23, offset_s=20)
+        yield f"pick-age/heal-{age_s}s-clocks-were-fast", build_scenario(fragments, fast_clocks)
+        yield (
+            f"pick-age/resume-{age_s}s",
+            build_scenario(PauseFault(at_s=FIRST_P_S - 1, duration_s=age_s + 1)),
+        )
+    for offset_s in (-3600, 3600):
+        yield f"clock/nodes{offset_s:+}", build_scenario(ClockFault(at_s=0, share=0.2, offset_s=offset_s))
+        for role in ("aggregator", "associator", "committee"):
+            fault = ClockFault(at_s=5, role=role, count=1, offset_s=offset_s)
+            yield f"clock/{role}{offset_s:+}", build_scenario(fault)
+
+
+def list_storage_cases() -> Cases:
+    no_catalog = KillFault(role="catalog", at_s=0, duration_s=30)
+    quakes = (QuakeSpec(8), QuakeSpec(45))
+    for disk in ("intact", "wiped", "old", "corrupt"):
+        power_cut = KillFault(at_s=19, duration_s=3, share=0.5, disk=disk)
+        yield f"disk/{disk}", Scenario(60, quakes=quakes, faults=(power_cut,))
+        yield f"disk/{disk}-before-upload", Scenario(60, quakes=quakes, faults=(power_cut, no_catalog))
+    west = {"order": "west", "share": 0.2}
+    wrong_boot = (
+        KillFault(at_s=19, duration_s=3, disk="wiped", **west),
+        ClockFault(at_s=20, offset_s=-37, **west),
+    )
+    yield "disk/wiped-with-wrong-time", Scenario(60, quakes=quakes, faults=wrong_boot)
+    committee = KillFault(at_s=10, duration_s=0.5, role="committee", count=3, disk="wiped")
+    yield "disk/committee-wiped", Scenario(60, quakes=quakes, faults=(committee,))
+
+
+def list_storm_cases(node_count: int) -> Cases:
+    # A fifth of the nodes hold as many picks as 8,000 nodes collect in six hours.
+    count = node_count // 5
+    backlog = OfflineFault(at_s=0, duration_s=FIRST_P_S - 4, count=count, backlog_pick_count=120_000 // count)
+    yield "storm/backlog", build_scenario(backlog)
+    yield (
+        "storm/catalog-killed",
+        build_scenario(backlog, KillFault(role="catalog", at_s=FIRST_P_S, duration_s=5)),
+    )
+    power_cut = KillFault(at_s=FIRST_P_S + 1.5, order="nearest", share=1 / 3)
+    for delay_s in (12, 30):
+        quakes = (QuakeSpec(FIRST_P_S, magnitude=5.0), QuakeSpec(FIRST_P_S + delay_s, magnitude=5.0))
+        yield f"aftershock/{delay_s}s", Scenario(FIRST_P_S + delay_s + 14, quakes=quakes, faults=(power_cut,))
+    yield (
+        "links/slow-and-lossy",
+        Scenario(30, LinkSpec(loss=0.05, uplink_kbit_s=1000), (QuakeSpec(FIRST_P_S),)),
+    )
+
+
+def list_cases(node_count: int) -> Cases:
+    yield from ((f"built-in/{name}", load_scenario(name)) for name in list_built_in_scenarios())
+    yield from itertools.chain(
+        list_role_cases(),
+        list_partition_cases(),
+        list_age_cases(),
+        list_storage_cases(),
+        list_storm_cases(node_count),
+    )
+
+
+def run_case(name: str, scenario: Scenario, directory: Path, options: list[str]) -> Report:
+    directory.mkdir(parents=True, exist_ok=True)
+    scenario_file, report_file = directory / "scenario.toml", directory / "report.json"
+    write_toml(scenario_file, scenario)
+    report_file.unlink(missing_ok=True)
+    command = [sys.executable, "-m", "quakemesh", "simulate", scenario_file, "--output", directory, *options]
+    with (directory / "output.txt").open("w") as output:
+        subprocess.run(command, stdout=output, stderr=output, check=False)
+    report = (
+        json.loads(report_file.read_text())
+        if report_file.exists()
+        else {"passed": False, "verdicts": {}, "quakes": []}
+    )
+    kinds = [kind for verdict in report["verdicts"].values() for kind in verdict["violation_counts"]]
+    print("pass" if report["passed"] else "FAIL", name, *kinds, file=sys.stderr)
+    return report
+
+
+def format_latency(reports: list[Report], name: str) -> str:
+    summary = summarize_values(quake["latencies_s"][name] for report in reports for quake in report["quakes"])
+    return f"{summary['p50']:.2f} / {summary['max']:.2f} ({summary['count']})" if summary["count"] else ""
+
+
+def print_tables(family_reports: dict[str, list[Report]]) -> None:
+    print("| Faults | Runs | Passed | Qualifying pick to alert, s | Healing to last merge, s |")
+    print("|---|--:|--:|--:|--:|")
+    for family, reports in family_reports.items():
+        latencies = [
+            format_latency(reports, name) for name in ("qualifying_pick_to_alert", "heal_to_last_merge")
+        ]
+        passed_count = sum(report["passed"] for report in reports)
+        print(f"| {family} | {len(reports)} | {passed_count} | {' | '.join(latencies)} |")
+    verdicts = defaultdict(list)
+    for report in itertools.chain(*family_reports.values()):
+        for name, verdict in report["verdicts"].items():
+            verdicts[name].append(verdict)
+    print("\n| Check | Runs that exercised it | Cases checked | Runs that broke it |\n|---|--:|--:|--:|")
+    for name, items in verdicts.items():
+        counts = [item["checked_count"] for item in items]
+        failed_count = sum(not item["passed"] for item in items)
+        print(f"| {name} | {sum(map(bool, counts))} | {sum(counts):,} | {failed_count} |")
+
+
+def run_campaign(
+    output_directory: Annotated[Path, typer.Option("--output")] = Path("runs/campaign"),
+    node_count: Annotated[int, typer.Option("--nodes", min=40)] = 150,
+    layout: str = "citywide",
+    first_seed: Annotated[int, typer.Option(help="Each case uses the next seed.")] = 1,
+    job_count: Annotated[int, typer.Option("--jobs", help="Concurrent runs; allow two cores each.")] = 1,
+    pattern: Annotated[str, typer.Option("--only", help="Regular expression for case names.")] = "",
+) -> None:
+    options = [f"--nodes={node_count}", f"--layout={layout}", "--block-ms=100"]
+    with ThreadPoolExecutor(job_count) as executor:
+        futures = {
+            name: executor.submit(
+                run_case, name, scenario, output_directory / name, [*options, f"--seed={seed}"]
+            )
+            for seed, (name, scenario) in enumerate(list_cases(node_count), first_seed)
+            if re.search(pattern, name)
+        }
+    family_reports = defaultdict(list)
+    for name, future in futures.items():
+        family_reports[name.partition("/")[0]].append(future.result())
+    print_tables(family_reports)
+    raise typer.Exit(0 if all(future.result()["passed"] for future in futures.values()) else 1)
+
+
+if __name__ == "__main__":
+    typer.run(run_campaign)

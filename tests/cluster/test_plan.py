@@ -1,0 +1,91 @@
+import pytest
+
+from quakemesh.errors import InputError
+from quakemesh.simulation.checker.ground_truth import GroundTruth
+from quakemesh.simulation.cluster import records
+from quakemesh.simulation.cluster.addresses import assign_addresses
+from quakemesh.simulation.cluster.run_history import RecordedRun
+from quakemesh.simulation.plan import Plan, RunSettings
+from quakemesh.simulation.scenario import (
+    KillFault,
+    PartitionFault,
+    Scenario,
+    list_built_in_scenarios,
+    load_scenario,
+)
+
+
+def build_plan(*faults, seed=1):
+    return Plan(RunSettings(Scenario(30, faults=faults), 300, "citywide", seed))
+
+
+@pytest.mark.parametrize("name", list_built_in_scenarios())
+@pytest.mark.parametrize(("node_count", "layout"), [(30, "citywide"), (200, "district")])
+def test_built_in_scenarios_expect_the_documented_alerts(name, node_count, layout):
+    plan = Plan(RunSettings(load_scenario(name), node_count, layout, seed=1))
+    changes = [
+        records.FaultChange(records.ALL_MEMBERS, fault.spec.at_s + offset_s, index, is_active)
+        for index, fault in enumerate(plan.faults)
+        for offset_s, is_active in ((0, True), (fault.spec.duration_s, False))
+    ]
+    truth = GroundTruth(RecordedRun(plan, 0.0, [changes]).history)
+    assert [quake.expect_alert for quake in truth.quakes] == {"noise": [], "no-quorum": [False]}.get(
+        name, [True]
+    )
+
+
+def test_seed_determines_roles_and_faults():
+    first, second, other = (build_plan(KillFault(at_s=1, share=0.1), seed=seed) for seed in (1, 1, 2))
+    assert (first.roles, first.faults) == (second.roles, second.faults)
+    assert first.faults[0].members != other.faults[0].members
+    assert len(first.faults[0].members) == 30
+
+
+def test_faults_select_by_role_and_by_site():
+    plan = build_plan(
+        KillFault(at_s=1, role="committee", count=2),
+        KillFault(at_s=1, role="aggregator", count=1),
+        PartitionFault(at_s=1, order="largest_site", site_count=1, gateway_count=1),
+    )
+    committee, aggregators, (*school, gateway) = (fault.members for fault in plan.faults[:3])
+    assert tuple(committee) == plan.roster.initial_epoch.members[:2]
+    assert len(aggregators) == len(plan.roster.topology.cell_members)
+    assert len(school) >= 4
+    assert len({plan.world.stations[node].site_id for node in school}) == 1
+    assert plan.member_ids[gateway] == "gateway-2"
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("duration_s = ", "line 1"),
+        ("duration_s = 30\nquake = []", "unknown field `quake`"),
+        ("duration_s = 30\nfaults = [{action = 'melt', at_s = 1}]", r"faults\[0\].action"),
+        ("duration_s = 30\nfaults = [{action = 'kill', at_s = 1, share = 2}]", r"faults\[0\].share"),
+        ("duration_s = 30\nfaults = [{action = 'kill', at_s = 1, share = 1, count = 1}]", "at most one"),
+        ("duration_s = 30\nquakes = [{first_p_s = 29}]", "at least 32 s"),
+    ],
+)
+def test_invalid_scenario_names_file_and_cause(tmp_path, text, cause):
+    path = tmp_path / "invalid.toml"
+    path.write_text(text + "\n")
+    with pytest.raises(InputError, match=f"invalid.toml.*{cause}"):
+        load_scenario(str(path))
+
+
+def test_every_member_of_several_hosts_has_its_own_address():
+    addresses = assign_addresses(["127.0.0.1", "127.0.0.2", "127.0.0.3"], 9000, 10)
+    assert len({*addresses.mesh, addresses.catalog}) == 13
+    assert [host for host, _ in addresses.gateways] == ["127.0.0.1", "127.0.0.3"]
+
+
+def test_records_continue_after_a_partial_write(tmp_path):
+    expected = [records.Saved(0, 1.0, 7), records.Saved(0, 2.0, 8)]
+    for record in expected:
+        record_file = records.RecordFile(tmp_path)
+        record_file.append_records([record])
+        record_file.close()
+        with (tmp_path / records.RECORDS_FILE_NAME).open("a") as file:
+            file.write('["Saved",0,')
+    records.compress_records(tmp_path)
+    assert records.read_records(tmp_path) == expected

@@ -1,0 +1,141 @@
+"""Small clusters of real processes, through the command line."""
+
+import contextlib
+import json
+import os
+import re
+import time
+from ipaddress import IPv4Address
+from pathlib import Path
+
+import psutil
+import pytest
+
+from quakemesh.node.http_request import send_request
+from tests.cluster.commands import (
+    TIMEOUT_S,
+    read_checked_report,
+    read_rows,
+    run_command,
+    start_command,
+    wait_until,
+)
+from tests.real_data import get_data_directory
+
+REPOSITORY = Path(__file__).parents[2]
+SMALL_CLUSTER = ("--nodes=24", "--seed=1", "--block-ms=100", "--subscribers=2")
+ONE_QUAKE = "duration_s = 18\nlinks.dropouts_per_hour = 0\nquakes = [{first_p_s = 8, magnitude = 5.0}]\n"
+
+
+def write_scenario(directory, faults):
+    path = directory / "scenario.toml"
+    path.write_text(f"{ONE_QUAKE}faults = [{', '.join(faults)}]")
+    return path
+
+
+def test_crashes_lose_no_pick_and_run_files_follow_the_contract(tmp_path):
+    faults = [
+        '{action = "kill", role = "committee", count = 1, at_s = 8, after_sending = ["Accept"]}',
+        '{action = "kill", role = "ordinary", share = 0.5, at_s = 13, duration_s = 2}',
+        '{action = "kill", role = "catalog", at_s = 9, duration_s = 6}',
+    ]
+    exit_code, output = run_command(
+        "simulate", write_scenario(tmp_path, faults), *SMALL_CLUSTER, "--output", tmp_path
+    )
+    report = read_checked_report(tmp_path)
+    assert exit_code == (0 if report["passed"] else 1), output
+    assert report["process_count"] == 24 + 4
+    assert report["messages"]["sent_by_type"]["PickReport"] > 0
+    assert len(read_rows(tmp_path / "stations.csv")) == 24
+    saved, catalogued = (
+        [(row["node_id"], row["sequence"]) for row in read_rows(tmp_path / name)]
+        for name in ("saved_picks.csv", "catalog_picks.csv")
+    )
+    assert len(saved) >= 12
+    assert all(catalogued.count(key) == 1 for key in saved)
+    (quake,) = json.loads((tmp_path / "truth.json").read_text())["quakes"]
+    alerts = [json.loads(line) for line in (tmp_path / "alerts.jsonl").read_text().splitlines()]
+    assert quake["expect_alert"]
+    assert (
+        quake["origin_time"]
+        < quake["first_p_time"]
+        < quake["qualifying_pick_time"]
+        < alerts[0]["received_time"]
+    )
+    assert {alert["subscriber_id"] for alert in alerts} == {"subscriber-1", "subscriber-2"}
+
+
+def test_partition_across_two_hosts_with_packed_nodes(tmp_path):
+    partition = '{action = "partition", share = 0.5, gateway_count = 1, at_s = 3, duration_s = 12}'
+    hosts = ",".join(str(IPv4Address("127.128.0.0") + 2 * os.getpid() + index) for index in range(2))
+    arguments = ("simulate", write_scenario(tmp_path, [partition]), *SMALL_CLUSTER, "--nodes-per-process=4")
+    arguments += ("--hosts", hosts, "--start-time", int(time.time()) + 20, "--settle=15", "--data", tmp_path)
+    directories = [tmp_path / "first", tmp_path / "second"]
+    with contextlib.ExitStack() as stack:
+        processes = [
+            stack.enter_context(start_command(*arguments, "--host-index", index, "--output", directory))
+            for index, directory in enumerate(directories)
+        ]
+        for process in processes:
+            output = process.communicate(timeout=TIMEOUT_S)[0]
+            assert process.returncode == 0, output
+    exit_code, output = run_command("check", directories[0], "--output", tmp_path)
+    assert exit_code == 2
+    assert "each of 2 hosts" in output
+    run_command("check", *directories, "--output", tmp_path)
+    report = read_checked_report(tmp_path)
+    assert report["process_count"] < 24
+    assert len(report["quakes"][0]["event_ids"]) == 2
+    assert report["latencies_s"]["heal_to_last_merge"]["count"] == 1
+
+
+def test_recorded_quake_is_located(tmp_path):
+    get_data_directory("pleasant-hill-2019")
+    run_command(
+        "simulate",
+        REPOSITORY / "examples/pleasant-hill.toml",
+        "--seed=1",
+        "--duration=35",
+        "--output",
+        tmp_path,
+    )
+    report = read_checked_report(tmp_path)
+    assert (report["node_count"], report["event_count"]) == (11, 1)
+    assert report["quakes"][0]["final_version_error"]["epicenter_km"] < 5
+
+
+def test_missed_quake_exits_1(tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.write_text("duration_s = 8\nlinks.loss = 1.0\nquakes = [{first_p_s = 5, magnitude = 5.0}]")
+    exit_code, output = run_command("simulate", path, *SMALL_CLUSTER, "--settle=0", "--output", tmp_path)
+    assert exit_code == 1
+    assert "missed_quake" in output
+
+
+def read_until(process, pattern):
+    for line in process.stdout:
+        if match := re.search(pattern, line):
+            return match
+    pytest.fail(f"the output ended without {pattern!r}")
+
+
+def has_exited(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def test_demo_alerts_obeys_controls_and_leaves_no_process_after_sigkill(tmp_path):
+    environment = {**os.environ, "TMPDIR": str(tmp_path)}
+    with start_command("demo", "--nodes=20", "--seed=1", "--stay", env=environment) as process:
+        url, token = read_until(process, r"Map: +(\S+)/#token=(\S+)").groups()
+        assert read_until(process, r"ALERT: event|^ *\d{3}\.\d s")[0] == "ALERT: event"
+        with pytest.raises(OSError, match="401"):
+            send_request(f"{url}/demo/controls/power-cut", b"{}")
+        send_request(f"{url}/demo/controls/power-cut", b"{}", token=token)
+        assert read_until(process, r"fault begins: (.*)")[1] == "kill 4 members"
+        children = psutil.Process(process.pid).children(recursive=True)
+        assert len(children) >= 20
+        children[0].suspend()
+    wait_until(lambda: all(map(has_exited, children)))
