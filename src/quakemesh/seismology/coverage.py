@@ -58,22 +58,18 @@ class CoverageModel:
 def compute_coverage(
     stations: StationTable, node_indexes: IndexArray, working_indexes: IndexArray, area_degrees: float
 ) -> list[Area]:
-    """Return each area that contains one of `node_indexes`, and the adjacent areas that have coverage."""
+    """Return the areas near `node_indexes`, within the bounding box of the areas that contain them."""
     positions = np.column_stack([stations.latitude[node_indexes], stations.longitude[node_indexes]])
-    occupied_cells = set(map(tuple, np.floor(positions / area_degrees).tolist()))
-    cells = {
-        (row + row_offset, column + column_offset)
-        for row, column in occupied_cells
-        for row_offset, column_offset in itertools.product((-1, 0, 1), repeat=2)
-    }
+    occupied_cells = np.unique(np.floor(positions / area_degrees), axis=0)
+    reach = round(COVERAGE_RADIUS_KM / KM_PER_DEGREE / area_degrees)
+    offsets = np.array(list(itertools.product(range(-reach, reach + 1), repeat=2)))
+    nearby_cells = (occupied_cells[:, None] + offsets).reshape(-1, 2)
+    cells = np.unique(nearby_cells.clip(occupied_cells.min(axis=0), occupied_cells.max(axis=0)), axis=0)
     model = CoverageModel(stations, working_indexes)
-    areas = []
-    for cell in sorted(cells):
-        latitude, longitude = (round((index + 0.5) * area_degrees, 6) for index in cell)
-        coverage = model.classify_position(latitude, longitude)
-        if coverage != "none" or cell in occupied_cells:
-            areas.append(Area(latitude, longitude, coverage))
-    return areas
+    return [
+        Area(latitude, longitude, model.classify_position(latitude, longitude))
+        for latitude, longitude in ((cells + 0.5) * area_degrees).round(6).tolist()
+    ]
 
 
 def _may_fit_footprint(east_km: FloatArray, north_km: FloatArray) -> bool:

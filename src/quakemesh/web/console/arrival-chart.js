@@ -23,9 +23,7 @@ export function drawArrivalChart(canvas, arrivals, depthKm, velocitiesKmS) {
   context.scale(devicePixelRatio, devicePixelRatio);
 
   const predictTravelTime = (phase, distanceKm) => Math.hypot(distanceKm, depthKm) / velocitiesKmS[phase];
-  const distanceKmMax =
-    1.1 *
-    arrivals.reduce((max, { role, distance_km }) => (role === "other" ? max : Math.max(max, distance_km)), 1);
+  const distanceKmMax = 1.03 * arrivals.reduce((max, arrival) => Math.max(max, arrival.distance_km), 1);
   const xAxis = createAxis(0, distanceKmMax, MARGIN_PX.left, width - MARGIN_PX.right);
   const yAxis = createAxis(
     -1,

@@ -27,7 +27,7 @@ const PROBLEM_STYLES = {
     advice: "Its sensor sends no samples. Check the cable and the [sensor] table.",
   },
   isolated: {
-    label: "Partitioned",
+    label: "No peers",
     color: "#f783ac",
     advice: "It reaches the catalog but not the mesh. Check that the router allows UDP.",
   },

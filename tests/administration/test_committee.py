@@ -1,0 +1,63 @@
+"""Publications that depend on the committee's history in the catalog."""
+
+import asyncio
+
+import pytest
+
+from quakemesh.catalog.config import CatalogConfig
+from quakemesh.catalog.database import open_database
+from quakemesh.catalog.event_store import insert_epoch_change
+from quakemesh.catalog.server import run_catalog
+from quakemesh.errors import InputError
+from quakemesh.formats.toml_file import read_toml
+from quakemesh.protocol.alerts import Epoch, EpochChange
+from quakemesh.protocol.certificates import EpochChain, sign_vote
+from quakemesh.protocol.keys import read_signing_key
+from tests.administration.organizer import NODE_IDS, run_server
+from tests.catalog.network import BALLOT
+
+
+@pytest.fixture
+async def changes(organizer):
+    """A running catalog with three epoch changes, signed by the nodes 0, then 1 to 3, then 4 to 6."""
+    for node_ids in (NODE_IDS[:1], NODE_IDS[1:]):
+        organizer.register_members(*node_ids)
+        epoch = organizer.publish_roster().initial_epoch
+    keys = [read_signing_key(organizer.root / node_id / "member.key") for node_id in NODE_IDS]
+    config, changes = read_toml(organizer.directory / "catalog.toml", CatalogConfig), []
+    with open_database(config) as database:
+        for successor in (Epoch(1, (1, 2, 3)), Epoch(2, (4, 5, 6)), Epoch(3, (5, 6, 7))):
+            votes = tuple(sign_vote(keys[index], index, epoch, BALLOT, successor) for index in epoch.members)
+            changes.append(EpochChange(successor, BALLOT, votes))
+            database.write(insert_epoch_change, changes[-1])
+            epoch = successor
+    async with run_server(run_catalog(config), organizer.network.settings.catalog_url):
+        yield changes
+
+
+@pytest.mark.parametrize(("node_ids", "expected_number"), [(["home-1", "home-2"], 2), (["home-7"], 0)])
+async def test_epoch_chain_still_verifies_after_a_revocation(organizer, changes, node_ids, expected_number):
+    organizer.run_command("revoke", *node_ids)
+    roster = await asyncio.to_thread(organizer.publish_roster)
+
+    chain = EpochChain(roster)
+    for change in changes:
+        chain.add_change(change)
+
+    assert (roster.initial_epoch.number, chain.current.number) == (expected_number, 3)
+    assert len(roster.sensor_indexes) == len(NODE_IDS) - len(node_ids)
+
+
+async def test_reset_appoints_the_best_ranked_members_after_the_latest_epoch(organizer, changes):
+    organizer.run_command("revoke", *NODE_IDS[5:])
+    roster = await asyncio.to_thread(organizer.publish_roster, "--reset-committee")
+    assert (roster.initial_epoch.number, sorted(roster.initial_epoch.members)) == (4, [0, 1, 2, 3, 4])
+
+
+def test_revocation_stays_pending_while_the_catalog_is_down(organizer):
+    organizer.register_members(*NODE_IDS[:2])
+    organizer.publish_roster()
+    organizer.run_command("revoke", "home-0")
+    with pytest.raises(InputError, match="start the catalog and publish again"):
+        organizer.publish_roster()
+    assert "Roster version: 1, with changes to publish" in organizer.run_command("list")

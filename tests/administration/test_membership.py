@@ -1,0 +1,145 @@
+import shutil
+
+import pytest
+
+from quakemesh.catalog.config import CatalogConfig
+from quakemesh.errors import InputError
+from quakemesh.formats.stations_csv import read_stations
+from quakemesh.formats.toml_file import read_toml
+from quakemesh.gateway.config import GatewayConfig
+from quakemesh.node.config import NodeConfig
+from quakemesh.protocol.keys import read_signing_key
+from quakemesh.seismology.types import Station
+from tests.administration.organizer import MEMBERS_CSV, NODE_IDS, run_command
+
+MOVE_OPTIONS = ("--site", "school", "--latitude", "37.5", "--longitude", "-122.5", "--elevation-m", "3")
+PASSPHRASE_INPUT = "a long test passphrase\n" * 2
+
+
+def test_starter_files_are_valid_and_match_the_roster(organizer):
+    organizer.run_command("add-gateway", "gateway-1", "127.0.0.1:9471")
+    organizer.register_members("home-2", "gateway-1")
+    roster = organizer.publish_roster()
+
+    catalog = read_toml(organizer.directory / "catalog.toml", CatalogConfig)
+    node = read_toml(organizer.root / "home-2/node.toml", NodeConfig)
+    gateway = read_toml(organizer.root / "gateway-1/gateway.toml", GatewayConfig)
+
+    assert (
+        catalog.network_key == node.mesh.network_key == gateway.mesh.network_key == roster.network_key.hex()
+    )
+    assert node.catalog_url == gateway.catalog_url == f"http://127.0.0.1:{catalog.port}"
+    assert roster.get_public_key(0) == bytes(read_signing_key(node.mesh.key_file).verify_key)
+    assert roster.get_member(0).station == Station("home-2", "site-2", 37.80, -122.24, 20)
+    assert (roster.gateway_indexes, roster.get_address(1)) == ([1], ("127.0.0.1", gateway.mesh.port))
+    assert not any(path.stat().st_mode & 0o007 for path in organizer.directory.iterdir())
+
+
+def test_later_versions_keep_indexes_and_the_initial_epoch(organizer):
+    organizer.register_members("home-5", "home-6")
+    first = organizer.publish_roster()
+    assert organizer.publish_roster().version == 1
+    organizer.register_members(*NODE_IDS[:5])
+    organizer.run_command("move", "home-5", *MOVE_OPTIONS)
+
+    second = organizer.publish_roster()
+
+    assert (second.version, second.initial_epoch) == (2, first.initial_epoch)
+    assert [second.get_node_id(index) for index in range(7)] == ["home-5", "home-6", *NODE_IDS[:5]]
+    assert second.get_member(0).station == Station("home-5", "school", 37.5, -122.5, 3)
+    assert first.get_member(0).station.site_id == "site-5", "a running node's memory map must not change"
+
+
+def test_outdated_spreadsheet_undoes_neither_a_move_nor_a_replacement(organizer):
+    organizer.run_command("move", "home-0", *MOVE_OPTIONS)
+    organizer.run_command("replace", "home-1", "home-1b")
+
+    output = organizer.import_members(MEMBERS_CSV + "=new;site-9;37,9;-122,3;0\n")
+
+    assert "Members added: 1\n" in output
+    assert "were not changed: home-0\n" in output
+    assert "9 new, 1 revoked" in organizer.run_command("list", "--output", organizer.root / "list.csv")
+    sites = {station.node_id: station.site_id for station in read_stations(organizer.root / "list.csv")}
+    assert (sites["home-0"], sites["home-1b"], sites["=new"]) == ("school", "site-1", "site-9")
+
+
+def test_invalid_row_rejects_the_whole_import(organizer):
+    with pytest.raises(InputError, match=r"members\.csv, row 13: node_id is 'x+'; expected 1 to 48 bytes"):
+        organizer.import_members(MEMBERS_CSV + f"valid;a;1;2;3\n{'x' * 49};b;1;2;3\n")
+    assert "Members: 8 new" in organizer.run_command("list")
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        (("create", "--server", "localhost"), "already exists"),
+        (("create", "--server", "http://localhost"), "expected only a host name"),
+        (("publish",), "at least one sensor"),
+        (("revoke", "home-0", "nobody"), "no member has node_id 'nobody'"),
+        (("replace", "home-0", "home-1"), "'home-1' is already in use"),
+        (("move", "home-0", *MOVE_OPTIONS, "--latitude", "nan"), "latitude is nan"),
+        (("add-gateway", "gateway-1", "127.0.0.1"), "expected HOST:PORT"),
+        (("register", "home-0", "xyz", "--output", "unused"), "64 hexadecimal digits"),
+        (("register", "home-0", "00" * 32, "--output", "unused"), "not an Ed25519 public key"),
+        (("invite", "--output", "members.csv"), "already exists"),
+        (("invite", "--output", "missing/codes.csv"), "No such file or directory"),
+        (("cancel", "no such ID", "--yes"), "expected up to 16 letters and digits"),
+        (("cancel", "abc", "--yes"), "no gateway"),
+    ],
+)
+def test_refused_command_changes_nothing(organizer, monkeypatch, arguments, expected_message):
+    monkeypatch.chdir(organizer.root)
+    expected_files = {path: path.read_bytes() for path in organizer.root.rglob("*.*")}
+    with pytest.raises(InputError, match=expected_message):
+        organizer.run_command(*arguments)
+    assert {path: path.read_bytes() for path in organizer.root.rglob("*.*")} == expected_files
+
+
+def test_publication_refuses_a_roster_or_registry_that_went_back_in_time(organizer):
+    network = organizer.network
+    organizer.register_members("home-0")
+    organizer.publish_roster()
+    old_files = {path: path.read_bytes() for path in (network.roster_file, network.registry_file)}
+    organizer.register_members("home-1")
+    organizer.publish_roster()
+    for (path, old_content), message in zip(
+        old_files.items(), ("older than version 2", "registry is older"), strict=True
+    ):
+        content = path.read_bytes()
+        path.write_bytes(old_content)
+        organizer.run_command("move", "home-0", *MOVE_OPTIONS)
+        with pytest.raises(InputError, match=message):
+            organizer.publish_roster()
+        path.write_bytes(content)
+
+
+def test_restored_backup_continues_from_the_newest_roster(organizer):
+    backup_file, roster_copy = organizer.root / "network.backup", organizer.root / "roster.bin"
+    organizer.run_command("backup", backup_file, standard_input=PASSPHRASE_INPUT)
+    assert (organizer.directory / "network.key").read_bytes().strip() not in backup_file.read_bytes()
+    organizer.register_members("home-4", "home-3")
+    roster_copy.write_bytes(organizer.publish_roster().data)
+    shutil.rmtree(organizer.directory)
+
+    with pytest.raises(InputError, match="passphrase is wrong"):
+        organizer.run_command("restore", backup_file, "--roster", roster_copy, standard_input="wrong\n")
+    organizer.run_command("restore", backup_file, "--roster", roster_copy, standard_input=PASSPHRASE_INPUT)
+    organizer.register_members("home-0")
+    roster = organizer.publish_roster()
+
+    assert roster.version == 2
+    assert [roster.get_node_id(index) for index in range(len(roster))] == ["home-4", "home-3", "home-0"]
+
+
+def test_history_names_the_person_behind_sudo(organizer, monkeypatch):
+    monkeypatch.setenv("SUDO_USER", "treasurer")
+    organizer.run_command("revoke", "home-3")
+    assert organizer.run_command("history").endswith("Z  treasurer  revoke home-3\n")
+
+
+def test_coverage_preview_names_the_members_without_a_quorum(tmp_path):
+    path = tmp_path / "members.csv"
+    path.write_text(MEMBERS_CSV + "farm;farm;38,5;-122,2;0\n")
+    output = run_command("network", "coverage", path)
+    assert "Covered: 8 of 9 members" in output
+    assert output.endswith("within 7.5 km): 1 of 9 members\n  farm\n")

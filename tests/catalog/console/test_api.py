@@ -1,0 +1,139 @@
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.catalog.console import api
+from quakemesh.catalog.console.node_health import survey_health
+from quakemesh.catalog.database import open_database
+from quakemesh.protocol.upload import Health
+from quakemesh.seismology.geometry import compute_distance_km
+from tests.catalog.network import OPERATOR_TOKEN, ORIGIN_TIME, SOLUTION
+
+PUBLIC_PATHS = {"/console/status", "/console/coverage", "/console/events/{event_id}/warnings"}
+
+
+def survey_network(network, now):
+    with open_database(network.config) as database:
+        return database.read(survey_health, network.roster, now, network.config.offline_timeout_s)
+
+
+async def test_only_the_public_routes_answer_without_a_token_and_they_hold_no_position(sqlite_network):
+    network = sqlite_network
+    await network.upload_records(0, certificates=(network.build_certificate("first"),))
+    stations = [member.station for member in network.members]
+    coordinates = {
+        str(value)[:-2] for item in stations for value in (round(item.latitude, 6), round(item.longitude, 6))
+    }
+    for route in api.routes:
+        path = route.path.format(event_id="first", node_index=0)
+        status, body = await network.send_request(path)
+        assert status == (200 if route.path in PUBLIC_PATHS else 401), path
+        assert not any(coordinate in body.decode() for coordinate in coordinates), path
+        assert (await network.send_request(path, token=OPERATOR_TOKEN))[0] == 200, path
+    for path in ("/console/coverage", "/console/events/first/warnings"):
+        assert (await network.send_request(f"{path}?detailed=true"))[0] == 401
+    _, body = await network.send_request("/console/nodes", token=OPERATOR_TOKEN)
+    assert all(coordinate in body.decode() for coordinate in coordinates)
+
+
+async def test_each_problem_is_attributed_to_its_node(sqlite_network):
+    network, now = sqlite_network, time.time()
+    network.write_roster()
+    reports = [
+        Health(
+            clock_offset_s=0.03, sensor_state="ok", reachable_peer_count=3, roster_version=2, backlog_count=1
+        ),
+        Health(sensor_state="stalled"),
+        Health(reachable_peer_count=0),
+        Health(clock_offset_s=-0.4),
+        Health(is_disk_ok=False),
+        Health(backlog_count=500),
+        Health(roster_version=1),
+    ]
+    for node_index, health in enumerate(reports):
+        await network.upload_records(node_index, health=health)
+    for node_index, age_s in ((7, 60), (8, 7200)):
+        picks = tuple(network.build_pick(node_index, now - age_s - offset_s) for offset_s in range(30))
+        await network.upload_records(node_index, picks=picks)
+
+    survey = survey_network(network, now)
+
+    assert survey.problems == {
+        "sensor": [1],
+        "isolated": [2],
+        "clock": [3],
+        "disk": [4],
+        "backlog": [5],
+        "roster": [6],
+        "noisy": [7],
+        "offline": [9, 10, 11],
+    }
+    assert survey.working_indexes.tolist() == [0, 4, 5, 6, 7, 8]
+    assert survey_network(network, now + 600).problems["offline"] == list(range(12))
+
+
+async def test_aftershocks_that_trigger_every_node_make_none_noisy(sqlite_network):
+    network, now = sqlite_network, time.time()
+    for node_index in range(12):
+        picks = tuple(network.build_pick(node_index, now - 100 * number) for number in range(30))
+        await network.upload_records(node_index, picks=picks)
+    assert survey_network(network, now).problems["noisy"] == []
+
+
+@pytest.mark.parametrize(("online_count", "expected_coverage"), [(3, "none"), (12, "full")])
+async def test_coverage_counts_only_working_nodes(sqlite_network, online_count, expected_coverage):
+    for node_index in range(online_count):
+        await sqlite_network.upload_records(node_index)
+    coverage = await sqlite_network.fetch_json("/console/coverage")
+    assert (coverage["working_count"], coverage["node_count"]) == (online_count, 12)
+    assert {area["coverage"] for area in coverage["areas"]} == {expected_coverage}
+
+
+async def test_warning_time_starts_at_the_first_alert_of_any_merged_id(sqlite_network):
+    network = sqlite_network
+    certificates = (
+        network.build_certificate("merged"),
+        network.build_certificate("survivor", revision=9, linked_event_ids=("merged",)),
+    )
+    await network.upload_records(0, certificates=certificates)
+    areas = (await network.fetch_json("/console/events/survivor/warnings"))["areas"]
+    assert areas
+    for area in areas:
+        distance_km = compute_distance_km(
+            SOLUTION.latitude, SOLUTION.longitude, area["latitude"], area["longitude"]
+        )
+        assert area["warning_s"] == pytest.approx((distance_km**2 + 8**2) ** 0.5 / 3.5 - 2, abs=0.01)
+
+
+async def test_arrivals_include_the_evidence_and_exclude_picks_outside_the_window(sqlite_network):
+    network = sqlite_network
+    station = network.members[0].station
+    solution = replace(SOLUTION, latitude=station.latitude, longitude=station.longitude)
+    picks = (network.build_pick(8, ORIGIN_TIME + 50), network.build_pick(8, ORIGIN_TIME + 500))
+    await network.upload_records(
+        8, picks=picks, certificates=(network.build_certificate("first", solution=solution),)
+    )
+    arrivals = (await network.fetch_json("/console/events/first/arrivals", OPERATOR_TOKEN))["arrivals"]
+    assert sorted(
+        (item["node_index"], item["distance_km"], item["travel_time_s"], item["role"]) for item in arrivals
+    ) == [
+        (0, 0.0, 1.5, "evidence"),
+        (1, 1.76, 1.5, "evidence"),
+        (4, 2.22, 1.5, "evidence"),
+        (5, 2.83, 1.5, "evidence"),
+        (8, 4.45, 50.0, "other"),
+    ]
+
+
+async def test_invalid_parameters_are_refused(sqlite_network):
+    expected_statuses = {
+        "nodes/12": 404,
+        "nodes/-1": 400,
+        "picks?after=x": 400,
+        "events/unknown/arrivals": 404,
+    }
+    for path, expected_status in expected_statuses.items():
+        assert (await sqlite_network.send_request(f"/console/{path}", token=OPERATOR_TOKEN))[
+            0
+        ] == expected_status

@@ -1,0 +1,115 @@
+"""The console in Chromium, against a real catalog."""
+
+import time
+
+from msgspec.structs import replace
+from playwright.async_api import expect
+
+from quakemesh.catalog.database import open_database
+from quakemesh.catalog.operators import add_operator, revoke_operator
+from quakemesh.protocol.upload import Health
+from tests.catalog.network import OPERATOR_TOKEN, SOLUTION, Network, wait_until
+
+HAS_PIXELS_SCRIPT = """canvases => canvases.some(canvas =>
+  canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data.some(Boolean))"""
+
+
+async def has_pixels(page, selector):
+    return await page.locator(selector).evaluate_all(HAS_PIXELS_SCRIPT)
+
+
+async def upload_current_event(network, event_id, **fields):
+    solution = replace(SOLUTION, origin_time=time.time() - 2)
+    certificate = network.build_certificate(event_id, solution=solution, **fields)
+    await network.upload_records(0, certificates=(certificate,))
+
+
+async def test_operator_follows_a_quake_from_the_live_map_to_its_page(page, sqlite_network):
+    network, urls = sqlite_network, []
+    page.on("request", lambda request: urls.append(request.url))
+    await page.goto(f"{network.url}/#token={OPERATOR_TOKEN}")
+    await wait_until(lambda: has_pixels(page, ".leaflet-nodes-pane canvas"))
+    assert OPERATOR_TOKEN not in page.url
+    assert not await has_pixels(page, ".leaflet-picks-pane canvas")
+    await expect(page.locator("#demo")).to_be_hidden()
+
+    await network.upload_records(3, picks=(network.build_pick(3, time.time()),))
+    await wait_until(lambda: has_pixels(page, ".leaflet-picks-pane canvas"))
+    await upload_current_event(network, "first")
+    await expect(page.locator("#banners")).to_contain_text("Alert: M 4.5")
+    await expect(page.locator(".wavefront-P, .wavefront-S")).to_have_count(2)
+
+    await page.locator(".event-row").click()
+    await expect(page.locator("#chart-note")).to_contain_text("picks belong to this event")
+    assert await has_pixels(page, "#chart")
+    await upload_current_event(network, "second", status="merged", merged_into="first")
+    await expect(page.locator("#event-summary")).to_contain_text("Merged IDssecond")
+    await expect(page.locator("#versions caption")).to_have_text(["first", "second"])
+    assert not await has_pixels(page, ".leaflet-picks-pane canvas")
+    await page.get_by_role("button", name="Observed shaking").click()
+    assert await has_pixels(page, ".leaflet-picks-pane canvas")
+
+    await page.go_back()
+    await page.get_by_role("button", name="Offline").click()
+    await expect(page.locator("#node-list")).to_contain_text("Showing 10 of 10")
+    assert all(url.startswith(network.url) and OPERATOR_TOKEN not in url for url in urls)
+
+
+async def test_public_sees_a_labelled_drill_and_its_cancellation_but_no_nodes(page, sqlite_network):
+    await page.goto(sqlite_network.url)
+    await upload_current_event(sqlite_network, "drill", drill=True, evidence=())
+    await expect(page.locator("#banners")).to_contain_text("Drill: M 4.5This is not an earthquake")
+    await wait_until(lambda: has_pixels(page, ".leaflet-areas-pane canvas"))
+    await expect(page.locator("#nodes")).to_be_hidden()
+
+    await upload_current_event(sqlite_network, "drill", status="cancelled", drill=True, evidence=())
+    await expect(page.locator("#events")).to_contain_text("Cancelled drill")
+    assert await page.locator(".wavefront-S").count() == 0
+    await page.goto(f"{sqlite_network.url}/#event=unknown")
+    await expect(page.locator("#event-summary")).to_have_text("The catalog has no event unknown.")
+
+
+async def test_node_details_follow_the_roster_and_show_markup_as_text(page, sqlite_network):
+    network, site_id = sqlite_network, "<b>School</b> & Hall"
+    await network.upload_records(5, health=Health(clock_offset_s=1.25))
+    await page.goto(f"{network.url}/#token={OPERATOR_TOKEN}")
+    await expect(page.get_by_role("button", name="Bad clock")).to_have_text("Bad clock1")
+
+    network.members[5] = replace(
+        network.members[5], station=replace(network.members[5].station, site_id=site_id)
+    )
+    network.write_roster()
+    await page.get_by_label("Find a node or site").fill("school")
+    await page.get_by_role("button", name="node-5").click()
+
+    for expected_text in (site_id, "1.250 s", "Check that NTP is running"):
+        await expect(page.locator(".leaflet-popup")).to_contain_text(expected_text)
+
+
+async def test_sign_in_refuses_a_wrong_token_and_ends_when_the_token_is_revoked(page, sqlite_network):
+    with open_database(sqlite_network.config) as database:
+        token = database.write(add_operator, "night shift")
+        await page.goto(sqlite_network.url)
+        await page.get_by_role("button", name="Sign in").click()
+        await page.get_by_label("Operator token").fill("wrong")
+        await page.keyboard.press("Enter")
+        await expect(page.locator("#sign-in-error")).to_contain_text("wrong or was revoked")
+        await page.get_by_label("Operator token").fill(f" {token} ")
+        await page.keyboard.press("Enter")
+        await expect(page.locator("#nodes")).to_be_visible()
+
+        database.write(revoke_operator, "night shift")
+        await expect(page.locator("#sign-in-error")).to_contain_text("wrong or was revoked")
+        assert not await has_pixels(page, ".leaflet-nodes-pane canvas")
+
+
+async def test_page_reports_a_catalog_outage_and_recovers(page, tmp_path):
+    network = Network(tmp_path)
+    async with network.serve_catalog():
+        await page.goto(network.url)
+        await expect(page.locator("#summary")).to_have_text("0 of 12 nodes working")
+    await expect(page.locator("#connection-error")).to_be_visible()
+    async with network.serve_catalog():
+        await network.upload_records(0)
+        await expect(page.locator("#summary")).to_have_text("1 of 12 nodes working")
+        await expect(page.locator("#connection-error")).to_be_hidden()

@@ -1,0 +1,115 @@
+import asyncio
+import urllib.error
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+from nacl.signing import SigningKey
+
+from quakemesh.errors import InputError, VerificationError
+from quakemesh.node.endpoint import MeshConfig
+from quakemesh.node.roster_sync import download_roster, ensure_roster, run_roster_sync
+from quakemesh.protocol.keys import write_signing_key
+from quakemesh.protocol.roster import Roster, build_roster
+from quakemesh.protocol.roster_transfer import (
+    ROSTER_PATH,
+    ROSTER_VERSION_PATH,
+    DeltaEncoder,
+    decode_delta,
+    encode_roster_request,
+)
+from quakemesh.simulation.city import generate_city
+from tests.catalog.network import Network, wait_until
+
+
+@pytest.fixture
+def network(tmp_path):
+    return Network(tmp_path)
+
+
+@pytest.fixture
+def config(network, tmp_path):
+    directory = tmp_path / "member"
+    directory.mkdir()
+    write_signing_key(directory / "member.key", network.keys[0])
+    return MeshConfig(network.config.network_key, directory / "roster.bin", directory / "member.key")
+
+
+async def test_new_member_waits_for_the_catalog_and_then_follows_each_version(network, config):
+    first_download = asyncio.create_task(ensure_roster(config, network.url))
+    await asyncio.sleep(0.1)
+    assert not first_download.done()
+    async with network.serve_catalog(), asyncio.timeout(60):
+        await first_download
+        assert config.roster_file.read_bytes() == network.config.roster_file.read_bytes()
+        rosters = asyncio.Queue()
+        sync = asyncio.create_task(
+            run_roster_sync(config, network.url, network.roster, rosters.put_nowait, 0.05)
+        )
+        network.members[7] = replace(network.members[7], is_revoked=True)
+        network.write_roster()
+        roster = await rosters.get()
+        sync.cancel()
+    assert (roster.version, roster.get_member(7).is_revoked) == (2, True)
+    assert config.roster_file.read_bytes() == network.config.roster_file.read_bytes()
+    assert config.roster_file.stat().st_mode & 0o077 == 0
+
+
+async def test_damaged_file_is_an_error_offline_and_is_repaired_online(network, config):
+    config.roster_file.write_bytes(network.config.roster_file.read_bytes()[:-100])
+    with pytest.raises(InputError, match="invalid roster signature"):
+        await ensure_roster(config, network.url)
+    async with network.serve_catalog():
+        await ensure_roster(config, network.url)
+    await ensure_roster(config, network.url)
+    assert config.roster_file.read_bytes() == network.config.roster_file.read_bytes()
+
+
+async def test_older_or_foreign_roster_does_not_replace_the_file(network, config):
+    newer = Roster(build_roster(network.signing_key, network.members, 5), network.roster.network_key)
+    config.roster_file.write_bytes(newer.data)
+    foreign_config = replace(config, network_key=bytes(SigningKey.generate().verify_key).hex())
+    async with network.serve_catalog():
+        with pytest.raises(VerificationError, match="expected more than 5"):
+            await asyncio.to_thread(download_roster, config, network.url, newer)
+        with pytest.raises(InputError, match="invalid roster signature"):
+            await asyncio.to_thread(download_roster, foreign_config, network.url, None)
+    assert config.roster_file.read_bytes() == newer.data
+    assert set(config.roster_file.parent.iterdir()) == {config.roster_file, config.key_file}
+
+
+async def test_catalog_refuses_everyone_but_current_members(network, config):
+    async def has_second_version():
+        return await network.fetch_json(ROSTER_VERSION_PATH) == 2
+
+    request, _ = msgspec.msgpack.decode(encode_roster_request(network.keys[1], None))
+    unsigned_body = msgspec.msgpack.encode((request, bytes(64)))
+    async with network.serve_catalog():
+        for body in (b"", unsigned_body, encode_roster_request(SigningKey.generate(), None)):
+            assert (await network.send_request(ROSTER_PATH, body))[0] == 403
+        network.members[0] = replace(network.members[0], is_revoked=True)
+        network.write_roster()
+        await wait_until(has_second_version)
+        with pytest.raises(urllib.error.HTTPError, match="revoked"):
+            await asyncio.to_thread(download_roster, config, network.url, None)
+
+
+def test_response_is_readable_only_by_the_requesting_member(network):
+    delta = DeltaEncoder(network.roster).encode_delta(encode_roster_request(network.keys[0], None))
+    assert b"".join(decode_delta(network.keys[0], None, delta)) == network.roster.data[:]
+    with pytest.raises(VerificationError):
+        list(decode_delta(network.keys[1], None, delta))
+
+
+def test_move_costs_a_few_blocks_even_when_the_header_grows(tmp_path):
+    network = Network(tmp_path, generate_city(3000, "citywide", seed=1).stations)
+    members, key = network.members, network.keys[0]
+    members[3] = replace(members[3], station=replace(members[3].station, site_id=members[-1].station.site_id))
+    successor = Roster(build_roster(network.signing_key, members, 300), network.roster.network_key)
+    assert successor.records_offset != network.roster.records_offset
+
+    request = encode_roster_request(key, network.roster)
+    delta = DeltaEncoder(successor).encode_delta(request)
+
+    assert b"".join(decode_delta(key, network.roster, delta)) == successor.data
+    assert len(request) + len(delta) < len(successor.data) / 40
