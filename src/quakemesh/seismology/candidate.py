@@ -66,7 +66,7 @@ def build_window(
     all_sites = np.concatenate([pick_sites, np.flatnonzero(is_silent)])
     times, intervals_s = np.full(len(all_sites), horizon_time), np.zeros(len(all_sites))
     times[: len(rows)], intervals_s[: len(rows)] = picks.times[rows], 1 / noise_rates_hz[order]
-    is_first = _mark_first_occurrences(all_sites, sites.site_count)
+    is_first = mark_first_occurrences(all_sites, sites.site_count)
     data = WaveData(
         sites.positions.take(all_sites, axis=1), times, intervals_s, is_first, np.ones(len(times))
     )
@@ -80,7 +80,7 @@ def associate_picks(sites: SiteMap, window: Window, wave: Wave) -> Candidate:
     arrivals = wave.predict_arrivals(sites.positions)
     is_close = np.abs(data.times - arrivals[window.sites]) < compute_residual_limit_s(wave)
     members = np.flatnonzero(is_close & (picked > unpicked))
-    members = members[_mark_first_occurrences(window.sites[members], sites.site_count)]
+    members = members[mark_first_occurrences(window.sites[members], sites.site_count)]
     has_pick = np.zeros(sites.site_count, dtype=np.bool_)
     has_pick[window.sites[members]] = True
     evidence = np.log(unpicked)
@@ -105,7 +105,7 @@ def compute_residual_limit_s(wave: Wave) -> float:
     return _RESIDUAL_SIGMA_MAX * wave.sigma_s + _RESIDUAL_MARGIN_S
 
 
-def _mark_first_occurrences(sites: IndexArray, site_count: int) -> BoolArray:
+def mark_first_occurrences(sites: IndexArray, site_count: int) -> BoolArray:
     indexes = np.arange(len(sites))
     first_indexes = np.full(site_count, len(sites))
     np.minimum.at(first_indexes, sites, indexes)

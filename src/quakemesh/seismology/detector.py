@@ -7,7 +7,6 @@ from typing import NamedTuple
 import numpy as np
 
 from quakemesh.seismology.candidate import Candidate, associate_picks, build_window
-from quakemesh.seismology.events import is_same_quake
 from quakemesh.seismology.noise_rates import compute_coda_rates, compute_precursor_rates
 from quakemesh.seismology.noise_test import Verdict, judge_candidate
 from quakemesh.seismology.pick_buffer import NODE_NOISE_RATE_HZ, UNCLAIMED, PickBuffer
@@ -130,9 +129,8 @@ class Detector:
         rows = ((np.abs(picks.times - focus_time) <= half_window_s) & (picks.claims == UNCLAIMED)).nonzero()[
             0
         ]
-        if not self._is_unusual(rows, half_window_s):
+        if not self._is_unusual(rows, focus_time, half_window_s):
             return
-        earlier = [track.detection.solution for track in self._tracks if track.is_reported]
         known = [item for item in self._known_events if abs(now - get_onset(item).time) < _CODA_DURATION_S]
         waves = [track.wave for track in self._tracks] or [
             build_p_wave(sites.projection, item) for item in known
@@ -147,26 +145,27 @@ class Detector:
             if select_quorum(self._stations, picks.get_all_observations(candidate.rows[:128])) is None:
                 self.verdict = Verdict.NO_QUORUM
             else:
-                self._start_track(candidate, earlier, is_in_coda, now)
+                self._start_track(candidate, is_in_coda, now)
 
-    def _is_unusual(self, rows: IndexArray, duration_s: float) -> bool:
-        """Return whether `rows` are too many for background noise and, in a dense network, for one burst."""
-        sites = self._sites
-        expected_count = sites.live_site_count * NODE_NOISE_RATE_HZ * duration_s
+    def _is_unusual(self, rows: IndexArray, focus_time: float, half_window_s: float) -> bool:
+        """Return whether `rows` are too many for background noise or coda and, if dense, for one burst."""
+        sites, picks = self._sites, self._picks
+        expected_count = sites.live_site_count * NODE_NOISE_RATE_HZ * half_window_s
+        if self._tracks and sites.live_site_count >= _DENSE_SITE_COUNT:
+            is_preceding = np.abs(picks.times - (focus_time - 1.5 * half_window_s)) < half_window_s / 2
+            expected_count += int(np.count_nonzero(is_preceding & (picks.claims == UNCLAIMED)))
         count_min = max(QUORUM_SITE_COUNT, expected_count + _GATE_SIGMA_COUNT * math.sqrt(expected_count) + 1)
         if len(rows) < count_min or sites.live_site_count < _DENSE_SITE_COUNT:
             return len(rows) >= count_min
-        positions = sites.positions[:2, self._picks.sites[rows]]
+        positions = sites.positions[:2, picks.sites[rows]]
         offsets = positions - np.sort(positions)[:, len(rows) // 2, None]
         return bool(np.count_nonzero(np.hypot(*offsets) > FOOTPRINT_RADIUS_KM) >= count_min)
 
-    def _start_track(
-        self, candidate: Candidate, earlier: list[Solution], is_in_coda: bool, now: float
-    ) -> None:
+    def _start_track(self, candidate: Candidate, is_in_coda: bool, now: float) -> None:
         self._track_count += 1
         track = Track(self._track_count, self._sites, self._picks, candidate, now)
         track.is_reported = not (is_in_coda and candidate.wave.is_s_wave) and not any(
-            is_same_quake(solution, track.detection.solution) for solution in earlier
+            earlier.is_reported and earlier.explains_track(track) for earlier in self._tracks
         )
         track.claim_picks()
         self._tracks = [*self._tracks[1 - _TRACK_COUNT_MAX :], track]

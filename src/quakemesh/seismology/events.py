@@ -19,7 +19,9 @@ _SLOWEST_S_VELOCITY_KM_S = 3.0
 _FASTEST_P_VELOCITY_KM_S = 7.5
 _S_MINUS_P_S_PER_KM = 0.14
 _ONSET_TOLERANCE_S = 1.0
-_SOURCE_DISTANCE_SIGMA_COUNT = 2.0
+_SOURCE_DISTANCE_SIGMA_COUNT = 2.5
+_PATH_KM_MAX = 120.0
+_NEAR_SOURCE_KM = 5.0
 _RELIABLE_SITE_COUNT = 100
 _RELIABLE_UNCERTAINTY_KM = 1.5
 _PRECEDENCE_S = 2.0
@@ -53,8 +55,7 @@ def is_same_quake(a: Solution, b: Solution) -> bool:
         if interval_s < predicted_km / _FASTEST_P_VELOCITY_KM_S - _PRECEDENCE_S:
             return False
         extra_path_km = min(extra_path_km, max(predicted_km, 0.0) + 2 * _RELIABLE_UNCERTAINTY_KM)
-    uncertainty_km = math.hypot(first.horizontal_uncertainty_km, first.depth_uncertainty_km)
-    s_minus_p_s = _S_MINUS_P_S_PER_KM * (first_path_km + _SOURCE_DISTANCE_SIGMA_COUNT * uncertainty_km)
+    s_minus_p_s = _S_MINUS_P_S_PER_KM * _compute_longest_path_km(first, first_onset)
     return interval_s <= extra_path_km / _SLOWEST_S_VELOCITY_KM_S + s_minus_p_s + _ONSET_TOLERANCE_S
 
 
@@ -131,3 +132,13 @@ def refine_solution(stations: StationTable, previous: Solution, detections: Sequ
 def _compute_path_km(solution: Solution, onset: Onset) -> float:
     distance_km = compute_distance_km(solution.latitude, solution.longitude, onset.latitude, onset.longitude)
     return math.hypot(distance_km, solution.depth_km)
+
+
+def _compute_longest_path_km(solution: Solution, onset: Onset) -> float:
+    """Return an upper limit of the path. Errors are log-normal, because a flat front sets no upper limit."""
+    distance_km = compute_distance_km(solution.latitude, solution.longitude, onset.latitude, onset.longitude)
+    scales_km = np.array([distance_km + _NEAR_SOURCE_KM, max(solution.depth_km, 1.0)])
+    log_sigmas = np.array([solution.horizontal_uncertainty_km, solution.depth_uncertainty_km]) / scales_km
+    horizontal_km, depth_km = scales_km * np.exp(_SOURCE_DISTANCE_SIGMA_COUNT * np.minimum(log_sigmas, 1.0))
+    path_km = min(math.hypot(horizontal_km - _NEAR_SOURCE_KM, depth_km), _PATH_KM_MAX)
+    return max(path_km, _compute_path_km(solution, onset))

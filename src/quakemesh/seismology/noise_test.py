@@ -7,9 +7,14 @@ from enum import Enum, auto
 import numpy as np
 
 from quakemesh.seismology.burst_scan import scan_bursts
-from quakemesh.seismology.candidate import Candidate
-from quakemesh.seismology.pick_buffer import UNCLAIMED, PickBuffer
-from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, QUORUM_SITE_COUNT, fits_one_footprint
+from quakemesh.seismology.candidate import Candidate, compute_residual_limit_s
+from quakemesh.seismology.pick_buffer import NODE_NOISE_RATE_HZ, UNCLAIMED, PickBuffer
+from quakemesh.seismology.quorum import (
+    FOOTPRINT_RADIUS_KM,
+    QUORUM_NODE_COUNT,
+    QUORUM_SITE_COUNT,
+    fits_one_footprint,
+)
 from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.types import BoolArray
 from quakemesh.seismology.wave_shape import (
@@ -26,7 +31,7 @@ _EVIDENCE_BASE = 15.0
 _EVIDENCE_PER_LOG_SITE = 2.5
 _EVIDENCE_FLOOR_MAX = 25.0
 _EARLY_EVIDENCE_SURCHARGE = 30.0
-_FULL_CAUTION_SITE_COUNT = 400
+_CAUTION_SITE_COUNTS = (10, 100)
 
 _CORE_SHARE_MIN = 0.15
 _CODA_CORE_SHARE_MIN = 0.3
@@ -41,9 +46,15 @@ _OVERWHELMING_PICK_COUNT = 450
 
 _EARLY_MOVEOUT_EVIDENCE = 8.0
 _LATE_MOVEOUT_EVIDENCE = -3.0
-_SHAPE_TOLERANCE_PER_PICK = 0.05
+_SHAPE_TOLERANCE_PER_PICK = 0.015
+_MOVEOUT_PER_PICK_MIN = 0.45
+_FLAT_DEPTH_KM_MAX = 22.0
+_FLAT_SIGMA_S_MAX = 0.32
+_UNEXPLAINED_LEAD_S = 1.0
+_UNEXPLAINED_AREAS_PER_PICK_MAX = 0.55
 _SLOW_FRONT_SHARE_MAX = 0.5
 _SLOW_FRONT_PICK_COUNT_MIN = 16
+_S_ONLY_PATH_KM_MIN = 6.0
 
 _SATURATED_SHARE_MIN = 0.3
 _COMPACT_RADIUS_KM = 1.2
@@ -79,9 +90,8 @@ def judge_candidate(
     ):
         return Verdict.BACKGROUND
     is_available = _find_available_sites(sites, picks, candidate)
-    if compute_core_share(candidate, is_available) < (
-        _CODA_CORE_SHARE_MIN if is_in_coda else _CORE_SHARE_MIN
-    ):
+    core_share = compute_core_share(candidate, is_available)
+    if core_share < (_CODA_CORE_SHARE_MIN if is_in_coda else _CORE_SHARE_MIN):
         return Verdict.FEW_SITES_PICKED
     is_patchy = (
         pick_count >= _CLUSTERING_PICK_COUNT_MIN
@@ -90,6 +100,8 @@ def judge_candidate(
     if is_patchy and pick_count < _WIDESPREAD_PICK_COUNT:
         return Verdict.LOCAL_SOURCES
 
+    if _count_unexplained_areas(sites, candidate) > _UNEXPLAINED_AREAS_PER_PICK_MAX * pick_count:
+        return Verdict.COMMON_CAUSE
     caution = 1.0 if is_in_coda and sites.has_other_districts else _compute_caution(sites, candidate, now)
     moveout_evidence = compute_moveout_evidence(candidate)
     radius_km = math.sqrt(sites.positions[:2, candidate.sites].var(axis=1).sum())
@@ -99,16 +111,16 @@ def judge_candidate(
     # Dead nodes that are believed live also leave gaps, but separate sources do not line up along a wave.
     if is_patchy and not (is_wide or pick_count >= _OVERWHELMING_PICK_COUNT):
         return Verdict.LOCAL_SOURCES
-    if moveout_evidence < _compute_moveout_threshold(sites, pick_count, caution) and not (
+    if moveout_evidence < _compute_moveout_threshold(sites, candidate, radius_km, caution) and not (
         caution < 1
         and (_measure_shaking(picks, candidate, _SUSTAINED_DURATION_S) or 0) >= _STRONG_SHAKING_M_S2
     ):
         return Verdict.COMMON_CAUSE
-    if (
-        pick_count >= _SLOW_FRONT_PICK_COUNT_MIN
-        and not is_wide
-        and compute_slow_front_share(sites, candidate) > _SLOW_FRONT_SHARE_MAX
-    ):
+    sigma_s = candidate.wave.sigma_s
+    is_diffuse = core_share < 1.2 * sigma_s or (sigma_s > 0.37 and pick_count >= 20)
+    if is_diffuse and moveout_evidence < _EARLY_MOVEOUT_EVIDENCE + 0.2 * pick_count:
+        return Verdict.COMMON_CAUSE
+    if not is_wide and _is_slow_front(sites, candidate):
         return Verdict.SLOW_FRONT
 
     is_compact = radius_km < _COMPACT_RADIUS_KM and pick_count >= _CLUSTERING_PICK_COUNT_MIN
@@ -127,15 +139,51 @@ def _compute_caution(sites: SiteMap, candidate: Candidate, now: float) -> float:
     """Return 1 while waiting is cheap and brings much evidence, falling to 0 at the deadline."""
     age_s = now - float(candidate.times[:QUORUM_NODE_COUNT][-1])
     remaining_share = min(max(1 - age_s / DECISION_DEADLINE_S, 0.0), 1.0)
-    return math.sqrt(remaining_share) * min(sites.live_site_count / _FULL_CAUTION_SITE_COUNT, 1.0)
+    return math.sqrt(remaining_share) * float(
+        np.interp(sites.live_site_count, _CAUTION_SITE_COUNTS, (0.0, 1.0))
+    )
 
 
-def _compute_moveout_threshold(sites: SiteMap, pick_count: int, caution: float) -> float:
-    """Above a deep source the front is flat. A lone district must accept it; in a city, others confirm."""
+def _compute_moveout_threshold(
+    sites: SiteMap, candidate: Candidate, radius_km: float, caution: float
+) -> float:
+    """Above its source the front is flat. A small lone network must accept it; a city need not."""
     if sites.has_other_districts:
         return _EARLY_MOVEOUT_EVIDENCE
-    late_threshold = _LATE_MOVEOUT_EVIDENCE - _SHAPE_TOLERANCE_PER_PICK * pick_count
-    return caution * _EARLY_MOVEOUT_EVIDENCE + (1 - caution) * late_threshold
+    wave, pick_count = candidate.wave, len(candidate.sites)
+    if (
+        radius_km < _WIDESPREAD_RADIUS_KM
+        and wave.depth_km < _FLAT_DEPTH_KM_MAX
+        and wave.sigma_s < _FLAT_SIGMA_S_MAX
+    ):
+        late_threshold = _LATE_MOVEOUT_EVIDENCE - _SHAPE_TOLERANCE_PER_PICK * pick_count
+    else:
+        late_threshold = _LATE_MOVEOUT_EVIDENCE + _MOVEOUT_PER_PICK_MIN * (pick_count - QUORUM_NODE_COUNT)
+    return caution * _EARLY_MOVEOUT_EVIDENCE + (1 - caution) * min(late_threshold, _EARLY_MOVEOUT_EVIDENCE)
+
+
+def _count_unexplained_areas(sites: SiteMap, candidate: Candidate) -> float:
+    """Return how many footprints picked ahead of the wave at about the same time, beyond the usual number."""
+    data = candidate.data
+    start_time = candidate.times[0] - _UNEXPLAINED_LEAD_S
+    rows = np.flatnonzero((data.noise_intervals_s > 0) & (data.times > start_time))
+    positions = data.positions[:, rows]
+    lead_s = candidate.wave.predict_arrivals(positions) - data.times[rows]
+    tiles = positions[:2, lead_s > compute_residual_limit_s(candidate.wave)] // (2 * FOOTPRINT_RADIUS_KM)
+    usual_count = sites.live_site_count * NODE_NOISE_RATE_HZ * (candidate.horizon_time - start_time)
+    return len(set(map(tuple, tiles.T.tolist()))) - float(usual_count)
+
+
+def _is_slow_front(sites: SiteMap, candidate: Candidate) -> bool:
+    wave, pick_count = candidate.wave, len(candidate.sites)
+    # Thunder is best fitted by a poor S wave from close by. So near a real source, P would have been picked.
+    path_km = (candidate.times[0] - wave.origin_time) * wave.velocity_km_s
+    if wave.is_s_wave and path_km < _S_ONLY_PATH_KM_MIN and pick_count < _OVERWHELMING_PICK_COUNT:
+        return True
+    return (
+        pick_count >= _SLOW_FRONT_PICK_COUNT_MIN
+        and compute_slow_front_share(sites, candidate) > _SLOW_FRONT_SHARE_MAX
+    )
 
 
 def _find_available_sites(sites: SiteMap, picks: PickBuffer, candidate: Candidate) -> BoolArray:

@@ -117,8 +117,9 @@ class PickBuffer:
         self._admitted_count = len(self._picks)
         return rows
 
-    def discount_triggers(self, rows: IndexArray) -> None:
-        """Remove `rows`, which a quake explains, from the long-term false-trigger counts."""
+    def claim_rows(self, rows: IndexArray, track_number: int) -> None:
+        """Attribute `rows` to a quake, which also removes them from the long-term false-trigger counts."""
+        self.claims[rows] = track_number
         np.subtract.at(self._long_counts, self.sites[rows], 1)
         np.maximum(self._long_counts, 0, out=self._long_counts)
 

@@ -44,8 +44,16 @@ def satisfies_quorum(stations: StationTable, observations: Sequence[Observation]
 def select_quorum(stations: StationTable, observations: Sequence[Observation]) -> list[Observation] | None:
     """Return 4 of `observations` that form a quorum, in order of arrival, or None if none is found.
 
-    Early picks are preferred, and picks that are further apart than one noise footprint.
+    It prefers picks that are further apart than one noise footprint. Of many picks it skips the earliest,
+    because a false trigger that was taken for the wave is most likely to be among those.
     """
+    ordered = sorted(observations, key=lambda item: (item.arrival_time, item.node_index))
+    skipped_count = min(max(len(ordered) - 2 * QUORUM_NODE_COUNT, 0) // 3, _CANDIDATE_COUNT_MAX)
+    quorum = _search_quorum(stations, ordered[skipped_count:])
+    return _search_quorum(stations, ordered) if quorum is None and skipped_count else quorum
+
+
+def _search_quorum(stations: StationTable, observations: Sequence[Observation]) -> list[Observation] | None:
     if len(observations) < QUORUM_NODE_COUNT:
         return None
     candidates = _select_candidates(stations, observations)
@@ -78,10 +86,10 @@ def fits_one_footprint(east_km: FloatArray, north_km: FloatArray) -> bool:
 
 
 def _select_candidates(stations: StationTable, observations: Sequence[Observation]) -> list[Observation]:
-    """Return the earliest observations, from no more nodes of one site than a quorum can use."""
+    """Return the first observations, from no more nodes of one site than a quorum can use."""
     site_nodes: dict[int, set[int]] = {}
     candidates = []
-    for observation in sorted(observations, key=lambda item: (item.arrival_time, item.node_index)):
+    for observation in observations:
         nodes = site_nodes.setdefault(stations.site_index.item(observation.node_index), set())
         nodes.add(observation.node_index)
         if len(nodes) <= QUORUM_NODE_COUNT - QUORUM_SITE_COUNT + 1:

@@ -4,27 +4,39 @@ import math
 
 import numpy as np
 
-from quakemesh.seismology.candidate import Candidate, associate_picks, build_window, compute_residual_limit_s
+from quakemesh.seismology.candidate import (
+    Candidate,
+    associate_picks,
+    build_window,
+    compute_residual_limit_s,
+    mark_first_occurrences,
+)
+from quakemesh.seismology.events import is_same_quake
 from quakemesh.seismology.magnitude import estimate_magnitude
 from quakemesh.seismology.pick_buffer import UNCLAIMED, PickBuffer
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.solutions import Onset, build_solution
-from quakemesh.seismology.types import Detection
-from quakemesh.seismology.wave import VP_VS_RATIO
+from quakemesh.seismology.types import Detection, IndexArray
+from quakemesh.seismology.wave import VP_VS_RATIO, Wave, WaveData
 from quakemesh.seismology.wave_fit import estimate_source, fit_wave
 from quakemesh.seismology.wave_search import search_wave, select_evenly, thin_data
 
-UPDATE_INTERVAL_S = 0.15
-
+_UPDATE_INTERVAL_S_MIN = 0.15
+_UPDATE_INTERVAL_S_MAX = 1.0
+_UPDATE_INTERVAL_AGE_SHARE = 0.25
 _ONSET_PICK_COUNT = 16
 _ONSET_DECIMAL_COUNT = 2
 _FIT_MARGIN_S = 1.5
 _FIT_PICK_COUNT_MAX = 320
 _GLOBAL_SEARCH_PICK_COUNT_MAX = 60
-_REFIT_GROWTH_RATIO = 1.08
+_REFIT_GROWTH_RATIO = 1.1
 _MAGNITUDE_SITE_COUNT_MAX = 96
+_REPORTED_SITE_COUNT_MAX = 384
 _S_MARGIN_S = 0.5
+_S_PICK_SHARE_MIN = 0.25
+_RESOLVED_DEPTH_UNCERTAINTY_SHARE = 0.15
+_UNRESOLVED_S_MINUS_P_S_MAX = 8.0
 
 
 class Track:
@@ -36,58 +48,91 @@ class Track:
         self._number = number
         self._sites = sites
         self._picks = picks
-        self.wave = candidate.wave
         first_sites = candidate.sites[:_ONSET_PICK_COUNT]
         position = sites.projection.to_degrees(*sites.positions[:2, first_sites].mean(axis=1))
         latitude, longitude = np.round(position, _ONSET_DECIMAL_COUNT).tolist()
         self.onset = Onset(float(candidate.site_arrivals[first_sites].mean()), latitude, longitude)
         self.is_reported = True
-        self._source = estimate_source(thin_data(candidate.data), self.wave)
+        self.site_has_pick = candidate.site_has_pick
+        self._set_wave(candidate.wave, thin_data(candidate.data))
         self.detection = self._build_detection(candidate)
-        self._fitted_row_count = len(candidate.rows)
-        self._updated_time = now
+        self._fitted_row_count = self._updated_row_count = len(candidate.rows)
+        self._start_time = self._updated_time = now
         self._updated_revision = picks.revision
 
     @property
     def next_update_time(self) -> float:
         """When `update` next has work to do, which is never until the pick buffer changes."""
-        is_current = self._updated_revision == self._picks.revision
-        return math.inf if is_current else self._updated_time + UPDATE_INTERVAL_S
+        if self._updated_revision == self._picks.revision:
+            return math.inf
+        interval_s = _UPDATE_INTERVAL_AGE_SHARE * (self._updated_time - self._start_time)
+        return self._updated_time + min(max(interval_s, _UPDATE_INTERVAL_S_MIN), _UPDATE_INTERVAL_S_MAX)
 
     def update(self, now: float) -> None:
         """Fit the wave again if it has gained picks, and rebuild the detection."""
-        self._updated_time, self._updated_revision = now, self._picks.revision
         picks, sites = self._picks, self._sites
-        arrivals = self.wave.predict_arrivals(sites.positions)
-        is_near = np.abs(picks.times - arrivals[picks.sites]) < _FIT_MARGIN_S
-        rows = np.flatnonzero(is_near & ((picks.claims == UNCLAIMED) | (picks.claims == self._number)))
+        self._updated_time, self._updated_revision = now, picks.revision
+        rows = self._find_nearby_rows()
         has_grown = len(rows) > _REFIT_GROWTH_RATIO * self._fitted_row_count
-        if len(rows) < QUORUM_SITE_COUNT or not (has_grown or self.is_reported):
+        has_changed = picks.has_amplitude_updates or len(rows) > self._updated_row_count
+        if len(rows) < QUORUM_SITE_COUNT or not (has_grown or (has_changed and self.is_reported)):
             return
+        self._updated_row_count = len(rows)
         window = build_window(sites, picks, rows, picks.noise_rates_hz[rows], now, math.inf)
-        wave = self.wave
         if has_grown:
             self._fitted_row_count = len(rows)
             sample = thin_data(window.data, _FIT_PICK_COUNT_MAX)
-            fits = [fit_wave(sample, wave)]
+            fits = [fit_wave(sample, self.wave)]
             if len(rows) <= _GLOBAL_SEARCH_PICK_COUNT_MAX:
                 fits.append(search_wave(sample))
-            wave = max(fits, key=lambda fit: fit[1])[0]
-        candidate = associate_picks(sites, window, wave)
+            self._set_wave(max(fits, key=lambda fit: fit[1])[0], sample)
+        candidate = associate_picks(sites, window, self.wave)
         if len(candidate.rows) >= QUORUM_SITE_COUNT:
-            if has_grown:
-                self.wave, self._source = wave, estimate_source(sample, wave)
-            self.detection = self._build_detection(candidate)
+            self.detection, self.site_has_pick = self._build_detection(candidate), candidate.site_has_pick
 
     def claim_picks(self) -> None:
         """Claim the unclaimed picks from the P arrival until just after the S arrival."""
         picks = self._picks
-        rows = np.flatnonzero(picks.claims == UNCLAIMED)
-        p_times, s_times = self.wave.predict_phases(self._sites.positions[:, picks.sites[rows]])
-        limit_s, times = compute_residual_limit_s(self.wave), picks.times[rows]
-        rows = rows[(times > p_times - limit_s) & (times < s_times + VP_VS_RATIO * limit_s + _S_MARGIN_S)]
-        picks.claims[rows] = self._number
-        picks.discount_triggers(rows)
+        rows = (picks.claims == UNCLAIMED).nonzero()[0]
+        sites, times = picks.sites[rows], picks.times[rows]
+        rows = rows[(times > self._claim_start_times[sites]) & (times < self._claim_end_times[sites])]
+        if len(rows):
+            picks.claim_rows(rows, self._number)
+
+    def explains_track(self, later: "Track") -> bool:
+        """Return whether `later` is this quake again: its S wave, or its P wave on clocks that are wrong."""
+        solution = self.detection.solution
+        if is_same_quake(solution, later.detection.solution):
+            return True
+        # Nodes with a wrong clock were silent when their neighbors picked.
+        share = self.site_has_pick[self._sites.is_live | self.site_has_pick].mean()
+        if share > 0.5 and self.site_has_pick[later.site_has_pick].mean() < share / 3:
+            return True
+        # A small network cannot tell the depth, so its next wave is taken for the S wave if that is missing.
+        claimed_count = np.count_nonzero(self._picks.claims == self._number)
+        return bool(
+            solution.depth_uncertainty_km > _RESOLVED_DEPTH_UNCERTAINTY_SHARE * solution.depth_km
+            and claimed_count < (1 + _S_PICK_SHARE_MIN) * solution.site_count
+            and 0 < later.onset.time - self.onset.time < _UNRESOLVED_S_MINUS_P_S_MAX
+        )
+
+    def _set_wave(self, wave: Wave, data: WaveData) -> None:
+        self.wave, self._source = wave, estimate_source(data, wave)
+        p_times, s_times = wave.predict_phases(self._sites.positions)
+        limit_s = compute_residual_limit_s(wave)
+        self._claim_start_times = p_times - limit_s
+        self._claim_end_times = s_times + VP_VS_RATIO * limit_s + _S_MARGIN_S
+
+    def _find_nearby_rows(self) -> IndexArray:
+        picks = self._picks
+        arrivals = self.wave.predict_arrivals(self._sites.positions)
+        is_near = np.abs(picks.times - arrivals[picks.sites]) < _FIT_MARGIN_S
+        rows = np.flatnonzero(is_near & ((picks.claims == UNCLAIMED) | (picks.claims == self._number)))
+        if len(rows) <= _GLOBAL_SEARCH_PICK_COUNT_MAX:
+            return rows
+        # Above a shallow source, the S picks follow closely enough to attract the fit.
+        rows = rows[picks.times[rows].argsort(kind="stable")]
+        return rows[mark_first_occurrences(picks.sites[rows], self._sites.site_count)]
 
     def _build_detection(self, candidate: Candidate) -> Detection:
         sample = select_evenly(np.arange(len(candidate.rows)), _MAGNITUDE_SITE_COUNT_MAX)
@@ -99,5 +144,7 @@ class Track:
         solution = build_solution(
             self._sites.projection, self._source, magnitude, len(candidate.rows), self.onset
         )
-        observations = self._picks.get_all_observations(candidate.rows)
+        observations = self._picks.get_all_observations(
+            select_evenly(candidate.rows, _REPORTED_SITE_COUNT_MAX)
+        )
         return Detection(solution, tuple(sorted(observations, key=lambda item: item.arrival_time)))

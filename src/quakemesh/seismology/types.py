@@ -124,7 +124,7 @@ class Solution(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Detection(msgspec.Struct, frozen=True):
-    """A wave that passed the noise test, with the P picks associated with it in order of arrival."""
+    """A wave that passed the noise test, with its P picks (a sample, if many) in order of arrival."""
 
     solution: Solution
     observations: tuple[Observation, ...]

@@ -11,7 +11,7 @@ _CORE_SITE_SHARE = 0.04
 _CORE_SITE_COUNT_MIN = 4
 _VARIANCE_PER_EXPECTED_PICK_MIN = 0.2
 _TIME_BIN_COUNT = 40
-_JITTER_SCALES_S = SCALE_PER_SIGMA * np.array([0.012, 0.03, 0.05, 0.075])[:, None, None]
+_JITTER_SCALES_S = SCALE_PER_SIGMA * np.array([0.012, 0.03, 0.05, 0.075, 0.38, 0.6])[:, None, None]
 _START_QUANTILES = np.array([0.0, 0.01, 0.03, 0.07, 0.15, 0.3, 0.49, 0.8])
 _END_QUANTILES = np.array([0.51, 0.7, 0.85, 0.93, 0.97, 0.99, 1.0])
 _DURATION_S_MIN = 0.005
@@ -48,7 +48,8 @@ def compute_moveout_evidence(candidate: Candidate) -> float:
     """Return the log-likelihood ratio of the pick times under the wave against a common cause.
 
     A common cause, such as a power dip, triggers sites regardless of position: uniformly over some interval,
-    blurred by clock jitter. Both densities are conditional on which sites have picked so far.
+    blurred by clock jitter or by more than site delays can be.
+    Both densities are conditional on which sites have picked so far.
     """
     end_time = max(candidate.horizon_time, candidate.times.item(len(candidate.times) * 3 // 4))
     count = int(np.searchsorted(candidate.times, end_time, side="right"))
