@@ -1,7 +1,8 @@
 """Combining the detections of several districts: identity of quakes, joint location, and when to update."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,6 +15,8 @@ from quakemesh.seismology.types import Detection, Observation, Solution, Station
 from quakemesh.seismology.wave import WaveData
 from quakemesh.seismology.wave_fit import estimate_source, fit_wave
 from quakemesh.seismology.wave_search import search_wave, select_evenly, thin_data
+
+KeyT = TypeVar("KeyT")
 
 _SLOWEST_S_VELOCITY_KM_S = 3.0
 _FASTEST_P_VELOCITY_KM_S = 7.5
@@ -64,6 +67,14 @@ def compute_onset_residual_s(event: Solution, other: Solution) -> float:
     event_onset, other_onset = get_onset(event), get_onset(other)
     extra_path_km = _compute_path_km(event, other_onset) - _compute_path_km(event, event_onset)
     return abs(other_onset.time - event_onset.time - extra_path_km / P_VELOCITY_KM_S)
+
+
+def find_same_quake(solution: Solution, candidates: Iterable[tuple[KeyT, Solution]]) -> KeyT | None:
+    """Return the key of the candidate that best matches `solution`, or None if none is the same quake."""
+    matches = [(key, candidate) for key, candidate in candidates if is_same_quake(candidate, solution)]
+    if not matches:
+        return None
+    return min(matches, key=lambda match: compute_onset_residual_s(match[1], solution))[0]
 
 
 def is_significant_change(published: Solution, candidate: Solution) -> bool:
