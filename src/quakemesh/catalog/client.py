@@ -7,7 +7,7 @@ from typing import Any
 
 from quakemesh.formats.picks_csv import PickRow
 from quakemesh.formats.timestamps import parse_time
-from quakemesh.node.http_client import send_request
+from quakemesh.node.http_request import send_request
 
 _RESPONSE_BYTES_MAX = 64 * 1024 * 1024
 _PAGE_SIZE = 5000
@@ -44,6 +44,5 @@ def fetch_event(url: str, event_id: str) -> dict[str, Any]:
 def _fetch_json(
     url: str, path: str, parameters: dict[str, object], token: str | None = None
 ) -> dict[str, Any]:
-    headers = {"Authorization": f"Bearer {token}"} if token else {}
     request_url = f"{url.rstrip('/')}{path}?{urllib.parse.urlencode(parameters)}"
-    return dict(json.loads(send_request(request_url, None, headers, _RESPONSE_BYTES_MAX)))
+    return dict(json.loads(send_request(request_url, None, _RESPONSE_BYTES_MAX, token=token)))
