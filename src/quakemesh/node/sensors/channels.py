@@ -49,7 +49,7 @@ class ChannelAligner:
     ) -> list[SampleBlock]:
         """Return the blocks that this segment completes. Channels of other instruments are ignored."""
         axis_index = get_axis_index(channel)
-        if axis_index is None or not counts:
+        if axis_index is None or not counts or sample_rate_hz <= 0:
             return []
         queue = self._queues[axis_index]
         # After a backward clock step, segments with later times would block the queue.

@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-Host = Annotated[str, msgspec.Meta(min_length=1)]
+Host = Annotated[str, msgspec.Meta(pattern=r"(?a)^[\w:-]{1,63}(\.[\w-]{1,63})*\.?\Z")]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 SampleRate = Annotated[float, msgspec.Meta(ge=10, le=2000)]
 SeedCode = Annotated[str, msgspec.Meta(pattern=r"^[A-Z0-9]{1,5}\Z")]
@@ -44,7 +44,7 @@ class RaspberryShakeConfig(_Sensor, frozen=True, tag="raspberry-shake"):
 
     shake_address: str
     counts_per_m_s2: Sensitivity
-    listen_host: str = "0.0.0.0"
+    listen_host: Host = "0.0.0.0"
     listen_port: Port = 8888
     sample_rate_hz: SampleRate = 100.0
 

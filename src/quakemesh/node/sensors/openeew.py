@@ -15,7 +15,13 @@ import msgspec
 from quakemesh.errors import InputError
 from quakemesh.node.sensors.channels import build_block
 from quakemesh.node.sensors.config import OpenEewConfig, SampleRate
-from quakemesh.node.sensors.feed import BlockStream, WarningLog, compute_start_time, stream_with_reconnect
+from quakemesh.node.sensors.feed import (
+    UNIX_TIME_MAX,
+    BlockStream,
+    WarningLog,
+    compute_start_time,
+    stream_with_reconnect,
+)
 from quakemesh.seismology.types import SampleBlock
 
 _GAL_PER_M_S2 = 100.0
@@ -51,6 +57,8 @@ class OpenEewDecoder:
             raise ValueError(str(error)) from error
         if message.device_id != self._config.device_id:
             return None
+        if not 0 <= message.device_t < UNIX_TIME_MAX:
+            raise ValueError(f"device_t {message.device_t} is not in Unix seconds")
         parts = message.traces if isinstance(message.traces, list) else [message.traces or message]
         counts = [[value for part in parts for value in getattr(part, name)] for name in self._axis_names]
         lengths = [len(axis) for axis in counts]

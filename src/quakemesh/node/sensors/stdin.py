@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from quakemesh.formats.timestamps import parse_time
 from quakemesh.node.sensors.channels import build_block
 from quakemesh.node.sensors.config import StdinConfig
-from quakemesh.node.sensors.feed import BlockStream, WarningLog, compute_start_time
+from quakemesh.node.sensors.feed import UNIX_TIME_MAX, BlockStream, WarningLog, compute_start_time
 from quakemesh.seismology.types import SampleBlock
 
 LINE_LENGTH_MAX = 1024
@@ -90,6 +90,6 @@ def _parse_line(line: bytes) -> _Row:
     if len(fields) == 3:
         return None, counts
     sample_time = parse_time(fields[0]) if ":" in fields[0] else float(fields[0])
-    if not math.isfinite(sample_time):
-        raise ValueError(f"time {fields[0]!r} is not finite")
+    if not 0 <= sample_time < UNIX_TIME_MAX:
+        raise ValueError(f"time {fields[0]!r} is not from 0 to {UNIX_TIME_MAX} Unix seconds")
     return sample_time, counts
