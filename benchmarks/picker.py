@@ -66,6 +66,27 @@ def measure_quake_picks(seed, magnitude):
     print(f"M{magnitude}: picks per node: {rates}; P onset error (s): {format_percentiles(errors_s)}")
 
 
+def measure_confirmation_delay(seed):
+    """Feed single samples, and time each node's first trigger from the latest threshold crossing."""
+    delays_s = []
+    for city, quake, case_seed in draw_cases(seed, 4):
+        for node_index, p_time in enumerate(compute_p_arrival_times(city, quake)):
+            generator, picker = WaveformGenerator(city, node_index, [quake], [], case_seed), Picker()
+            crossing_index = onset_index = round(p_time * SAMPLE_RATE_HZ)
+            picker.process_block(generator.generate_block(0, onset_index))
+            for index in range(onset_index, onset_index + 120):
+                outputs = picker.process_block(generator.generate_block(index, 1))
+                if any(isinstance(output, Trigger) for output in outputs):
+                    delays_s.append((index - crossing_index) / SAMPLE_RATE_HZ)
+                    break
+                if picker._stream._sta_lta.is_above_threshold:
+                    crossing_index = index
+    print(
+        f"crossing to trigger (s), {len(delays_s)} M4 picks: {format_percentiles(delays_s, (50, 90, 99))}, "
+        f"{np.mean(np.less_equal(delays_s, 0.05)):.1%} within 0.05"
+    )
+
+
 def measure_second_quake(seed, first_magnitude, second_magnitude, delay_s):
     picked_count = 0
     for city, first, case_seed in draw_cases(seed, first_magnitude):
@@ -128,6 +149,7 @@ def main(seed: int = 1):
         measure_cpu_time(seed, block_length, has_quake=True)
     for magnitude in (3, 4, 5, 6, 7):
         measure_quake_picks(seed, magnitude)
+    measure_confirmation_delay(seed)
     for case in ((4, 6, 3), (4, 6, 8), (6, 5, 30), (6, 4, 60)):
         measure_second_quake(seed, *case)
     measure_glitch_picks(seed)

@@ -45,6 +45,23 @@ def test_output_is_independent_of_block_size(sample_count):
     assert run_picker(signal.build_blocks(sample_count, start_time=1.8e9)) == expected
 
 
+@pytest.mark.parametrize("seed", range(30))
+def test_random_mix_of_waves_and_faults_gives_valid_output_for_any_block_size(seed):
+    rng = np.random.default_rng(seed)
+    signal = Signal(40, float(rng.choice([10, 20, 31.25, 100, 250, 500])), seed)
+    for _ in range(8):
+        signal.add_wave(
+            rng.uniform(0, 40), 10 ** rng.uniform(-2, 1), rng.uniform(0.1, 3), 3.3, rng.integers(3)
+        )
+        start_index, length = rng.integers(len(signal.times)), int(10 ** rng.uniform(0, 2))
+        signal.samples[rng.integers(3) :, start_index : start_index + length] = rng.choice(
+            [math.nan, 0, 19.6]
+        )
+    outputs = run_picker(signal.build_blocks(int(rng.integers(1, 50))))
+    assert outputs == run_picker(signal.build_blocks(20_000))
+    assert all(0 <= value < 1000 for output in outputs for value in msgspec.structs.astuple(output))
+
+
 @pytest.mark.parametrize("sample_rate_hz", (31.25, 100.0))
 def test_an_hour_of_sensor_noise_causes_no_pick(sample_rate_hz):
     assert run_picker(Signal(3600, sample_rate_hz).build_blocks()) == []

@@ -41,6 +41,9 @@ _STA_LENGTH_MIN = 8
 _CONFIRMATION_LENGTH_MIN = 2
 _RETEST_INTERVAL_S = 0.01
 _DEGLITCHED_RATIO = 2.5
+# One test has a lower ratio, so that a weak onset is not held back. Repeating it would let glitches pass.
+_DEADLINE_S = 0.05
+_DEADLINE_DEGLITCHED_RATIO = 1.7
 _ONSET_SEARCH_S = 1.0
 _FULL_QUALITY_RATIO = 100.0
 _SAMPLE_RATE_TOLERANCE = 0.05
@@ -80,6 +83,8 @@ class _StreamPicker:
         history_length = self._count_samples(_ONSET_SEARCH_S) + 3 * self._sta_length
         self._sta_lta = StaLta(sample_rate_hz, self._sta_length, self._count_samples(LTA_S), history_length)
         self._retrigger = RetriggerThreshold(self._sta_lta, sample_rate_hz)
+        # Halfway between two samples, where rounding errors cannot change the comparison.
+        self._gap_s_max = (self._count_samples(GAP_S_MAX) + 0.5) / sample_rate_hz
         self._latest_time = start_time
         self._crossing: _Crossing | None = None
         self._trackers: list[AmplitudeTracker] = []
@@ -91,7 +96,7 @@ class _StreamPicker:
         index, block_length = 0, len(block.vertical)
         while index < block_length:
             sample_time = block.start_time + index / block.sample_rate_hz
-            if abs(sample_time - self._latest_time) > GAP_S_MAX + 0.5 / block.sample_rate_hz:
+            if abs(sample_time - self._latest_time) > self._gap_s_max:
                 self._handle_gap()
             previous_count = sta_lta.sample_count
             run = islice(samples, self._get_due_count() - previous_count)
@@ -156,7 +161,9 @@ class _StreamPicker:
         elapsed_count = self._sta_lta.sample_count - crossing.sample_count
         raw_samples = self._sta_lta.get_raw(2 * self._sta_length + elapsed_count)
         energy = measure_deglitched_energy(raw_samples, self._sta_length)
-        if energy > _DEGLITCHED_RATIO * crossing.background_energy:
+        deadline_count = self._count_samples(_DEADLINE_S)
+        ratio = _DEADLINE_DEGLITCHED_RATIO if elapsed_count == deadline_count else _DEGLITCHED_RATIO
+        if energy > ratio * crossing.background_energy:
             self._crossing = None
             self._retrigger.start_holdoff(TRIGGER_RATIO * crossing.background_energy)
             is_warm = crossing.sample_count >= self._count_samples(WARM_UP_S)
@@ -164,7 +171,10 @@ class _StreamPicker:
         if elapsed_count >= self._count_samples(GLITCH_TIMEOUT_S):
             self._remove_glitch(crossing)
         else:
-            crossing.due_count += self._count_samples(_RETEST_INTERVAL_S)
+            next_count = elapsed_count + self._count_samples(_RETEST_INTERVAL_S)
+            if elapsed_count < deadline_count:
+                next_count = min(next_count, deadline_count)
+            crossing.due_count = crossing.sample_count + next_count
         return []
 
     def _remove_glitch(self, crossing: _Crossing) -> None:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from itertools import accumulate, chain, pairwise
+from operator import add, mul
 from statistics import fmean, median
 
 from quakemesh.seismology.sta_lta import Vector, compute_energy
@@ -26,11 +27,11 @@ def measure_deglitched_energy(raw_samples: Sequence[Vector], recent_count: int) 
     """
     if len(raw_samples) < 2 * _SEGMENT_LENGTH_MIN:
         return 0.0
-    step_indexes = sorted({_find_step_index(raw_samples), *_find_isolated_jumps(raw_samples)})
+    step_indexes = sorted({*_find_small_step(raw_samples), *_find_isolated_jumps(raw_samples)})
     energies = []
     for start, stop in pairwise([0, *step_indexes, len(raw_samples)]):
         segment = raw_samples[start:stop]
-        level = [median(axis) for axis in zip(*segment, strict=True)]
+        level = _compute_level(segment)
         energies += [math.dist(sample, level) ** 2 for sample in segment]
     return fmean(sorted(energies[-recent_count:])[:-_SPIKE_COUNT_MAX])
 
@@ -59,9 +60,9 @@ def measure_frequency_hz(samples: Sequence[Vector], sample_rate_hz: float) -> fl
     """
     product_sum = energy_sum = 0.0
     for axis in zip(*samples, strict=True):
-        for before, value, after in zip(axis, axis[1:], axis[2:], strict=False):
-            product_sum += value * (before + after)
-            energy_sum += value * value
+        interior = axis[1:-1]
+        product_sum += sum(map(mul, interior, map(add, axis, axis[2:])))
+        energy_sum += math.hypot(*interior) ** 2
     if abs(product_sum) >= 2 * energy_sum:
         return 0.0
     return math.acos(product_sum / (2 * energy_sum)) * sample_rate_hz / math.tau
@@ -82,8 +83,8 @@ def _find_isolated_jumps(samples: Sequence[Vector]) -> list[int]:
     ]
 
 
-def _find_step_index(samples: Sequence[Vector]) -> int:
-    """Return the least-squares split of `samples` into two levels, which finds a step near the noise."""
+def _find_small_step(samples: Sequence[Vector]) -> list[int]:
+    """Return the index of the least-squares split into two levels, unless the change is gradual."""
     count = len(samples)
     sums = list(zip(*map(accumulate, zip(*samples, strict=True)), strict=True))
     east_mean, north_mean, vertical_mean = (total / count for total in sums[-1])
@@ -92,4 +93,11 @@ def _find_step_index(samples: Sequence[Vector]) -> int:
         expected_sum = (index * east_mean, index * north_mean, index * vertical_mean)
         return math.dist(sums[index - 1], expected_sum) ** 2 / (index * (count - index))
 
-    return max(range(_SEGMENT_LENGTH_MIN, count - _SEGMENT_LENGTH_MIN + 1), key=compute_explained_energy)
+    index = max(range(_SEGMENT_LENGTH_MIN, count - _SEGMENT_LENGTH_MIN + 1), key=compute_explained_energy)
+    height = math.dist(_compute_level(samples[:index]), _compute_level(samples[index:]))
+    # The first half cycle of a P wave also has two levels, but takes several samples to change.
+    return [index] if math.dist(samples[index - 1], samples[index]) >= height / 2 else []
+
+
+def _compute_level(samples: Sequence[Vector]) -> list[float]:
+    return [median(axis) for axis in zip(*samples, strict=True)]
