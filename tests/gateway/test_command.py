@@ -5,11 +5,12 @@ import contextlib
 import subprocess
 import sys
 
+import aiohttp
 import psutil
 import pytest
 
 from quakemesh.gateway import worker_pool
-from tests.gateway.support import find_free_port, open_stream, wait_until
+from tests.gateway.support import TIMEOUT_S, find_free_port, open_stream, wait_until
 
 COMMAND = (sys.executable, "-m", "quakemesh", "gateway", "--config")
 
@@ -73,6 +74,19 @@ async def test_stalled_worker_is_replaced(network, start_gateway, monkeypatch):
     gateway.publish(network.issue_alert())
     assert await read_current_versions(gateway.url) == {network.versions["a"]}
     assert has_exited(stalled_worker)
+
+
+async def test_metrics_count_the_streams_of_all_workers(start_gateway, exit_stack):
+    gateway = await start_gateway(worker_count=2)
+    for _ in range(20):
+        await exit_stack.enter_async_context(open_stream(gateway.url))
+    metrics = ""
+    async with asyncio.timeout(TIMEOUT_S):
+        while "quakemesh_gateway_streams 20.0" not in metrics:
+            await asyncio.sleep(0.1)
+            async with aiohttp.request("GET", f"{gateway.url}/metrics") as response:
+                metrics = await response.text()
+    assert "quakemesh_gateway_can_warn 1.0" in metrics
 
 
 def test_configuration_without_a_source_exits_2(tmp_path):

@@ -158,7 +158,7 @@ async def test_full_worker_refuses_streams_and_answers_health_checks(start_gatew
     async with open_stream(gateway.url):
         assert b" 503 " in await send_request(gateway, b"GET /v1/alerts HTTP/1.1\r\n\r\n")
         async with aiohttp.request("GET", f"{gateway.url}/health") as response:
-            assert (await response.json())["worker_subscriber_count"] == 1
+            assert (await response.json())["stream_count"] == 1
 
 
 async def test_idle_connections_do_not_lock_subscribers_out(start_gateway, monkeypatch):

@@ -35,7 +35,14 @@ _CLOCK_OFFSET_S_MAX = 5.0
 _DOWNLOAD_BYTES_MAX = 64 * 1024 * 1024
 _QUEUE_SIZE = 1024
 _UNVERIFIED_COUNT_MAX = 16
-_GATEWAY_ERRORS = (aiohttp.ClientError, HttpProcessingError, OSError, ValueError, msgspec.DecodeError)
+_GATEWAY_ERRORS = (
+    aiohttp.ClientError,
+    HttpProcessingError,
+    OSError,
+    ValueError,
+    RecursionError,
+    msgspec.DecodeError,
+)
 
 
 @dataclass(frozen=True, slots=True)

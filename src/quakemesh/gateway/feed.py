@@ -35,7 +35,13 @@ class StatusUpdate(msgspec.Struct, frozen=True):
     can_warn: bool
 
 
-Update = KeysUpdate | EpochsUpdate | StatusUpdate | Delivery
+class LoadUpdate(msgspec.Struct, frozen=True):
+    """The sum over all workers, so that any of them can answer for the whole gateway."""
+
+    stream_count: int
+
+
+Update = KeysUpdate | EpochsUpdate | StatusUpdate | LoadUpdate | Delivery
 PublishUpdate = Callable[[Update], None]
 SubmitOrder = Callable[[SignedOrder], None]
 """Operator orders are the only traffic in the other direction."""
@@ -44,6 +50,7 @@ SubmitOrder = Callable[[SignedOrder], None]
 class FeedState:
     def __init__(self) -> None:
         self.keys: KeysUpdate | None = None
+        self.load: LoadUpdate | None = None
         self.epoch_changes: tuple[EpochChange, ...] = ()
         self.deliveries: deque[Delivery] = deque(maxlen=_DELIVERY_COUNT_MAX)
         self._can_warn_until = 0.0
@@ -77,6 +84,8 @@ class FeedState:
                 self.epoch_changes = update.changes
             case StatusUpdate():
                 self._can_warn_until = time.monotonic() + STATUS_TIMEOUT_S if update.can_warn else 0.0
+            case LoadUpdate():
+                self.load = update
             case Delivery():
                 self.deliveries.append(update)
 

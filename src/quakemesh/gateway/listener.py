@@ -58,20 +58,15 @@ class Listener:
         self,
         fanout: Fanout,
         encode_heartbeat: Callable[[], bytes],
-        create_http_protocol: Callable[[], asyncio.Protocol],
         stream_count_max: int,
         tls_context: ssl.SSLContext | None,
     ) -> None:
         self.fanout = fanout
         self.encode_heartbeat = encode_heartbeat
-        self.create_http_protocol = create_http_protocol
         self.stream_count_max = stream_count_max
         self.tls_context = tls_context
         self.streams: set[Connection] = set()
         self.request_deadlines: dict[Connection, float] = {}
-
-    def create_protocol(self) -> "Connection":
-        return Connection(self)
 
     def abort_overdue_requests(self) -> None:
         now = time.monotonic()
@@ -84,9 +79,10 @@ class Listener:
 
 
 class Connection(asyncio.Protocol):
-    __slots__ = ("_head", "_http_protocol", "_listener", "_subscriber", "transport")
+    __slots__ = ("_create_http_protocol", "_head", "_http_protocol", "_listener", "_subscriber", "transport")
 
-    def __init__(self, listener: Listener) -> None:
+    def __init__(self, listener: Listener, create_http_protocol: Callable[[], asyncio.Protocol]) -> None:
+        self._create_http_protocol = create_http_protocol
         self._listener = listener
         self._head = b""
         self._subscriber: Subscriber | None = None
@@ -151,7 +147,7 @@ class Connection(asyncio.Protocol):
             self._start_stream((match[1] or b"").decode())
             return
         self._listener.request_deadlines[self] = time.monotonic() + REQUEST_TIMEOUT_S
-        self._http_protocol = self._listener.create_http_protocol()
+        self._http_protocol = self._create_http_protocol()
         self._http_protocol.connection_made(self.transport)
         self._http_protocol.data_received(head)
 

@@ -8,6 +8,7 @@ from collections.abc import Callable
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
+from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, generate_latest
 
 from quakemesh.gateway import api
 from quakemesh.gateway.cap import add_cap_routes
@@ -33,6 +34,7 @@ def build_application(
     application.add_routes(
         [
             web.get("/health", handlers.get_health),
+            web.get("/metrics", handlers.get_metrics),
             web.get(api.KEYS_PATH, handlers.get_keys, allow_head=False),
             web.get(api.EPOCHS_PATH, handlers.get_epochs),
             web.post(api.ORDERS_PATH, handlers.post_order),
@@ -72,9 +74,19 @@ class _Handlers:
                 "network_key": self._state.network_key,
                 "roster_version": self._state.roster_version,
                 "epoch_number": self._state.epoch_number,
-                "worker_subscriber_count": self._count_streams(),
+                "stream_count": self._count_streams(),
             }
         )
+
+    async def get_metrics(self, _request: web.Request) -> web.Response:
+        registry = CollectorRegistry()
+        for name, description, value in (
+            ("can_warn", "1 while the gateway's source reaches the committee.", self._state.can_warn),
+            ("streams", "Open alert streams on all workers.", self._count_streams()),
+            ("roster_version", "The version of the roster in use.", self._state.roster_version),
+        ):
+            Gauge(f"quakemesh_gateway_{name}", description, registry=registry).set(value)
+        return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def get_keys(self, request: web.Request) -> web.StreamResponse:
         keys = self._require_keys()

@@ -1,6 +1,7 @@
 """One event loop's share of the subscribers."""
 
 import asyncio
+import functools
 import resource
 import socket
 import time
@@ -13,7 +14,7 @@ from quakemesh.gateway.config import GatewayConfig
 from quakemesh.gateway.fanout import Fanout
 from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, SubmitOrder, Update
 from quakemesh.gateway.frames import AlertFrames, encode_heartbeat
-from quakemesh.gateway.listener import REQUEST_RESERVE_COUNT, Listener
+from quakemesh.gateway.listener import REQUEST_RESERVE_COUNT, Connection, Listener
 from quakemesh.gateway.routes import build_application
 from quakemesh.gateway.tls import load_tls_context
 from quakemesh.mesh.effects import Delivery
@@ -48,6 +49,16 @@ class Worker:
         self._state = FeedState()
         self._fanout = Fanout(get_wall_time, self._encode_heartbeat)
         self._announced_status = self._get_status()
+        overhead_count = REQUEST_RESERVE_COUNT + _RESERVED_FILE_COUNT
+        file_count = raise_open_file_limit(config.worker_connection_count_max + overhead_count)
+        tls_context = load_tls_context(config.tls) if config.tls else None
+        self._listener = Listener(
+            self._fanout, self._encode_heartbeat, file_count - overhead_count, tls_context
+        )
+
+    @property
+    def stream_count(self) -> int:
+        return len(self._listener.streams)
 
     def publish_update(self, update: Update) -> None:
         self._state.apply_update(update)
@@ -57,22 +68,16 @@ class Worker:
 
     async def run(self, on_ready: Callable[[], object]) -> None:
         """Serve until cancelled."""
-        config = self._config
-        overhead_count = REQUEST_RESERVE_COUNT + _RESERVED_FILE_COUNT
-        file_count = raise_open_file_limit(config.worker_connection_count_max + overhead_count)
+        listener = self._listener
         application = build_application(
-            config, self._state, lambda: len(listener.streams), self._submit_order
+            self._config, self._state, self._count_all_streams, self._submit_order
         )
         # No access log: a gateway keeps no record of who connects.
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=1.0)
         await runner.setup()
         assert runner.server is not None
-        tls_context = load_tls_context(config.tls) if config.tls else None
-        listener: Listener = Listener(
-            self._fanout, self._encode_heartbeat, runner.server, file_count - overhead_count, tls_context
-        )
         server = await asyncio.get_running_loop().create_server(
-            listener.create_protocol,
+            functools.partial(Connection, listener, runner.server),
             sock=self._server_socket,
             backlog=LISTEN_BACKLOG,
         )
@@ -97,6 +102,9 @@ class Worker:
             await asyncio.sleep(STATUS_INTERVAL_S)
             listener.abort_overdue_requests()
             self._announce_status_change()
+
+    def _count_all_streams(self) -> int:
+        return self._state.load.stream_count if self._state.load else self.stream_count
 
     def _get_status(self) -> tuple[bool, str, int, int]:
         state = self._state

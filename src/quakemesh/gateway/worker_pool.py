@@ -1,8 +1,8 @@
 """Runs stream workers and push senders in child processes, and replaces those that exit or stall.
 
 The parent writes length-prefixed pickles to a child's standard input: its job, then every update. The child
-writes back None as a heartbeat, and any operator order. It exits at the end of its input, so it never
-outlives the parent. No other process can write to these pipes, so the pickles are trusted.
+writes back its stream count every second, and any operator order. It exits at the end of its input, so it
+never outlives the parent. No other process can write to these pipes, so the pickles are trusted.
 """
 
 import asyncio
@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from quakemesh.gateway.config import GatewayConfig, PushConfig
-from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, SubmitOrder, Update
+from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, LoadUpdate, SubmitOrder, Update
 from quakemesh.gateway.push.sender import PushSender
 from quakemesh.gateway.worker import Worker
 from quakemesh.protocol.orders import SignedOrder
@@ -54,12 +54,12 @@ class WorkerPool:
         self._jobs = jobs
         self._submit_order = submit_order
         self._state = FeedState()
-        self._pipes: set[asyncio.StreamWriter] = set()
+        self._stream_counts: dict[asyncio.StreamWriter, int] = {}
 
     def publish_update(self, update: Update) -> None:
         self._state.apply_update(update)
         message = _encode_message(update)
-        for pipe in self._pipes:
+        for pipe in self._stream_counts:
             if not pipe.is_closing():
                 pipe.write(message)
 
@@ -72,6 +72,9 @@ class WorkerPool:
             for is_ready in ready_events.values():
                 await is_ready.wait()
             on_ready()
+            while True:
+                self.publish_update(LoadUpdate(sum(self._stream_counts.values())))
+                await asyncio.sleep(STATUS_INTERVAL_S)
 
     async def _supervise_child(self, job: Job, is_ready: asyncio.Event) -> None:
         # The parent keeps the socket open, so connections wait in its backlog while a worker restarts.
@@ -98,14 +101,16 @@ class WorkerPool:
         """Return when the child has exited or stalled. The timeout also bounds the pipe's buffer."""
         assert process.stdin is not None and process.stdout is not None
         process.stdin.write(_encode_message((job, self._state.build_snapshot())))
-        self._pipes.add(process.stdin)
+        self._stream_counts[process.stdin] = 0
         timeout_s = _START_TIMEOUT_S
         try:
             while True:
                 async with asyncio.timeout(timeout_s):
-                    order = await _read_message(process.stdout)
-                if order is not None:
-                    self._submit_order(order)
+                    message = await _read_message(process.stdout)
+                if isinstance(message, SignedOrder):
+                    self._submit_order(message)
+                else:
+                    self._stream_counts[process.stdin] = message
                 is_ready.set()
                 timeout_s = STALL_TIMEOUT_S
         except (asyncio.IncompleteReadError, ConnectionError):
@@ -113,7 +118,7 @@ class WorkerPool:
         except TimeoutError:
             _logger.error("worker %d did not respond within %g s", process.pid, timeout_s)
         finally:
-            self._pipes.remove(process.stdin)
+            del self._stream_counts[process.stdin]
 
 
 def run_child() -> None:
@@ -131,16 +136,16 @@ async def _serve_parent() -> None:
         for update in snapshot:
             worker.publish_update(update)
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(worker.run(on_ready=lambda: tasks.create_task(_send_heartbeats())))
+            tasks.create_task(worker.run(on_ready=lambda: tasks.create_task(_send_heartbeats(worker))))
             while True:
                 worker.publish_update(await _read_message(reader))
     except* (asyncio.IncompleteReadError, ConnectionError):
         _logger.info("the parent process has exited")
 
 
-async def _send_heartbeats() -> None:
+async def _send_heartbeats(worker: Worker | PushSender) -> None:
     while True:
-        _write_to_parent(None)
+        _write_to_parent(worker.stream_count if isinstance(worker, Worker) else 0)
         await asyncio.sleep(STATUS_INTERVAL_S)
 
 
@@ -151,8 +156,8 @@ def _create_worker(job: Job) -> Worker | PushSender:
     return PushSender(job.config, job.shard_index)
 
 
-def _write_to_parent(order: SignedOrder | None) -> None:
-    os.write(sys.stdout.fileno(), _encode_message(order))
+def _write_to_parent(message: SignedOrder | int) -> None:
+    os.write(sys.stdout.fileno(), _encode_message(message))
 
 
 def _encode_message(value: object) -> bytes:
