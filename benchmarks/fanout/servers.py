@@ -1,0 +1,118 @@
+"""Starts the servers under test. Each context manager yields their addresses and a publish function."""
+
+import contextlib
+import getpass
+import socket
+import ssl
+import subprocess
+import sys
+import time
+from collections.abc import AsyncIterator, Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from benchmarks.fanout.subscribers import MQTT_CONNECT, NATS_CONNECT, TLS_HOST_NAME, Address
+from quakemesh.formats.toml_file import write_toml
+from quakemesh.gateway.config import GatewayConfig, TlsConfig, UpstreamConfig
+from quakemesh.gateway.frames import AlertFrames
+from quakemesh.mesh.effects import Delivery
+from tests.gateway.support import Gateway, Network, find_free_port, wait_for_port
+
+Publish = Callable[[Delivery], None]
+
+
+@dataclass(frozen=True)
+class ServerOptions:
+    """`cores` is a list for taskset, such as 0-3. `certificate_file` also holds the key."""
+
+    process_count: int
+    cores: str
+    directory: Path
+    certificate_file: Path | None
+    authority_file: Path | None
+
+
+@contextlib.asynccontextmanager
+async def start_gateway(
+    network: Network, options: ServerOptions
+) -> AsyncIterator[tuple[list[Address], Publish]]:
+    """The real command, chained to an origin in this process, so its time includes verifying the alert."""
+    origin = Gateway(network)
+    await origin.start()
+    config = GatewayConfig(
+        port=find_free_port(),
+        upstream=UpstreamConfig((origin.url,), network.network_key),
+        tls=options.certificate_file and TlsConfig(options.certificate_file, options.certificate_file),
+        worker_count=options.process_count,
+    )
+    config_file = options.directory / "gateway.toml"
+    write_toml(config_file, config)
+    try:
+        with _run_process(options, sys.executable, "-m", "quakemesh", "gateway", "--config", config_file):
+            await wait_for_port(config.port)
+            yield [("127.0.0.1", config.port)], origin.publish
+    finally:
+        await origin.stop()
+
+
+@contextlib.asynccontextmanager
+async def start_brokers(kind: str, options: ServerOptions) -> AsyncIterator[tuple[list[Address], Publish]]:
+    """Independent brokers, each with its own publisher connection, so that no cluster hop slows them."""
+
+    def publish_alert(delivery: Delivery) -> None:
+        payload = AlertFrames(delivery, str).get_frame("compact", time.time()).partition(b"data: ")[2].strip()
+        for publisher in publishers:
+            publisher.sendall(_encode_publication(kind, payload))
+
+    with contextlib.ExitStack() as stack:
+        addresses, publishers = [], []
+        for _ in range(options.process_count):
+            port = find_free_port()
+            config_file = options.directory / f"{kind}-{port}.conf"
+            config_file.write_text(_build_broker_config(kind, port, options.certificate_file))
+            stack.enter_context(
+                _run_process(options, "nats-server" if kind == "nats" else kind, "-c", config_file)
+            )
+            await wait_for_port(port)
+            addresses.append(("127.0.0.1", port))
+            publishers.append(stack.enter_context(_connect_publisher(kind, port, options.authority_file)))
+        yield addresses, publish_alert
+
+
+def _build_broker_config(kind: str, port: int, certificate_file: Path | None) -> str:
+    if kind == "nats":
+        tls = f'tls {{cert_file: "{certificate_file}", key_file: "{certificate_file}", timeout: 30}}\n'
+        config = f'listen: "127.0.0.1:{port}"\nping_interval: "1h"\n'
+    else:
+        tls = f"certfile {certificate_file}\nkeyfile {certificate_file}\n"
+        config = f"user {getpass.getuser()}\nallow_anonymous true\nset_tcp_nodelay true\nlog_type error\n"
+        config += f"listener {port} 127.0.0.1\n"
+    return config + tls if certificate_file else config
+
+
+def _connect_publisher(kind: str, port: int, authority_file: Path | None) -> socket.socket:
+    publisher = socket.create_connection(("127.0.0.1", port))
+    if kind == "nats":
+        publisher.recv(4096)
+    if authority_file:
+        publisher = ssl.create_default_context(cafile=authority_file).wrap_socket(
+            publisher, server_hostname=TLS_HOST_NAME
+        )
+    publisher.sendall(NATS_CONNECT if kind == "nats" else MQTT_CONNECT)
+    return publisher
+
+
+def _encode_publication(kind: str, payload: bytes) -> bytes:
+    if kind == "nats":
+        return b"PUB alerts %d\r\n%b\r\n" % (len(payload), payload)
+    body = b"\x00\x06alerts" + payload
+    return bytes([0x30, len(body) % 128 + 128, len(body) // 128]) + body
+
+
+@contextlib.contextmanager
+def _run_process(options: ServerOptions, *command: str | Path) -> Iterator[None]:
+    with subprocess.Popen(["taskset", "-c", options.cores, *command], stderr=subprocess.DEVNULL) as process:
+        try:
+            yield
+        finally:
+            process.terminate()
