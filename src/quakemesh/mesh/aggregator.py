@@ -4,8 +4,8 @@ import math
 from dataclasses import dataclass
 
 from quakemesh.errors import VerificationError
+from quakemesh.mesh.congestion import TIMEOUT_S_MIN
 from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, Context, ExpiringFlag
-from quakemesh.mesh.peers import TIMEOUT_S_MIN
 from quakemesh.mesh.role import IDLE_TIMEOUT_S, RoleMachine
 from quakemesh.mesh.routing import Routes
 from quakemesh.protocol.messages import Heartbeat, PickReport, Summary
@@ -22,7 +22,8 @@ _INTERVAL_RATIO_AFTER_WARNING = 4
 # A change is repeated in every summary for this long, so only the latest summary needs retransmission.
 _REPETITION_S = 0.4
 _MEMBER_PICK_COUNT_MAX = 3
-_POLL_SILENCE_S_MIN = 0.5
+_POLL_SILENCE_S_MIN = 0.3
+_POLL_SAMPLE_SIZE = 6
 
 
 @dataclass(slots=True)
@@ -51,6 +52,7 @@ class Aggregator(RoleMachine):
         self._summary_time = -math.inf
         self._is_polled = ExpiringFlag(context.clock, TIMEOUT_S_MIN)
         self._summary_timer = self._create_timer(self._send_summary)
+        self._sample_timer = self._create_timer(self._check_sample)
         self._heartbeat_timer = self._create_timer(self._send_heartbeats)
         self._heartbeat_timer.start()
 
@@ -82,13 +84,22 @@ class Aggregator(RoleMachine):
             del picks[next(iter(picks))]
         self._members_without_sensor.discard(sender)
         context.is_urgent.set()
-        interval_s = _PICK_INTERVAL_S if previous is None else _AMPLITUDE_INTERVAL_S
+        interval_s = context.congestion.slowdown * (
+            _PICK_INTERVAL_S if previous is None else _AMPLITUDE_INTERVAL_S
+        )
         self._summary_timer.start_throttled(
             interval_s * (_INTERVAL_RATIO_AFTER_WARNING if context.has_warned else 1)
         )
 
     def handle_poll(self) -> None:
-        self._probe_members(_POLL_SILENCE_S_MIN)
+        # Only a widespread failure can hide a quake, and a sample is enough to notice one.
+        if self._sample_timer.deadline == math.inf and not self._is_polled:
+            peers = self._context.peers
+            unsuspected = [member for member in self._members if member not in peers.suspects]
+            self._probe_members(
+                self._context.rng.sample(unsuspected, min(len(unsuspected), _POLL_SAMPLE_SIZE))
+            )
+            self._sample_timer.start(2 * self._context.congestion.answer_delay_s)
         self._is_polled.set()
         if self._sent_offline_mask or self._list_recent_picks():
             self._summary_timer.start_throttled(_PICK_INTERVAL_S)
@@ -97,15 +108,22 @@ class Aggregator(RoleMachine):
         if self._compute_offline_mask() != self._sent_offline_mask:
             self._summary_timer.start_throttled(_PICK_INTERVAL_S)
 
-    def _probe_members(self, silence_s_min: float) -> None:
+    def _check_sample(self) -> None:
+        context = self._context
+        if any(
+            context.peers.get_wait_s(member) > context.congestion.answer_delay_s for member in self._members
+        ):
+            self._probe_members(self._members)
+
+    def _probe_members(self, members: list[int], silence_s_min: float = _POLL_SILENCE_S_MIN) -> None:
         peers = self._context.peers
-        for member in self._members:
+        for member in self._members if self._context.is_degraded else members:
             if peers.get_silence_s(member) >= silence_s_min:
                 peers.probe(member, silence_s_min)
 
     def _send_heartbeats(self) -> None:
         self._heartbeat_timer.start(self._context.add_jitter(HEARTBEAT_INTERVAL_S))
-        self._probe_members(IDLE_TIMEOUT_S)
+        self._probe_members(self._members, IDLE_TIMEOUT_S)
         for route in self._district_routes:
             route.send_heartbeat()
         if self._sent_offline_mask:

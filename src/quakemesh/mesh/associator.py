@@ -12,7 +12,7 @@ from quakemesh.protocol.messages import Poll, Proposal, Summary
 from quakemesh.protocol.observations import pack_observation
 from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.seismology.detector import Detector
-from quakemesh.seismology.events import is_same_quake, sample_observations
+from quakemesh.seismology.events import find_same_quake, sample_observations
 from quakemesh.seismology.quorum import select_quorum
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Observation, Solution
 
@@ -20,7 +20,7 @@ PROPOSAL_OBSERVATION_COUNT = 40
 
 _EVALUATION_INTERVAL_S = 0.02
 _EVALUATION_INTERVAL_AFTER_WARNING_S = 0.08
-_POLL_DELAY_S = 0.1
+_POLL_DELAY_S = 0.2
 _POLL_INTERVAL_S = 0.8
 _EVIDENCE_POLL_INTERVAL_S = 0.1
 _PROPOSAL_INTERVAL_S = 0.2
@@ -123,7 +123,9 @@ class Associator(RoleMachine):
         self._needs_poll = evaluation.needs_poll
         if evaluation.needs_poll:
             # Most quakes are confirmed within the delay, and then need no poll at the peak of the storm.
-            self._poll_timer.start(max(_POLL_DELAY_S, self._poll_time + _POLL_INTERVAL_S - clock.monotonic))
+            slowdown = self._context.congestion.slowdown
+            due_in_s = self._poll_time + _POLL_INTERVAL_S * slowdown - clock.monotonic
+            self._poll_timer.start(max(_POLL_DELAY_S * slowdown, due_in_s))
         if evaluation.next_time is not None:
             self._evaluation_timer.start(max(_EVALUATION_INTERVAL_S, evaluation.next_time - clock.wall))
 
@@ -141,19 +143,14 @@ class Associator(RoleMachine):
 
     def _update_track(self, detection: Detection, unmatched_tracks: list[_Track]) -> _Track:
         now, solution = self._context.clock.monotonic, detection.solution
-        for track in unmatched_tracks:
-            if is_same_quake(track.detection.solution, solution):
-                unmatched_tracks.remove(track)
-                track.detection, track.detected_time = detection, now
-                break
-        else:
+        track = find_same_quake(solution, [(track, track.detection.solution) for track in unmatched_tracks])
+        if track is None:
             track = _Track(self._context.rng.getrandbits(32), detection, now)
             self._tracks.append(track)
-        if track.event_id is None:
-            matches = (
-                event_id for event_id, known in self._known_events.items() if is_same_quake(known, solution)
-            )
-            track.event_id = next(matches, None)
+        else:
+            unmatched_tracks.remove(track)
+            track.detection, track.detected_time = detection, now
+        track.event_id = track.event_id or find_same_quake(solution, self._known_events.items())
         return track
 
     def _propose_track(self, track: _Track) -> None:

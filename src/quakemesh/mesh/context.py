@@ -8,6 +8,7 @@ from collections.abc import Callable
 from nacl.signing import SigningKey
 
 from quakemesh.mesh.clock import Clock
+from quakemesh.mesh.congestion import CongestionEstimator
 from quakemesh.mesh.effects import Effects
 from quakemesh.mesh.event_table import EventTable
 from quakemesh.mesh.links import Links
@@ -52,7 +53,8 @@ class Context:
         self.clock = Clock()
         self.scheduler = Scheduler(self.clock)
         self.links = Links(roster, node_index, key, self.clock, self.rng, self.counters)
-        self.peers = Peers(node_index, self.links, self.scheduler, on_suspects_changed)
+        self.congestion = CongestionEstimator(self.clock)
+        self.peers = Peers(node_index, self.links, self.scheduler, self.congestion, on_suspects_changed)
         self.chain = EpochChain(roster)
         self.events = EventTable()
         self.effects = Effects()
@@ -88,6 +90,6 @@ class Context:
 
     def is_majority_missing(self, age_s_max: float = math.inf) -> bool:
         """Return whether timeouts in the last `age_s_max` leave the regular epoch without a majority."""
-        epoch, start_time = self.chain.current, self.clock.monotonic - age_s_max
+        epoch, start_time = self.chain.current, self.clock.monotonic - age_s_max * self.congestion.slowdown
         failed_count = sum(self.peers.has_failed_since(member, start_time) for member in epoch.members)
         return len(epoch.members) - failed_count < epoch.majority

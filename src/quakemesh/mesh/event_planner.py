@@ -16,7 +16,7 @@ from quakemesh.protocol.messages import EventRecord
 from quakemesh.protocol.orders import ORDER_AGE_S_MAX, Cancellation, Drill
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.versions import compute_next_version, get_version_status
-from quakemesh.seismology.events import is_same_quake, is_significant_change, refine_solution
+from quakemesh.seismology.events import find_same_quake, is_same_quake, is_significant_change, refine_solution
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution, StationTable
 
 _REPORT_RETENTION_S = 2 * PICK_AGE_S_MAX
@@ -75,18 +75,16 @@ class EventPlanner:
     ) -> None:
         """Record the latest `detection` of `district`. `event_id` is the event it matched there, if any."""
         report = _Report(district, detection, evidence, now, event_id)
-        for index, previous in enumerate(self._reports):
-            if previous.district == district and (
-                previous.evidence == evidence
-                or is_same_quake(previous.detection.solution, detection.solution)
-            ):
-                if previous.detection == detection:
-                    return
-                report.event_id = previous.event_id or event_id
-                self._reports[index] = report
-                break
-        else:
+        previous = {index: other for index, other in enumerate(self._reports) if other.district == district}
+        index = next((index for index, other in previous.items() if other.evidence == evidence), None)
+        if index is None:
+            solutions = [(index, other.detection.solution) for index, other in previous.items()]
+            index = find_same_quake(detection.solution, solutions)
+        if index is None:
             self._reports = [*self._reports[1 - _REPORT_COUNT_MAX :], report]
+        elif previous[index].detection != detection:
+            report.event_id = previous[index].event_id or event_id
+            self._reports[index] = report
         self._assign_event(report)
 
     def add_order(self, order: Cancellation | Drill) -> None:
@@ -186,17 +184,15 @@ class EventPlanner:
         return event is not None and event.is_published(is_emergency)
 
     def _assign_event(self, report: _Report) -> None:
-        if report.event_id is None:
-            matches = [
-                event
-                for event in self._events.values()
-                if not event.alert.drill
-                and (event.is_trusted or event.alert.status == "active")
-                and is_same_quake(event.alert.solution, report.detection.solution)
-            ]
-            if matches:
-                best = min(matches, key=lambda event: (not event.is_trusted, event.alert.event_id))
-                report.event_id = best.alert.event_id
+        for is_trusted in (True, False):
+            candidates = (
+                (alert.event_id, alert.solution)
+                for alert, _, is_event_trusted in self._events.values()
+                if is_event_trusted == is_trusted
+                and not alert.drill
+                and (is_trusted or alert.status == "active")
+            )
+            report.event_id = report.event_id or find_same_quake(report.detection.solution, candidates)
 
     def _group_reports(
         self, now: float, issuer_id: int, records: Sequence[EventRecord]

@@ -9,24 +9,19 @@ from collections import deque
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 
+from quakemesh.mesh.congestion import ATTEMPT_COUNT, TIMEOUT_S_MIN, CongestionEstimator
 from quakemesh.mesh.links import PEER_COUNT_MAX, Links
 from quakemesh.mesh.timers import Scheduler, Timer
 from quakemesh.protocol.messages import Ack, Message, Ping
 from quakemesh.protocol.roster import Address
 
-TIMEOUT_S_MIN = 0.24
-
-_TIMEOUT_S_MAX = 3.0
-_ATTEMPT_COUNT = 4
 _SCAN_INTERVAL_S = 0.02
-_ROUND_TRIP_COUNT = 15
-_TRANSMISSION_COUNT_MAX = 32
-_LAG_HALF_LIFE_S = 1.0
+_TRANSMISSION_COUNT_MAX = 16
 _LAG_S_MIN = 0.01
 _PAUSE_S_MIN = 1.0
 _OUTAGE_S_MIN = 1.0
 _RECOVERY_PROBE_INTERVAL_S = 3.0
-_ISOLATION_PEER_COUNT = 100
+_ISOLATION_PEER_COUNT = 48
 _OWN_OUTAGE_TIMEOUT_COUNT = 8
 _PING = Ping()
 
@@ -52,37 +47,34 @@ class _Peer:
 class Peers:
     """Messages to the node itself go to `loopback`. `on_change` is called when `suspects` has changed."""
 
-    def __init__(self, node_index: int, links: Links, scheduler: Scheduler, on_change: Callable[[], None]):
+    def __init__(
+        self,
+        node_index: int,
+        links: Links,
+        scheduler: Scheduler,
+        congestion: CongestionEstimator,
+        on_change: Callable[[], None],
+    ) -> None:
         self._node_index = node_index
         self._links = links
         self._clock = scheduler.clock
         self._on_change = on_change
         self._peers: dict[int, _Peer] = {}
         self._waiting_peers: dict[int, _Peer] = {}
-        self._round_trips_s: deque[float] = deque([0.0], maxlen=_ROUND_TRIP_COUNT)
+        self._congestion = congestion
         self._unanswered_count, self._isolation_time = 0, math.inf
         self._timeout_count = 0
         self._last_ack_time = self._outage_start_time = self._outage_end_time = -math.inf
-        self._lag_s = 0.0
-        self._lag_time = -math.inf
         self._scan_timer = Timer(scheduler, self._scan_pending)
         self._recovery_timer = Timer(scheduler, self._probe_suspects)
         self.suspects: set[int] = set()
         self.loopback: deque[Message] = deque()
 
     @property
-    def timeout_s(self) -> float:
-        """Grows with the median round trip and with local lag, so that overload is not taken for failure."""
-        round_trip_s = sorted(self._round_trips_s)[len(self._round_trips_s) // 2]
-        return min(
-            _TIMEOUT_S_MAX, max(TIMEOUT_S_MIN, _ATTEMPT_COUNT * (round_trip_s + 2 * self._get_lag_s()))
-        )
-
-    @property
     def is_isolated(self) -> bool:
         """True if many peers were addressed since anything was last received: the Wi-Fi is probably down."""
         return (
-            self._clock.monotonic - self._isolation_time >= self.timeout_s / _ATTEMPT_COUNT - _SCAN_INTERVAL_S
+            self._clock.monotonic - self._isolation_time >= self._congestion.answer_delay_s - _SCAN_INTERVAL_S
         )
 
     def send(self, peer: int, message: Message) -> None:
@@ -104,15 +96,19 @@ class Peers:
             self._unanswered_count += 1
             if self._unanswered_count == _ISOLATION_PEER_COUNT:
                 self._isolation_time = self._clock.monotonic
-            self._scan_timer.start(TIMEOUT_S_MIN / _ATTEMPT_COUNT)
-        self._transmit(peer, state, key, message)
+            self._scan_timer.start(TIMEOUT_S_MIN / ATTEMPT_COUNT)
+        if key in state.pending and self.get_wait_s(peer) > TIMEOUT_S_MIN / ATTEMPT_COUNT:
+            # The peer is behind, so the newer message waits for the next retransmission.
+            state.pending[key] = _Transmission(key, message, state.pending[key].sent_time)
+        else:
+            self._transmit(peer, state, key, message)
 
     def probe(self, peer: int, age_s_max: float = 0.0) -> None:
         """Ping `peer`, unless an acknowledgement is awaited or a result is at most `age_s_max` old."""
         if peer != self._node_index:
             state = self._get_state(peer)
             result_age_s = self._clock.monotonic - max(state.ack_time, state.timeout_time)
-            if not state.pending and result_age_s >= age_s_max:
+            if not state.pending and result_age_s >= age_s_max + self._congestion.timeout_s - TIMEOUT_S_MIN:
                 self.send_reliably(peer, Ping, _PING)
 
     def has_answered_since(self, peer: int, start_time: float) -> bool:
@@ -161,17 +157,13 @@ class Peers:
         """Account for this process having run `lag_s` late: its peers' answers may be waiting unread."""
         if lag_s < _LAG_S_MIN:
             return
-        self._lag_s = min(_TIMEOUT_S_MAX / _ATTEMPT_COUNT, max(lag_s, self._get_lag_s()))
-        self._lag_time = self._clock.monotonic
-        if lag_s >= _PAUSE_S_MIN:
-            for state in self._waiting_peers.values():
-                state.waiting_since = self._clock.monotonic
-                state.transmissions.clear()
+        is_pause = lag_s >= max(_PAUSE_S_MIN, 2 * self._congestion.timeout_s)
+        self._congestion.add_lag(lag_s)
+        for state in self._waiting_peers.values():
+            state.waiting_since += lag_s
+        if is_pause:
             self.suspects.clear()
             self._on_change()
-
-    def _get_lag_s(self) -> float:
-        return self._lag_s * math.exp2((self._lag_time - self._clock.monotonic) / _LAG_HALF_LIFE_S)
 
     def _get_state(self, peer: int) -> _Peer:
         state = self._peers.get(peer)
@@ -207,9 +199,7 @@ class Peers:
         round_trip_s = now - transmission.sent_time
         self._links.confirm_address(peer, source)
         self._clock.add_sample(peer, ack.wall_time_ms / 1000, round_trip_s)
-        # A resumed peer acknowledges its whole backlog at once, which must count as one sample.
-        if transmission.sent_time >= state.ack_time:
-            self._round_trips_s.append(round_trip_s)
+        self._congestion.add_round_trip(peer, round_trip_s)
         if self._timeout_count >= _OWN_OUTAGE_TIMEOUT_COUNT:
             self._outage_start_time, self._outage_end_time = self._last_ack_time, now
         self._timeout_count = 0
@@ -230,12 +220,12 @@ class Peers:
                 self.suspects.clear()
             elif self.get_outage_s(peer) >= _OUTAGE_S_MIN:
                 # The end of one outage is often the end of a partition.
-                self._recovery_timer.start_throttled(_RECOVERY_PROBE_INTERVAL_S)
+                self._recovery_timer.start_throttled(_RECOVERY_PROBE_INTERVAL_S * self._congestion.slowdown)
             self.suspects.discard(peer)
             self._on_change()
 
     def _scan_pending(self) -> None:
-        now, timeout_s, is_isolated = self._clock.monotonic, self.timeout_s, self.is_isolated
+        now, timeout_s, is_isolated = self._clock.monotonic, self._congestion.timeout_s, self.is_isolated
         # Rounding each deadline to the nearest scan keeps a timeout from growing by a scan interval.
         due_time = now + _SCAN_INTERVAL_S / 2
         for peer, state in list(self._waiting_peers.items()):
@@ -243,7 +233,7 @@ class Peers:
                 self._suspect_peer(peer, state)
                 continue
             for transmission in list(state.pending.values()):
-                is_due = due_time - transmission.sent_time >= timeout_s / _ATTEMPT_COUNT
+                is_due = due_time - transmission.sent_time >= timeout_s / ATTEMPT_COUNT
                 if is_due and not (is_isolated and transmission.key is Ping):
                     self._transmit(peer, state, transmission.key, transmission.message)
         if self._waiting_peers:
@@ -252,8 +242,6 @@ class Peers:
     def _suspect_peer(self, peer: int, state: _Peer) -> None:
         self._timeout_count += 1
         state.pending.clear()
-        # The last transmissions are kept, so that a late acknowledgement still clears the suspicion.
-        state.transmissions = dict(list(state.transmissions.items())[-_ATTEMPT_COUNT:])
         state.timeout_time = self._clock.monotonic
         del self._waiting_peers[peer]
         if peer not in self.suspects:
@@ -263,4 +251,4 @@ class Peers:
 
     def _probe_suspects(self) -> None:
         for peer in sorted(self.suspects):
-            self.probe(peer)
+            self.probe(peer, TIMEOUT_S_MIN)

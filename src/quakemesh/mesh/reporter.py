@@ -10,6 +10,7 @@ from quakemesh.protocol.picks import Pick, sign_pick
 from quakemesh.seismology.types import PICK_AGE_S_MAX, AmplitudeUpdate, Trigger
 
 _OPEN_PICK_COUNT_MAX = 4
+_WARNING_DELAY_S = 0.45
 
 
 class Reporter:
@@ -33,15 +34,16 @@ class Reporter:
             report = PickReport(
                 pick, update.peak_amplitude, update.frequency_hz, update.duration_s, update.recent_amplitude
             )
-            # Until the warning arrives, updates also detect aggregators that failed after the pick.
-            self._send_report(report, needs_ack=not self._context.has_warned)
+            # If no warning has come, a later update detects aggregators that failed after the pick.
+            is_overdue = update.duration_s >= _WARNING_DELAY_S and not self._context.has_warned
+            self._send_report(report, needs_ack=is_overdue)
 
     def _send_report(self, report: PickReport, needs_ack: bool) -> None:
         context, pick = self._context, report.pick
         if context.cell is None or not context.clock.is_fresh(pick.arrival_time):
             return
         route = self._routes.get_cell_route(context.cell)
-        if needs_ack:
+        if needs_ack or route.is_searching:
             context.is_urgent.set()
             # The lifetime runs on the monotonic clock, so no wall clock can make an old pick fresh.
             route.publish(pick.sequence, report, pick.arrival_time + PICK_AGE_S_MAX - context.clock.wall)

@@ -8,14 +8,16 @@ failed, so that one peer with a wrong view cannot make it poll a whole district.
 from collections.abc import Callable
 
 from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, Context, ExpiringFlag
-from quakemesh.mesh.routing import ANSWER_DELAY_S, Route, Routes
+from quakemesh.mesh.routing import Route, Routes
 from quakemesh.mesh.timers import Timer
 
 IDLE_TIMEOUT_S = 2.5 * HEARTBEAT_INTERVAL_S
 
+_RECHECK_INTERVAL_S = 2.0
+
 
 class RoleMachine:
-    """Until the role is active it records its input, but its timers wait."""
+    """While better candidates answer, the role is inactive: it records its input, but its timers wait."""
 
     _own_route: Route
 
@@ -24,23 +26,21 @@ class RoleMachine:
         self._context = context
         self._routes = routes
         self._is_active = False
-        self._rank_timer = context.create_timer(self._check_rank)
-        self._timers = [self._rank_timer]
+        self._rank_timer = context.create_timer(self._finish_rank_check)
+        self._recheck_timer = context.create_timer(self._start_rank_check)
+        self._timers = [self._rank_timer, self._recheck_timer]
         self._waiting_timers: dict[Timer, None] = {}
         self.is_requested = ExpiringFlag(context.clock, IDLE_TIMEOUT_S)
 
     def handle_request(self) -> None:
         self.is_requested.set()
-        if self._is_active:
-            return
-        if self._own_route.is_distant_candidate(self._context.node_index):
-            self._own_route.probe_near_candidates()
-            self._rank_timer.start(ANSWER_DELAY_S)
+        if not self._is_active and self._own_route.is_distant_candidate(self._context.node_index):
+            self._start_rank_check()
         else:
-            self._activate()
+            self._set_active(True)
 
     def stop(self) -> None:
-        self._context.active_roles.discard(self._own_route.role)
+        self._set_active(False)
         for timer in self._timers:
             timer.cancel()
 
@@ -61,15 +61,29 @@ class RoleMachine:
         self._timers.append(timer)
         return timer
 
-    def _check_rank(self) -> None:
-        if not self._is_active and not self._own_route.is_outranked():
-            # So many failures at once suggest that the other tiers are unreachable too.
-            self._context.is_degraded.set()
-            self._activate()
+    def _start_rank_check(self) -> None:
+        if not self._own_route.is_holder(self._context.node_index):
+            self._own_route.probe_near_candidates()
+            self._rank_timer.start(self._context.congestion.answer_delay_s)
+        elif self._context.node_index not in self._own_route.default_holders:
+            self._recheck_timer.start(_RECHECK_INTERVAL_S)
 
-    def _activate(self) -> None:
-        self._is_active = True
-        self._context.active_roles.add(self._own_route.role)
-        self._context.counters["started." + type(self).__name__] += 1
-        for timer in self._waiting_timers:
-            timer.start()
+    def _finish_rank_check(self) -> None:
+        is_outranked = self._own_route.is_outranked()
+        if not is_outranked:
+            self._recheck_timer.start(_RECHECK_INTERVAL_S)
+            if not self._is_active:
+                # So many failures at once suggest that the other tiers are unreachable too.
+                self._context.is_degraded.set()
+        self._set_active(not is_outranked)
+
+    def _set_active(self, is_active: bool) -> None:
+        was_active, self._is_active = self._is_active, is_active
+        if not is_active:
+            self._context.active_roles.discard(self._own_route.role)
+        elif not was_active:
+            self._context.active_roles.add(self._own_route.role)
+            self._context.counters["started." + type(self).__name__] += 1
+            self._recheck_timer.start(_RECHECK_INTERVAL_S)
+            while self._waiting_timers:
+                self._waiting_timers.popitem()[0].start()

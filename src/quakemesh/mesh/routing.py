@@ -10,17 +10,15 @@ from collections.abc import Hashable
 from dataclasses import dataclass, field
 from itertools import filterfalse, islice, takewhile
 
+from quakemesh.mesh.congestion import TIMEOUT_S_MIN
 from quakemesh.mesh.context import Context
-from quakemesh.mesh.peers import TIMEOUT_S_MIN
 from quakemesh.protocol.alerts import COMMITTEE_SIZE
 from quakemesh.protocol.messages import Heartbeat, Message, Role
 from quakemesh.protocol.topology import COMMITTEE_CANDIDATE_COUNT, REPLICA_COUNT, Ranking
 
-ANSWER_DELAY_S = TIMEOUT_S_MIN / 4
-"""The time within which nearly all reachable peers answer a probe."""
-
 _OVERDUE_TIMEOUT_SHARE = 0.45
 _RESULT_AGE_S_MAX = 0.2
+_SEARCH_GROWTH = 4
 _ISOLATED_BATCH_SIZE = 32
 _PUBLICATION_COUNT_MAX = 32
 _PUBLICATION_LIFETIME_S = 3.0
@@ -33,6 +31,15 @@ class _Publication:
     recipients: set[int] = field(default_factory=set)
 
 
+@dataclass(slots=True)
+class _Search:
+    """A parallel probe of `width` unsuspected candidates. Answers before `cutoff_time` are stale."""
+
+    cutoff_time: float
+    width: int = 0
+    has_results: bool = False
+
+
 class Route:
     def __init__(self, context: Context, role: Role, ranking: Ranking) -> None:
         self._context = context
@@ -41,8 +48,16 @@ class Route:
         self.ranking = ranking
         self._holder_count = COMMITTEE_SIZE if role is Role.COMMITTEE else REPLICA_COUNT
         self._publications: dict[Hashable, _Publication] = {}
-        self._search_start_time = math.inf
+        self._search: _Search | None = None
         self._watch_timer = context.create_timer(self._watch_holders)
+
+    @property
+    def default_holders(self) -> Ranking:
+        return self.ranking[: self._holder_count]
+
+    @property
+    def is_searching(self) -> bool:
+        return self._search is not None
 
     def get_holders(self) -> list[int]:
         return self._get_candidates(self._holder_count)
@@ -75,7 +90,7 @@ class Route:
 
     def is_outranked(self) -> bool:
         """Return whether enough candidates have just answered `probe_near_candidates` to fill the role."""
-        start_time = self._context.clock.monotonic - _RESULT_AGE_S_MAX - ANSWER_DELAY_S
+        start_time = self._get_cutoff_time(2 * _RESULT_AGE_S_MAX)
         near = takewhile(self._context.node_index.__ne__, self._get_candidates(2 * self._holder_count))
         return sum(self._peers.has_answered_since(peer, start_time) for peer in near) >= self._holder_count
 
@@ -84,7 +99,7 @@ class Route:
             self._peers.probe(candidate, _RESULT_AGE_S_MAX)
 
     def are_holders_confirmed(self, age_s_max: float) -> bool:
-        start_time = self._context.clock.monotonic - age_s_max
+        start_time = self._get_cutoff_time(age_s_max)
         return all(self._peers.has_answered_since(holder, start_time) for holder in self.get_holders())
 
     def send(self, message: Message) -> None:
@@ -136,67 +151,74 @@ class Route:
                 if target not in publication.recipients:
                     publication.recipients.add(target)
                     self._peers.send_reliably(target, (self.role, key), publication.message)
-                    self._watch_timer.start(ANSWER_DELAY_S)
+                    self._watch_timer.start(self._context.congestion.answer_delay_s)
 
     def _is_alone(self) -> bool:
-        return self._peers.is_isolated and self._context.node_index not in self.ranking[: self._holder_count]
+        return self._peers.is_isolated and self._context.node_index not in self.default_holders
 
     def _get_candidates(self, count: int) -> list[int]:
         return list(islice(filterfalse(self._peers.suspects.__contains__, self.ranking), count))
 
     def _get_responders(self) -> list[int]:
         """Return the best candidates that answered the running search, once they have had time to."""
-        if self._context.clock.monotonic - self._search_start_time < ANSWER_DELAY_S * 0.9:
+        if self._search is None or not self._search.has_results:
             return []
-        start_time = self._search_start_time - _RESULT_AGE_S_MAX
-        responders = (peer for peer in self.ranking if self._peers.has_answered_since(peer, start_time))
+        responders = filter(self._has_answered_search, self.ranking)
         return list(islice(responders, self._holder_count))
 
-    def _start_watching(self, is_failure_likely: bool) -> None:
-        is_searching = self._search_start_time < math.inf
-        if is_failure_likely and not is_searching and not self.are_holders_confirmed(_RESULT_AGE_S_MAX):
-            self._search_candidates(COMMITTEE_CANDIDATE_COUNT)
-            self._watch_timer.cancel()
-        self._watch_timer.start(ANSWER_DELAY_S)
+    def _has_answered_search(self, peer: int) -> bool:
+        return self._search is not None and self._peers.has_answered_since(peer, self._search.cutoff_time)
 
-    def _search_candidates(self, count: int) -> None:
-        now = self._context.clock.monotonic
-        self._search_start_time = min(self._search_start_time, now)
-        candidates = self._get_candidates(count)
-        if self._peers.is_isolated and count > _ISOLATED_BATCH_SIZE:
-            # Search slowly. The random part lets the nodes of a tiny fragment meet sooner.
-            others = self._context.rng.sample(self.ranking, min(len(self.ranking), _ISOLATED_BATCH_SIZE))
-            candidates = candidates[:_ISOLATED_BATCH_SIZE] + others
+    def _start_watching(self, is_failure_likely: bool) -> None:
+        if is_failure_likely and self._search is None and not self.are_holders_confirmed(_RESULT_AGE_S_MAX):
+            self._widen_search(_SEARCH_GROWTH**2 * self._holder_count)
+            self._watch_timer.cancel()
+        self._watch_timer.start(self._context.congestion.answer_delay_s)
+
+    def _widen_search(self, width: int) -> None:
+        context = self._context
+        self._search = self._search or _Search(self._get_cutoff_time(_RESULT_AGE_S_MAX))
+        self._search.width = width
+        candidates = self._get_candidates(width)
+        if self._peers.is_isolated and context.is_urgent:
+            # An isolated node does not widen further. Random probes let a tiny fragment's nodes meet.
+            candidates += context.rng.sample(self.ranking, min(len(self.ranking), _ISOLATED_BATCH_SIZE))
         for candidate in candidates:
-            self._peers.probe(candidate, now - self._search_start_time + _RESULT_AGE_S_MAX)
+            if not self._has_answered_search(candidate):
+                self._peers.probe(candidate)
 
     def _watch_holders(self) -> None:
-        context = self._context
-        overdue_s = self._peers.timeout_s * _OVERDUE_TIMEOUT_SHARE
-        waits_s = [self._peers.get_wait_s(peer) for peer in self.get_holders() if peer != context.node_index]
-        overdue_count = sum(wait_s >= overdue_s for wait_s in waits_s)
-        search_duration_s = context.clock.monotonic - self._search_start_time
-        if search_duration_s >= overdue_s:
-            if context.is_urgent and not self._peers.is_isolated:
-                self._search_candidates(self._count_unresolved_candidates())
-        elif overdue_count >= 2:
-            if overdue_count == len(waits_s):
-                context.is_degraded.set()
-            self._search_candidates(COMMITTEE_CANDIDATE_COUNT)
-        elif overdue_count:
-            self._search_candidates(4 * self._holder_count)
+        congestion = self._context.congestion
+        wait_s = max((self._peers.get_wait_s(holder) for holder in self.get_holders()), default=-math.inf)
+        if self._search is not None:
+            self._continue_search(self._search)
+        elif wait_s >= congestion.timeout_s * _OVERDUE_TIMEOUT_SHARE:
+            self._widen_search(_SEARCH_GROWTH * self._holder_count)
         self.deliver_publications()
-        if any(self._peers.get_wait_s(holder) >= 0 for holder in self.get_holders()):
-            self._watch_timer.start(ANSWER_DELAY_S)
+        if any(self._peers.get_wait_s(holder) > -math.inf for holder in self.get_holders()):
+            self._watch_timer.start(congestion.answer_delay_s)
         else:
-            self._search_start_time = math.inf
+            self._search = None
 
-    def _count_unresolved_candidates(self) -> int:
-        """Return how many unsuspected candidates may still turn out to be holders."""
-        responders = self._get_responders()
-        is_filled = len(responders) == self._holder_count
-        above = self.ranking[: self.ranking.index(responders[-1])] if is_filled else self.ranking
-        return len(above) - len(self._peers.suspects.intersection(above))
+    def _continue_search(self, search: _Search) -> None:
+        context = self._context
+        search.has_results = True
+        if self._peers.is_isolated:
+            return
+        probed = self._get_candidates(search.width)
+        answered_count = sum(map(self._has_answered_search, probed))
+        if 3 * answered_count < len(probed):
+            context.is_degraded.set()
+        width_max = len(self.ranking) if context.is_urgent else COMMITTEE_CANDIDATE_COUNT
+        if answered_count < self._holder_count and search.width < width_max:
+            self._widen_search(min(width_max, _SEARCH_GROWTH * search.width))
+
+    def _get_cutoff_time(self, age_s_max: float) -> float:
+        return (
+            self._context.clock.monotonic
+            - age_s_max
+            - 2 * (self._context.congestion.timeout_s - TIMEOUT_S_MIN)
+        )
 
 
 class Routes:

@@ -1,12 +1,14 @@
 """The TOML configuration of a node."""
 
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 
 from quakemesh.node.endpoint import MeshConfig
 from quakemesh.node.sensors.config import SensorConfig
 from quakemesh.node.siren import SirenConfig
+from quakemesh.protocol.upload import HEALTH_INTERVAL_S
 
 
 class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -15,5 +17,6 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     mesh: MeshConfig
     data_directory: Path
     catalog_url: str | None = None
+    health_interval_s: Annotated[float, msgspec.Meta(ge=1, le=HEALTH_INTERVAL_S)] = HEALTH_INTERVAL_S
     sensor: SensorConfig | None = None
     siren: SirenConfig | None = None

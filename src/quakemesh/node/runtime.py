@@ -11,7 +11,7 @@ from quakemesh.mesh.effects import Effects
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.endpoint import MeshEndpoint, open_endpoint
 from quakemesh.node.environment import Environment
-from quakemesh.node.forwarder import run_forwarder
+from quakemesh.node.forwarder import UploadSchedule, run_forwarder
 from quakemesh.node.recorder import Recorder, open_recorder
 from quakemesh.node.siren import Siren
 from quakemesh.protocol.upload import Health
@@ -135,10 +135,16 @@ async def run_node(
         if blocks is not None:
             coroutines.append(runtime.process_samples(blocks))
         if config.catalog_url is not None:
+            schedule = UploadSchedule(health_interval_s=config.health_interval_s)
             identity = (endpoint.node.node_index, endpoint.node.key)
             coroutines.append(
                 run_forwarder(
-                    recorder, config.catalog_url, *identity, environment.wrap_post, runtime.get_health
+                    recorder,
+                    config.catalog_url,
+                    *identity,
+                    environment.wrap_post,
+                    runtime.get_health,
+                    schedule,
                 )
             )
         try:

@@ -84,7 +84,7 @@ class Acceptor:
         return self._context.clock.monotonic - self._start_time > 2 * PREPARE_DURATION_S_MAX
 
     def _has_just_promised(self) -> bool:
-        return self._context.clock.monotonic - self.promised_time < self._context.peers.timeout_s
+        return self._context.clock.monotonic - self.promised_time < self._context.congestion.timeout_s
 
     def _build_promise(self) -> Promise:
         if self._succession and self._succession.successor.number <= self._context.chain.current.number:

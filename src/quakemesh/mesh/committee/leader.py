@@ -51,7 +51,7 @@ class Leader:
     def is_stalled(self) -> bool:
         """Return whether a phase has waited so long for a majority that a new ballot is needed."""
         now = self._context.clock.monotonic
-        timeout_s = _ROUND_TIMEOUT_RATIO * self._context.peers.timeout_s
+        timeout_s = _ROUND_TIMEOUT_RATIO * self._context.congestion.timeout_s
         if not self.is_prepared:
             return now - self._start_time > min(2 * timeout_s, PREPARE_DURATION_S_MAX)
         return any(now - pending.start_time > timeout_s for pending in self._rounds.values())

@@ -228,7 +228,7 @@ class CommitteeMember(RoleMachine):
         if epoch is None or context.node_index not in epoch.members or (has_leader and not is_quake_waiting):
             self._waiting_since = math.inf
         elif leader is None:
-            now, timeout_s = context.clock.monotonic, context.peers.timeout_s
+            now, timeout_s = context.clock.monotonic, context.congestion.timeout_s
             self._waiting_since = min(self._waiting_since, now)
             # Members take over in order, one timeout apart. A live leader that leaves a quake waiting,
             # or one known only from a rejection, is first given time to finish.
@@ -249,7 +249,8 @@ class CommitteeMember(RoleMachine):
             and (promised.emergency if epoch.emergency else promised == epoch)
             and leader != context.node_index
             and leader not in context.peers.suspects
-            and context.clock.monotonic - acceptor.leader_heard_time < _LEADER_TIMEOUT_S
+            and context.clock.monotonic - acceptor.leader_heard_time
+            < _LEADER_TIMEOUT_S * context.congestion.slowdown
         )
 
     def _start_ballot(self, epoch: Epoch) -> None:

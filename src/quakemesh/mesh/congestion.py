@@ -1,0 +1,72 @@
+"""Estimates the timeout, so that overload is not taken for failure.
+
+Failover costs work, and on an overloaded network that work causes more timeouts. Every interval of the
+failover machinery is therefore multiplied by `slowdown`, which makes the load fall as delays grow.
+"""
+
+import math
+import statistics
+
+from quakemesh.mesh.clock import Clock
+
+TIMEOUT_S_MIN = 0.24
+ATTEMPT_COUNT = 4
+"""Transmissions of one message within a timeout."""
+
+_TIMEOUT_S_MAX = 10.0
+_ROUND_TRIP_COUNT = 7
+_LAG_RATIO = 3.0
+_GROWTH_RATIO = 2.0
+
+
+class CongestionEstimator:
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        self._round_trips_s: dict[int, float] = {}
+        self._penalty_s = 0.0
+        self._penalty_time = 0.0
+        self._penalty_s_max = 0.0
+        self._limit_time = -math.inf
+
+    @property
+    def timeout_s(self) -> float:
+        return TIMEOUT_S_MIN + self._get_penalty_s()
+
+    @property
+    def answer_delay_s(self) -> float:
+        """The time within which nearly all reachable peers answer."""
+        return self.timeout_s / ATTEMPT_COUNT
+
+    @property
+    def slowdown(self) -> float:
+        return self.timeout_s / TIMEOUT_S_MIN
+
+    def add_round_trip(self, peer: int, round_trip_s: float) -> None:
+        """Each recent peer has one sample, so that one slow or resumed peer does not move the median."""
+        self._round_trips_s.pop(peer, None)
+        self._round_trips_s[peer] = round_trip_s
+        if len(self._round_trips_s) > _ROUND_TRIP_COUNT:
+            del self._round_trips_s[next(iter(self._round_trips_s))]
+        if ATTEMPT_COUNT * round_trip_s > TIMEOUT_S_MIN:
+            median_s = statistics.median_low(self._round_trips_s.values())
+            self._raise_penalty(ATTEMPT_COUNT * min(median_s, round_trip_s) - TIMEOUT_S_MIN)
+
+    def add_lag(self, lag_s: float) -> None:
+        """This process ran `lag_s` late, so its peers probably do too."""
+        self._raise_penalty(_LAG_RATIO * lag_s)
+
+    def _get_penalty_s(self) -> float:
+        half_life_s = 0.5 + self._penalty_s
+        return self._penalty_s and self._penalty_s * math.exp2(
+            (self._penalty_time - self._clock.monotonic) / half_life_s
+        )
+
+    def _raise_penalty(self, penalty_s: float) -> None:
+        # Growth is limited for each interval, so that one pause does not slow a node for long,
+        # while sustained overload still compounds.
+        now = self._clock.monotonic
+        if now - self._limit_time >= TIMEOUT_S_MIN:
+            self._penalty_s_max, self._limit_time = min(_TIMEOUT_S_MAX, _GROWTH_RATIO * self.timeout_s), now
+        penalty_s = min(penalty_s, self._penalty_s_max)
+        if penalty_s > self._get_penalty_s():
+            self._penalty_s, self._penalty_time = penalty_s, now
