@@ -32,7 +32,9 @@ def run_seed(seed: int) -> Outcome:
         result = cluster.run_scenario()
     except Exception:
         return Outcome(seed, trial.names, [f"exception: {traceback.format_exc(limit=-3)}"])
-    outcome = Outcome(seed, trial.names, [f"{item.kind}: {item.message}" for item in result.violations])
+    outcome = Outcome(
+        seed, trial.names, [f"{item.kind}: {item.message}" for item in trial.select_violations(result)]
+    )
     for quake in result.truth.quakes:
         for qualification in quake.qualifications:
             if receipt := result.truth.find_leaving_receipt(quake, qualification.side):

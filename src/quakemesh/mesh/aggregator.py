@@ -51,6 +51,7 @@ class Aggregator(RoleMachine):
         self._sent_offline_mask = 0
         self._summary_time = -math.inf
         self._is_polled = ExpiringFlag(context.clock, TIMEOUT_S_MIN)
+        self._has_checked_failures = ExpiringFlag(context.clock, 4 * TIMEOUT_S_MIN)
         self._summary_timer = self._create_timer(self._send_summary)
         self._sample_timer = self._create_timer(self._check_sample)
         self._heartbeat_timer = self._create_timer(self._send_heartbeats)
@@ -61,7 +62,7 @@ class Aggregator(RoleMachine):
             self._members_without_sensor.discard(sender)
         else:
             self._members_without_sensor.add(sender)
-        self.handle_suspects_changed()
+        self._report_liveness()
 
     def handle_pick_report(self, sender: int, report: PickReport) -> None:
         context, pick = self._context, report.pick
@@ -92,21 +93,29 @@ class Aggregator(RoleMachine):
         )
 
     def handle_poll(self) -> None:
-        # Only a widespread failure can hide a quake, and a sample is enough to notice one.
-        if self._sample_timer.deadline == math.inf and not self._is_polled:
-            peers = self._context.peers
-            unsuspected = [member for member in self._members if member not in peers.suspects]
-            self._probe_members(
-                self._context.rng.sample(unsuspected, min(len(unsuspected), _POLL_SAMPLE_SIZE))
-            )
-            self._sample_timer.start(2 * self._context.congestion.answer_delay_s)
+        if not self._is_polled:
+            self._probe_sample()
         self._is_polled.set()
         if self._sent_offline_mask or self._list_recent_picks():
             self._summary_timer.start_throttled(_PICK_INTERVAL_S)
 
     def handle_suspects_changed(self) -> None:
+        if self._context.is_urgent and not self._has_checked_failures and self._is_active:
+            # Failures during a quake may be the start of a partition.
+            self._has_checked_failures.set()
+            self._probe_sample()
+        self._report_liveness()
+
+    def _report_liveness(self) -> None:
         if self._compute_offline_mask() != self._sent_offline_mask:
             self._summary_timer.start_throttled(_PICK_INTERVAL_S)
+
+    def _probe_sample(self) -> None:
+        """Only a widespread failure can hide a quake, and a sample is enough to notice one."""
+        context = self._context
+        unsuspected = [member for member in self._members if member not in context.peers.suspects]
+        self._probe_members(context.rng.sample(unsuspected, min(len(unsuspected), _POLL_SAMPLE_SIZE)))
+        self._sample_timer.start(2 * context.congestion.answer_delay_s)
 
     def _check_sample(self) -> None:
         context = self._context

@@ -94,7 +94,7 @@ class Gossip:
                 self._relay_entry(entry)
             return
         try:
-            verify_certificate(context.chain, certificate, context.roster.stations)
+            verify_certificate(context.chain, certificate, context.roster.stations, context.clock.wall)
         except UnknownEpochError:
             self.send_inventory(sender)
             return

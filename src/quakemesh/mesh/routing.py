@@ -207,7 +207,7 @@ class Route:
             return
         probed = self._get_candidates(search.width)
         answered_count = sum(map(self._has_answered_search, probed))
-        if 3 * answered_count < len(probed):
+        if 2 * answered_count <= len(probed):
             context.is_degraded.set()
         width_max = len(self.ranking) if context.is_urgent else COMMITTEE_CANDIDATE_COUNT
         if answered_count < self._holder_count and search.width < width_max:

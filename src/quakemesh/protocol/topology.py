@@ -23,6 +23,10 @@ COMMITTEE_CANDIDATE_COUNT = 128
 _COVERAGE_RATIO = 1.6
 _GRID_DEPTH_MAX = 50  # 25 bisections per axis resolve about one meter.
 
+# Each role prefers a different part of the hash range, so a node rarely has two roles, and yet adding or
+# removing a node does not reorder the others.
+_AGGREGATOR_POINT, _ASSOCIATOR_POINT, _COMMITTEE_POINT = 0.0, 0.5, 1.0
+
 Ranking = tuple[int, ...]
 
 
@@ -32,6 +36,13 @@ def _hash_indexes(indexes: IndexArray, seed: int) -> NDArray[np.uint64]:
     value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     value = (value ^ (value >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
     return value ^ (value >> np.uint64(31))
+
+
+def _count_earlier_occurrences(values: IndexArray) -> IndexArray:
+    order = np.argsort(values, kind="stable")
+    counts = np.empty_like(order)
+    counts[order] = np.arange(len(values)) - np.searchsorted(values[order], values[order])
+    return counts
 
 
 def _bisect_groups(
@@ -67,7 +78,7 @@ class Topology:
         self.cell_members: list[IndexArray] = []
         self.district_cells: list[range] = []
         self._cell_districts: list[int] = []
-        self._node_cells = np.full(len(stations.latitude), -1, dtype=np.int32)
+        self._node_cells = np.full(len(stations.latitude), -1, dtype=np.int64)
         degrees = np.stack([(stations.longitude + 180) % 360, stations.latitude + 90])
         grid = (degrees / 360 * 2 ** (_GRID_DEPTH_MAX // 2)).astype(np.int64)
         for district, (members, depth) in enumerate(_bisect_groups(grid, sensor_indexes, district_size_max)):
@@ -108,38 +119,28 @@ class Topology:
 
     @cached_property
     def committee_ranking(self) -> Ranking:
-        candidates = [
-            np.roll(self._order_district(district), -REPLICA_COUNT)[:COMMITTEE_CANDIDATE_COUNT]
-            for district in range(len(self.district_cells))
-        ]
-        return tuple(self._interleave_groups(candidates)[:COMMITTEE_CANDIDATE_COUNT].tolist())
+        members = np.flatnonzero(self._node_cells >= 0)
+        cells = self._node_cells[members]
+        domains = (self._stations.site_index[members], cells, np.array(self._cell_districts)[cells])
+        return self._rank_members(members, _COMMITTEE_POINT, domains)[:COMMITTEE_CANDIDATE_COUNT]
 
     def _rank_aggregators(self, cell: int) -> Ranking:
-        return tuple(self._order_cell(cell).tolist())
+        members = self.cell_members[cell]
+        return self._rank_members(members, _AGGREGATOR_POINT, [self._stations.site_index[members]])
 
     def _rank_associators(self, district: int) -> Ranking:
-        return tuple(self._order_district(district).tolist())
+        members = np.concatenate([self.cell_members[cell] for cell in self.district_cells[district]])
+        domains = (self._stations.site_index[members], self._node_cells[members])
+        return self._rank_members(members, _ASSOCIATOR_POINT, domains)
 
-    def _order_cell(self, cell: int) -> IndexArray:
-        members = self.cell_members[cell]
-        members = members[np.argsort(_hash_indexes(members, self._seed))]
-        sites = self._stations.site_index[members]
-        rank_in_site = np.tril(sites[:, None] == sites, -1).sum(axis=1)
-        return members[np.argsort(rank_in_site, kind="stable")]
-
-    def _order_district(self, district: int) -> IndexArray:
-        # The rotation moves the holders of the lower role to the end, so that a node has one role.
-        return self._interleave_groups(
-            [np.roll(self._order_cell(cell), -REPLICA_COUNT) for cell in self.district_cells[district]]
-        )
-
-    def _interleave_groups(self, groups: Sequence[IndexArray]) -> IndexArray:
-        """Return the first node of every group, then the second of every group, and so on."""
-        members = np.concatenate(groups)
-        rank_in_group = np.concatenate([np.arange(len(group)) for group in groups])
-        # A group too small to have a node without a role goes after the first nodes of the other groups.
-        is_small = np.concatenate([np.full(len(group), len(group) <= REPLICA_COUNT) for group in groups])
-        return members[np.lexsort((_hash_indexes(members, self._seed ^ 1), rank_in_group + is_small))]
+    def _rank_members(
+        self, members: IndexArray, role_point: float, failure_domains: Sequence[IndexArray]
+    ) -> Ranking:
+        """Order `members` by the distance of their hash from `role_point`, taking one per domain in turn."""
+        order = np.argsort(np.abs(_hash_indexes(members, self._seed) / 2.0**64 - role_point), kind="stable")
+        for domains in failure_domains:
+            order = order[np.argsort(_count_earlier_occurrences(domains[order]), kind="stable")]
+        return tuple(members[order].tolist())
 
     @cached_property
     def _covered_cells(self) -> list[IndexArray]:

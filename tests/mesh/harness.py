@@ -1,0 +1,136 @@
+"""A virtual-time cluster that a test drives step by step. Times are seconds from the start of the run."""
+
+from functools import cache, partial
+
+from msgspec.structs import replace
+
+from quakemesh.protocol.orders import Cancellation, Drill, sign_order
+from quakemesh.simulation.faults import Fault
+from quakemesh.simulation.plan import Plan, RunSettings
+from quakemesh.simulation.roles import list_replica_groups
+from quakemesh.simulation.scenario import LinkSpec, QuakeSpec, Scenario
+from quakemesh.simulation.virtual.cluster import VirtualCluster
+from quakemesh.simulation.virtual.host import START_TIME
+from quakemesh.simulation.virtual.sensors import compute_picker_outputs
+from tests.protocol.signing import build_solution
+
+FIRST_P_S = 12.0
+QUAKE = QuakeSpec(FIRST_P_S, magnitude=5.5)
+LINKS = LinkSpec(dropouts_per_hour=0)
+
+_STEP_S = 0.005
+
+
+@cache
+def _compute_picker_outputs(settings):
+    plan = Plan(settings)
+    return [compute_picker_outputs(plan, node) for node in range(plan.node_count)]
+
+
+class ScriptedCluster(VirtualCluster):
+    def __init__(
+        self,
+        duration_s=20.0,
+        quakes=(QUAKE,),
+        faults=(),
+        node_count=40,
+        layout="citywide",
+        seed=1,
+        links=LINKS,
+        **options,
+    ):
+        scenario = Scenario(duration_s, links, tuple(quakes), faults=tuple(faults))
+        super().__init__(Plan(RunSettings(scenario, node_count, layout, seed, subscriber_count=0)), **options)
+        self.nodes = list(range(node_count))
+        self.gateways = self.roster.gateway_indexes
+        self.members = self.nodes + self.gateways
+        self.committee = self.list_holders("committee")
+        self.ordinary_nodes = [node for node in self.nodes if self.plan.roles[node] == "ordinary"]
+
+    @property
+    def wall_time(self):
+        return START_TIME + self.network.now
+
+    def list_holders(self, role):
+        return [member for group in list_replica_groups(self.roster)[role] for member in group]
+
+    def add_fault(self, spec, *groups):
+        """Apply `spec` to the members in `groups` instead of those that its own fields select."""
+        self._schedule_fault(Fault(spec, [list(group) for group in groups]))
+
+    def start_sensors(self, nodes=None, delay_s=0.0):
+        """Each picker output reaches the mesh `delay_s` late, with its original arrival time."""
+        outputs = _compute_picker_outputs(
+            replace(self.plan.settings, scenario=replace(self.plan.scenario, faults=()))
+        )
+        for node in self.nodes if nodes is None else nodes:
+            delayed = [output._replace(emitted_s=output.emitted_s + delay_s) for output in outputs[node]]
+            self.schedule_picker_outputs(node, delayed)
+
+    def run_until(self, time_s):
+        self.network.run_until(time_s)
+
+    def run_for(self, duration_s):
+        self.run_until(self.network.now + duration_s)
+
+    def run_until_warned(self, member):
+        """Return the ID of the first event delivered to `member`."""
+        while not (receipts := self.list_receipts(member)):
+            assert self.network.now < self.plan.scenario.duration_s, f"member {member} was never warned"
+            self.run_for(_STEP_S)
+        return receipts[0].alert.event_id
+
+    def assert_promises(self):
+        result = self.run_to_convergence()
+        assert result.violations == []
+        return result
+
+    def restart_member(self, member):
+        self.hosts[member].kill()
+        self.hosts[member].start()
+
+    def build_next_roster(self, revoked=()):
+        members = [replace(self.roster.get_member(i), is_revoked=i in revoked) for i in self.members]
+        return self.build_roster(members, self.roster.version + 1)
+
+    def submit_order(self, order, gateway=None):
+        signed_order = sign_order(self.plan.derive_key("network"), order)
+        host = self.hosts[self.gateways[0] if gateway is None else gateway]
+        host.apply_input(lambda node, now: node.submit_order(signed_order, now))
+
+    def cancel_event(self, event_id, gateway=None):
+        self.submit_order(Cancellation(event_id, round(self.wall_time * 1000)), gateway)
+
+    def start_drill(self, event_id, gateway=None):
+        drill = Drill(event_id, round(self.wall_time * 1000), build_solution(self.wall_time))
+        self.submit_order(drill, gateway)
+
+    def schedule_call(self, time_s, function, *arguments):
+        self.network.schedule_call(time_s, partial(function, *arguments))
+
+    def record_datagrams(self, member):
+        """Return a list that receives every datagram which `member` sends from now on."""
+        datagrams = []
+        self.hosts[member].send_hooks.append(datagrams.append)
+        return datagrams
+
+    def get_node(self, member):
+        return self.hosts[member].node
+
+    def list_receipts(self, member):
+        member_id = self.plan.member_ids[member]
+        return [receipt for receipt in self.history.receipts if receipt.receiver_id == member_id]
+
+    def get_statuses(self, member):
+        """Return the latest status delivered to `member`, by event ID."""
+        return {receipt.alert.event_id: receipt.alert.status for receipt in self.list_receipts(member)}
+
+    def get_event_ids(self):
+        return {receipt.alert.event_id for receipt in self.history.receipts}
+
+    def get_warning_counts(self, members=None):
+        """Return the distinct numbers of warnings that `members` had: {1} if each was warned once."""
+        return {
+            len({receipt.warning_id for receipt in self.list_receipts(member)})
+            for member in (self.members if members is None else members)
+        }
