@@ -44,7 +44,7 @@ class BurstScan:
 
 def scan_bursts(sites: SiteMap, candidate: Candidate, evidence_min: float) -> BurstScan:
     """Invoke bursts greedily, until none lowers the evidence or it is below `evidence_min`."""
-    evidence = float(candidate.site_evidence.sum()) + candidate.wave.log_prior
+    evidence = candidate.evidence
     strongest_sites = np.empty(0, dtype=np.int64)
     if len(candidate.sites) > _BURST_COUNT_MAX * BURST_SITE_COUNT_MAX:
         return BurstScan(evidence, strongest_sites)

@@ -1,11 +1,12 @@
 """The picks and silent sites of one time window, and their association with a fitted wave."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
 
 from quakemesh.seismology.pick_buffer import PickBuffer
-from quakemesh.seismology.site_map import SiteMap
+from quakemesh.seismology.site_map import SiteMap, mark_first_occurrences
 from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray
 from quakemesh.seismology.wave import SCALE_PER_SIGMA, Wave, WaveData, compute_logistic
 
@@ -45,6 +46,12 @@ class Candidate:
     site_evidence: FloatArray
     site_passed: FloatArray
     site_has_pick: BoolArray
+    radius_km: float
+    """The root mean square distance of the picks from their center."""
+
+    @property
+    def evidence(self) -> float:
+        return float(self.site_evidence.sum()) + self.wave.log_prior
 
 
 def build_window(
@@ -98,16 +105,9 @@ def associate_picks(sites: SiteMap, window: Window, wave: Wave) -> Candidate:
         site_evidence=np.bincount(window.sites, evidence, sites.site_count).astype(np.float64),
         site_passed=passed * (sites.is_live | has_pick),
         site_has_pick=has_pick,
+        radius_km=math.sqrt(data.positions[:2, members].var(axis=1).sum()) if len(members) else 0.0,
     )
 
 
 def compute_residual_limit_s(wave: Wave) -> float:
     return _RESIDUAL_SIGMA_MAX * wave.sigma_s + _RESIDUAL_MARGIN_S
-
-
-def mark_first_occurrences(sites: IndexArray, site_count: int) -> BoolArray:
-    indexes = np.arange(len(sites))
-    first_indexes = np.full(site_count, len(sites))
-    np.minimum.at(first_indexes, sites, indexes)
-    is_first: BoolArray = first_indexes[sites] == indexes
-    return is_first

@@ -30,6 +30,12 @@ _HALF_WINDOW_S_MAX = 5.0
 _HALF_WINDOW_S_PER_SPACING_KM = 0.6
 _GATE_SIGMA_COUNT = 4.0
 _DENSE_SITE_COUNT = 400
+_FOCUS_DURATION_S = 1.0
+_FOCUS_DENSITY_SHARE = 0.6
+_LIVENESS_LOOKBACK_S = 6.0
+_BLURRED_SIGMA_S = 0.25
+_BLURRED_PICK_PROBABILITY = 0.55
+_QUORUM_SEARCH_SITE_COUNT = 128
 _RETRY_INTERVAL_S = 0.1
 _RETRY_DURATION_S = 1.5
 _CODA_DURATION_S = 60.0
@@ -90,8 +96,9 @@ class Detector:
         detections = []
         for track in self._tracks:
             if track.is_reported and now - track.onset.time < PICK_AGE_S_MAX:
-                detections.append(track.detection)
                 next_time = min(next_time, track.next_update_time)
+                if not track.is_negligible:
+                    detections.append(track.detection)
         return Evaluation(
             detections, is_pending and not detections, None if next_time == math.inf else next_time
         )
@@ -108,16 +115,19 @@ class Detector:
     def _move_focus(self, new_rows: range, now: float) -> None:
         """Center the search on the new unclaimed picks. They can be old, after a failover or a partition."""
         picks = self._picks
-        if self._has_liveness_changed and self._focus_time is None:
-            new_rows = range(len(picks.times))
-        self._has_liveness_changed = False
         times = picks.times[new_rows.start :][picks.claims[new_rows.start :] == UNCLAIMED]
+        if self._has_liveness_changed:
+            self._has_liveness_changed = False
+            is_recent = picks.times + picks.delays_s > now - _LIVENESS_LOOKBACK_S
+            times = picks.times[is_recent & (picks.claims == UNCLAIMED)]
         if not len(times):
             return
         if len(times) > 1:
             times.sort()
-            counts = times.searchsorted(times + 1) - times.searchsorted(times - 1)
-            times = times[counts.argmax() :]
+            counts = times.searchsorted(times + _FOCUS_DURATION_S) - np.arange(len(times))
+            # The first dense group is the P wave, even if the S wave has more picks.
+            first = (counts > _FOCUS_DENSITY_SHARE * counts.max()).argmax()
+            times = times[first + counts[first] // 2 :]
         self._focus_time, self._retry_end_time = times.item(0), now + _RETRY_DURATION_S
 
     def _search_quake(self, focus_time: float, now: float) -> None:
@@ -129,23 +139,43 @@ class Detector:
         rows = ((np.abs(picks.times - focus_time) <= half_window_s) & (picks.claims == UNCLAIMED)).nonzero()[
             0
         ]
-        if not self._is_unusual(rows, focus_time, half_window_s):
+        # Picks from before a partition cannot be judged, since their silent neighbors no longer count.
+        if (
+            not self._is_unusual(rows, focus_time, half_window_s)
+            or sites.is_live[picks.sites[rows]].mean() < 0.5
+        ):
             return
-        known = [item for item in self._known_events if abs(now - get_onset(item).time) < _CODA_DURATION_S]
+        candidate = self._test_window(picks.drop_repeats(rows), focus_time + half_window_s, now)
+        is_blurred = (
+            candidate.wave.sigma_s > _BLURRED_SIGMA_S
+            and candidate.wave.pick_probability > _BLURRED_PICK_PROBABILITY
+        )
+        if self.verdict is Verdict.COMMON_CAUSE and is_blurred and not sites.has_other_districts:
+            # Near the epicenter, the fit can merge P and S into one diffuse wave. The first half is P.
+            end_time = candidate.times.item(len(candidate.times) // 2)
+            self._test_window(picks.drop_repeats(rows[picks.times[rows] <= end_time]), end_time, now)
+
+    def _test_window(self, rows: IndexArray, end_time: float, now: float) -> Candidate:
+        """Fit a wave to `rows`, set `verdict`, and start a track if the wave is a quake."""
+        sites, picks = self._sites, self._picks
         waves = [track.wave for track in self._tracks] or [
-            build_p_wave(sites.projection, item) for item in known
+            build_p_wave(sites.projection, solution)
+            for solution in self._known_events
+            if abs(now - get_onset(solution).time) < _CODA_DURATION_S
         ]
         coda_rates_hz = compute_coda_rates(waves, sites.positions[:, picks.sites[rows]], picks.times[rows])
         rates_hz = picks.noise_rates_hz[rows] + compute_precursor_rates(sites, picks, rows) + coda_rates_hz
-        window = build_window(sites, picks, rows, rates_hz, now, focus_time + half_window_s)
+        window = build_window(sites, picks, rows, rates_hz, now, end_time)
         candidate = associate_picks(sites, window, search_wave(thin_data(window.data))[0])
         is_in_coda = 2 * int(np.count_nonzero(coda_rates_hz)) > len(rows)
         self.verdict = judge_candidate(sites, picks, candidate, now, is_in_coda)
         if self.verdict is Verdict.QUAKE:
-            if select_quorum(self._stations, picks.get_all_observations(candidate.rows[:128])) is None:
+            observations = picks.get_all_observations(candidate.rows[:_QUORUM_SEARCH_SITE_COUNT])
+            if select_quorum(self._stations, observations) is None:
                 self.verdict = Verdict.NO_QUORUM
             else:
                 self._start_track(candidate, is_in_coda, now)
+        return candidate
 
     def _is_unusual(self, rows: IndexArray, focus_time: float, half_window_s: float) -> bool:
         """Return whether `rows` are too many for background noise or coda and, if dense, for one burst."""

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from quakemesh.seismology.site_map import SiteMap
+from quakemesh.seismology.site_map import SiteMap, mark_first_occurrences
 from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, IndexArray, Observation
 
 NODE_NOISE_RATE_HZ = 2.5 / 3600
@@ -15,6 +15,7 @@ UNCLAIMED = 0
 _EXPIRY_INTERVAL_S = 10.0
 _SITE_COINCIDENCE_S = 0.4
 _CLOCK_LEAD_S_MAX = 2.0
+_CHANCE_REPEAT_COUNT_MAX = 3
 _ROWS_PER_SITE = 5
 _ROW_COUNT_MIN = 2048
 _SHORT_MEMORY_S = 60.0
@@ -81,6 +82,12 @@ class PickBuffer:
 
     def get_all_observations(self, rows: IndexArray) -> list[Observation]:
         return [item for row in rows.tolist() for item in self._picks[row].observations.values()]
+
+    def drop_repeats(self, rows: IndexArray) -> IndexArray:
+        """Return only the first of `rows` at each site if repeats are common, since those are S picks."""
+        rows = rows[self.times[rows].argsort(kind="stable")]
+        first_rows = rows[mark_first_occurrences(self.sites[rows], self._site_map.site_count)]
+        return first_rows if len(rows) - len(first_rows) > _CHANCE_REPEAT_COUNT_MAX else rows
 
     def add_observation(self, observation: Observation) -> None:
         site = self._site_map.get_site(observation.node_index)

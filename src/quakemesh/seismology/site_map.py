@@ -35,6 +35,14 @@ def _find_nearest(points: FloatArray, targets: FloatArray, count: int) -> tuple[
     return nearest, np.sqrt(squares[rows, nearest], dtype=np.float64)
 
 
+def mark_first_occurrences(sites: IndexArray, site_count: int) -> BoolArray:
+    indexes = np.arange(len(sites))
+    first_indexes = np.full(site_count, len(sites))
+    np.minimum.at(first_indexes, sites, indexes)
+    is_first: BoolArray = first_indexes[sites] == indexes
+    return is_first
+
+
 class SiteMap:
     """Sites are numbered from 0 in k-d tree order, so an evenly spaced sample also covers the area evenly.
 

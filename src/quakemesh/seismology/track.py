@@ -9,7 +9,6 @@ from quakemesh.seismology.candidate import (
     associate_picks,
     build_window,
     compute_residual_limit_s,
-    mark_first_occurrences,
 )
 from quakemesh.seismology.events import is_same_quake
 from quakemesh.seismology.magnitude import estimate_magnitude
@@ -33,6 +32,7 @@ _GLOBAL_SEARCH_PICK_COUNT_MAX = 60
 _REFIT_GROWTH_RATIO = 1.1
 _MAGNITUDE_SITE_COUNT_MAX = 96
 _REPORTED_SITE_COUNT_MAX = 384
+_ALERT_MAGNITUDE_MIN = 2.2
 _S_MARGIN_S = 0.5
 _S_PICK_SHARE_MIN = 0.25
 _RESOLVED_DEPTH_UNCERTAINTY_SHARE = 0.15
@@ -53,6 +53,7 @@ class Track:
         latitude, longitude = np.round(position, _ONSET_DECIMAL_COUNT).tolist()
         self.onset = Onset(float(candidate.site_arrivals[first_sites].mean()), latitude, longitude)
         self.is_reported = True
+        self._magnitude_max = -math.inf
         self.site_has_pick = candidate.site_has_pick
         self._set_wave(candidate.wave, thin_data(candidate.data))
         self.detection = self._build_detection(candidate)
@@ -67,6 +68,11 @@ class Track:
             return math.inf
         interval_s = _UPDATE_INTERVAL_AGE_SHARE * (self._updated_time - self._start_time)
         return self._updated_time + min(max(interval_s, _UPDATE_INTERVAL_S_MIN), _UPDATE_INTERVAL_S_MAX)
+
+    @property
+    def is_negligible(self) -> bool:
+        """Whether the amplitudes show a quake too small to be felt. Peaks at the trigger alone cannot."""
+        return self._picks.has_amplitude_updates and self._magnitude_max < _ALERT_MAGNITUDE_MIN
 
     def update(self, now: float) -> None:
         """Fit the wave again if it has gained picks, and rebuild the detection."""
@@ -128,11 +134,7 @@ class Track:
         arrivals = self.wave.predict_arrivals(self._sites.positions)
         is_near = np.abs(picks.times - arrivals[picks.sites]) < _FIT_MARGIN_S
         rows = np.flatnonzero(is_near & ((picks.claims == UNCLAIMED) | (picks.claims == self._number)))
-        if len(rows) <= _GLOBAL_SEARCH_PICK_COUNT_MAX:
-            return rows
-        # Above a shallow source, the S picks follow closely enough to attract the fit.
-        rows = rows[picks.times[rows].argsort(kind="stable")]
-        return rows[mark_first_occurrences(picks.sites[rows], self._sites.site_count)]
+        return picks.drop_repeats(rows)
 
     def _build_detection(self, candidate: Candidate) -> Detection:
         sample = select_evenly(np.arange(len(candidate.rows)), _MAGNITUDE_SITE_COUNT_MAX)
@@ -141,6 +143,7 @@ class Track:
             self._sites.positions[:, candidate.sites[sample]],
             self._picks.get_first_observations(candidate.rows[sample]),
         )
+        self._magnitude_max = max(self._magnitude_max, magnitude[0])
         solution = build_solution(
             self._sites.projection, self._source, magnitude, len(candidate.rows), self.onset
         )

@@ -7,6 +7,9 @@ from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.types import BoolArray
 from quakemesh.seismology.wave import SCALE_PER_SIGMA, compute_logistic
 
+WIDESPREAD_RADIUS_KM = 3.0
+"""Picks with a larger root mean square radius are wide enough to show the moveout of any quake."""
+
 _CORE_SITE_SHARE = 0.04
 _CORE_SITE_COUNT_MIN = 4
 _VARIANCE_PER_EXPECTED_PICK_MIN = 0.2

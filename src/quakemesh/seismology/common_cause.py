@@ -1,0 +1,70 @@
+"""Recognizes picks that share a cause which does not travel, such as a power dip or the return of power."""
+
+import numpy as np
+
+from quakemesh.seismology.candidate import Candidate, compute_residual_limit_s
+from quakemesh.seismology.pick_buffer import NODE_NOISE_RATE_HZ
+from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM, QUORUM_NODE_COUNT
+from quakemesh.seismology.site_map import SiteMap
+from quakemesh.seismology.wave_shape import WIDESPREAD_RADIUS_KM
+
+_EARLY_MOVEOUT_EVIDENCE = 8.0
+_LATE_MOVEOUT_EVIDENCE = -3.0
+_MOVEOUT_PER_PICK_MIN = 0.45
+# The logistic fits Gaussian residuals worse, by this much, than the more flexible common-cause density.
+_SHAPE_TOLERANCE_PER_PICK = 0.015
+_FLAT_MOVEOUT_EVIDENCE = -8.0
+_FLAT_DEPTH_KM_MAX = 22.0
+_FLAT_SIGMA_S_MAX = 0.32
+
+_UNEXPLAINED_LEAD_S = 1.0
+_UNEXPLAINED_AREAS_PER_PICK_MAX = 0.55
+
+_SHARE_PER_SIGMA_MIN_HZ = 1.2
+_DIFFUSE_SIGMA_S = 0.37
+_DIFFUSE_PICK_COUNT_MIN = 20
+_DIFFUSE_MOVEOUT_PER_PICK_MIN = 0.2
+_DIFFUSE_EVIDENCE_PER_PICK_MIN = 3.5
+
+
+def is_too_diffuse(candidate: Candidate, core_share: float, moveout_evidence: float) -> bool:
+    """Return whether the picks form no sharp front, and lack the clear moveout that would make up for it."""
+    wave, pick_count = candidate.wave, len(candidate.sites)
+    if candidate.site_evidence.sum() < _DIFFUSE_EVIDENCE_PER_PICK_MIN * pick_count:
+        # Among many false triggers, any wave finds some that follow its moveout.
+        return min(core_share, wave.pick_probability) < _SHARE_PER_SIGMA_MIN_HZ * wave.sigma_s
+    is_diffuse = core_share < _SHARE_PER_SIGMA_MIN_HZ * wave.sigma_s or (
+        wave.sigma_s > _DIFFUSE_SIGMA_S and pick_count >= _DIFFUSE_PICK_COUNT_MIN
+    )
+    return (
+        is_diffuse and moveout_evidence < _EARLY_MOVEOUT_EVIDENCE + _DIFFUSE_MOVEOUT_PER_PICK_MIN * pick_count
+    )
+
+
+def compute_moveout_threshold(sites: SiteMap, candidate: Candidate, caution: float) -> float:
+    """Above its source the front is flat. A small lone network must accept it; a city need not."""
+    if sites.has_other_districts:
+        return _EARLY_MOVEOUT_EVIDENCE
+    wave, pick_count = candidate.wave, len(candidate.sites)
+    if (
+        candidate.radius_km < WIDESPREAD_RADIUS_KM
+        and wave.depth_km < _FLAT_DEPTH_KM_MAX
+        and wave.sigma_s < _FLAT_SIGMA_S_MAX
+    ):
+        late_threshold = _FLAT_MOVEOUT_EVIDENCE - _SHAPE_TOLERANCE_PER_PICK * pick_count
+    else:
+        late_threshold = _LATE_MOVEOUT_EVIDENCE + _MOVEOUT_PER_PICK_MIN * (pick_count - QUORUM_NODE_COUNT)
+    return caution * _EARLY_MOVEOUT_EVIDENCE + (1 - caution) * min(late_threshold, _EARLY_MOVEOUT_EVIDENCE)
+
+
+def has_unexplained_picks(sites: SiteMap, candidate: Candidate) -> bool:
+    """Return whether too many separate areas picked at about the same time, but ahead of the wave."""
+    data = candidate.data
+    start_time = candidate.times[0] - _UNEXPLAINED_LEAD_S
+    rows = np.flatnonzero((data.noise_intervals_s > 0) & (data.times > start_time))
+    positions = data.positions[:, rows]
+    lead_s = candidate.wave.predict_arrivals(positions) - data.times[rows]
+    tiles = positions[:2, lead_s > compute_residual_limit_s(candidate.wave)] // (2 * FOOTPRINT_RADIUS_KM)
+    usual_count = sites.live_site_count * NODE_NOISE_RATE_HZ * (candidate.horizon_time - start_time)
+    area_count = len(set(map(tuple, tiles.T.tolist())))
+    return area_count > float(usual_count) + _UNEXPLAINED_AREAS_PER_PICK_MAX * len(candidate.sites)

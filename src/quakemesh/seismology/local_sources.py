@@ -1,0 +1,95 @@
+"""Decides whether buses, construction sites and the like can have caused the picks of a wave."""
+
+import math
+import statistics
+
+import numpy as np
+
+from quakemesh.seismology.burst_scan import scan_bursts
+from quakemesh.seismology.candidate import Candidate
+from quakemesh.seismology.pick_buffer import PickBuffer
+from quakemesh.seismology.quorum import fits_one_footprint
+from quakemesh.seismology.site_map import SiteMap
+from quakemesh.seismology.types import BoolArray, IndexArray
+
+STRONG_SHAKING_M_S2 = 0.09
+SUSTAINED_DURATION_S = 0.45
+
+_FOOTPRINT_SHAKING_M_S2 = 0.15
+_SUSTAINED_AMPLITUDE_RATIO = 0.25
+_SHAKING_SITE_COUNT_MAX = 64
+_SPARSE_SHAKING_SITE_COUNT = 5
+_COMPACT_RADIUS_KM = 1.2
+_COMPACT_PICK_COUNT_MIN = 12
+_OUTSIDE_PICK_COUNT_MIN = 6
+_SATURATED_SHARE_MIN = 0.3
+_WEAK_SATURATED_PICK_COUNT_MIN = 100
+_COMPLETE_PROBABILITY = 0.75
+
+
+def excludes_local_sources(
+    sites: SiteMap,
+    picks: PickBuffer,
+    candidate: Candidate,
+    is_available: BoolArray,
+    evidence_floor: float,
+    surcharge: float,
+) -> bool:
+    """Return whether the extent of the picks, or else their strength, rules out local sources."""
+    if fits_one_footprint(*sites.positions[:2, candidate.sites]):
+        is_majority = (
+            min(candidate.site_passed[is_available].min(), candidate.site_has_pick[is_available].mean()) > 0.5
+        )
+        return (
+            bool(is_majority)
+            and measure_shaking(picks, candidate.rows, SUSTAINED_DURATION_S) >= _FOOTPRINT_SHAKING_M_S2
+        )
+    is_compact = candidate.radius_km < _COMPACT_RADIUS_KM and len(candidate.sites) >= _COMPACT_PICK_COUNT_MIN
+    evidence_min = math.inf if is_compact else evidence_floor
+    scan = scan_bursts(sites, candidate, evidence_min)
+    is_outside = is_available.copy()
+    is_outside[scan.strongest_sites] = False
+    if scan.evidence >= evidence_min + surcharge:
+        outside_count = np.count_nonzero(candidate.site_has_pick[is_outside])
+        if (
+            scan.is_wide_burst_plausible
+            and outside_count < _OUTSIDE_PICK_COUNT_MIN
+            and picks.has_amplitude_updates
+        ):
+            return measure_shaking(picks, candidate.rows) >= STRONG_SHAKING_M_S2
+        return True
+    if scan.evidence >= evidence_min and not scan.is_wide_burst_plausible:
+        # Waiting brings few picks in a sparse network, so strong shaking at its first sites ends the wait.
+        return measure_shaking(picks, candidate.rows[:_SPARSE_SHAKING_SITE_COUNT]) >= STRONG_SHAKING_M_S2
+    return _is_saturated(picks, candidate, is_available, is_outside)
+
+
+def measure_shaking(picks: PickBuffer, rows: IndexArray, duration_s_min: float = 0.0) -> float:
+    """Return the amplitude (m/s²) at which most of the first `rows` still shake.
+
+    A site counts as 0 if its shaking has died down or it has sent no amplitude update, as in a picks file.
+    """
+    return statistics.median_low(
+        item.recent_amplitude
+        if item.duration_s >= duration_s_min
+        and item.recent_amplitude >= _SUSTAINED_AMPLITUDE_RATIO * item.peak_amplitude
+        else 0.0
+        for item in picks.get_first_observations(rows[:_SHAKING_SITE_COUNT_MAX])
+    )
+
+
+def _is_saturated(
+    picks: PickBuffer, candidate: Candidate, is_available: BoolArray, is_outside: BoolArray
+) -> bool:
+    """Decide for a network so small that a few bursts could cover it, once the wave has crossed all of it."""
+    passed_min = candidate.site_passed[is_available].min()
+    if passed_min < 0.5 or candidate.site_has_pick[is_available].mean() < _SATURATED_SHARE_MIN:
+        return False
+    if measure_shaking(picks, candidate.rows) >= STRONG_SHAKING_M_S2:
+        return True
+    if picks.has_amplitude_updates and len(candidate.sites) < _WEAK_SATURATED_PICK_COUNT_MIN:
+        return False
+    outside_count_min = _SATURATED_SHARE_MIN * (is_outside.sum() - 1) + 1
+    return bool(
+        passed_min > _COMPLETE_PROBABILITY and candidate.site_has_pick[is_outside].sum() >= outside_count_min
+    )
