@@ -15,6 +15,7 @@ import typer
 
 from quakemesh.formats.toml_file import write_toml
 from quakemesh.simulation.checker.measurements import summarize_values
+from quakemesh.simulation.city import CITY_PROJECTION
 from quakemesh.simulation.scenario import (
     ClockFault,
     FaultSpec,
@@ -131,6 +132,15 @@ def list_storm_cases(node_count: int) -> Cases:
     )
 
 
+def list_cancellation_cases() -> Cases:
+    # The second quake has the same hypocenter, so that the cancelled event could absorb it.
+    quakes = (QuakeSpec(FIRST_P_S, 5.0, CITY_PROJECTION.latitude, CITY_PROJECTION.longitude, 8, 2, 30),)
+    yield "cancellation/during-updates", Scenario(60, quakes=quakes, cancel_at_s=FIRST_P_S)
+    partition = PartitionFault(at_s=8, duration_s=16, order="west", share=0.5, gateway_count=1)
+    for name, at_s in (("in-partition", 18), ("during-merge", 24.3), ("after-merge", 34)):
+        yield f"cancellation/{name}", Scenario(60, quakes=quakes, faults=(partition,), cancel_at_s=at_s)
+
+
 def list_cases(node_count: int) -> Cases:
     yield from ((f"built-in/{name}", load_scenario(name)) for name in list_built_in_scenarios())
     yield from itertools.chain(
@@ -139,6 +149,7 @@ def list_cases(node_count: int) -> Cases:
         list_age_cases(),
         list_storage_cases(),
         list_storm_cases(node_count),
+        list_cancellation_cases(),
     )
 
 

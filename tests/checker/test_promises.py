@@ -170,6 +170,14 @@ class TestOneEvent:
         deliver_alert(history, build_alert(history, "a", 3, "merged", merged_into="b"), 126.0)
         assert "one_event: merge_cycle" in list_violations(history)
 
+    def test_update_that_undoes_a_cancellation(self):
+        history = build_alerted_history()
+        history.cancelled_event_ids = ["a"]
+        deliver_alert(history, build_alert(history, "a", 2, "cancelled"), 105.0)
+        assert list_violations(history) == set()
+        deliver_alert(history, build_alert(history, "a", 3), 106.0)
+        assert list_violations(history) == {"one_event: uncancelled_id"}
+
     def test_catalog_must_merge_too(self):
         history = build_partitioned_history(merge_time=125.0)
         history.catalog_statuses = {"a": "active", "b": "active"}

@@ -150,6 +150,8 @@ class Scenario(_Table, frozen=True):
     bursts: tuple[BurstSpec, ...] = ()
     faults: tuple[FaultSpec, ...] = ()
     recording: RecordingSpec | None = None
+    cancel_at_s: Seconds | None = None
+    """When an operator cancels the first event."""
 
     def __post_init__(self) -> None:
         if self.recording and (self.quakes or self.bursts):

@@ -20,7 +20,9 @@ _CHECKS = {
     "no_missed_quake": check_missed_quakes,
     "no_false_alert": check_false_alerts,
 }
-_TRANSIENT_KINDS = frozenset({"missing_pick", "unsaved_pick", "unmerged_id", "catalog_mismatch"})
+_TRANSIENT_KINDS = frozenset(
+    {"missing_pick", "unsaved_pick", "unmerged_id", "uncancelled_id", "catalog_mismatch"}
+)
 
 
 @dataclass(frozen=True)

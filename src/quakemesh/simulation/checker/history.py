@@ -121,5 +121,6 @@ class History(msgspec.Struct, kw_only=True):
     partitions: list[Partition] = msgspec.field(default_factory=list)
     disk_losses: list[DiskLoss] = msgspec.field(default_factory=list)
     subscriber_gateways: dict[str, list[str]] = msgspec.field(default_factory=dict)
+    cancelled_event_ids: list[str] = msgspec.field(default_factory=list)
     catalog_picks: list[PickRecord] | None = None
     catalog_statuses: dict[str, str] | None = None

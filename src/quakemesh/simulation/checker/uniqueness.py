@@ -26,6 +26,7 @@ def check_uniqueness(truth: GroundTruth) -> Verdict:
                 event_ids = f"{first.alert.event_id} and {second.alert.event_id}"
                 verdict.add_violation("duplicate_id", f"one connected partition issued both {event_ids}")
         _check_merges(truth, quake, verdict)
+        _check_cancellation(truth, quake, verdict)
     return verdict
 
 
@@ -111,6 +112,16 @@ def _check_warnings(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict) -> 
         if len(ids) > 1:
             verdict.add_violation(
                 "warned_twice", f"{receiver_id} had the warnings {sorted(ids)} for one quake"
+            )
+
+
+def _check_cancellation(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict) -> None:
+    if set(quake.event_ids).isdisjoint(truth.history.cancelled_event_ids):
+        return
+    for alert in get_latest_versions(quake.receipts).values():
+        if alert.status == "active":
+            verdict.add_violation(
+                "uncancelled_id", f"event {alert.event_id} is active after its quake was cancelled"
             )
 
 

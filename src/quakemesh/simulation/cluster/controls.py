@@ -9,7 +9,7 @@ from quakemesh.simulation.scenario import KillFault, PartitionFault
 
 CONTROLS = {
     "quake": ("Earthquake", "The P-wave reaches the first node in 3 s."),
-    "bus": ("Bus", "A bus shakes 30 adjacent nodes in 3 s. It must not raise an alert."),
+    "bus": ("Bus", "A bus shakes the nodes along its street in 3 s. It must not raise an alert."),
     "partition": ("Partition", "The western half of the city and one gateway are cut off for 40 s."),
     "power-cut": ("Power cut", "The western fifth of the nodes lose power for 40 s."),
 }

@@ -57,7 +57,7 @@ def run_demo(node_count: int, seed: int, is_interactive: bool, console: Console)
         )
         with contextlib.suppress(KeyboardInterrupt):
             supervisor.poll_until(lambda: supervisor.get_elapsed_s() >= _BUS_S)
-            display.print_line("A bus shakes 30 adjacent nodes. It must not raise an alert.")
+            display.print_line("A bus shakes the nodes along its street. It must not raise an alert.")
             supervisor.poll_until(lambda: not is_interactive and supervisor.get_elapsed_s() >= duration_s)
     if not is_interactive and not session.warning_ids:
         console.print("The subscriber received no alert.")

@@ -21,7 +21,7 @@ from quakemesh.service import run_service
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.addresses import format_url
 from quakemesh.simulation.cluster.host import Host
-from quakemesh.simulation.cluster.instrumentation import Instrumentation, record_receipt
+from quakemesh.simulation.cluster.instrumentation import Instrumentation
 from quakemesh.simulation.cluster.sensor import stream_blocks
 from quakemesh.simulation.scenario import OfflineFault
 
@@ -156,16 +156,6 @@ async def _wait_for_listener(host: str, port: int) -> None:
 
 
 async def _run_subscriber(host: Host, member: int) -> None:
-    from quakemesh.gateway.client import subscribe
+    from quakemesh.simulation.cluster.subscriber import Subscriber
 
-    plan = host.plan
-    addresses = [host.addresses.gateways[gateway - plan.node_count] for gateway in plan.list_gateways(member)]
-
-    def record_connection(_url: str) -> None:
-        host.pipe.write_record(records.Ready(member, time.time()))
-
-    await host.state.wait_for_boot()
-    urls = [format_url(address) for address in addresses]
-    async for alert in subscribe(urls, plan.network_key.hex(), on_connected=record_connection):
-        record_receipt(host, member, alert.received_time, alert.certificate, alert.warning_id)
-        host.pipe.write_record(records.AlertLine(member, alert.received_time, alert.record))
+    await Subscriber(host, member).run_client()

@@ -58,6 +58,10 @@ class AlertLine(BaseRecord, frozen=True):
     content: dict[str, Any]
 
 
+class CancelOrdered(BaseRecord, frozen=True):
+    event_id: str
+
+
 class Sent(BaseRecord, frozen=True):
     """The first message of a run of messages of one type."""
 
@@ -120,6 +124,7 @@ Record = (
     | Delivered
     | Redelivered
     | AlertLine
+    | CancelOrdered
     | Sent
     | Stopped
     | FaultChange
@@ -171,6 +176,10 @@ class RecordFile:
 
     def append_records(self, records: list[Record]) -> None:
         self._file.write(_ENCODER.encode_lines(map(self._abbreviate_record, records)))
+
+    def mark_alive(self) -> None:
+        """Update the modification time, from which the next boot learns when this one ended."""
+        os.utime(self._file.fileno())
 
     def close(self) -> None:
         self._file.close()

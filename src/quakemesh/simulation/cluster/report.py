@@ -36,6 +36,9 @@ def build_report(run: RecordedRun, result: CheckResult, process_count: int, bloc
         "start_time": format_time(run.start_time),
         "duration_s": plan.scenario.duration_s,
         "event_count": len(truth.first_receipts),
+        "catalog_only_event_count": len(
+            (history.catalog_statuses or {}).keys() - truth.first_receipts.keys()
+        ),
         "latencies_s": {
             name: summarize_values(quake["latencies_s"][name] for quake in quakes)
             for name in (quakes[0]["latencies_s"] if quakes else ())

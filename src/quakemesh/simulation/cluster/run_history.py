@@ -139,6 +139,7 @@ class RecordedRun:
             ],
             picks=self._list_picks(),
             receipts=receipts,
+            cancelled_event_ids=[order.event_id for order in self.select_records(records.CancelOrdered)],
             subscriber_gateways={
                 ids[subscriber]: [ids[gateway] for gateway in plan.list_gateways(subscriber)]
                 for subscriber in plan.subscribers

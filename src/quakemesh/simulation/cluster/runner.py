@@ -23,10 +23,15 @@ _CONVERGENCE_POLL_INTERVAL_S = 2.0
 def run_host(plan: Plan, options: HostOptions, console: Console) -> list[str]:
     """Write this host's manifest and records, and return the failures of its processes."""
     create_directory(options.output_directory)
-    if not _is_restart(plan, options):
+    crash_time = _find_crash_time(plan, options)
+    if crash_time is None:
         records.delete_records(options.output_directory)
     with open_supervisor(plan, options) as supervisor, ProgressDisplay(supervisor, console) as display:
         supervisor.on_poll = display.update_progress
+        if crash_time is not None:
+            supervisor.record_file.append_records(
+                [records.Killed(member, crash_time) for member in supervisor.host.members]
+            )
         if options.start_time is not None:
             _write_host_manifest(supervisor, options.start_time)
         supervisor.start_cluster()
@@ -42,13 +47,14 @@ def run_host(plan: Plan, options: HostOptions, console: Console) -> list[str]:
     return supervisor.failures
 
 
-def _is_restart(plan: Plan, options: HostOptions) -> bool:
+def _find_crash_time(plan: Plan, options: HostOptions) -> float | None:
+    """Return when this host was last alive if it is rejoining a run, or None if the run is new."""
     if options.start_time is None or time.time() < options.start_time:
-        return False
-    if (options.output_directory / records.RECORDS_FILE_NAME).exists():
+        return None
+    if (records_file := options.output_directory / records.RECORDS_FILE_NAME).exists():
         manifest = read_manifest(options.output_directory)
         if (manifest.settings, manifest.start_time) == (plan.settings, options.start_time):
-            return True
+            return records_file.stat().st_mtime
     raise InputError(
         f"--start-time passed {time.time() - options.start_time:.0f} s ago, "
         f"and {options.output_directory} holds no interrupted run with the same settings"

@@ -113,6 +113,7 @@ class Supervisor:
         if now < self._next_exit_poll_time:
             return []
         self._next_exit_poll_time = now + _EXIT_POLL_INTERVAL_S
+        self.record_file.mark_alive()
         exits: list[records.Record] = []
         for process, exit_code in self.table.collect_exits():
             if exit_code == -signal.SIGKILL:

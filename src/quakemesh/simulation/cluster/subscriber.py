@@ -1,0 +1,64 @@
+"""A subscriber. The first one is also the operator who cancels events."""
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+
+from quakemesh.gateway.api import ORDERS_PATH
+from quakemesh.gateway.client import subscribe
+from quakemesh.node.http_request import send_request
+from quakemesh.protocol.orders import Cancellation, sign_order
+from quakemesh.simulation.cluster import records
+from quakemesh.simulation.cluster.addresses import format_url
+from quakemesh.simulation.cluster.host import Host
+from quakemesh.simulation.cluster.instrumentation import record_receipt
+
+_RESEND_INTERVAL_S = 2.0
+
+
+class Subscriber:
+    def __init__(self, host: Host, member: int) -> None:
+        self._host = host
+        self._member = member
+        self._urls = [
+            format_url(host.addresses.gateways[gateway - host.plan.node_count])
+            for gateway in host.plan.list_gateways(member)
+        ]
+        self._first_event_id: asyncio.Future[str] = asyncio.Future()
+        self._has_seen_cancellation = False
+
+    async def run_client(self) -> None:
+        plan = self._host.plan
+        await self._host.state.wait_for_boot()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._record_alerts())
+            if plan.scenario.cancel_at_s is not None and self._member == plan.subscribers[0]:
+                tasks.create_task(self._cancel_first_event(plan.scenario.cancel_at_s))
+
+    def _record_connection(self, _url: str) -> None:
+        self._host.pipe.write_record(records.Ready(self._member, time.time()))
+
+    async def _record_alerts(self) -> None:
+        host, member = self._host, self._member
+        async for alert in subscribe(
+            self._urls, host.plan.network_key.hex(), on_connected=self._record_connection
+        ):
+            record_receipt(host, member, alert.received_time, alert.certificate, alert.warning_id)
+            host.pipe.write_record(records.AlertLine(member, alert.received_time, alert.record))
+            self._has_seen_cancellation |= alert.certificate.alert.status == "cancelled"
+            if not self._first_event_id.done():
+                self._first_event_id.set_result(alert.certificate.alert.event_id)
+
+    async def _cancel_first_event(self, at_s: float) -> None:
+        await asyncio.sleep(await self._host.state.wait_for_start_time() + at_s - time.time())
+        event_id = await self._first_event_id
+        self._host.pipe.write_record(records.CancelOrdered(self._member, time.time(), event_id))
+        order = Cancellation(event_id, round(time.time() * 1000))
+        body = msgspec.msgpack.encode(sign_order(self._host.plan.derive_key("network"), order))
+        while not self._has_seen_cancellation:
+            for url in self._urls:
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(send_request, url + ORDERS_PATH, body)
+            await asyncio.sleep(_RESEND_INTERVAL_S)
