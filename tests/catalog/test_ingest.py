@@ -26,6 +26,7 @@ async def test_repeated_picks_are_stored_once(network):
     assert await network.fetch_pick_keys() == network.get_pick_keys(picks)
     assert await network.fetch_pick_keys(conflicting="true") == []
     assert await network.fetch_ingest_count("pick", "duplicate") == 3
+    assert b"quakemesh_catalog_reporting_nodes 1.0" in (await network.send_request("/metrics"))[1]
 
 
 async def test_different_picks_with_one_sequence_are_all_kept(network):

@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import random
+import shutil
 import sqlite3
 import threading
 from types import SimpleNamespace
@@ -20,14 +21,13 @@ PICKS = tuple(Pick(0, index, 1000 * index, 5, 90, random.Random(index).randbytes
 
 @pytest.fixture
 def disk(monkeypatch):
-    """New connections fail with SQLITE_FULL while `is_full`, and block unless `is_responsive` is set."""
-    disk, connect = SimpleNamespace(is_full=False, is_responsive=threading.Event()), sqlite3.connect
+    """Exposes the log's `connection`, whose statements block unless `is_responsive` is set."""
+    disk, connect = SimpleNamespace(is_responsive=threading.Event()), sqlite3.connect
 
     def connect_to_disk(path):
-        connection = connect(path)
-        connection.set_trace_callback(lambda _statement: disk.is_responsive.wait(60))
-        if disk.is_full:
-            connection.execute("PRAGMA max_page_count = 1")
+        disk.connection = connection = connect(path, check_same_thread=False)
+        if not disk.is_responsive.is_set():
+            connection.set_trace_callback(lambda _statement: disk.is_responsive.wait(60))
         return connection
 
     monkeypatch.setattr(sqlite3, "connect", connect_to_disk)
@@ -77,16 +77,16 @@ def test_entries_that_a_restored_catalog_lacks_do_not_expire(tmp_path):
 
 async def test_full_disk_acknowledges_nothing_and_recovers(tmp_path, disk, monkeypatch):
     monkeypatch.setattr(recorder_module, "UNSAVED_RECORD_COUNT_MAX", 150)
-    PickLog(tmp_path).close()
-    disk.is_full, saved = True, []
+    saved = []
     async with open_recorder(tmp_path, saved.append) as recorder, asyncio.timeout(60):
+        disk.connection.execute("PRAGMA max_page_count = 1")  # Growth now fails with SQLITE_FULL.
         for pick in PICKS[:150]:
             recorder.save_pick(pick)
         while recorder.is_disk_ok:
             await asyncio.sleep(0.01)
         recorder.save_pick(PICKS[150])
         assert (saved, recorder.dropped_record_count) == ([], 1)
-        disk.is_full = False
+        disk.connection.execute("PRAGMA max_page_count = 1000")
         await recorder.entry_saved.wait()
         assert (await recorder.read_batch(None)).picks == tuple(saved) == PICKS[:150]
         assert recorder.is_disk_ok
@@ -120,13 +120,16 @@ def damage_content(content, seed):
     return content[:offset] + replacement + content[offset + len(replacement) :]
 
 
-async def test_every_intact_pick_is_recovered_from_a_corrupt_log(tmp_path):
-    with contextlib.closing(PickLog(tmp_path)) as log:
-        log.append_picks(PICKS[1:])
-    for seed in range(100):
-        content = damage_content((tmp_path / LOG_FILE_NAME).read_bytes(), seed)
-        (directory := tmp_path / str(seed)).mkdir()
-        (directory / LOG_FILE_NAME).write_bytes(content)
+@pytest.mark.parametrize(("image", "name"), [("stopped", LOG_FILE_NAME), ("crashed", f"{LOG_FILE_NAME}-wal")])
+async def test_every_intact_pick_is_recovered_from_a_corrupt_log(tmp_path, image, name):
+    with contextlib.closing(PickLog(tmp_path / "stopped")) as log:
+        for start in range(1, len(PICKS), 50):
+            log.append_picks(PICKS[start : start + 50])
+        shutil.copytree(tmp_path / "stopped", tmp_path / "crashed")
+    for seed in range(64):
+        directory = shutil.copytree(tmp_path / image, tmp_path / str(seed))
+        content = damage_content((directory / name).read_bytes(), seed)
+        (directory / name).write_bytes(content)
         async with open_recorder(directory, lambda pick: None) as recorder:
             recorder.save_pick(PICKS[0])
         async with open_recorder(directory, lambda pick: None) as recorder:

@@ -1,5 +1,6 @@
 """The node's durable log of picks, certificates and epoch changes. All calls block."""
 
+import contextlib
 import logging
 import secrets
 import sqlite3
@@ -29,6 +30,7 @@ _ENVIRONMENT_ERROR_CODES = (
     sqlite3.SQLITE_IOERR,
     sqlite3.SQLITE_PROTOCOL,
 )
+_WAL_FILE_NAME = f"{LOG_FILE_NAME}-wal"
 _SCHEMA_VERSION = 1
 # `entry_id` is random because a disk restored from an old image assigns the same `position` again.
 _SCHEMA = f"""
@@ -86,10 +88,13 @@ class PickLog:
     def __init__(self, data_directory: Path) -> None:
         self.allocate_sequence = SequenceAllocator().allocate_sequence
         data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        wal_records = _read_records(data_directory / _WAL_FILE_NAME)
         self._connection = sqlite3.connect(data_directory / LOG_FILE_NAME)
         try:
             self._initialize_schema()
             self._salvage_records(data_directory)
+            if wal_records:
+                self._append_missing_records(wal_records)
         except BaseException:
             self.close()
             raise
@@ -189,18 +194,36 @@ class PickLog:
     def _salvage_records(self, data_directory: Path) -> None:
         """Append the intact records of quarantined files. The catalog drops any duplicates."""
         for path in sorted(data_directory.glob(f"{LOG_FILE_NAME}*.corrupt-*")):
-            records = dict.fromkeys(decode_frames(path.read_bytes()))
+            records = _read_records(path)
             self.append_records(records)
             logger.warning("salvaged record_count=%d from path=%s", len(records), path)
             path.replace(path.with_suffix(".salvaged"))
+
+    def _append_missing_records(self, wal_records: list[Record]) -> None:
+        """After a damaged page of its write-ahead log, SQLite silently discards all later transactions."""
+        rows = self._connection.execute("SELECT frame FROM entries UNION ALL SELECT frame FROM epoch_changes")
+        missing = {encode_frame(record): record for record in wal_records}
+        for (frame,) in rows:
+            missing.pop(frame, None)
+        # On a full disk the log must still open, so that its entries can be uploaded.
+        with contextlib.suppress(sqlite3.OperationalError):
+            self.append_records(missing.values())
 
 
 def quarantine_log(data_directory: Path) -> None:
     """Rename a closed, corrupt log. The next `PickLog` creates a new one and salvages the intact records."""
     # The write-ahead log goes first: SQLite deletes one that it finds without a database.
-    for name in (f"{LOG_FILE_NAME}-wal", LOG_FILE_NAME):
+    for name in (_WAL_FILE_NAME, LOG_FILE_NAME):
         if (path := data_directory / name).exists():
             path.rename(data_directory / f"{name}.corrupt-{secrets.token_hex(4)}")
+
+
+def _read_records(path: Path) -> list[Record]:
+    """Return the distinct intact records in the raw content of `path`, which may be absent."""
+    try:
+        return list(dict.fromkeys(decode_frames(path.read_bytes())))
+    except FileNotFoundError:
+        return []
 
 
 def _decode_stored_frame(frame: bytes | None) -> Record:

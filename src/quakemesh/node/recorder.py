@@ -136,9 +136,9 @@ class Recorder:
             try:
                 return method(self._open_log(), *arguments)
             except LOG_ERRORS as error:
-                self._close_log()
                 if not is_corruption(error):
                     raise
+                self._close_log()
                 logger.error("rebuilding the pick log in %s: %s", self._data_directory, error)
                 quarantine_log(self._data_directory)
                 return method(self._open_log(), *arguments)

@@ -1,10 +1,17 @@
 """GET /health and GET /metrics. Both are public and contain only totals."""
 
-from aiohttp import web
-from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+import contextlib
+import time
 
+import sqlalchemy as sa
+from aiohttp import web
+from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, generate_latest
+
+from quakemesh.catalog import schema
 from quakemesh.catalog.context import CATALOG
+from quakemesh.catalog.database import DATABASE_ERRORS
 from quakemesh.catalog.event_store import select_last_epoch_number
+from quakemesh.protocol.upload import HEALTH_INTERVAL_S
 
 routes = web.RouteTableDef()
 
@@ -19,5 +26,20 @@ async def get_health(request: web.Request) -> web.Response:
 
 @routes.get("/metrics")
 async def get_metrics(request: web.Request) -> web.Response:
-    body = generate_latest(request.app[CATALOG].registry)
+    catalog = request.app[CATALOG]
+    body = generate_latest(catalog.registry)
+    with contextlib.suppress(*DATABASE_ERRORS):
+        body += generate_latest(await catalog.read(_collect_database_metrics))
     return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+
+def _collect_database_metrics(connection: sa.Connection) -> CollectorRegistry:
+    registry, count = CollectorRegistry(), sa.select(sa.func.count())
+    is_recent = schema.nodes.c.contact_time_ms > round((time.time() - 2 * HEALTH_INTERVAL_S) * 1000)
+    for name, description, statement in (
+        ("reporting_nodes", "Nodes that uploaded within two health intervals.", count.where(is_recent)),
+        ("review_windows", "Time windows waiting for review.", count.select_from(schema.review_windows)),
+    ):
+        gauge = Gauge(f"quakemesh_catalog_{name}", description, registry=registry)
+        gauge.set(connection.execute(statement).scalar_one())
+    return registry

@@ -4,6 +4,7 @@ The catalog has no key and no connection to the mesh, so nothing found here can 
 """
 
 import itertools
+import logging
 from collections.abc import Iterator, Sequence
 
 import numpy as np
@@ -11,7 +12,7 @@ import sqlalchemy as sa
 from msgspec.structs import replace
 
 from quakemesh.catalog import schema
-from quakemesh.catalog.database import Database
+from quakemesh.catalog.database import DATABASE_ERRORS, Database
 from quakemesh.catalog.pick_store import PickQuery, StoredPick, replace_event_picks, select_picks
 from quakemesh.catalog.review.association import select_p_picks
 from quakemesh.catalog.review.reconciliation import reconcile_events
@@ -27,6 +28,8 @@ _PASS_WINDOW_COUNT_MAX = 15
 _LEAD_S = 75.0
 _TAIL_S = PICK_AGE_S_MAX + 5.0
 
+logger = logging.getLogger(__name__)
+
 
 class Reviewer:
     def __init__(self, database: Database) -> None:
@@ -39,7 +42,16 @@ class Reviewer:
         # A window stays queued until it is settled. Before that, it is reviewed only when it has changed.
         windows = [item for item in due_windows if item.is_settled(now) or item not in self._reviewed_windows]
         for consecutive_windows in _split_consecutive(windows):
-            self._review_windows(roster, consecutive_windows, now)
+            try:
+                self._review_windows(roster, consecutive_windows, now)
+            except DATABASE_ERRORS:
+                raise
+            except Exception:
+                # A retry would fail again, and block the review of all older windows.
+                logger.exception("skipping the review of %s", consecutive_windows)
+            for window in consecutive_windows:
+                if window.is_settled(now):
+                    self._database.write(dequeue_window, window)
         self._reviewed_windows = set(due_windows)
         return len(windows)
 
@@ -56,8 +68,6 @@ class Reviewer:
                 associated = select_p_picks(roster.stations, node_indexes, event.solution, picks)
                 associated += [item for item in picks if item.pick in event.alert.evidence]
                 database.write(replace_event_picks, event.event_id, {item.pick_id for item in associated})
-            if window.is_settled(now):
-                database.write(dequeue_window, window)
 
 
 def _split_consecutive(descending_windows: Sequence[Window]) -> Iterator[list[Window]]:
