@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.cell_view import CellView
-from quakemesh.mesh.context import Context
+from quakemesh.mesh.context import Context, ExpiringFlag
 from quakemesh.mesh.role import RoleMachine
 from quakemesh.mesh.routing import Routes
 from quakemesh.protocol.messages import Poll, Proposal, Summary
@@ -59,13 +59,14 @@ class Associator(RoleMachine):
         self._tracks: list[_Track] = []
         self._known_events: dict[str, Solution] = {}
         self._needs_poll = False
-        self._needs_summaries = True
+        self._needs_summaries = False
+        self._is_new = ExpiringFlag(context.clock, PICK_AGE_S_MAX)
+        self._is_new.set()
         self._evaluation_timer = self._create_timer(self._evaluate)
         self._poll_timer = self._create_timer(self._poll_cells)
         self._poll_time = -math.inf
         self._heartbeat_timer = self._create_timer(self._send_heartbeat)
         self._heartbeat_timer.start()
-        self._poll_timer.start()
         self.handle_events_changed()
 
     def handle_summary(self, sender: int, summary: Summary) -> None:
@@ -121,7 +122,11 @@ class Associator(RoleMachine):
         for detection in evaluation.detections:
             self._propose_track(self._update_track(detection, unmatched_tracks))
         self._needs_poll = evaluation.needs_poll
-        if evaluation.needs_poll:
+        if self._is_new and self._context.is_urgent and self._poll_time == -math.inf:
+            # Earlier picks of this quake may have gone to the previous holders only.
+            self._needs_summaries = True
+            self._poll_timer.start()
+        elif evaluation.needs_poll:
             # Most quakes are confirmed within the delay, and then need no poll at the peak of the storm.
             slowdown = self._context.congestion.slowdown
             due_in_s = self._poll_time + _POLL_INTERVAL_S * slowdown - clock.monotonic
@@ -134,8 +139,7 @@ class Associator(RoleMachine):
         if not (self._needs_poll or self._needs_summaries):
             return
         self._poll_time = self._context.clock.monotonic
-        if self._context.is_urgent:
-            self._routes.get_committee_route().send_heartbeat(is_urgent=True)
+        self._routes.get_committee_route().send_heartbeat(is_urgent=True)
         self._needs_summaries = False
         for view in self._cells.values():
             view.route.publish(Poll, Poll())

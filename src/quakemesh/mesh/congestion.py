@@ -16,6 +16,7 @@ ATTEMPT_COUNT = 4
 _TIMEOUT_S_MAX = 10.0
 _ROUND_TRIP_COUNT = 7
 _LAG_RATIO = 3.0
+_CONGESTED_SLOWDOWN = 2.5
 _GROWTH_RATIO = 2.0
 
 
@@ -40,6 +41,11 @@ class CongestionEstimator:
     @property
     def slowdown(self) -> float:
         return self.timeout_s / TIMEOUT_S_MIN
+
+    @property
+    def is_congested(self) -> bool:
+        """If so, searches grow only with actual timeouts: speculation would add load."""
+        return self.slowdown >= _CONGESTED_SLOWDOWN
 
     def add_round_trip(self, peer: int, round_trip_s: float) -> None:
         """Each recent peer has one sample, so that one slow or resumed peer does not move the median."""

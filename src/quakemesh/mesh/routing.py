@@ -161,7 +161,7 @@ class Route:
 
     def _get_responders(self) -> list[int]:
         """Return the best candidates that answered the running search, once they have had time to."""
-        if self._search is None or not self._search.has_results:
+        if self._search is None or not self._search.has_results or self._context.congestion.is_congested:
             return []
         responders = filter(self._has_answered_search, self.ranking)
         return list(islice(responders, self._holder_count))
@@ -177,6 +177,8 @@ class Route:
 
     def _widen_search(self, width: int) -> None:
         context = self._context
+        if context.congestion.is_congested and width > _SEARCH_GROWTH * (len(self._peers.suspects) // 2):
+            return
         self._search = self._search or _Search(self._get_cutoff_time(_RESULT_AGE_S_MAX))
         self._search.width = width
         candidates = self._get_candidates(width)
