@@ -113,7 +113,7 @@ def measure_noise_picks(seed):
 
 def measure_glitch_picks(seed, trial_count=2000):
     rng = np.random.default_rng(seed)
-    for name, length in {"spike": 1, "pulse of 10 samples": 10, "step": 1000}.items():
+    for name, length in {"spike": 1, "double spike": 2, "pulse of 10 samples": 10, "step": 1000}.items():
         pick_count = 0
         for _ in range(trial_count):
             samples = rng.normal(0.0, 0.003, (3, 800))

@@ -121,6 +121,10 @@ def add_spikes(samples, size):
     samples[1, 500:1500:97] += size
 
 
+def add_double_spike(samples, size):
+    samples[2, 800:802] += size
+
+
 def add_step(samples, size):
     samples[:, 800:] += size
 
@@ -131,7 +135,7 @@ def add_pulse(samples, size):
 
 @pytest.mark.parametrize("sample_rate_hz", (31.25, 100.0, 200.0))
 @pytest.mark.parametrize("size", (0.08, 1.0, 19.6))
-@pytest.mark.parametrize("add_glitch", (add_spikes, add_step, add_pulse))
+@pytest.mark.parametrize("add_glitch", (add_spikes, add_double_spike, add_step, add_pulse))
 def test_glitch_is_not_picked_and_does_not_hide_a_weak_quake(add_glitch, size, sample_rate_hz):
     quake_time = 1500 / sample_rate_hz + 1
     signal = Signal(quake_time + 5, sample_rate_hz).add_wave(quake_time, 0.04)

@@ -27,13 +27,10 @@ def measure_deglitched_energy(raw_samples: Sequence[Vector], recent_count: int) 
     """
     if len(raw_samples) < 2 * _SEGMENT_LENGTH_MIN:
         return 0.0
-    step_indexes = sorted({*_find_small_step(raw_samples), *_find_isolated_jumps(raw_samples)})
-    energies = []
-    for start, stop in pairwise([0, *step_indexes, len(raw_samples)]):
-        segment = raw_samples[start:stop]
-        level = _compute_level(segment)
-        energies += [math.dist(sample, level) ** 2 for sample in segment]
-    return fmean(sorted(energies[-recent_count:])[:-_SPIKE_COUNT_MAX])
+    jump_indexes = frozenset(_find_isolated_jumps(raw_samples))
+    # A spike can attract the least-squares step, and is then explained better without it.
+    candidates = {jump_indexes, jump_indexes.union(_find_small_step(raw_samples))}
+    return min(_measure_residual_energy(raw_samples, sorted(indexes), recent_count) for indexes in candidates)
 
 
 def find_onset_index(samples: Sequence[Vector], background_energy: float, index_max: int) -> int:
@@ -71,6 +68,17 @@ def measure_frequency_hz(samples: Sequence[Vector], sample_rate_hz: float) -> fl
 def is_mostly_vertical(samples: Sequence[Vector]) -> bool:
     """Return whether the vertical axis has more than an equal share of the energy, as in a P wave."""
     return 3 * sum(vertical**2 for _, _, vertical in samples) > sum(map(compute_energy, samples))
+
+
+def _measure_residual_energy(
+    raw_samples: Sequence[Vector], step_indexes: list[int], recent_count: int
+) -> float:
+    energies = []
+    for start, stop in pairwise([0, *step_indexes, len(raw_samples)]):
+        segment = raw_samples[start:stop]
+        level = _compute_level(segment)
+        energies += [math.dist(sample, level) ** 2 for sample in segment]
+    return fmean(sorted(energies[-recent_count:])[:-_SPIKE_COUNT_MAX])
 
 
 def _find_isolated_jumps(samples: Sequence[Vector]) -> list[int]:

@@ -46,7 +46,7 @@ async def stream_with_reconnect(
                     delay_s = RETRY_DELAY_S_MIN
                     if abs(age_s := time.time() - block.start_time) > PICK_AGE_S_MAX:
                         clock_log.log_warning(
-                            f"samples are {age_s:.0f} s old and cannot raise an alert: check the sensor's clock"
+                            f"samples are {age_s:.0f} s old and cannot raise an alert: check NTP"
                         )
                     yield block
         except error_types as error:
