@@ -84,7 +84,9 @@ class Leader:
         if self.epoch.emergency or not has_voter_majority:
             # No quorum is sure to hold every record, so read every member that answers.
             suspects = self._context.peers.suspects
-            if not all(member in promises or member in suspects for member in self.epoch.members):
+            is_complete = all(member in promises or member in suspects for member in self.epoch.members)
+            elapsed_s = self._context.clock.monotonic - self._start_time
+            if not is_complete and elapsed_s < self._context.congestion.timeout_s:
                 return
             self._has_lost_state = True
         self.is_prepared = True

@@ -207,7 +207,8 @@ class CommitteeMember(RoleMachine):
             self._leader.finish_preparation()
             if not (is_emergency and self._is_rechecking_majority):
                 self._leader.propose_alerts(self._planner)
-        if is_quake_waiting or (self._leader is not None and self._planner.has_pending_updates()):
+        leader = self._leader
+        if is_quake_waiting or (leader and (not leader.is_prepared or self._planner.has_pending_updates())):
             self._step_timer.start(_BUSY_INTERVAL_S)
 
     def _select_epoch(self) -> Epoch | None:
@@ -244,9 +245,12 @@ class CommitteeMember(RoleMachine):
     def _has_other_leader(self, epoch: Epoch) -> bool:
         context, acceptor = self._context, self._acceptor
         leader, promised = acceptor.promised_ballot.leader, acceptor.promised_epoch
+        if epoch.emergency and promised is not None and not promised.emergency:
+            # Links need not be transitive: a regular leader that has just prepared may reach a majority.
+            return context.clock.monotonic - acceptor.promised_time < context.congestion.timeout_s / 2
         return (
             promised is not None
-            and (promised.emergency if epoch.emergency else promised == epoch)
+            and (epoch.emergency or promised == epoch)
             and leader != context.node_index
             and leader not in context.peers.suspects
             and context.clock.monotonic - acceptor.leader_heard_time
