@@ -76,6 +76,8 @@ async def measure_page(page, network, screenshot_file):
     print(f"page load: {time.perf_counter() - start_time:.2f} s")
     if screenshot_file:
         await page.screenshot(path=screenshot_file)
+    session = await page.context.new_cdp_session(page)
+    await session.send("Performance.enable", {"timeDomain": "threadTicks"})
     await page.evaluate(RECORD_FRAMES_SCRIPT)
     wheel_deltas = itertools.cycle((-120, -120, 120, 120))
     while time.perf_counter() < start_time + INTERACTION_DURATION_S:
@@ -93,6 +95,10 @@ async def measure_page(page, network, screenshot_file):
         f"{len(intervals_ms)} frames while panning and zooming during the quake: "
         f"p50 {p50:.0f} ms, p95 {p95:.0f} ms, p99 {p99:.0f} ms, max {maximum:.0f} ms"
     )
+    metrics = {
+        item["name"]: item["value"] for item in (await session.send("Performance.getMetrics"))["metrics"]
+    }
+    print(f"main thread CPU: {1000 * metrics['TaskDuration'] / len(intervals_ms):.1f} ms per frame")
 
 
 async def measure_console(directory, node_count, seed, screenshot_file):

@@ -1,6 +1,7 @@
 """Keeps a member's roster file current. See `quakemesh.protocol.roster_transfer` for the protocol."""
 
 import asyncio
+import gc
 import logging
 import random
 from collections.abc import Callable
@@ -74,6 +75,8 @@ async def run_roster_sync(
             if successor is not None:
                 roster = successor
                 on_new_roster(roster)
+                # Reference cycles keep the old roster mapped, and an idle node rarely collects them.
+                gc.collect()
                 logger.info("updated to roster version %d", roster.version)
         await asyncio.sleep(poll_interval_s * random.uniform(0.8, 1))
 

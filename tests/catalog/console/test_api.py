@@ -110,7 +110,7 @@ async def test_arrivals_include_the_evidence_and_exclude_picks_outside_the_windo
     network = sqlite_network
     station = network.members[0].station
     solution = replace(SOLUTION, latitude=station.latitude, longitude=station.longitude)
-    picks = (network.build_pick(8, ORIGIN_TIME + 50), network.build_pick(8, ORIGIN_TIME + 500))
+    picks = tuple(network.build_pick(8, ORIGIN_TIME + delay_s) for delay_s in (3.5, 50, 500))
     await network.upload_records(
         8, picks=picks, certificates=(network.build_certificate("first", solution=solution),)
     )
@@ -122,6 +122,7 @@ async def test_arrivals_include_the_evidence_and_exclude_picks_outside_the_windo
         (1, 1.76, 1.5, "evidence"),
         (4, 2.22, 1.5, "evidence"),
         (5, 2.83, 1.5, "evidence"),
+        (8, 4.45, 3.5, "s_wave"),
         (8, 4.45, 50.0, "other"),
     ]
 

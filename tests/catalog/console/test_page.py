@@ -40,7 +40,7 @@ async def test_operator_follows_a_quake_from_the_live_map_to_its_page(page, sqli
     await expect(page.locator(".wavefront-P, .wavefront-S")).to_have_count(2)
 
     await page.locator(".event-row").click()
-    await expect(page.locator("#chart-note")).to_contain_text("picks belong to this event")
+    await expect(page.locator("#chart-note")).to_contain_text("picks are from this event")
     assert await has_pixels(page, "#chart")
     await upload_current_event(network, "second", status="merged", merged_into="first")
     await expect(page.locator("#event-summary")).to_contain_text("Merged IDssecond")
@@ -101,6 +101,18 @@ async def test_sign_in_refuses_a_wrong_token_and_ends_when_the_token_is_revoked(
         database.write(revoke_operator, "night shift")
         await expect(page.locator("#sign-in-error")).to_contain_text("wrong or was revoked")
         assert not await has_pixels(page, ".leaflet-nodes-pane canvas")
+
+
+async def test_token_is_not_sent_over_an_unencrypted_connection(page, sqlite_network):
+    requests = []
+    page.on("request", lambda request: requests.append(request))
+    # Browsers count loopback as secure, and the tests use no other address.
+    await page.add_init_script("Object.defineProperty(window, 'isSecureContext', { value: false })")
+    await page.goto(f"{sqlite_network.url}/#token={OPERATOR_TOKEN}")
+    await expect(page.locator("#public-note")).to_be_visible()
+    await page.get_by_role("button", name="Sign in").click()
+    await expect(page.locator("#sign-in-error")).to_contain_text("not encrypted")
+    assert not any("authorization" in request.headers for request in requests)
 
 
 async def test_page_reports_a_catalog_outage_and_recovers(page, tmp_path):

@@ -1,5 +1,6 @@
 """The data behind an event's page: the picks around its origin time, and the warning each area had."""
 
+import math
 from collections.abc import Sequence
 from typing import Literal
 
@@ -14,13 +15,14 @@ from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.coverage import Area
 from quakemesh.seismology.geometry import compute_distance_km
-from quakemesh.seismology.ground_motion import predict_shaking
+from quakemesh.seismology.ground_motion import S_VELOCITY_KM_S, predict_shaking
 from quakemesh.seismology.types import Solution
 
 _WINDOW_START_S, _WINDOW_END_S = -1.0, 60.0
+_S_RESIDUAL_S_MIN, _S_RESIDUAL_S_MAX = -0.5, 1.5
 _PICK_COUNT_MAX = 100_000
 
-_Role = Literal["evidence", "associated", "other"]
+_Role = Literal["evidence", "associated", "s_wave", "other"]
 
 
 class Arrival(msgspec.Struct, frozen=True):
@@ -55,16 +57,14 @@ def select_arrivals(connection: sa.Connection, roster: Roster, event: Event) -> 
     node_indexes = [pick.node_index for pick in picks]
     positions = (roster.stations.latitude[node_indexes], roster.stations.longitude[node_indexes])
     distances_km = compute_distance_km(solution.latitude, solution.longitude, *positions).round(2).tolist()
-    return [
-        Arrival(
-            pick.node_index,
-            distance_km,
-            round(pick.arrival_time - solution.origin_time, 3),
-            pick.peak_amplitude,
-            roles[pick],
-        )
-        for pick, distance_km in zip(picks, distances_km, strict=True)
-    ]
+    arrivals = []
+    for pick, distance_km in zip(picks, distances_km, strict=True):
+        role, travel_time_s = roles[pick], round(pick.arrival_time - solution.origin_time, 3)
+        s_residual_s = travel_time_s - math.hypot(distance_km, solution.depth_km) / S_VELOCITY_KM_S
+        if role == "other" and _S_RESIDUAL_S_MIN <= s_residual_s <= _S_RESIDUAL_S_MAX:
+            role = "s_wave"
+        arrivals.append(Arrival(pick.node_index, distance_km, travel_time_s, pick.peak_amplitude, role))
+    return arrivals
 
 
 def compute_warnings(

@@ -23,10 +23,12 @@ class Snapshot(msgspec.Struct, frozen=True):
     survey: HealthSurvey
     public_grid: Grid
     detailed_grid: Grid
+    cpu_time_s: float
+    """The cost of building it. Elapsed time would overstate that, and freeze the page, during a quake."""
 
 
 class SnapshotCache:
-    """Rebuilds the snapshot on demand, rarely enough that no number of visitors slows the ingest."""
+    """Rebuilds the snapshot on demand, within a fixed share of one core however many visitors ask."""
 
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
@@ -36,23 +38,23 @@ class SnapshotCache:
 
     async def get_snapshot(self) -> Snapshot:
         async with self._lock:
-            start_time = time.monotonic()
             if (
                 self._snapshot is None
                 or self._snapshot.survey.roster is not self._catalog.roster
-                or start_time >= self._expiry_time
+                or time.monotonic() >= self._expiry_time
             ):
                 self._snapshot = await self._catalog.read(self._build_snapshot)
-                duration_s = time.monotonic() - start_time
-                self._expiry_time = start_time + max(_LIFETIME_S_MIN, duration_s / _CPU_SHARE_MAX)
+                lifetime_s = max(_LIFETIME_S_MIN, self._snapshot.cpu_time_s / _CPU_SHARE_MAX)
+                self._expiry_time = time.monotonic() + lifetime_s
             return self._snapshot
 
     def _build_snapshot(self, connection: sa.Connection) -> Snapshot:
-        roster = self._catalog.roster
+        roster, start_cpu_time = self._catalog.roster, time.thread_time()
         survey = survey_health(connection, roster, time.time(), self._catalog.config.offline_timeout_s)
         nodes = (roster.stations, roster.sensor_indexes, survey.working_indexes)
         return Snapshot(
             survey,
             Grid(PUBLIC_AREA_DEGREES, compute_coverage(*nodes, PUBLIC_AREA_DEGREES)),
             Grid(DETAILED_AREA_DEGREES, compute_coverage(*nodes, DETAILED_AREA_DEGREES)),
+            time.thread_time() - start_cpu_time,
         )

@@ -14,8 +14,9 @@ export class HttpError extends Error {
   }
 }
 
+/** No token is sent to another machine over plain HTTP, which would expose it and the positions. */
 export function getToken() {
-  return sessionStorage.getItem(TOKEN_KEY);
+  return isSecureContext ? sessionStorage.getItem(TOKEN_KEY) : null;
 }
 
 /** The token lasts as long as the tab. An empty `token` signs out. */

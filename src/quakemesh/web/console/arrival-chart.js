@@ -5,8 +5,9 @@ import { PHASE_STYLES } from "./wavefronts.js";
 
 // In painting order.
 export const ROLE_STYLES = {
-  other: { label: "Other pick", color: "#66788a" },
-  associated: { label: "Event pick", color: "#ffe066" },
+  other: { label: "Other", color: "#66788a" },
+  s_wave: { label: "S pick", color: "#ffb08a" },
+  associated: { label: "P pick", color: "#ffe066" },
   evidence: { label: "Signed quorum", color: "#ff5fd2", radius: 4 },
 };
 

@@ -34,7 +34,7 @@ const INTENSITY_MODE = {
 };
 const OBSERVED_MODE = {
   label: "Observed shaking",
-  note: "Each node's acceleration when it emitted its pick. The shaking that followed was stronger.",
+  note: "The acceleration in each node's strongest pick, measured at its onset. The true peak was higher.",
   classes: [
     { limit: 0.01, label: "Under 0.01 m/s²", color: "#5f5aa2" },
     { limit: 0.03, label: "0.01 to 0.03 m/s²", color: "#a14fa8" },

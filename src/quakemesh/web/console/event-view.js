@@ -126,7 +126,7 @@ function renderArrivals(event, arrivals, velocitiesKmS) {
   const pickCount = arrivals.filter((arrival) => arrival.role !== "other").length;
   renderChildren(
     "chart-note",
-    `${formatCount(pickCount)} picks belong to this event. A quake's picks follow the P curve across the network; ` +
+    `${formatCount(pickCount)} picks are from this event's P and S waves. A quake's picks follow the P curve across the network; ` +
       "local noise stays at one distance.",
   );
 }

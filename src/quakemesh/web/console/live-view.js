@@ -12,10 +12,11 @@ const COVERAGE_STYLES = {
   reduced: { label: "Strong shaking only", color: "#f59f00", opacity: 0.3 },
   none: { label: "No quorum", color: "#e03131", opacity: 0.3 },
 };
-const PICK_STYLE = { label: "Pick", color: "#ffe066", scale: 1.35 };
+const PICK_STYLE = { label: "Pick", color: "#ffe066" };
 const PICK_INTERVAL_MS = 500;
-const PICK_FADE_STEP_S = 5;
-const PICK_OPACITIES = [1, 0.7, 0.4, 0.2];
+// A pick shrinks with age. A fading one would blend with its node into the color of a problem.
+const PICK_SCALES = [1.5, 1.2, 0.9, 0.6];
+const PICK_AGE_STEP_S = 5;
 
 /** `view` is `{ map, layers, network, signal }`. Its layers are removed, and `signal` aborts, when it closes. */
 export function showLiveView(view) {
@@ -45,22 +46,26 @@ function showPicks({ layers, network, signal }) {
   const layer = new PointLayer("picks").addTo(layers);
   const arrivalTimes = new Map();
   let after = 0;
+  let drawnState = "";
 
   async function refreshPicks() {
     const page = await fetchJson(`console/picks?after=${after}`, { signal });
     for (const [nodeIndex, arrivalTime] of page.picks) arrivalTimes.set(nodeIndex, arrivalTime);
     const now = network.getTime();
-    const indexesByAge = PICK_OPACITIES.map(() => []);
+    const indexesByAge = PICK_SCALES.map(() => []);
     for (const [nodeIndex, arrivalTime] of arrivalTimes) {
-      const step = Math.floor(Math.max(0, now - arrivalTime) / PICK_FADE_STEP_S);
+      const step = Math.floor(Math.max(0, now - arrivalTime) / PICK_AGE_STEP_S);
       if (step < indexesByAge.length) indexesByAge[step].push(nodeIndex);
       else arrivalTimes.delete(nodeIndex);
     }
     after = page.after;
+    const state = [after, network.nodes.length, ...indexesByAge.map((indexes) => indexes.length)].join();
+    if (state === drawnState) return;
+    drawnState = state;
     const groups = indexesByAge.map((indexes, step) => ({
       ...PICK_STYLE,
       nodes: network.getNodes(indexes),
-      opacity: PICK_OPACITIES[step],
+      scale: PICK_SCALES[step],
     }));
     layer.setGroups(groups, network.nodeSpacing);
   }

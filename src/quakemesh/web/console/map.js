@@ -1,10 +1,11 @@
 // The Leaflet map. It has no base tiles: it must work offline and must not tell a tile server where nodes are.
 
-import { createElement } from "./dom.js";
+import { createElement, getElement } from "./dom.js";
 import { formatPosition } from "./format.js";
 
 const PANE_Z_INDEXES = { areas: 310, nodes: 320, picks: 330 };
-const FIT_PADDING_PX = [24, 24];
+const FIT_PADDING_PX = 24;
+const LEGEND_WIDTH_PX = 160;
 
 export function createMap() {
   const map = L.map("map", {
@@ -24,7 +25,12 @@ export function createMap() {
 
 export function fitGrid(map, grid) {
   const corners = grid.areas.flatMap((area) => getAreaCorners(grid, area));
-  map.invalidateSize().fitBounds(corners, { animate: false, padding: FIT_PADDING_PX });
+  const isLegendOverMap = getComputedStyle(getElement("legend")).position === "absolute";
+  map.invalidateSize().fitBounds(corners, {
+    animate: false,
+    paddingTopLeft: [FIT_PADDING_PX + (isLegendOverMap ? LEGEND_WIDTH_PX : 0), FIT_PADDING_PX],
+    paddingBottomRight: [FIT_PADDING_PX, FIT_PADDING_PX],
+  });
 }
 
 export function createEpicenterMarker(event) {

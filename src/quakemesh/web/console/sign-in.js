@@ -28,6 +28,11 @@ export async function authenticateVisitor() {
     getElement("sign-in-error").textContent = "That token is wrong or was revoked.";
     dialog.showModal();
   }
+  if (!isSecureContext) {
+    getElement("token").disabled = true;
+    getElement("sign-in-error").textContent =
+      "This connection is not encrypted. To sign in, use HTTPS or an SSH tunnel to localhost.";
+  }
   Object.assign(getElement("sign-in"), { hidden: isOperator, onclick: () => dialog.showModal() });
   Object.assign(getElement("sign-out"), { hidden: !isOperator, onclick: () => reloadWithToken("") });
   getElement("sign-in-cancel").onclick = () => dialog.close();

@@ -13,6 +13,7 @@ const FRAME_INTERVAL_MS = 40;
 export class WavefrontLayer extends L.LayerGroup {
   #network;
   #fronts = [];
+  #drawnContent = "";
   #timer;
 
   constructor(network) {
@@ -23,6 +24,9 @@ export class WavefrontLayer extends L.LayerGroup {
   }
 
   setEvents(events) {
+    const content = JSON.stringify(events);
+    if (content === this.#drawnContent) return;
+    this.#drawnContent = content;
     this.clearLayers();
     this.#fronts = events.flatMap((event) => {
       this.addLayer(createEpicenterMarker(event));
@@ -45,7 +49,15 @@ export class WavefrontLayer extends L.LayerGroup {
     for (const { event, phase, circle } of this.#fronts) {
       const elapsedS = Math.max(0, this.#network.getTime() - parseTime(event.origin_time));
       const pathKm = elapsedS * this.#network.velocitiesKmS[phase];
-      circle.setRadius(1000 * Math.sqrt(Math.max(0, pathKm ** 2 - event.depth_km ** 2)));
+      const radiusM = 1000 * Math.sqrt(Math.max(0, pathKm ** 2 - event.depth_km ** 2));
+      // A front that has left the view would still make the browser repaint all of it.
+      if (Math.min(radiusM, circle.getRadius()) < this.#computeViewRadiusM(circle.getLatLng()))
+        circle.setRadius(radiusM);
     }
+  }
+
+  #computeViewRadiusM(center) {
+    const bounds = this._map.getBounds().pad(0.05);
+    return center.distanceTo(bounds.getCenter()) + bounds.getCenter().distanceTo(bounds.getNorthEast());
   }
 }

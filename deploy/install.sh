@@ -1,0 +1,46 @@
+#!/bin/sh
+# Installs or upgrades quakemesh in /opt/quakemesh, with the users, directories and systemd units of one
+# role. It starts nothing. PACKAGE is anything that pip accepts, and defaults to this checkout.
+set -eu
+umask 022
+
+deploy_directory=$(cd "$(dirname "$0")" && pwd)
+role=${1:-}
+package=${2:-$deploy_directory/..}
+
+case $role in
+node | gateway) units=$role ;;
+server) units="registrar catalog" ;;
+*)
+    echo "usage: sudo $0 node|gateway|server [PACKAGE]" >&2
+    exit 2
+    ;;
+esac
+
+# create_account USER DIRECTORY MODE
+create_account() {
+    getent passwd "$1" >/dev/null ||
+        useradd --system --user-group --home-dir "$2" --shell /usr/sbin/nologin "$1"
+    install -d -o "$1" -g "$1" -m "$3" "$2"
+}
+
+# The system's interpreter, because the services cannot read one in a home directory.
+/usr/bin/python3 -m venv /opt/quakemesh
+/opt/quakemesh/bin/pip install --quiet "$package"
+# pip skips a wheel that has the installed version number, even if it is a later build.
+/opt/quakemesh/bin/pip install --quiet --force-reinstall --no-deps "$package"
+ln -sf /opt/quakemesh/bin/quakemesh /usr/local/bin/quakemesh
+
+if [ "$role" = server ]; then
+    create_account quakemesh-network /var/lib/quakemesh-network 750
+    create_account quakemesh-catalog /var/lib/quakemesh-network/catalog 700
+    usermod --append --groups quakemesh-network quakemesh-catalog
+else
+    create_account "quakemesh-$role" "/var/lib/quakemesh-$role" 700
+fi
+
+install -D -m 644 -t /etc/systemd/system/quakemesh-.service.d "$deploy_directory/quakemesh-.service.d/common.conf"
+for unit in $units; do
+    install -m 644 -t /etc/systemd/system "$deploy_directory/quakemesh-$unit.service"
+done
+echo "Installed the $role role. docs/deploy.md has the next steps."

@@ -1,0 +1,34 @@
+# Roster distribution
+
+## Problem
+
+The roster of 38,000 members has 6.4 MB, a node may use 10 MB a day, and a growing network changes its roster
+many times a day. The roster also holds home positions, and the catalog may have no TLS.
+
+## Options
+
+Bytes per member and update, request and response, from one run of `benchmarks/roster.py` for each
+`_BLOCK_BYTES`:
+
+| | 100 enrollments | 1 move | 10 moves | 100 moves |
+|---|---|---|---|---|
+| Whole file | 6,384 kB | same | same | same |
+| All blocks, compressed | 2,341 kB | same | same | same |
+| Changed blocks of 2 KiB | 48 kB | 42 kB | 49 kB | 123 kB |
+| **Changed blocks of 8 KiB** | 17 kB | 14 kB | 42 kB | 297 kB |
+| Changed blocks of 32 KiB | 12 kB | 24 kB | 129 kB | 1,008 kB |
+
+Small blocks pay for the list of hashes, large ones for unchanged records. A log of changed records would be
+smaller still, but was not built: the catalog would need every past version, and a second path for members or
+restored catalogs that have no version in common. With block hashes the catalog has no state, and a first
+download is the same request with no hashes. An answer takes it 2.4 ms, so one version costs about 90 CPU
+seconds over a 5-minute polling period (extrapolated to 38,000 members).
+
+Two properties of the file would have made most blocks differ. `site_index` was numbered in order of first
+appearance, so one move could renumber every later site; it is now the lowest node index at the site. The header
+grows by a byte at version 128, which shifts every record; it is now a block by itself.
+
+Publications are at least 10 minutes apart, which bounds a day of enrollments at 144 × 17 kB = 2.5 MB.
+
+A signed request alone would let an eavesdropper read the response or replay the request. The response is
+therefore sealed to the member's key, which needs no nonce and no correct clock.
