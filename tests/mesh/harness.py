@@ -4,6 +4,7 @@ from functools import cache, partial
 
 from msgspec.structs import replace
 
+from quakemesh.mesh.clock import Instant
 from quakemesh.protocol.orders import Cancellation, Drill, sign_order
 from quakemesh.simulation.faults import Fault
 from quakemesh.simulation.plan import Plan, RunSettings
@@ -11,6 +12,7 @@ from quakemesh.simulation.roles import list_replica_groups
 from quakemesh.simulation.scenario import LinkSpec, QuakeSpec, Scenario
 from quakemesh.simulation.virtual.cluster import VirtualCluster
 from quakemesh.simulation.virtual.host import START_TIME
+from quakemesh.simulation.virtual.network import build_address
 from quakemesh.simulation.virtual.sensors import compute_picker_outputs
 from tests.protocol.signing import build_solution
 
@@ -25,6 +27,11 @@ _STEP_S = 0.005
 def _compute_picker_outputs(settings):
     plan = Plan(settings)
     return [compute_picker_outputs(plan, node) for node in range(plan.node_count)]
+
+
+def _filter_datagram(host, blocked_sources, payload, source):
+    if source not in blocked_sources:
+        host.receive_datagram(payload, source)
 
 
 class ScriptedCluster(VirtualCluster):
@@ -51,6 +58,9 @@ class ScriptedCluster(VirtualCluster):
     def wall_time(self):
         return START_TIME + self.network.now
 
+    def read_clock(self):
+        return Instant(self.network.now, self.wall_time)
+
     def list_holders(self, role):
         return [member for group in list_replica_groups(self.roster)[role] for member in group]
 
@@ -58,14 +68,41 @@ class ScriptedCluster(VirtualCluster):
         """Apply `spec` to the members in `groups` instead of those that its own fields select."""
         self._schedule_fault(Fault(spec, [list(group) for group in groups]))
 
-    def start_sensors(self, nodes=None, delay_s=0.0):
-        """Each picker output reaches the mesh `delay_s` late, with its original arrival time."""
-        outputs = _compute_picker_outputs(
-            replace(self.plan.settings, scenario=replace(self.plan.scenario, faults=()))
-        )
+    def cut_links(self, first_members, second_members):
+        """Drop the datagrams between the two sets. Unlike in a partition, other members reach both."""
+        for members, peers in ((first_members, second_members), (second_members, first_members)):
+            sources = set(map(build_address, peers))
+            for member in members:
+                self.network.receivers[member] = partial(_filter_datagram, self.hosts[member], sources)
+
+    def select_neighbors(self, count):
+        """Return the first `count` ordinary nodes at different sites that the first quake reaches."""
+        arrival_times = self.plan.world.true_quakes[0].p_arrival_times
+        site_nodes = {}
+        for node in sorted(self.ordinary_nodes, key=arrival_times.__getitem__):
+            site_nodes.setdefault(self.history.stations[node].site_id, node)
+        return list(site_nodes.values())[:count]
+
+    def get_picker_outputs(self, node):
+        settings = replace(self.plan.settings, scenario=replace(self.plan.scenario, faults=()))
+        return _compute_picker_outputs(settings)[node]
+
+    def get_pick_time_s(self, node):
+        return self.get_picker_outputs(node)[0].value.arrival_time
+
+    def start_sensors(self, nodes=None, release_s=0.0):
+        """Picker outputs are held until `release_s`, and keep their arrival times."""
         for node in self.nodes if nodes is None else nodes:
-            delayed = [output._replace(emitted_s=output.emitted_s + delay_s) for output in outputs[node]]
-            self.schedule_picker_outputs(node, delayed)
+            outputs = self.get_picker_outputs(node)
+            held = [output._replace(emitted_s=max(output.emitted_s, release_s)) for output in outputs]
+            self.schedule_picker_outputs(node, held)
+
+    def disable_sensors(self, nodes):
+        """Make `nodes` report that they have no sensor, so that their silence is no evidence."""
+        for node in nodes:
+            self.schedule_call(
+                0, self.hosts[node].apply_input, lambda node, now: node.set_sensing(False, now)
+            )
 
     def run_until(self, time_s):
         self.network.run_until(time_s)

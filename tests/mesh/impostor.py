@@ -9,9 +9,7 @@ from quakemesh.protocol.messages import Ack
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.quorum import select_quorum
 from quakemesh.simulation.virtual.network import build_address
-from tests.protocol.signing import build_alert, sign_certificate, sign_evidence
-
-STOLEN_KEY_COUNT = 10
+from tests.protocol.signing import build_alert, build_solution, derive_link_key, sign_certificate, sign_evidence
 
 
 class Impostor:
@@ -23,10 +21,8 @@ class Impostor:
         self.received_messages = []
         self._cluster = cluster
         self._counters = itertools.count(1)
-        private_key = cluster.plan.derive_key(member).to_curve25519_private_key()
-        self._link_keys = [
-            wire.derive_link_key(private_key, cluster.roster.get_public_key(peer)) for peer in cluster.members
-        ]
+        key = cluster.plan.derive_key(member)
+        self._link_keys = [derive_link_key(key, cluster.plan.derive_key(peer)) for peer in cluster.members]
         cluster.schedule_call(cluster.network.now, cluster.hosts[member].kill)
         cluster.network.receivers[member] = self._receive_datagram
 
@@ -46,13 +42,13 @@ class Impostor:
 
 
 class StolenKeys:
-    """The keys of the ten ordinary members that are nearest to the center of the cluster's plan."""
+    """The keys of the `key_count` ordinary members that are nearest to the center of the cluster's plan."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, key_count=10):
         self._cluster = cluster
         stations = cluster.roster.stations
         distances_km = compute_distance_km(stations.latitude, stations.longitude, *cluster.plan.center)
-        self.members = sorted(cluster.ordinary_nodes, key=distances_km.__getitem__)[:STOLEN_KEY_COUNT]
+        self.members = sorted(cluster.ordinary_nodes, key=distances_km.__getitem__)[:key_count]
         self.honest_members = [member for member in cluster.members if member not in self.members]
         self.impostors = [Impostor(cluster, member) for member in self.members]
         self.emergency_epoch = Epoch(0, tuple(self.members[:5]), emergency=True)
@@ -64,8 +60,10 @@ class StolenKeys:
         observations = {pick.to_observation(): pick for pick in picks}
         quorum = select_quorum(cluster.roster.stations, list(observations))
         evidence = tuple(observations[observation] for observation in quorum)
-        issued_time_ms = round(cluster.wall_time * 1000)
-        return build_alert(event_id, evidence=evidence, issued_time_ms=issued_time_ms, **fields)
+        latitude, longitude = cluster.plan.center
+        solution = build_solution(cluster.wall_time - age_s - 2, latitude=latitude, longitude=longitude)
+        defaults = {"issued_time_ms": round(cluster.wall_time * 1000), "solution": solution}
+        return build_alert(event_id, evidence=evidence, **defaults | fields)
 
     def forge_certificate(self, alert, epoch=None):
         voters = self.emergency_epoch.members[:3]

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.cell_view import CellView
 from quakemesh.mesh.context import Context, ExpiringFlag
+from quakemesh.mesh.event_merging import KnownEvent, match_event
 from quakemesh.mesh.role import RoleMachine
 from quakemesh.mesh.routing import Routes
 from quakemesh.protocol.messages import Poll, Proposal, Summary
@@ -57,7 +58,7 @@ class Associator(RoleMachine):
         }
         self._changed_cells = set(self._cells)
         self._tracks: list[_Track] = []
-        self._known_events: dict[str, Solution] = {}
+        self._known_events: list[KnownEvent] = []
         self._needs_poll = False
         self._needs_summaries = False
         self._is_new = ExpiringFlag(context.clock, PICK_AGE_S_MAX)
@@ -84,12 +85,10 @@ class Associator(RoleMachine):
         entries = [entry for entry in self._context.events if entry.warning_id and not entry.alert.drill]
         entries.sort(key=lambda entry: entry.alert.version)
         alerts = {entry.alert.event_id: entry.alert for entry in entries}
-        known_events = {
-            event_id: alert.solution for event_id, alert in alerts.items() if alert.status == "active"
-        }
+        known_events = [KnownEvent(alert) for alert in alerts.values() if alert.status != "merged"]
         if known_events != self._known_events:
             self._known_events = known_events
-            self._detector.set_known_events(list(known_events.values()))
+            self._detector.set_known_events([event.alert.solution for event in known_events])
             self._schedule_evaluation()
 
     def _send_heartbeat(self) -> None:
@@ -154,7 +153,8 @@ class Associator(RoleMachine):
         else:
             unmatched_tracks.remove(track)
             track.detection, track.detected_time = detection, now
-        track.event_id = track.event_id or find_same_quake(solution, self._known_events.items())
+        if track.event_id is None and (event := match_event(solution, self._known_events)):
+            track.event_id = event.alert.event_id
         return track
 
     def _propose_track(self, track: _Track) -> None:
@@ -203,7 +203,9 @@ class Associator(RoleMachine):
     def _get_signed_picks(self, observation: Observation) -> list[Pick]:
         cell = self._context.roster.topology.get_cell(observation.node_index)
         key = (observation.node_index, round(observation.arrival_time * 1000) / 1000)
-        return [] if cell is None else self._cells[cell].get_signed_picks(key)
+        if cell is None or self._context.is_new_member(observation.node_index):
+            return []
+        return self._cells[cell].get_signed_picks(key)
 
     def _is_signature_valid(self, pick: Pick) -> bool:
         try:

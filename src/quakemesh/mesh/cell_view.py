@@ -71,6 +71,9 @@ class CellView:
         replica.received_time = clock.monotonic
         if self._changed_keys:
             self._context.is_urgent.set()
+        if len(self._changed_keys) > _REPORTED_PICK_COUNT_MAX:
+            # Forgetting the holders makes the next collection read every replica in full.
+            self._changed_keys, self._holders = {}, []
         self.route.verify_claim(sender)
 
     def collect_changes(self) -> tuple[list[Observation], BoolArray | None]:

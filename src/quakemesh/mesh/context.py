@@ -20,6 +20,8 @@ from quakemesh.protocol.roster import Roster
 
 HEARTBEAT_INTERVAL_S = 15.0
 
+_ROSTER_SPREAD_S = 600.0
+
 
 class ExpiringFlag:
     """True for `duration_s` after each call of `set`."""
@@ -59,6 +61,7 @@ class Context:
         self.events = EventTable()
         self.effects = Effects()
         self.active_roles: set[Role] = set()
+        self._replaced_rosters: list[tuple[float, int]] = []
         self.is_sensing = True
         self.is_urgent = ExpiringFlag(self.clock, 3.0)
         """A fresh pick is involved, so a search for role holders may cover a whole ranking."""
@@ -74,6 +77,18 @@ class Context:
     @property
     def district(self) -> int | None:
         return self.roster.topology.get_district(self.node_index)
+
+    def replace_roster(self, roster: Roster) -> None:
+        cutoff = self.clock.monotonic - _ROSTER_SPREAD_S
+        self._replaced_rosters = [(time, size) for time, size in self._replaced_rosters if time > cutoff]
+        self._replaced_rosters.append((self.clock.monotonic, len(self.roster)))
+        self.roster = roster
+        self.links.replace_roster(roster)
+
+    def is_new_member(self, node_index: int) -> bool:
+        """Return whether some receivers may lack the key of `node_index`, and so reject its picks."""
+        cutoff = self.clock.monotonic - _ROSTER_SPREAD_S
+        return any(time > cutoff and node_index >= size for time, size in self._replaced_rosters)
 
     def create_timer(self, callback: Callable[[], None]) -> Timer:
         return Timer(self.scheduler, callback)

@@ -1,23 +1,31 @@
 """Links the event IDs that different sides of a partition gave to one quake."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from quakemesh.protocol.alerts import LINKED_EVENT_COUNT_MAX, Alert
-from quakemesh.seismology.events import is_same_quake
+from quakemesh.seismology.events import compute_onset_residual_s, find_same_quake
+from quakemesh.seismology.types import Solution
 
 # A cancelled ID survives, so that a merge cannot undo a cancellation. Otherwise the earliest active one does.
 _SURVIVOR_PRIORITIES = {"cancelled": 0, "active": 1, "merged": 2}
+_ONSET_RESIDUAL_S_MAX = 2.5
+_EXPIRY_MARGIN_S = 15.0
+_UNTRUSTED_MERGE_INTERVAL_S = 5.0
 
 
 class KnownEvent(NamedTuple):
-    """The latest certified version of an event. An untrusted one contributes its ID and nothing else."""
+    """The latest certified version of an event. An untrusted one contributes its ID and nothing else.
+
+    An event is witnessed if this node delivered a warning for it.
+    """
 
     alert: Alert
     is_emergency: bool = False
     is_trusted: bool = True
+    is_witnessed: bool = True
 
     def is_published(self, is_emergency: bool) -> bool:
         """Return whether the receivers of a regular, or an emergency, epoch accept this version."""
@@ -34,22 +42,77 @@ def find_survivor(events: Mapping[str, KnownEvent], event_id: str) -> str:
     return event_id
 
 
-def plan_merges(events: Sequence[KnownEvent], is_emergency: bool) -> list[Alert]:
+def match_event(solution: Solution, events: Iterable[KnownEvent]) -> KnownEvent | None:
+    """Return the event that is the same quake as `solution`.
+
+    The window of `is_same_quake` grows with a solution's uncertainty. A cancelled or unwitnessed event
+    could hide a real quake in that window, so it matches only the same P wave.
+    """
+    candidates = (
+        (event, event.alert.solution)
+        for event in events
+        if not event.alert.drill
+        and ((event.is_witnessed and event.alert.status != "cancelled") or _is_same_p_wave(event, solution))
+    )
+    return find_same_quake(solution, candidates)
+
+
+def is_long_expired(alert: Alert, now: float) -> bool:
+    """Return whether `alert` cannot start a warning even at a receiver whose clock is behind."""
+    return now > alert.expiry_time + _EXPIRY_MARGIN_S
+
+
+def plan_merges(events: Sequence[KnownEvent], is_emergency: bool, now: float) -> list[Alert]:
     """Return the alerts, still without version numbers, that link every group of duplicate IDs."""
+    events = [event for event in events if not event.alert.drill and (event.is_trusted or not is_emergency)]
+    last_issued_time = max((event.alert.issued_time for event in events if event.is_trusted), default=0.0)
+    alerts: list[Alert] = []
+    for group in _group_duplicates(events):
+        # A group without a trusted event may be forged. It is linked only after it can warn nobody,
+        # and only when the committee has nothing else to do.
+        is_idle = not alerts and now - last_issued_time > _UNTRUSTED_MERGE_INTERVAL_S
+        if len(group) > 1 and (
+            any(event.is_trusted for event in group)
+            or (is_idle and all(is_long_expired(event.alert, now - 1.0) for event in group))
+        ):
+            alerts += _merge_group(group, is_emergency)
+    return alerts
+
+
+def _group_duplicates(events: Sequence[KnownEvent]) -> list[list[KnownEvent]]:
     groups: list[list[KnownEvent]] = []
-    for event in events:
-        if not event.alert.drill and (event.is_trusted or not is_emergency):
-            joined = [group for group in groups if any(_is_duplicate(event, other) for other in group)]
-            groups = [group for group in groups if group not in joined]
-            groups.append([event, *(other for group in joined for other in group)])
-    return [alert for group in groups if len(group) > 1 for alert in _merge_group(group, is_emergency)]
+    for event in sorted(events, key=lambda event: (not event.is_witnessed, not event.is_trusted)):
+        linked = [group for group in groups if any(_are_linked(event, other) for other in group)]
+        groups = [group for group in groups if group not in linked]
+        # Joining only the best match keeps one rough or forged solution from bridging two quakes.
+        candidates = (
+            (group, other.alert.solution)
+            for group in groups
+            for other in group
+            if len(group) <= LINKED_EVENT_COUNT_MAX
+            and (
+                "cancelled" not in (event.alert.status, other.alert.status)
+                or _is_same_p_wave(other, event.alert.solution)
+            )
+        )
+        if (event.is_witnessed or not linked) and (
+            match := find_same_quake(event.alert.solution, candidates)
+        ):
+            groups.remove(match)
+            linked.append(match)
+        groups.append([event, *(other for group in linked for other in group)])
+    return groups
 
 
-def _is_duplicate(first: KnownEvent, second: KnownEvent) -> bool:
-    for event, other in ((first, second), (second, first)):
-        if event.is_trusted and other.alert.event_id in event.alert.related_event_ids:
-            return True
-    return is_same_quake(first.alert.solution, second.alert.solution)
+def _is_same_p_wave(event: KnownEvent, solution: Solution) -> bool:
+    return compute_onset_residual_s(event.alert.solution, solution) <= _ONSET_RESIDUAL_S_MAX
+
+
+def _are_linked(first: KnownEvent, second: KnownEvent) -> bool:
+    return any(
+        event.is_trusted and other.alert.event_id in event.alert.related_event_ids
+        for event, other in ((first, second), (second, first))
+    )
 
 
 def _merge_group(group: list[KnownEvent], is_emergency: bool) -> Iterator[Alert]:
@@ -59,7 +122,12 @@ def _merge_group(group: list[KnownEvent], is_emergency: bool) -> Iterator[Alert]
         return
     best = max(
         group,
-        key=lambda event: (event.is_trusted, event.alert.status != "merged", event.alert.solution.site_count),
+        key=lambda event: (
+            event.is_witnessed,
+            event.is_trusted,
+            event.alert.status != "merged",
+            event.alert.solution.site_count,
+        ),
     ).alert
     event_ids = [event.alert.event_id for event in group]
     for event in group:

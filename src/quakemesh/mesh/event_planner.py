@@ -4,12 +4,13 @@ The planner knows nothing of the network. Every committee member keeps one, so t
 leader's alerts and take over; `replay` runs one alone and passes each planned alert straight back.
 """
 
+import math
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from quakemesh.mesh.event_merging import KnownEvent, find_survivor, plan_merges
+from quakemesh.mesh.event_merging import KnownEvent, find_survivor, is_long_expired, match_event, plan_merges
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.event_ids import build_event_id
 from quakemesh.protocol.messages import EventRecord
@@ -24,6 +25,7 @@ _REPORT_COUNT_MAX = 256
 _REFINEMENT_REPORT_COUNT_MAX = 24
 _ORDER_COUNT_MAX = 16
 _DELIVERY_MARGIN_S = 0.3
+_MERGE_CHECK_INTERVAL_S = 1.0
 _UPDATE_INTERVAL_S_MIN = 0.4
 _UPDATE_INTERVAL_S_MAX = 2.0
 _UPDATE_INTERVAL_AGE_SHARE = 0.25
@@ -54,14 +56,14 @@ class EventPlanner:
         self._reports: list[_Report] = []
         self._orders: list[Cancellation | Drill] = []
         self._created_count = 0
-        self._merged_modes: set[bool] = set()
+        self._merge_check_time = -math.inf
 
     def set_events(self, events: Iterable[KnownEvent]) -> None:
         """Replace the certified events. For each ID, trust counts first and then the version."""
         ordered = sorted(events, key=lambda event: (event.is_trusted, event.alert.version))
         self._events = {event.alert.event_id: event for event in ordered}
         self._versions = [(event.alert.event_id, event.alert.version) for event in ordered]
-        self._merged_modes.clear()
+        self._merge_check_time = -math.inf
         for report in self._reports:
             self._assign_event(report)
 
@@ -114,11 +116,9 @@ class EventPlanner:
                 (draft.event_id, draft.status, draft.drill) == (alert.event_id, alert.status, alert.drill)
                 for draft in drafts
             )
-        if known is not None and now > alert.expiry_time:
+        if known is not None and is_long_expired(alert, now):
             return True
-        if any(
-            event.is_trusted and event.alert.evidence == alert.evidence for event in self._events.values()
-        ):
+        if any(event.is_trusted and _continues_alert(alert, event.alert) for event in self._events.values()):
             return True
         return now <= alert.expiry_time and any(
             report.evidence == alert.evidence or is_same_quake(report.detection.solution, alert.solution)
@@ -140,11 +140,10 @@ class EventPlanner:
         """
         self._remove_expired(now)
         drafts = [] if is_emergency else list(self._plan_orders())
-        if is_emergency not in self._merged_modes:
-            merges = plan_merges(list(self._events.values()), is_emergency)
+        if abs(now - self._merge_check_time) >= _MERGE_CHECK_INTERVAL_S:
+            merges = plan_merges(list(self._events.values()), is_emergency, now)
             drafts += merges
-            if not merges:
-                self._merged_modes.add(is_emergency)
+            self._merge_check_time = -math.inf if merges else now
         excluded_ids = {*busy_event_ids, *(draft.event_id for draft in drafts)}
         for event_id, reports in self._group_reports(now, issuer_id, records).items():
             if event_id not in excluded_ids:
@@ -184,20 +183,23 @@ class EventPlanner:
         return event is not None and event.is_published(is_emergency)
 
     def _assign_event(self, report: _Report) -> None:
-        for is_trusted in (True, False):
+        for is_witnessed in (True, False):
             candidates = (
-                (alert.event_id, alert.solution)
-                for alert, _, is_event_trusted in self._events.values()
-                if is_event_trusted == is_trusted
-                and not alert.drill
-                and (is_trusted or alert.status == "active")
+                event
+                for event in self._events.values()
+                if event.is_witnessed == is_witnessed
+                and (event.is_trusted or event.alert.status == "active")
+                and (is_witnessed or event.alert.expiry_time > report.detection.solution.origin_time)
             )
-            report.event_id = report.event_id or find_same_quake(report.detection.solution, candidates)
+            if report.event_id is None and (event := match_event(report.detection.solution, candidates)):
+                report.event_id = event.alert.event_id
 
     def _group_reports(
         self, now: float, issuer_id: int, records: Sequence[EventRecord]
     ) -> dict[str, list[_Report]]:
-        reserved = [(record.event_id, record.solution) for record in records]
+        reserved = [
+            (record.event_id, record.solution) for record in records if record.event_id not in self._events
+        ]
         groups: dict[str, list[_Report]] = {}
         for report in self._reports:
             solution = report.detection.solution
@@ -245,3 +247,11 @@ class EventPlanner:
                     yield Alert(order.event_id, 0, "active", 0, order.solution, (), drill=True)
             elif event is not None and event.alert.status != "cancelled":
                 yield replace(event.alert, status="cancelled", merged_into=None)
+
+
+def _continues_alert(alert: Alert, known: Alert) -> bool:
+    return known.evidence == alert.evidence or (
+        known.event_id in alert.related_event_ids
+        and is_same_quake(known.solution, alert.solution)
+        and abs(known.expiry_time - alert.expiry_time) < PICK_AGE_S_MAX
+    )

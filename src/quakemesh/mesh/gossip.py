@@ -1,15 +1,15 @@
-"""Receives, verifies, delivers and relays certificates, and repairs gaps by comparing inventories.
+"""Receives, verifies and delivers certificates, and repairs gaps by comparing inventories with peers."""
 
-An alert travels down the routes on which picks travel up: from the committee to gateways and districts,
-from a district to other districts and its cells, and from a cell to its members.
-"""
-
+import math
 from collections.abc import Callable, Iterable
+
+from cachetools import LRUCache
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.context import Context
 from quakemesh.mesh.effects import Delivery
 from quakemesh.mesh.event_table import TableEntry, is_superseded
+from quakemesh.mesh.relay import Relay
 from quakemesh.mesh.routing import Routes
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.certificates import UnknownEpochError, verify_certificate
@@ -25,7 +25,8 @@ from quakemesh.protocol.messages import (
 )
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 
-_DISTRICT_TREE_DEGREE = 8
+_REPAIR_INTERVAL_S = 0.4
+_CACHE_SIZE = 64
 _PROBE_AGE_S_MAX = 0.1
 _FAILURE_AGE_S_MAX = 1.5
 
@@ -39,7 +40,9 @@ class Gossip:
         on_epoch_changed: Callable[[], None],
     ) -> None:
         self._context = context
-        self._routes = routes
+        self._relay = Relay(context, routes)
+        self._rejected: LRUCache[tuple[Certificate, int], None] = LRUCache(_CACHE_SIZE)
+        self._repair_times: LRUCache[int, float] = LRUCache(_CACHE_SIZE)
         self._on_events_changed = on_events_changed
         self._on_epoch_changed = on_epoch_changed
         self._delivery_filter = DeliveryFilter()
@@ -90,26 +93,13 @@ class Gossip:
         context, certificate = self._context, announcement.certificate
         if is_superseded(certificate, context.events.versions):
             if (entry := context.events.find_entry(certificate)) is not None:
-                entry.requested_roles.add(announcement.role)
-                self._relay_entry(entry)
+                self._handle_duplicate(entry, announcement)
             return
-        try:
-            verify_certificate(context.chain, certificate, context.roster.stations, context.clock.wall)
-        except UnknownEpochError:
-            self.send_inventory(sender)
+        if not self._verify_certificate(sender, certificate):
             return
-        now = context.clock.wall
-        if max(certificate.alert.issued_time, certificate.alert.expiry_time) > now + 2 * PICK_AGE_S_MAX:
-            raise VerificationError(f"event {certificate.alert.event_id} is dated in the future")
-        epoch = certificate.epoch
-        if (
-            not epoch.emergency
-            and epoch.number < context.chain.current.number - 1
-            and certificate.alert.is_live(now)
-        ):
-            raise VerificationError(f"retired epoch {epoch.number} cannot start a warning")
-        if (entry := context.events.add_certificate(certificate, now)) is None:
+        if (entry := context.events.add_certificate(certificate, context.clock.wall)) is None:
             return
+        entry.is_expired = announcement.is_expired
         entry.requested_roles.add(announcement.role)
         if context.clock.is_fresh(certificate.alert.issued_time):
             # However it arrived, those who depend on this node's roles may not have it yet.
@@ -117,17 +107,55 @@ class Gossip:
         if entry.is_trusted or context.is_majority_missing(_FAILURE_AGE_S_MAX):
             self._deliver_entry(entry)
         else:
-            self._consult_committee(certificate)
+            self._consult_committee(entry)
         self._on_events_changed()
 
-    def _consult_committee(self, certificate: Certificate) -> None:
-        """Start the probe that decides whether an emergency `certificate` is trusted."""
-        context = self._context
+    def _handle_duplicate(self, entry: TableEntry, announcement: Announcement) -> None:
+        entry.requested_roles.add(announcement.role)
+        if entry.is_expired and not announcement.is_expired:
+            # One sender must not be able to suppress a warning by calling it expired.
+            entry.is_expired = False
+            if entry.is_trusted and entry.warning_id is None:
+                entry.relayed_roles.clear()
+                self._deliver_entry(entry)
+                self._on_events_changed()
+        self._relay.relay_entry(entry)
+
+    def _verify_certificate(self, sender: int, certificate: Certificate) -> bool:
+        """Raise VerificationError for an invalid certificate, but only the first time.
+
+        An honest peer with another roster version offers it at every heartbeat, and must not be penalized.
+        """
+        context, alert, epoch = self._context, certificate.alert, certificate.epoch
+        key = (certificate, context.roster.version)
+        if key in self._rejected:
+            context.counters["dropped.invalid"] += 1
+            return False
+        try:
+            verify_certificate(context.chain, certificate, context.roster.stations)
+        except UnknownEpochError:
+            self.send_inventory(sender)
+            return False
+        except VerificationError:
+            self._rejected[key] = None
+            raise
+        now = context.clock.wall
+        is_retired = not epoch.emergency and epoch.number < context.chain.current.number - 1
+        if max(alert.issued_time, alert.expiry_time) > now + 2 * PICK_AGE_S_MAX or (
+            is_retired and alert.is_live(now)
+        ):
+            context.counters["dropped.invalid"] += 1
+            return False
+        return True
+
+    def _consult_committee(self, entry: TableEntry) -> None:
+        """Start the probe that decides whether an emergency certificate is trusted."""
+        context, alert = self._context, entry.alert
         if context.cell is None:
             # A gateway may reach both sides of a partition, so it passes the certificate on.
-            self._announce(context.chain.current.members, Role.MEMBER, certificate)
-        elif certificate.alert.is_live(context.clock.wall) or any(
-            self._delivery_filter.get_warning_id(event_id) for event_id in certificate.alert.related_event_ids
+            self._relay.announce_entry(context.chain.current.members, Role.MEMBER, entry)
+        elif alert.is_live(context.clock.wall) or any(
+            map(self._delivery_filter.get_warning_id, alert.related_event_ids)
         ):
             context.probe_committee(_PROBE_AGE_S_MAX)
 
@@ -135,7 +163,8 @@ class Gossip:
         context, alert = self._context, entry.alert
         entry.is_trusted = True
         entry.is_first_delivery = self._delivery_filter.get_warning_id(alert.event_id) is None
-        if (warning_id := self._delivery_filter.admit(alert, context.clock.wall)) is not None:
+        warning_id = self._delivery_filter.admit(alert, math.inf if entry.is_expired else context.clock.wall)
+        if warning_id is not None:
             context.effects.deliveries.append(Delivery(entry.certificate, warning_id))
             if entry.is_first_delivery and warning_id == alert.event_id and not alert.drill:
                 context.has_warned.set()
@@ -143,57 +172,7 @@ class Gossip:
         if context.node_index in entry.certificate.epoch.members:
             context.effects.certificates_to_upload.append(entry.certificate)
             entry.requested_roles.add(Role.COMMITTEE)
-        self._relay_entry(entry)
-
-    def _relay_entry(self, entry: TableEntry) -> None:
-        cell, district = self._context.cell, self._context.district
-        if not entry.is_trusted or cell is None or district is None:
-            return
-        roles = entry.requested_roles - entry.relayed_roles
-        entry.relayed_roles |= roles
-        if Role.COMMITTEE in roles:
-            self._relay_from_committee(entry.certificate, district)
-        if Role.ASSOCIATOR in roles:
-            self._relay_from_district(entry.certificate, district)
-        if Role.AGGREGATOR in roles:
-            members = self._context.roster.topology.cell_members[cell].tolist()
-            # Each member gets an update from three aggregators, which makes acknowledgements redundant.
-            self._announce(members, Role.MEMBER, entry.certificate, needs_ack=entry.is_first_delivery)
-
-    def _relay_from_committee(self, certificate: Certificate, own_district: int) -> None:
-        roster = self._context.roster
-        self._announce(roster.gateway_indexes, Role.MEMBER, certificate)
-        self._announce(certificate.epoch.members, Role.COMMITTEE, certificate)
-        # The districts of the evidence are shaken first; district 0 is the root of the tree.
-        shaken = [roster.topology.get_district(pick.node_index) for pick in certificate.alert.evidence]
-        districts = [district for district in shaken if district is not None]
-        self._announce_to_districts([*districts, 0, own_district], certificate)
-
-    def _relay_from_district(self, certificate: Certificate, district: int) -> None:
-        topology = self._context.roster.topology
-        # The tree bounds the hop count; the adjacent districts route around a failed branch.
-        first_child = district * _DISTRICT_TREE_DEGREE + 1
-        children = range(len(topology.district_cells))[first_child : first_child + _DISTRICT_TREE_DEGREE]
-        self._announce_to_districts([*children, *topology.get_adjacent_districts(district)], certificate)
-        announcement = Announcement(Role.AGGREGATOR, certificate)
-        for cell in topology.district_cells[district]:
-            self._routes.get_cell_route(cell).publish(certificate.alert.event_id, announcement)
-
-    def _announce_to_districts(self, districts: Iterable[int], certificate: Certificate) -> None:
-        announcement = Announcement(Role.ASSOCIATOR, certificate)
-        for district in dict.fromkeys(districts):
-            self._routes.get_district_route(district).publish(certificate.alert.event_id, announcement)
-
-    def _announce(
-        self, peers: Iterable[int], role: Role, certificate: Certificate, needs_ack: bool = True
-    ) -> None:
-        announcement = Announcement(role, certificate)
-        key = (role, certificate.alert.event_id, certificate.epoch.emergency)
-        for peer in peers:
-            if needs_ack:
-                self._context.peers.send_reliably(peer, key, announcement)
-            else:
-                self._context.peers.send(peer, announcement)
+        self._relay.relay_entry(entry)
 
     def _handle_inventory(self, sender: int, inventory: Inventory) -> None:
         context = self._context
@@ -201,9 +180,12 @@ class Gossip:
             # The sender answers with a new inventory, and can then verify the certificates.
             context.peers.send_reliably(sender, EpochUpdate, EpochUpdate(tuple(changes)))
             return
+        if context.clock.monotonic - self._repair_times.get(sender, -math.inf) < _REPAIR_INTERVAL_S:
+            return
         versions = {(entry.event_id, entry.is_emergency): entry.version for entry in inventory.entries}
         for entry in context.events:
             if not is_superseded(entry.certificate, versions):
-                self._announce([sender], Role.MEMBER, entry.certificate)
+                self._repair_times[sender] = context.clock.monotonic
+                self._relay.announce_entry([sender], Role.MEMBER, entry)
         if inventory.needs_reply:
             self.send_inventory(sender, needs_reply=False)

@@ -147,8 +147,7 @@ class MeshNode:
         """Switch to a later roster version. The lower tiers restart; committee state is kept."""
         self._begin_input(now)
         if roster.version > self.roster.version:
-            self._context.roster = roster
-            self._context.links.replace_roster(roster)
+            self._context.replace_roster(roster)
             self._restore_chain(self.chain.changes)
             self._routes.handle_roster_changed()
             for role in list(self._roles.values()):
@@ -246,7 +245,7 @@ class MeshNode:
         if context.clock.is_disputed():
             # Neighbors can share a wrong time after a power cut, so ask nodes from all over the network.
             for peer in context.rng.choices(range(len(self.roster)), k=_CLOCK_PROBE_COUNT):
-                context.peers.probe(peer)
+                context.peers.send_reliably(peer, messages.Heartbeat, context.build_heartbeat(Role.MEMBER))
         self._request_regular_membership()
         for role in list(self._roles.values()):
             if not role.is_requested:

@@ -4,6 +4,7 @@ A peer is suspected when it acknowledges nothing for one timeout, and only an ac
 suspicion, so a link that works in one direction counts as failed. A peer never contacted is not suspected.
 """
 
+import heapq
 import math
 from collections import deque
 from collections.abc import Callable, Hashable
@@ -12,7 +13,7 @@ from dataclasses import dataclass, field
 from quakemesh.mesh.congestion import ATTEMPT_COUNT, TIMEOUT_S_MIN, CongestionEstimator
 from quakemesh.mesh.links import PEER_COUNT_MAX, Links
 from quakemesh.mesh.timers import Scheduler, Timer
-from quakemesh.protocol.messages import Ack, Message, Ping
+from quakemesh.protocol.messages import Ack, Heartbeat, Message, Ping
 from quakemesh.protocol.roster import Address
 
 _SCAN_INTERVAL_S = 0.02
@@ -20,7 +21,7 @@ _TRANSMISSION_COUNT_MAX = 16
 _LAG_S_MIN = 0.01
 _PAUSE_S_MIN = 1.0
 _OUTAGE_S_MIN = 1.0
-_RECOVERY_PROBE_INTERVAL_S = 3.0
+_RECOVERY_PROBE_COUNT = 4
 _ISOLATION_PEER_COUNT = 48
 _OWN_OUTAGE_TIMEOUT_COUNT = 8
 _PING = Ping()
@@ -66,7 +67,6 @@ class Peers:
         self._timeout_count = 0
         self._last_ack_time = self._outage_start_time = self._outage_end_time = -math.inf
         self._scan_timer = Timer(scheduler, self._scan_pending)
-        self._recovery_timer = Timer(scheduler, self._probe_suspects)
         self.suspects: set[int] = set()
         self.loopback: deque[Message] = deque()
 
@@ -198,7 +198,9 @@ class Peers:
         now = self._clock.monotonic
         round_trip_s = now - transmission.sent_time
         self._links.confirm_address(peer, source)
-        self._clock.add_sample(peer, ack.wall_time_ms / 1000, round_trip_s)
+        if isinstance(transmission.message, Heartbeat):
+            # This node chooses who gets heartbeats, so no group of peers can volunteer to set its clock.
+            self._clock.add_sample(peer, ack.wall_time_ms / 1000, round_trip_s)
         self._congestion.add_round_trip(peer, round_trip_s)
         if self._timeout_count >= _OWN_OUTAGE_TIMEOUT_COUNT:
             self._outage_start_time, self._outage_end_time = self._last_ack_time, now
@@ -219,8 +221,7 @@ class Peers:
                 # Nobody answered meanwhile, so it was this node's own link that failed.
                 self.suspects.clear()
             elif self.get_outage_s(peer) >= _OUTAGE_S_MIN:
-                # The end of one outage is often the end of a partition.
-                self._recovery_timer.start_throttled(_RECOVERY_PROBE_INTERVAL_S * self._congestion.slowdown)
+                self._probe_suspects()
             self.suspects.discard(peer)
             self._on_change()
 
@@ -232,9 +233,10 @@ class Peers:
             if due_time - state.waiting_since >= timeout_s:
                 self._suspect_peer(peer, state)
                 continue
+            is_still_down = peer in self.suspects and due_time - state.waiting_since >= timeout_s / 2
             for transmission in list(state.pending.values()):
                 is_due = due_time - transmission.sent_time >= timeout_s / ATTEMPT_COUNT
-                if is_due and not (is_isolated and transmission.key is Ping):
+                if is_due and not (transmission.key is Ping and (is_isolated or is_still_down)):
                     self._transmit(peer, state, transmission.key, transmission.message)
         if self._waiting_peers:
             self._scan_timer.start(_SCAN_INTERVAL_S * timeout_s / TIMEOUT_S_MIN)
@@ -250,5 +252,9 @@ class Peers:
         self._on_change()
 
     def _probe_suspects(self) -> None:
-        for peer in sorted(self.suspects):
+        """Probe a few suspects. Each recovery repeats this, so a partition heals exponentially fast."""
+        idle_suspects = (peer for peer in self.suspects if peer not in self._waiting_peers)
+        for peer in heapq.nsmallest(
+            _RECOVERY_PROBE_COUNT, idle_suspects, lambda peer: self._peers[peer].timeout_time
+        ):
             self.probe(peer, TIMEOUT_S_MIN)

@@ -170,7 +170,12 @@ class Route:
         return self._search is not None and self._peers.has_answered_since(peer, self._search.cutoff_time)
 
     def _start_watching(self, is_failure_likely: bool) -> None:
-        if is_failure_likely and self._search is None and not self.are_holders_confirmed(_RESULT_AGE_S_MAX):
+        if (
+            is_failure_likely
+            and self._context.is_urgent
+            and self._search is None
+            and not self.are_holders_confirmed(_RESULT_AGE_S_MAX)
+        ):
             self._widen_search(_SEARCH_GROWTH**2 * self._holder_count)
             self._watch_timer.cancel()
         self._watch_timer.start(self._context.congestion.answer_delay_s)

@@ -112,6 +112,7 @@ async def open_endpoint(
     _, roster_port = roster.get_address(node_index) or ("", 0)
     address = (config.host, roster_port if config.port is None else config.port)
     node = MeshNode(roster, node_index, key, secrets.randbits(64), epoch_changes)
+    del roster  # This frame would keep the first version mapped after its replacement.
     try:
         transport, endpoint = await asyncio.get_running_loop().create_datagram_endpoint(
             lambda: MeshEndpoint(node, environment, handle_effects), local_addr=address, family=socket.AF_INET

@@ -55,9 +55,9 @@ def check_node(data_directory: Path) -> list[Check]:
             connection.settimeout(_TIMEOUT_S)
             connection.connect(str(path))
             health = msgspec.json.decode(connection.makefile("rb").read(), type=Health)
-    except OSError as error:
+    except (OSError, msgspec.DecodeError) as error:
         advice = "Start the node. If it is running, read its log and run this command as the node's user."
-        return [Check("node", f"no answer at {path}: {error.strerror or error}", advice)]
+        return [Check("node", f"no answer at {path}: {error}", advice)]
     return [Check("node", f"running with roster version {health.roster_version}"), *check_health(health)]
 
 

@@ -14,12 +14,13 @@ from quakemesh.protocol.keys import sign_value, verify_value
 from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.protocol.versions import is_valid_version
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, satisfies_quorum
-from quakemesh.seismology.types import PICK_AGE_S_MAX, Solution, StationTable
+from quakemesh.seismology.types import Solution, StationTable
 
 NULL_BALLOT = Ballot(0, 0, 0)
 """Lower than any leader's ballot. A vote under it endorses a successor epoch, and decides nothing."""
 
 _ORIGIN_ERROR_S_MAX = 10.0
+_TRAVEL_TIME_S_MAX = 600.0
 
 # Every version of an event repeats the same evidence. Only successful verifications are cached.
 _verify_evidence_pick = lru_cache(maxsize=64)(verify_pick)
@@ -36,28 +37,23 @@ def sign_vote(key: SigningKey, node_index: int, epoch: Epoch, ballot: Ballot, va
 def verify_vote(keys: KeySource, vote: Vote, epoch: Epoch, ballot: Ballot, value: Alert | Epoch) -> None:
     if vote.node_index not in epoch.members:
         raise VerificationError(f"voter {vote.node_index} is not a member of epoch {epoch.number}")
-    verify_value(keys.get_public_key(vote.node_index), "vote", (epoch, ballot, value), vote.signature)
+    public_key = keys.get_public_key(vote.node_index, allow_revoked=True)
+    verify_value(public_key, "vote", (epoch, ballot, value), vote.signature)
 
 
 def verify_majority(
-    keys: KeySource,
-    votes: Sequence[Vote],
-    epoch: Epoch,
-    ballot: Ballot,
-    value: Alert | Epoch,
-    is_past: bool = False,
+    keys: KeySource, votes: Sequence[Vote], epoch: Epoch, ballot: Ballot, value: Alert | Epoch
 ) -> None:
-    voter_count = len({vote.node_index for vote in votes})
+    """One of three voters may be revoked: the signers may not have had that roster version yet."""
+    voters = {vote.node_index for vote in votes}
+    revoked_count = sum(map(keys.is_revoked, voters))
+    voter_count = len(voters) - revoked_count + (revoked_count > 0 and epoch.majority > 2)
     if voter_count < epoch.majority:
-        raise VerificationError(f"{voter_count} distinct voters; epoch {epoch.number} needs {epoch.majority}")
-    # A past decision stays valid if one of its voters is revoked later; otherwise the chain would break.
-    revoked = [
-        vote for vote in votes if vote.node_index in epoch.members and keys.is_revoked(vote.node_index)
-    ]
-    excused = revoked[:1] if is_past and voter_count > 2 else []
+        raise VerificationError(
+            f"{len(voters)} distinct voters, {revoked_count} revoked; the epoch needs {epoch.majority}"
+        )
     for vote in votes:
-        if vote not in excused:
-            verify_vote(keys, vote, epoch, ballot, value)
+        verify_vote(keys, vote, epoch, ballot, value)
 
 
 class EpochChain:
@@ -83,7 +79,9 @@ class EpochChain:
             return False
         if change.ballot == NULL_BALLOT:
             raise VerificationError(f"epoch {change.successor.number} is endorsed but not decided")
-        verify_majority(self.keys, change.votes, self.current, change.ballot, change.successor, is_past=True)
+        if len(change.votes) > self.current.majority:
+            raise VerificationError(f"epoch {change.successor.number} has more votes than a datagram allows")
+        verify_majority(self.keys, change.votes, self.current, change.ballot, change.successor)
         self.changes.append(change)
         return True
 
@@ -99,31 +97,28 @@ def verify_solution(solution: Solution) -> None:
     if not (
         all(math.isfinite(value) for value in msgspec.structs.astuple(solution))
         and 0 <= solution.origin_time < 2**37
-        and abs(solution.latitude) <= 90
-        and abs(solution.longitude) <= 180
+        and (not solution.onset_time or abs(solution.onset_time - solution.origin_time) <= _TRAVEL_TIME_S_MAX)
+        and max(abs(solution.latitude), abs(solution.onset_latitude)) <= 90
+        and max(abs(solution.longitude), abs(solution.onset_longitude)) <= 180
         and -10 <= solution.depth_km <= 800
         and abs(solution.magnitude) <= 12
     ):
         raise VerificationError(f"solution out of range: {solution}")
 
 
-def verify_evidence(
-    keys: KeySource, evidence: Sequence[Pick], stations: StationTable | None, is_past: bool = False
-) -> None:
+def verify_evidence(keys: KeySource, evidence: Sequence[Pick], stations: StationTable | None) -> None:
     """Verify the picks' signatures and count, and with `stations` also the geometry of the quorum."""
     node_count = len({pick.node_index for pick in evidence})
     if node_count < QUORUM_NODE_COUNT:
         raise VerificationError(f"evidence from {node_count} nodes; expected {QUORUM_NODE_COUNT} or more")
     for pick in evidence:
-        if not (is_past and keys.is_revoked(pick.node_index)):
-            _verify_evidence_pick(keys.get_public_key(pick.node_index), pick)
+        # A revocation reaches members minutes apart, and must not cost an alert meanwhile.
+        _verify_evidence_pick(keys.get_public_key(pick.node_index, allow_revoked=True), pick)
     if stations is not None and not satisfies_quorum(stations, [pick.to_observation() for pick in evidence]):
         raise VerificationError("the sites, distances or arrival times of the evidence do not form a quorum")
 
 
-def verify_alert(
-    keys: KeySource, alert: Alert, epoch: Epoch, stations: StationTable | None, now: float = 0.0
-) -> None:
+def verify_alert(keys: KeySource, alert: Alert, epoch: Epoch, stations: StationTable | None) -> None:
     """Raise VerificationError unless `alert` is self-consistent and `epoch` may issue it."""
     if epoch.emergency and (alert.status == "cancelled" or alert.drill):
         raise VerificationError("an emergency epoch cannot cancel an event or start a drill")
@@ -133,30 +128,22 @@ def verify_alert(
         raise VerificationError(f"status {alert.status!r} contradicts merged_into={alert.merged_into!r}")
     verify_solution(alert.solution)
     if alert.evidence or not alert.drill:
-        verify_evidence(keys, alert.evidence, stations, max(now, alert.issued_time) > alert.expiry_time)
+        verify_evidence(keys, alert.evidence, stations)
         if alert.solution.origin_time > alert.evidence[0].arrival_time + _ORIGIN_ERROR_S_MAX:
             raise VerificationError("origin_time is later than the arrival times of the evidence")
 
 
 def verify_certificate(
-    chain: EpochChain, certificate: Certificate, stations: StationTable | None = None, now: float = 0.0
+    chain: EpochChain, certificate: Certificate, stations: StationTable | None = None
 ) -> None:
     """Raise VerificationError unless a majority of the certificate's epoch signed an alert with a quorum.
 
     Public clients have no `stations`. Any members can form an emergency epoch, so a node or gateway acts
-    on an emergency certificate only while the regular committee's majority is unreachable. With `now`, an
-    expired certificate remains valid after the revocation of members who signed it or its evidence.
+    on an emergency certificate only while the regular committee's majority is unreachable.
     """
     alert, epoch = certificate.alert, certificate.epoch
     if not epoch.emergency and epoch not in chain:
         error_type = UnknownEpochError if epoch.number > chain.current.number else VerificationError
         raise error_type(f"epoch {epoch.number} with members {epoch.members} is not in the signed chain")
-    verify_majority(
-        chain.keys,
-        certificate.votes,
-        epoch,
-        certificate.ballot,
-        alert,
-        now > alert.issued_time + PICK_AGE_S_MAX,
-    )
-    verify_alert(chain.keys, alert, epoch, stations, now)
+    verify_majority(chain.keys, certificate.votes, epoch, certificate.ballot, alert)
+    verify_alert(chain.keys, alert, epoch, stations)

@@ -26,7 +26,8 @@ class DeliveryFilter:
         unexpired alert starts a warning; any higher version continues one.
         """
         previous = self._entries.get(alert.event_id)
-        if previous is not None and alert.version <= previous.alert.version:
+        # An equal version passes only if it was not delivered.
+        if previous and (alert.version, True) <= (previous.alert.version, previous.warning_id is not None):
             return None
         warning_id = self.get_warning_id(alert.event_id) or self._find_related_warning(alert)
         if warning_id is None and alert.is_live(now):

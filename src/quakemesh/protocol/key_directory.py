@@ -15,19 +15,20 @@ class KeySource(Protocol):
     @property
     def initial_epoch(self) -> Epoch: ...
 
-    def get_public_key(self, node_index: int) -> bytes:
+    def get_public_key(self, node_index: int, allow_revoked: bool = False) -> bytes:
         """Raise VerificationError if `node_index` is unknown or revoked."""
 
     def is_revoked(self, node_index: int) -> bool: ...
 
 
 class KeyDirectory(msgspec.Struct, frozen=True, array_like=True):
-    """Both lists are indexed by node index. A revoked member's key is None."""
+    """Both lists are indexed by node index."""
 
     roster_version: int
     initial_epoch: Epoch
     node_ids: list[str]
-    public_keys: list[bytes | None]
+    public_keys: list[bytes]
+    revoked_indexes: tuple[int, ...] = ()
 
     @classmethod
     def from_bytes(cls, data: bytes, network_key: bytes) -> Self:
@@ -39,14 +40,13 @@ class KeyDirectory(msgspec.Struct, frozen=True, array_like=True):
         verify_value(network_key, "key directory", directory, signature)
         return cls(*msgspec.structs.astuple(directory))
 
-    def get_public_key(self, node_index: int) -> bytes:
-        public_key = self.public_keys[node_index] if 0 <= node_index < len(self.public_keys) else None
-        if public_key is None:
+    def get_public_key(self, node_index: int, allow_revoked: bool = False) -> bytes:
+        if not 0 <= node_index < len(self.public_keys) or (self.is_revoked(node_index) and not allow_revoked):
             raise VerificationError(f"node_index {node_index} is unknown or revoked")
-        return public_key
+        return self.public_keys[node_index]
 
     def is_revoked(self, node_index: int) -> bool:
-        return node_index < len(self.public_keys) and self.public_keys[node_index] is None
+        return node_index in self.revoked_indexes
 
     def get_node_id(self, node_index: int) -> str:
         return self.node_ids[node_index]

@@ -18,6 +18,8 @@ def write_signing_key(path: Path, key: SigningKey) -> None:
     """Create `path`, readable by its owner only. An existing key is never overwritten."""
     with open(path, "x", opener=lambda name, flags: os.open(name, flags, 0o600)) as key_file:
         key_file.write(bytes(key).hex() + "\n")
+        key_file.flush()
+        os.fsync(key_file)
 
 
 def read_signing_key(path: Path) -> SigningKey:

@@ -182,10 +182,14 @@ class Endorsement(_Record, frozen=True, tag=14):
 
 
 class Announcement(_Record, frozen=True, tag=15):
-    """A certificate, which the receiver relays to the tier below `role`."""
+    """A certificate, which the receiver relays to the tier below `role`.
+
+    `is_expired` protects receivers whose clocks all stopped in the same power cut from a late warning.
+    """
 
     role: Role
     certificate: Certificate
+    is_expired: bool = False
 
 
 class InventoryEntry(_Record, frozen=True, order=True):

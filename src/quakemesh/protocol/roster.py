@@ -98,9 +98,9 @@ class Roster:
             self._records, self.network_key, header.cell_size_max, header.district_size_max
         )
 
-    def get_public_key(self, node_index: int) -> bytes:
+    def get_public_key(self, node_index: int, allow_revoked: bool = False) -> bytes:
         """Raise VerificationError if `node_index` is unknown or revoked."""
-        if not 0 <= node_index < len(self._records) or self.is_revoked(node_index):
+        if not 0 <= node_index < len(self._records) or (self.is_revoked(node_index) and not allow_revoked):
             raise VerificationError(f"node_index {node_index} is unknown or revoked")
         return bytes(self._records["public_key"][node_index])
 
@@ -231,5 +231,6 @@ def _build_key_directory(records: NDArray[np.void], version: int, initial_epoch:
         version,
         initial_epoch,
         [node_id.decode() for node_id in records["node_id"].tolist()],
-        [None if kind == _REVOKED else key for key, kind in records[["public_key", "kind"]].tolist()],
+        records["public_key"].tolist(),
+        tuple(np.flatnonzero(records["kind"] == _REVOKED).tolist()),
     )

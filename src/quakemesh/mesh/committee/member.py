@@ -70,6 +70,12 @@ class CommitteeMember(RoleMachine):
             self._routes.get_district_route(district).verify_claim(sender)
 
     def handle_message(self, sender: int, message: CommitteeMessage) -> None:
+        # Counters start at 1, so this limit costs nothing, and no peer can exhaust them.
+        if (
+            isinstance(message, LeaderRequest | Reject)
+            and message.ballot.counter > self._context.clock.wall_ms
+        ):
+            raise VerificationError(f"ballot counter {message.ballot.counter} is implausibly high")
         match message:
             case Proposal():
                 self._handle_proposal(sender, message)
@@ -89,7 +95,8 @@ class CommitteeMember(RoleMachine):
 
     def handle_events_changed(self) -> None:
         self._planner.set_events(
-            KnownEvent(entry.alert, entry.is_emergency, entry.is_trusted) for entry in self._context.events
+            KnownEvent(entry.alert, entry.is_emergency, entry.is_trusted, entry.warning_id is not None)
+            for entry in self._context.events
         )
         if any(entry.is_emergency for entry in self._context.events):
             self._proposals.review_proposals()

@@ -1,0 +1,76 @@
+"""Sends certificates down the routes on which picks travel up.
+
+The committee sends to gateways and districts, a district to other districts and its cells, and a cell to
+its members. Each step is a ranked route, so the path adapts to failures and partitions.
+"""
+
+from collections.abc import Iterable
+
+from quakemesh.mesh.context import Context
+from quakemesh.mesh.event_table import TableEntry
+from quakemesh.mesh.routing import Routes
+from quakemesh.protocol.messages import Announcement, Role
+
+_DISTRICT_TREE_DEGREE = 8
+
+
+class Relay:
+    def __init__(self, context: Context, routes: Routes) -> None:
+        self._context = context
+        self._routes = routes
+
+    def relay_entry(self, entry: TableEntry) -> None:
+        """Relay a trusted `entry` once in each role in which that was requested."""
+        cell, district = self._context.cell, self._context.district
+        if not entry.is_trusted or cell is None or district is None:
+            return
+        roles = entry.requested_roles - entry.relayed_roles
+        entry.relayed_roles |= roles
+        if Role.COMMITTEE in roles:
+            self._relay_from_committee(entry, district)
+        if Role.ASSOCIATOR in roles:
+            self._relay_from_district(entry, district)
+        if Role.AGGREGATOR in roles:
+            members = self._context.roster.topology.cell_members[cell].tolist()
+            # Each member gets an update from three aggregators, which makes acknowledgements redundant.
+            self.announce_entry(members, Role.MEMBER, entry, needs_ack=entry.is_first_delivery)
+
+    def announce_entry(
+        self, peers: Iterable[int], role: Role, entry: TableEntry, needs_ack: bool = True
+    ) -> None:
+        announcement = self._build_announcement(role, entry)
+        for peer in peers:
+            if needs_ack:
+                self._context.peers.send_reliably(
+                    peer, (role, entry.alert.event_id, entry.is_emergency), announcement
+                )
+            else:
+                self._context.peers.send(peer, announcement)
+
+    def _build_announcement(self, role: Role, entry: TableEntry) -> Announcement:
+        is_expired = entry.is_expired or self._context.clock.wall > entry.alert.expiry_time
+        return Announcement(role, entry.certificate, is_expired)
+
+    def _relay_from_committee(self, entry: TableEntry, own_district: int) -> None:
+        roster = self._context.roster
+        self.announce_entry(roster.gateway_indexes, Role.MEMBER, entry)
+        self.announce_entry(entry.certificate.epoch.members, Role.COMMITTEE, entry)
+        # The districts of the evidence are shaken first; district 0 is the root of the tree.
+        shaken = [roster.topology.get_district(pick.node_index) for pick in entry.alert.evidence]
+        districts = [district for district in shaken if district is not None]
+        self._announce_to_districts([*districts, 0, own_district], entry)
+
+    def _relay_from_district(self, entry: TableEntry, district: int) -> None:
+        topology = self._context.roster.topology
+        # The tree bounds the hop count; the adjacent districts route around a failed branch.
+        first_child = district * _DISTRICT_TREE_DEGREE + 1
+        children = range(len(topology.district_cells))[first_child : first_child + _DISTRICT_TREE_DEGREE]
+        self._announce_to_districts([*children, *topology.get_adjacent_districts(district)], entry)
+        announcement = self._build_announcement(Role.AGGREGATOR, entry)
+        for cell in topology.district_cells[district]:
+            self._routes.get_cell_route(cell).publish(entry.alert.event_id, announcement)
+
+    def _announce_to_districts(self, districts: Iterable[int], entry: TableEntry) -> None:
+        announcement = self._build_announcement(Role.ASSOCIATOR, entry)
+        for district in dict.fromkeys(districts):
+            self._routes.get_district_route(district).publish(entry.alert.event_id, announcement)

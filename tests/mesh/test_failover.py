@@ -1,0 +1,98 @@
+"""Role holders are killed or paused at each step of an alert."""
+
+import pytest
+
+from quakemesh.simulation.scenario import KillFault, PartitionFault, PauseFault
+from tests.mesh.harness import FIRST_P_S, ScriptedCluster
+
+FAULT_TYPES = [KillFault, PauseFault]
+
+
+def run_with_fault(fault_type, role, count, step, outage_s=1.0, duration_s=16.0):
+    """The holders fail just before the P wave, or as soon as each has sent a message of the type `step`."""
+    after_sending = () if step == "before P" else (step,)
+    fault = fault_type(
+        at_s=FIRST_P_S - 0.05, duration_s=outage_s, role=role, count=count, after_sending=after_sending
+    )
+    cluster = ScriptedCluster(duration_s, faults=[fault])
+    cluster.start_sensors()
+    cluster.assert_promises()
+    assert cluster.history.outages
+    assert cluster.get_warning_counts(cluster.gateways) == {1}
+    return cluster
+
+
+@pytest.mark.parametrize("fault_type", FAULT_TYPES)
+@pytest.mark.parametrize(
+    ("role", "count", "step"),
+    [
+        *(("aggregator", 3, step) for step in ("before P", "Summary", "Announcement")),
+        *(("associator", 3, step) for step in ("before P", "Proposal", "Announcement")),
+        *(("committee", 2, step) for step in ("before P", "Accept", "Accepted", "Announcement")),
+    ],
+)
+def test_quake_has_one_timely_id_when_holders_fail_for_1_s(fault_type, role, count, step):
+    cluster = run_with_fault(fault_type, role, count, step)
+    assert len(cluster.get_event_ids()) == 1
+    assert cluster.get_warning_counts(cluster.ordinary_nodes) == {1}
+
+
+@pytest.mark.parametrize(
+    ("role", "count", "step"),
+    [("aggregator", 3, "Summary"), ("associator", 3, "Proposal"), ("committee", 2, "Accept")],
+)
+def test_holders_that_resume_after_45_s_issue_nothing_stale(role, count, step):
+    cluster = run_with_fault(PauseFault, role, count, step, outage_s=45, duration_s=62)
+    assert len(cluster.get_event_ids()) == 1
+
+
+@pytest.mark.parametrize("fault_type", FAULT_TYPES)
+@pytest.mark.parametrize(
+    ("count", "step"), [(3, "before P"), (5, "before P"), (5, "Accepted"), (5, "Announcement")]
+)
+def test_nobody_is_warned_late_or_twice_when_the_committee_majority_fails(fault_type, count, step):
+    cluster = run_with_fault(fault_type, "committee", count, step, outage_s=4, duration_s=20)
+    assert cluster.get_warning_counts(cluster.ordinary_nodes) == {1}
+
+
+def test_restarted_majority_reuses_the_id_that_only_a_gateway_received():
+    cluster = ScriptedCluster()
+    leader, *voters = cluster.committee
+    cluster.add_fault(KillFault(at_s=FIRST_P_S, after_sending=("Announcement",)), [leader])
+    cluster.add_fault(KillFault(at_s=FIRST_P_S, duration_s=0.01, after_sending=("Accepted",)), voters[:3])
+    cluster.start_sensors()
+    event_id = cluster.run_until_warned(cluster.gateways[0])
+    cluster.add_fault(PartitionFault(at_s=cluster.network.now), cluster.gateways[:1])
+    cluster.assert_promises()
+    assert cluster.get_statuses(cluster.gateways[1]) == {event_id: "active"}
+
+
+def test_gateway_that_reaches_both_sides_warns_once_and_links_their_ids():
+    cluster = ScriptedCluster()
+    minority = cluster.ordinary_nodes[::2]
+    cluster.cut_links(minority, set(cluster.nodes) - set(minority))
+    cluster.start_sensors()
+    cluster.run_until(20)
+    assert cluster.get_warning_counts() == {1}
+    for gateway in cluster.gateways:
+        assert sorted(cluster.get_statuses(gateway).values()) == ["active", "merged"]
+
+
+def test_gateway_that_reaches_both_sides_warns_of_a_quake_that_only_the_minority_detects():
+    cluster = ScriptedCluster(node_count=100, duration_s=16)
+    cell = cluster.roster.topology.get_cell(cluster.select_neighbors(1)[0])
+    minority = set(cluster.roster.topology.cell_members[cell].tolist()) - set(cluster.committee)
+    cluster.cut_links(minority, set(cluster.nodes) - minority)
+    cluster.start_sensors(minority)
+    cluster.run_until(FIRST_P_S + 2.5)
+    assert cluster.get_warning_counts(cluster.gateways) == {1}
+
+
+def test_gateway_reports_whether_it_reaches_a_committee():
+    cluster = ScriptedCluster(duration_s=40, quakes=())
+    cluster.add_fault(PartitionFault(at_s=5, duration_s=5), cluster.gateways[:1])
+    states = []
+    for time_s in (4, 9, 14):
+        cluster.run_until(time_s)
+        states.append(cluster.get_node(cluster.gateways[0]).is_committee_reachable())
+    assert states == [True, False, True]

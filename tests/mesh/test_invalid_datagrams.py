@@ -1,0 +1,146 @@
+"""Forged, replayed, malformed and excessive datagrams are dropped and counted."""
+
+import random
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.mesh.clock import Instant
+from quakemesh.mesh.effects import Effects
+from quakemesh.mesh.mesh_node import MeshNode
+from quakemesh.protocol import wire
+from quakemesh.protocol.alerts import Ballot
+from quakemesh.protocol.messages import Announcement, PickReport, Ping, Role
+from quakemesh.protocol.picks import sign_pick
+from quakemesh.seismology.types import Trigger
+from tests.mesh.harness import FIRST_P_S, ScriptedCluster
+from tests.mesh.impostor import Impostor
+from tests.protocol.signing import (
+    NOW,
+    build_alert,
+    build_members,
+    derive_key,
+    encode_datagram,
+    sign_certificate,
+    sign_roster,
+)
+
+RECEIVER, SENDER, REVOKED_MEMBER = 9, 10, 11
+ROSTER = sign_roster(build_members(12, revoked={REVOKED_MEMBER}))
+SENDER_ADDRESS = ROSTER.get_address(SENDER)
+OTHER_ADDRESS = ("127.0.0.2", 1)
+INSTANT = Instant(0.0, NOW)
+ANNOUNCEMENT = Announcement(Role.MEMBER, sign_certificate(build_alert()))
+DATAGRAM = encode_datagram(SENDER, RECEIVER, ANNOUNCEMENT)
+
+UNAUTHENTICATED_DATAGRAMS = {
+    "truncated": [DATAGRAM[:length] for length in range(len(DATAGRAM))],
+    "extended": [DATAGRAM + bytes(length) for length in (1, 1200, 64_000)],
+    "changed": [DATAGRAM[:i] + bytes([DATAGRAM[i] ^ 1]) + DATAGRAM[i + 1 :] for i in range(len(DATAGRAM))],
+    "oversized with a valid tag": [encode_datagram(SENDER, RECEIVER, [0, bytes(1200)])],
+    "key of another member": [encode_datagram(SENDER, RECEIVER, ANNOUNCEMENT, key=derive_key(3))],
+    "unknown member": [encode_datagram(index, RECEIVER, ANNOUNCEMENT) for index in (12, 2**32 - 1)],
+    "revoked member": [encode_datagram(REVOKED_MEMBER, RECEIVER, ANNOUNCEMENT)],
+    "for another receiver": [encode_datagram(SENDER, 3, ANNOUNCEMENT)],
+    "reflected": [encode_datagram(RECEIVER, SENDER, ANNOUNCEMENT)],
+}
+
+
+@pytest.fixture
+def node():
+    node = MeshNode(ROSTER, RECEIVER, derive_key(RECEIVER), seed=1)
+    node.start(INSTANT)
+    return node
+
+
+def receive_datagram(node, payload, source=SENDER_ADDRESS):
+    return node.receive_datagram(payload, source, INSTANT)
+
+
+def is_ping_answered(node, counter, sender=SENDER):
+    return bool(receive_datagram(node, encode_datagram(sender, RECEIVER, Ping(), counter)).datagrams)
+
+
+@pytest.mark.parametrize("name", UNAUTHENTICATED_DATAGRAMS)
+def test_unauthenticated_datagrams_have_no_effect(node, name):
+    payloads = UNAUTHENTICATED_DATAGRAMS[name]
+    assert is_ping_answered(node, counter=2)
+    for payload in payloads:
+        assert receive_datagram(node, payload) == Effects()
+    assert node.counters["dropped.unauthenticated"] == len(payloads)
+    assert len(receive_datagram(node, DATAGRAM).deliveries) == 1
+
+
+def test_reordered_datagrams_are_accepted_once(node):
+    counters = random.Random(1).sample(range(100), 100)
+    assert all(is_ping_answered(node, counter) for counter in counters)
+    assert not any(is_ping_answered(node, counter) for counter in counters)
+    assert is_ping_answered(node, 10_000)
+    assert not any(is_ping_answered(node, counter) for counter in counters)
+    assert node.counters["dropped.replayed"] == 200
+
+
+def test_restart_of_the_sender_does_not_readmit_its_earlier_datagrams(node):
+    counters = [7 << 32, 3 << 32, 7 << 32]
+    assert [is_ping_answered(node, counter) for counter in counters] == [True, True, False]
+
+
+def test_datagram_from_another_address_does_not_divert_the_replies(node):
+    effects = receive_datagram(node, encode_datagram(SENDER, RECEIVER, Ping()), OTHER_ADDRESS)
+    assert SENDER_ADDRESS in {datagram.address for datagram in effects.datagrams}
+
+
+def test_revocation_closes_an_open_link_and_an_older_roster_does_not_reopen_it(node):
+    assert is_ping_answered(node, 1)
+    node.replace_roster(sign_roster(build_members(12, revoked={SENDER}), version=2), INSTANT)
+    node.replace_roster(ROSTER, INSTANT)
+    assert not is_ping_answered(node, 2)
+
+
+def test_forgeries_from_one_source_cause_few_key_derivations(node, monkeypatch):
+    forged = encode_datagram(SENDER, RECEIVER, Ping(), key=derive_key(99))
+    derive_link_key = Mock(wraps=wire.derive_link_key)
+    monkeypatch.setattr(wire, "derive_link_key", derive_link_key)
+    for _ in range(5000):
+        receive_datagram(node, forged, OTHER_ADDRESS)
+    assert 1 <= derive_link_key.call_count <= 50
+    assert is_ping_answered(node, 1)
+
+
+@pytest.mark.parametrize(
+    ("message", "handled_count_max"),
+    [
+        (Ping(), 600),
+        (["unknown tag"], 30),
+        (Announcement(Role.MEMBER, sign_certificate(build_alert(), get_key=lambda _: derive_key(SENDER))), 600),
+    ],
+    ids=["valid", "malformed", "forged votes"],
+)
+def test_flooding_member_exhausts_only_its_own_rate_limit(node, message, handled_count_max):
+    for counter in range(2000):
+        assert not receive_datagram(node, encode_datagram(SENDER, RECEIVER, message, counter)).deliveries
+    assert node.counters["dropped.rate_limited"] >= 2000 - handled_count_max
+    assert is_ping_answered(node, 1, sender=3)
+
+
+def test_distinct_forged_certificates_are_charged_for_their_verification(node):
+    for counter in range(500):
+        certificate = replace(ANNOUNCEMENT.certificate, ballot=Ballot(2 + counter, 0, 0))
+        receive_datagram(node, encode_datagram(SENDER, RECEIVER, Announcement(Role.MEMBER, certificate), counter))
+    assert 1 <= node.counters["dropped.invalid"] == node.counters["received.Announcement"] <= 30
+
+
+def test_quake_is_alerted_in_time_while_a_member_floods_every_holder_with_picks():
+    cluster = ScriptedCluster(duration_s=15)
+    impostor = Impostor(cluster, cluster.select_neighbors(20)[-1])
+    holders = [node for node in cluster.nodes if node not in cluster.ordinary_nodes]
+    key = cluster.plan.derive_key(impostor.member)
+    cluster.start_sensors()
+    for sequence, time_s in enumerate(np.arange(FIRST_P_S - 0.5, FIRST_P_S + 1, 0.001).tolist()):
+        cluster.run_until(time_s)
+        pick = sign_pick(key, impostor.member, sequence, Trigger(cluster.wall_time, 20.0, 1.0))
+        impostor.send_message(holders, PickReport(pick, 20.0))
+    cluster.assert_promises()
+    assert all(cluster.get_node(holder).counters["dropped.rate_limited"] > 400 for holder in holders)

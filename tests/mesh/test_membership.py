@@ -1,0 +1,95 @@
+"""The committee replaces failed members, and every member follows the chain of epochs."""
+
+import pytest
+
+from quakemesh.simulation.scenario import KillFault, OfflineFault, PartitionFault, QuakeSpec
+from tests.mesh.harness import ScriptedCluster
+
+NODE_COUNT = 20
+
+
+def get_epochs(cluster):
+    return {host.node.chain.current for host in cluster.hosts if host.node}
+
+
+def test_member_is_replaced_after_a_long_outage_but_not_after_a_short_one():
+    cluster = ScriptedCluster(100, [QuakeSpec(95, magnitude=5.5)], node_count=NODE_COUNT)
+    leader, *others = cluster.committee
+    cluster.add_fault(KillFault(at_s=5, duration_s=80, disk="wiped"), [leader])
+    cluster.add_fault(KillFault(at_s=5, duration_s=45), others[:1])
+    cluster.start_sensors()
+    cluster.assert_promises()
+    (epoch,) = get_epochs(cluster)
+    assert (epoch.number, len(epoch.members)) == (1, 5)
+    assert set(epoch.members) & set(cluster.committee) == set(others)
+    assert cluster.get_warning_counts() == {1}
+
+
+def test_members_that_missed_six_epochs_verify_an_alert_of_an_entirely_new_committee():
+    cluster = ScriptedCluster(225, [QuakeSpec(220, magnitude=5.5)], node_count=NODE_COUNT)
+    node = next(
+        node for node in cluster.roster.topology.committee_ranking[::-1] if node in cluster.ordinary_nodes
+    )
+    absent_members = [cluster.gateways[0], node]
+    cluster.add_fault(OfflineFault(at_s=4, duration_s=216), absent_members)
+    cluster.start_sensors()
+    for time_s in (5, 75, 145):
+        cluster.run_until(time_s)
+        epoch = cluster.get_node(cluster.gateways[1]).chain.current
+        cluster.add_fault(KillFault(at_s=time_s), epoch.members[:2])
+    cluster.run_until(219)
+    assert [cluster.get_node(member).chain.current.number for member in absent_members] == [0, 0]
+    cluster.run_until(224)
+    (epoch,) = get_epochs(cluster)
+    assert epoch.number == 6
+    assert not set(epoch.members) & set(cluster.committee)
+    assert cluster.get_warning_counts(absent_members) == {1}
+    cluster.restart_member(node)
+    assert cluster.get_node(node).chain.current == epoch
+
+
+@pytest.mark.parametrize(
+    ("message_type", "sent_count"), [("AcceptSuccession", 1), ("AcceptSuccession", 3), ("EpochUpdate", 1)]
+)
+def test_chain_does_not_fork_when_the_leader_is_paused_during_a_change(message_type, sent_count):
+    cluster = ScriptedCluster(100, quakes=(), node_count=NODE_COUNT)
+    leader, failed_member = cluster.hosts[cluster.committee[0]], cluster.hosts[cluster.committee[-1]]
+    datagrams = cluster.record_datagrams(cluster.committee[0])
+
+    def pause_leader(_datagram):
+        if sum(datagram.message_type == message_type for datagram in datagrams) == sent_count:
+            leader.send_hooks.clear()
+            leader.pause()
+            # Its return removes the reason for the change, so only the votes cast can carry it over.
+            failed_member.start()
+            cluster.schedule_call(cluster.network.now + 10, leader.resume)
+
+    cluster.schedule_call(5, failed_member.kill)
+    cluster.schedule_call(60, leader.send_hooks.append, pause_leader)
+    cluster.run_until(95)
+    cluster.start_drill("drill")
+    cluster.run_until(100)
+    assert leader.send_hooks == []
+    assert [epoch.number for epoch in get_epochs(cluster)] == [1]
+    assert cluster.get_warning_counts() == {1}
+
+
+def test_only_the_side_with_the_majority_changes_the_epoch():
+    cluster = ScriptedCluster(110, quakes=(), node_count=NODE_COUNT)
+    minority = [*cluster.committee[:2], *cluster.ordinary_nodes[::2]]
+    cluster.add_fault(PartitionFault(at_s=5, duration_s=80), minority)
+    cluster.run_until(84)
+    assert {cluster.get_node(node).chain.current.number for node in minority} == {0}
+    cluster.run_until(110)
+    (epoch,) = get_epochs(cluster)
+    assert epoch.number == 2
+    assert not set(epoch.members) & set(minority)
+
+
+def test_revoked_member_is_replaced_although_it_keeps_running():
+    cluster = ScriptedCluster(90, [QuakeSpec(85, magnitude=5.5)], node_count=NODE_COUNT)
+    cluster.schedule_revocation({cluster.committee[0]}, start_s=5, end_s=10)
+    cluster.start_sensors()
+    cluster.run_until(90)
+    assert cluster.committee[0] not in cluster.get_node(cluster.gateways[0]).chain.current.members
+    assert cluster.get_warning_counts(set(cluster.members) - {cluster.committee[0]}) == {1}

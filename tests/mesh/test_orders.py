@@ -1,0 +1,92 @@
+"""Drills and cancellations, also concurrent with updates, merges and failures."""
+
+import pytest
+
+from quakemesh.simulation.scenario import KillFault, PartitionFault, QuakeSpec
+from tests.mesh.harness import FIRST_P_S, QUAKE, ScriptedCluster
+
+
+def start_partitioned_quake(heal_s):
+    """Return the cluster and the event IDs of the majority (gateway 0) and the minority (gateway 1)."""
+    cluster = ScriptedCluster(duration_s=45)
+    minority = [*cluster.ordinary_nodes[::2], cluster.gateways[1]]
+    cluster.add_fault(PartitionFault(at_s=8, duration_s=heal_s - 8), minority)
+    cluster.start_sensors()
+    majority_id, minority_id = map(cluster.run_until_warned, cluster.gateways)
+    assert majority_id != minority_id
+    return cluster, majority_id, minority_id
+
+
+def test_drill_reaches_every_member_once_and_can_be_cancelled():
+    cluster = ScriptedCluster(quakes=())
+    cluster.run_until(5)
+    for gateway in cluster.gateways:
+        cluster.start_drill("drill", gateway)
+    cluster.run_for(1)
+    cluster.cancel_event("drill")
+    cluster.run_until(20)
+    for member in cluster.members:
+        alerts = [(receipt.alert.status, receipt.alert.drill) for receipt in cluster.list_receipts(member)]
+        assert alerts == [("active", True), ("cancelled", True)]
+
+
+def test_quake_during_a_drill_is_a_separate_warning():
+    cluster = ScriptedCluster(duration_s=16)
+    cluster.start_sensors()
+    cluster.schedule_call(FIRST_P_S - 1, cluster.start_drill, "drill")
+    cluster.assert_promises()
+    assert cluster.get_warning_counts() == {2}
+    assert list(cluster.get_statuses(cluster.gateways[0]).values()) == ["active", "active"]
+
+
+def test_cancellation_of_an_unknown_event_has_no_effect():
+    cluster = ScriptedCluster(duration_s=16)
+    cluster.start_sensors()
+    cluster.schedule_call(FIRST_P_S - 1, cluster.cancel_event, "unknown")
+    cluster.assert_promises()
+    assert list(cluster.get_statuses(cluster.gateways[0]).values()) == ["active"]
+
+
+@pytest.mark.parametrize("delay_s", [0.0, 0.37, 2.0])
+@pytest.mark.parametrize("is_leader_killed", [False, True])
+def test_updates_and_later_picks_never_undo_a_cancellation(delay_s, is_leader_killed):
+    cluster = ScriptedCluster(duration_s=45)
+    cluster.start_sensors()
+    event_id = cluster.run_until_warned(cluster.gateways[0])
+    cluster.run_for(delay_s)
+    if is_leader_killed:
+        fault = KillFault(at_s=cluster.network.now, duration_s=1, after_sending=("Accept",))
+        cluster.add_fault(fault, cluster.committee[:1])
+    cluster.cancel_event(event_id)
+    cluster.assert_promises()
+    for member in cluster.gateways + cluster.ordinary_nodes:
+        assert cluster.get_statuses(member) == {event_id: "cancelled"}
+
+
+@pytest.mark.parametrize("cancel_s", [14.0, 16.2, 22.0], ids=["before healing", "at healing", "after merge"])
+@pytest.mark.parametrize("side", [0, 1], ids=["majority ID", "minority ID"])
+def test_cancellation_of_either_id_ends_the_warning_on_both_sides(side, cancel_s):
+    cluster, *event_ids = start_partitioned_quake(heal_s=16)
+    cluster.schedule_call(cancel_s, cluster.cancel_event, event_ids[side], cluster.gateways[side])
+    cluster.assert_promises()
+    assert cluster.get_warning_counts() == {1}
+    for member in cluster.members:
+        assert set(cluster.get_statuses(member).values()) - {"merged"} == {"cancelled"}
+
+
+def test_emergency_committee_neither_cancels_nor_starts_a_drill():
+    cluster, _, minority_id = start_partitioned_quake(heal_s=30)
+    cluster.cancel_event(minority_id, cluster.gateways[1])
+    cluster.start_drill("drill", cluster.gateways[1])
+    cluster.run_for(5)
+    assert cluster.get_statuses(cluster.gateways[1]) == {minority_id: "active"}
+
+
+def test_new_quake_after_a_cancellation_is_a_new_warning():
+    foreshock = QuakeSpec(QUAKE.first_p_s, magnitude=4.0)
+    cluster = ScriptedCluster(duration_s=42, quakes=[foreshock, QuakeSpec(FIRST_P_S + 25, magnitude=6.5)])
+    cluster.start_sensors()
+    cluster.cancel_event(cluster.run_until_warned(cluster.gateways[0]))
+    cluster.assert_promises()
+    assert list(cluster.get_statuses(cluster.gateways[0]).values()) == ["cancelled", "active"]
+    assert cluster.get_warning_counts() == {2}

@@ -1,0 +1,124 @@
+"""Ten stolen keys of ordinary members raise no alert at a member that reaches its committee's majority."""
+
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.protocol import messages
+from quakemesh.protocol.alerts import Ballot, Epoch
+from quakemesh.protocol.messages import Announcement, Heartbeat, Role
+from quakemesh.protocol.observations import pack_observation
+from quakemesh.protocol.orders import Drill, sign_order
+from quakemesh.seismology.types import Observation
+from quakemesh.simulation.scenario import PartitionFault
+from tests.mesh.harness import FIRST_P_S, ScriptedCluster
+from tests.mesh.impostor import Impostor, StolenKeys
+from tests.protocol.signing import build_solution, sign_epoch_change, sign_evidence
+
+FORGERY_S = 8.0
+
+
+@pytest.fixture
+def cluster():
+    """The sensors are not started, so the scenario's quake only supplies realistic arrival times."""
+    cluster = ScriptedCluster()
+    cluster.run_until(FORGERY_S)
+    return cluster
+
+
+@pytest.fixture
+def keys(cluster):
+    return StolenKeys(cluster)
+
+
+def forge_summary(cluster, keys):
+    """Return a summary in which every node has picked one wave, with a quorum of validly signed picks."""
+    arrivals_s = cluster.plan.world.true_quakes[0].p_arrival_times
+    times = [round(cluster.wall_time + arrival_s - max(arrivals_s), 3) for arrival_s in arrivals_s]
+    records = [pack_observation(Observation(node, times[node], 1.0, 0.9, 1.0, 1.0, 8.0)) for node in cluster.nodes]
+    picks = [sign_evidence([node], times[node], cluster.plan.derive_key)[0] for node in keys.members[:5]]
+    checksum = cluster.roster.topology.compute_cell_checksum(0)
+    return messages.Summary(round(cluster.wall_time * 1000), b"".join(records), tuple(picks), checksum, 0)
+
+
+def forge_proposal(cluster, keys):
+    alert = keys.forge_alert()
+    return messages.Proposal(1, round(cluster.wall_time * 1000), alert.solution, b"", alert.evidence)
+
+
+@pytest.mark.parametrize(("role", "forge_message"), [("aggregator", forge_summary), ("associator", forge_proposal)])
+def test_forged_report_is_believed_only_from_two_real_holders(cluster, keys, role, forge_message):
+    keys.broadcast_message(Heartbeat(Role.COMMITTEE, 0, 0, is_urgent=True))
+    holders = [holder for holder in cluster.list_holders(role) if cluster.plan.roles[holder] == role]
+    for holder, expected_warning_count in zip(holders, (0, 1), strict=False):
+        keys.impostors.append(Impostor(cluster, holder))
+        keys.broadcast_message(forge_message(cluster, keys))
+        cluster.run_for(2)
+        assert cluster.get_warning_counts(cluster.gateways + cluster.committee) == {expected_warning_count}
+    assert cluster.history.receipts
+
+
+@pytest.mark.parametrize("kind", ["regular", "successor", "emergency"])
+def test_claimed_leader_gets_no_promise_and_no_vote(cluster, keys, kind):
+    impostor = keys.impostors[0]
+    ballot = Ballot(1000, impostor.member, 1)
+    for node in set(cluster.nodes) - set(keys.members):
+        epoch = Epoch(int(kind == "successor"), (impostor.member, node), emergency=kind == "emergency")
+        impostor.send_message([node], messages.Prepare(epoch, ballot))
+        impostor.send_message([node], messages.Accept(epoch, ballot, keys.forge_alert()))
+    cluster.run_for(3)
+    assert not {messages.Promise, messages.Accepted} & set(map(type, impostor.received_messages))
+    assert cluster.history.receipts == []
+
+
+def test_forged_epoch_change_certificate_and_order_are_dropped_and_counted(cluster, keys):
+    successor = Epoch(1, keys.emergency_epoch.members)
+    get_key = cluster.plan.derive_key
+    change = sign_epoch_change(cluster.roster.initial_epoch, successor, keys.members[:3], get_key=get_key)
+    drill = Drill("drill", round(cluster.wall_time * 1000), build_solution(cluster.wall_time))
+    for message in (
+        messages.EpochUpdate((change,)),
+        Announcement(Role.COMMITTEE, keys.forge_certificate(keys.forge_alert(), replace(successor, number=0))),
+        messages.OrderRequest(sign_order(get_key(keys.members[0]), drill)),
+    ):
+        previous_count = cluster.sum_counters()["dropped.invalid"]
+        keys.broadcast_message(message)
+        cluster.run_for(0.5)
+        assert cluster.sum_counters()["dropped.invalid"] >= previous_count + len(keys.honest_members)
+    keys.broadcast_message(Announcement(Role.COMMITTEE, keys.forge_certificate(keys.forge_alert(), successor)))
+    cluster.run_for(2)
+    assert cluster.history.receipts == []
+    assert {cluster.get_node(member).chain.current.number for member in keys.honest_members} == {0}
+
+
+def test_forged_emergency_certificate_deceives_only_members_cut_off_from_the_committee(cluster, keys):
+    isolated_gateway = cluster.gateways[1]
+    cluster.cut_links([isolated_gateway], cluster.committee[:3])
+    cluster.cut_links([cluster.gateways[0]], cluster.committee[:2])
+    for role in Role:
+        keys.broadcast_message(Announcement(role, keys.forge_certificate(keys.forge_alert())))
+    cluster.run_for(35)
+    assert cluster.get_warning_counts([isolated_gateway]) == {1}
+    assert cluster.get_warning_counts(set(cluster.members) - {isolated_gateway}) == {0}
+
+
+def test_leader_that_was_deceived_while_cut_off_cannot_convince_the_committee(cluster, keys):
+    cluster.add_fault(PartitionFault(at_s=FORGERY_S, duration_s=2), [cluster.committee[0], *keys.members])
+    cluster.run_for(0.1)
+    keys.broadcast_message(Announcement(Role.MEMBER, keys.forge_certificate(keys.forge_alert())))
+    cluster.run_for(35)
+    assert cluster.get_warning_counts(cluster.committee[:1]) == {1}
+    assert cluster.get_warning_counts(set(cluster.members) - {cluster.committee[0]}) == {0}
+
+
+@pytest.mark.parametrize("fields", [{"revision": 4999}, {"status": "merged", "merged_into": "0"}], ids=["update", "merge"])
+def test_forged_version_does_not_change_a_real_event(cluster, keys, fields):
+    cluster.start_sensors()
+    event_id = cluster.run_until_warned(cluster.gateways[0])
+    alert = keys.forge_alert(event_id, **fields)
+    alert = replace(alert, solution=replace(alert.solution, magnitude=9.0))
+    keys.broadcast_message(Announcement(Role.COMMITTEE, keys.forge_certificate(alert)))
+    cluster.run_until(FIRST_P_S + 8)
+    assert len(cluster.list_receipts(cluster.gateways[0])) > 2
+    for receipt in cluster.history.receipts:
+        assert (receipt.alert.event_id, receipt.alert.status) == (event_id, "active")
+        assert receipt.alert.magnitude < 7

@@ -1,0 +1,70 @@
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from quakemesh.protocol.delivery import DeliveryFilter
+from tests.protocol.signing import NOW, build_alert, build_solution, sign_evidence
+
+ALERTS_OF_ONE_QUAKE = [
+    *(build_alert(event_id, revision) for event_id in "abc" for revision in (1, 2)),
+    build_alert("a", 3, linked_event_ids=("b", "c")),
+    build_alert("b", status="merged", merged_into="a"),
+    build_alert("c", status="merged", merged_into="b"),
+]
+
+
+def admit_alerts(*alerts, now=NOW):
+    delivery_filter = DeliveryFilter()
+    return [delivery_filter.admit(alert, now) for alert in alerts]
+
+
+@settings(deadline=None)
+@given(st.permutations(2 * ALERTS_OF_ONE_QUAKE))
+def test_any_arrival_order_gives_one_warning_and_increasing_versions(alerts):
+    warning_ids = admit_alerts(*alerts)
+    assert len(set(warning_ids) - {None}) == 1
+    delivered = [alert for alert, warning_id in zip(alerts, warning_ids, strict=True) if warning_id]
+    for event_id in "abc":
+        versions = [alert.version for alert in delivered if alert.event_id == event_id]
+        assert versions == sorted(set(versions))
+    assert any(alert.linked_event_ids for alert in delivered)
+
+
+@pytest.mark.parametrize(("age_s", "expected_warning_id"), [(29.9, "a"), (30.1, None)])
+def test_oldest_pick_decides_whether_a_warning_starts(age_s, expected_warning_id):
+    evidence = sign_evidence((5, 6, 7)) + sign_evidence([8], NOW - age_s)
+    assert admit_alerts(build_alert(evidence=evidence)) == [expected_warning_id]
+
+
+def test_expired_versions_continue_a_warning():
+    delivery_filter = DeliveryFilter()
+    assert delivery_filter.admit(build_alert(), NOW) == "a"
+    assert delivery_filter.admit(build_alert(revision=2), NOW + 100) == "a"
+    assert delivery_filter.admit(build_alert(status="cancelled"), NOW + 3600) == "a"
+
+
+def test_update_never_follows_a_cancellation():
+    first, cancellation, update = build_alert(), build_alert(status="cancelled"), build_alert(revision=50)
+    assert admit_alerts(first, cancellation, update) == ["a", "a", None]
+    assert admit_alerts(cancellation, first, update) == [None, None, None]
+
+
+def test_cancellation_of_the_survivor_reaches_a_receiver_of_the_merged_id():
+    merge, cancellation = build_alert("b", status="merged", merged_into="a"), build_alert(status="cancelled")
+    assert admit_alerts(build_alert("b"), merge, cancellation) == ["b", "b", "b"]
+
+
+def test_cancelled_event_does_not_absorb_a_new_quake():
+    new_quake = build_alert("b", solution=build_solution(NOW))
+    assert admit_alerts(build_alert(), build_alert(status="cancelled"), new_quake) == ["a", "a", "b"]
+
+
+def test_aftershock_starts_its_own_warning():
+    aftershock = build_alert("b", evidence=sign_evidence(arrival_time=NOW + 25))
+    assert admit_alerts(build_alert(), aftershock, now=NOW + 26) == ["a", "b"]
+
+
+def test_drill_and_simultaneous_quake_are_separate_warnings():
+    drill = build_alert("d", evidence=(), drill=True)
+    assert admit_alerts(drill, build_alert()) == ["d", "a"]
+    assert admit_alerts(build_alert(), drill) == ["a", "d"]
