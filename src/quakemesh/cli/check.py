@@ -32,6 +32,8 @@ def exit_with_report(report: Report, output_directory: Path) -> NoReturn:
             typer.echo(
                 f"{label}: p50 {summary['p50']:.2f} s, worst {summary['max']:.2f} s of {summary['count']}"
             )
+    if saturated_s := report["cpu_saturated_s"]:
+        typer.echo(f"Warning: the cores were saturated for {saturated_s:.0f} s, which adds to the latencies.")
     typer.echo(f"{report['process_count']} processes; run files in {output_directory}")
     raise typer.Exit(0 if report["passed"] else 1)
 

@@ -75,23 +75,26 @@ class GroundTruth:
 
     def find_leaving_receipt(self, truth: QuakeTruth, side: Side) -> Receipt | None:
         """Return the first receipt on `side` outside the committee, or inside if there is no other node."""
-        first = None
-        for receipt in truth.receipts:
-            if receipt.receiver_kind != "subscriber" and self.reachability.is_on_side(
-                receipt.receiver_id, side
-            ):
-                if receipt.receiver_id not in receipt.alert.committee:
-                    return receipt
-                first = first or receipt
-        if first is None:
-            return None
+        receipts = (
+            receipt
+            for receipt in truth.receipts
+            if receipt.receiver_kind != "subscriber"
+            and self.reachability.is_on_side(receipt.receiver_id, side)
+        )
+        first = next(receipts, None)
+        if first is None or first.receiver_id not in first.alert.committee:
+            return first
         interval = (first.received_time, first.received_time + ALERT_LATENCY_S_MAX)
         has_other_node = any(
             node_id not in first.alert.committee
             and self.reachability.is_reachable(node_id, first.receiver_id, *interval)
             for node_id in self.geometry.node_ids
         )
-        return None if has_other_node else first
+        if not has_other_node:
+            return first
+        return next(
+            (receipt for receipt in receipts if receipt.receiver_id not in receipt.alert.committee), None
+        )
 
     def _analyze_quake(self, quake: TrueQuake) -> QuakeTruth:
         p_picks = {

@@ -16,7 +16,7 @@ CONTROLS = {
 """The label and the response of each control, by name."""
 
 INJECTION_DELAY_S = 3.0
-"""Longer than the chunk of samples that a node may already have generated."""
+"""Longer than the batch of samples that a node may already have generated."""
 
 _FAULT_DURATION_S = 40.0
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from quakemesh.protocol.roster import read_roster
 from quakemesh.simulation.cluster.addresses import DEFAULT_BASE_PORT, Addresses, list_host_members
+from quakemesh.simulation.cluster.priorities import assign_niceness
 from quakemesh.simulation.cluster.records import RecordPipe
 from quakemesh.simulation.cluster.shared_state import SharedState
 from quakemesh.simulation.plan import Plan
@@ -14,11 +15,13 @@ from quakemesh.simulation.roles import list_replica_groups
 
 DEFAULT_SETTLE_S = 65
 
-# Waking a node for one block costs about this much, and the wake-ups may use this share of the cores.
-_BLOCK_CPU_S = 150e-6
-_BLOCK_CPU_SHARE = 0.25
-_BLOCK_S_MIN = 0.02
-_BLOCK_S_MAX = 0.25
+# Waking a process whose caches are cold costs about this much. If a wake-up for every block would take more
+# than this share of the cores, blocks are delivered in batches.
+_WAKE_UP_CPU_S = 450e-6
+_WAKE_UP_CPU_SHARE_MAX = 0.2
+_SHORT_BLOCK_S = 0.02
+_LONG_BLOCK_S = 0.05
+_SHORT_BLOCK_NODES_PER_CORE_MAX = 150
 
 
 @dataclass(frozen=True)
@@ -52,8 +55,10 @@ class Host:
         self.addresses = addresses
         self.data_directory = data_directory
         self.members = list_host_members(plan, options.host_index, options.host_count)
-        block_s = len(self.members) * _BLOCK_CPU_S / _BLOCK_CPU_SHARE / count_cores()
-        self.block_s = options.block_s or round(min(_BLOCK_S_MAX, max(_BLOCK_S_MIN, block_s)), 2)
+        members_per_core = len(self.members) / count_cores()
+        is_crowded = members_per_core > _SHORT_BLOCK_NODES_PER_CORE_MAX
+        self.block_s = options.block_s or (_LONG_BLOCK_S if is_crowded else _SHORT_BLOCK_S)
+        self.batches_blocks = members_per_core * _WAKE_UP_CPU_S / self.block_s > _WAKE_UP_CPU_SHARE_MAX
         self.operator_token = secrets.token_urlsafe()
         self.pipe = RecordPipe()
         self.state = SharedState(len(plan.member_ids))
@@ -65,7 +70,7 @@ class Host:
         # Fill the topology's caches once, instead of once in every child.
         list_replica_groups(self.roster)
         self.roster.topology.get_covering_districts(0)
-        _ = self.roster.topology.committee_ranking
+        self.niceness = assign_niceness(plan.roles, self.roster.topology, members_per_core)
 
     def get_member_directory(self, member: int) -> Path:
         return self.data_directory / f"member-{member}"

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import random
 import time
+from collections import deque
 
 from quakemesh.mesh.effects import Datagram
 from quakemesh.node.environment import PostRequest, SendDatagram
@@ -13,6 +14,12 @@ from quakemesh.simulation.scenario import LinkSpec
 UDP_IP_HEADER_BYTES = 28
 
 _UPLINK_QUEUE_S_MAX = 1.0
+_GROUP_INTERVAL_S = 0.002
+
+
+def _send_group(send: SendDatagram, group: deque[Datagram]) -> None:
+    while group:
+        send(group.popleft())
 
 
 class Link:
@@ -22,25 +29,32 @@ class Link:
         self._state = state
         self._random = random.Random(f"link {seed} {member}")
         self._uplink_idle_time = 0.0
+        self._group: deque[Datagram] = deque()
+        self._group_departure_time = 0.0
 
     def transmit_datagram(self, send: SendDatagram, datagram: Datagram) -> None:
         queue_delay_s = self._reserve_uplink(len(datagram.payload) + UDP_IP_HEADER_BYTES)
         if queue_delay_s is None or self._random.random() < self._spec.loss:
             return
-        if self._state.is_connected(self._member, datagram.peer):
-            asyncio.get_running_loop().call_later(
-                queue_delay_s + self._spec.draw_delay_s(self._random), send, datagram
-            )
+        if not self._state.is_connected(self._member, datagram.peer):
+            return
+        # Datagrams that leave together meet the same Wi-Fi conditions, so they share one delay and one timer.
+        departure_time = time.monotonic() + queue_delay_s
+        if not self._group or departure_time > self._group_departure_time + _GROUP_INTERVAL_S:
+            self._group, self._group_departure_time = deque(), departure_time
+            delay_s = queue_delay_s + self._spec.draw_delay_s(self._random)
+            asyncio.get_running_loop().call_later(delay_s, _send_group, send, self._group)
+        self._group.append(datagram)
 
     def transmit_request(self, post: PostRequest, server: int, url: str, body: bytes) -> bytes:
         """Blocks. A lost response leaves the request committed, which exercises the retry."""
-        self._cross_link(server)
+        time.sleep(2 * self._spec.draw_delay_s(self._random))
+        self._require_delivery(server)
         response = post(url, body)
-        self._cross_link(server)
+        self._require_delivery(server)
         return response
 
-    def _cross_link(self, peer: int) -> None:
-        time.sleep(self._spec.draw_delay_s(self._random))
+    def _require_delivery(self, peer: int) -> None:
         if not self._state.is_connected(self._member, peer) or self._random.random() < self._spec.loss:
             raise OSError(errno.ENETUNREACH, "the simulated link is down")
 

@@ -4,6 +4,7 @@ The HTTP libraries are imported after the fork, so that the nodes do not inherit
 """
 
 import asyncio
+import encodings.idna  # noqa: F401 - otherwise every child imports it at its first upload.
 import logging
 import time
 
@@ -22,7 +23,9 @@ from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.addresses import format_url
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.instrumentation import Instrumentation
+from quakemesh.simulation.cluster.priorities import apply_niceness
 from quakemesh.simulation.cluster.sensor import stream_blocks
+from quakemesh.simulation.cluster.warm_up import warm_up_process
 from quakemesh.simulation.scenario import OfflineFault
 
 _BACKLOG_AGE_S_MIN = 60.0
@@ -56,6 +59,10 @@ def run_members(host: Host, members: list[int]) -> None:
     runners = {"gateway": _run_gateway, "catalog": _run_catalog, "subscriber": _run_subscriber}
     run_member = runners.get(plan.roles[members[0]], _run_node)
 
+    apply_niceness(host.niceness[members[0]])
+    if members[0] < plan.node_count:
+        warm_up_process(host, members[0])
+
     async def run_all() -> None:
         async with asyncio.TaskGroup() as tasks:
             for member in members:
@@ -83,6 +90,8 @@ async def _run_node(host: Host, member: int) -> None:
     if host.options.is_interactive:
         config = msgspec.structs.replace(config, health_interval_s=_DEMO_HEALTH_INTERVAL_S)
     if time.time() < host.state.start_time:
+        # Creating the log here keeps its writes out of the boot, when all nodes compete for the disk.
+        PickLog(config.data_directory).close()
         for fault in host.plan.faults[: len(host.plan.scenario.faults)]:
             if (
                 isinstance(fault.spec, OfflineFault)
@@ -90,7 +99,7 @@ async def _run_node(host: Host, member: int) -> None:
                 and member in fault.members
             ):
                 _write_backlog(host, member, fault.spec, instrumentation)
-    await host.state.wait_for_boot()
+    await host.state.boot_allowed.wait()
     await run_node(config, stream_blocks(host, member), instrumentation.build_environment())
 
 
@@ -116,7 +125,7 @@ async def _run_gateway(host: Host, member: int) -> None:
 
     advertised_host, port = host.addresses.gateways[member - host.plan.node_count]
     config = GatewayConfig(_prepare_mesh_config(host, member), host.get_listen_host(advertised_host), port)
-    await host.state.wait_for_boot()
+    await host.state.boot_allowed.wait()
     await run_gateway(config, Instrumentation(host, member).build_environment())
 
 

@@ -103,6 +103,13 @@ class Usage(BaseRecord, frozen=True):
     pss_mib: float
 
 
+class Load(BaseRecord, frozen=True):
+    """How busy the host's cores were, with any program, in the `interval_s` before `time`."""
+
+    interval_s: float
+    cpu_share: float
+
+
 class Control(BaseRecord, frozen=True):
     """The user pressed one of the demo's controls."""
 
@@ -131,6 +138,7 @@ Record = (
     | Killed
     | Failure
     | Usage
+    | Load
     | Control
     | CatalogRead
 )

@@ -14,6 +14,8 @@ from quakemesh.simulation.scenario import OfflineFault
 
 Report = dict[str, Any]
 
+_SATURATED_CPU_SHARE = 0.95
+
 
 def build_report(run: RecordedRun, result: CheckResult, process_count: int, block_s: float) -> Report:
     plan, truth, history = run.plan, result.truth, run.history
@@ -21,6 +23,11 @@ def build_report(run: RecordedRun, result: CheckResult, process_count: int, bloc
         f"{plan.member_ids[item.member]}: {item.message}" for item in run.select_records(records.Failure)
     ]
     quakes = [_describe_quake(run, truth, quake) for quake in truth.quakes]
+    loads = [
+        load
+        for load in run.select_records(records.Load)
+        if 0 < load.time - run.start_time <= plan.scenario.duration_s
+    ]
     live_picks = [observed for observed in history.picks if observed.true_arrival_time >= run.start_time]
     return {
         "passed": not errors and not result.violations,
@@ -33,6 +40,10 @@ def build_report(run: RecordedRun, result: CheckResult, process_count: int, bloc
         "process_count": process_count,
         "host_count": run.host_count,
         "block_s": block_s,
+        "cpu_share": summarize_values(load.cpu_share for load in loads),
+        "cpu_saturated_s": round(
+            sum(load.interval_s for load in loads if load.cpu_share > _SATURATED_CPU_SHARE), 1
+        ),
         "start_time": format_time(run.start_time),
         "duration_s": plan.scenario.duration_s,
         "event_count": len(truth.first_receipts),

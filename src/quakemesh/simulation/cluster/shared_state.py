@@ -3,20 +3,40 @@
 import asyncio
 import math
 import mmap
-import time
+import os
+import weakref
 
 import numpy as np
 
 from quakemesh.seismology.types import FloatArray
 
 _SHARED_TIME_COUNT = 16
-_POLL_INTERVAL_S = 0.25
 
 
 def _allocate_shared(count: int, value: float = 0.0) -> FloatArray:
     array = np.frombuffer(mmap.mmap(-1, 8 * count), dtype=np.float64)
     array[:] = value
     return array
+
+
+class SharedEvent:
+    """Like `asyncio.Event`, across forked processes. The descriptor is never read, so it stays readable."""
+
+    def __init__(self) -> None:
+        self._descriptor = os.eventfd(0)
+        weakref.finalize(self, os.close, self._descriptor)
+
+    def set(self) -> None:
+        os.eventfd_write(self._descriptor, 1)
+
+    async def wait(self) -> None:
+        loop, is_readable, descriptor = asyncio.get_running_loop(), asyncio.Event(), os.dup(self._descriptor)
+        loop.add_reader(descriptor, is_readable.set)
+        try:
+            await is_readable.wait()
+        finally:
+            loop.remove_reader(descriptor)
+            os.close(descriptor)
 
 
 class SharedTimes:
@@ -41,26 +61,21 @@ class SharedState:
         self.clock_offsets_s = _allocate_shared(member_count)
         self.injected_quake_times_s = SharedTimes()
         self.injected_burst_times_s = SharedTimes()
-        self._times = _allocate_shared(2, math.inf)
+        self._start_time = _allocate_shared(1, math.inf)
+        self._start_time_known = SharedEvent()
+        self.boot_allowed = SharedEvent()
 
     @property
     def start_time(self) -> float:
         """The Unix time of scenario second 0, or infinity until it is known."""
-        return self._times.item(1)
-
-    def set_boot_time(self, boot_time: float) -> None:
-        self._times[0] = boot_time
+        return self._start_time.item()
 
     def set_start_time(self, start_time: float) -> None:
-        self._times[1] = start_time
-
-    async def wait_for_boot(self) -> None:
-        while time.time() < self._times.item(0):
-            await asyncio.sleep(_POLL_INTERVAL_S)
+        self._start_time[0] = start_time
+        self._start_time_known.set()
 
     async def wait_for_start_time(self) -> float:
-        while self.start_time == math.inf:
-            await asyncio.sleep(_POLL_INTERVAL_S)
+        await self._start_time_known.wait()
         return self.start_time
 
     def is_connected(self, member: int, other: int) -> bool:

@@ -31,7 +31,7 @@ class Subscriber:
 
     async def run_client(self) -> None:
         plan = self._host.plan
-        await self._host.state.wait_for_boot()
+        await self._host.state.boot_allowed.wait()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._record_alerts())
             if plan.scenario.cancel_at_s is not None and self._member == plan.subscribers[0]:

@@ -1,6 +1,7 @@
 """The parent of a host's processes. It has no threads and no event loop, so it can fork at any time."""
 
 import contextlib
+import os
 import signal
 import sys
 import tempfile
@@ -8,9 +9,11 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import psutil
+
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.addresses import assign_addresses, reserve_loopback_addresses
-from quakemesh.simulation.cluster.host import Host, HostOptions
+from quakemesh.simulation.cluster.host import Host, HostOptions, count_cores
 from quakemesh.simulation.cluster.injector import FaultInjector
 from quakemesh.simulation.cluster.members import run_members
 from quakemesh.simulation.cluster.process_table import Process, ProcessTable
@@ -20,7 +23,10 @@ from quakemesh.simulation.plan import Plan
 _POLL_INTERVAL_S = 0.01
 _EXIT_POLL_INTERVAL_S = 0.25
 _BOOT_TIMEOUT_S = 300.0
-_BOOT_LEAD_S = 10.0
+_BOOT_LEAD_S = 15.0
+_LOAD_INTERVAL_S = 1.0
+_IDLE_CPU_SHARE_MAX = 0.5
+_IDLE_TIMEOUT_S_PER_MEMBER = 0.06
 _START_DELAY_S = 0.5
 _STOP_TIMEOUT_S = 30.0
 
@@ -39,6 +45,7 @@ class Supervisor:
         self._externally_killed: list[Process] = []
         self._next_exit_poll_time = 0.0
         self._is_stopping = False
+        self._load_time, self._cpu_share = time.time(), 0.0
 
     def get_elapsed_s(self) -> float:
         return max(0.0, time.time() - self.host.state.start_time)
@@ -46,18 +53,13 @@ class Supervisor:
     def start_cluster(self) -> None:
         """Return at second 0 of the scenario."""
         state, start_time = self.host.state, self.host.options.start_time
-        if start_time is not None:
-            state.set_boot_time(start_time - _BOOT_LEAD_S)
-            state.set_start_time(start_time)
-        else:
-            # The members boot together, so that the first do not take the last for failed.
-            self.poll_until(lambda: bool(self.failures) or not self.table.has_pending, _BOOT_TIMEOUT_S)
-            state.set_boot_time(time.time())
-            is_ready = self.poll_until(lambda: bool(self.failures) or self._is_ready(), _BOOT_TIMEOUT_S)
-            if self.failures or not is_ready:
-                cause = self.failures[0] if self.failures else f"not ready in {_BOOT_TIMEOUT_S:.0f} s"
-                sys.exit(f"quakemesh: the cluster did not start: {cause}")
+        if start_time is None:
+            self._boot_members()
             state.set_start_time(time.time() + _START_DELAY_S)
+        else:
+            state.set_start_time(start_time)
+            self.poll_until(lambda: time.time() >= start_time - _BOOT_LEAD_S)
+            state.boot_allowed.set()
         self.poll_until(lambda: time.time() >= state.start_time)
         self.table.reset_usage()
 
@@ -73,7 +75,7 @@ class Supervisor:
         new_records = self.injector.apply_due_changes(self.get_elapsed_s())
         if not self._is_stopping:
             self.table.start_pending()
-        new_records += self.host.pipe.read_records() + self._collect_exits()
+        new_records += self.host.pipe.read_records() + self._collect_exits() + self._measure_load()
         self.record_file.append_records(new_records)
         for record in new_records:
             match record:
@@ -94,6 +96,35 @@ class Supervisor:
         self.table.terminate_all()
         self.poll_until(lambda: not self.table.running_count, _STOP_TIMEOUT_S)
         self.poll_once()
+
+    def _boot_members(self) -> None:
+        # The members boot together, so that the first do not take the last for failed.
+        self.poll_until(lambda: not self.table.has_pending)
+        self._wait_for_idle_cores()
+        self.host.state.boot_allowed.set()
+        is_ready = self.poll_until(lambda: bool(self.failures) or self._is_ready(), _BOOT_TIMEOUT_S)
+        if self.failures or not is_ready:
+            cause = self.failures[0] if self.failures else f"not ready in {_BOOT_TIMEOUT_S:.0f} s"
+            sys.exit(f"quakemesh: the cluster did not start: {cause}")
+        self._wait_for_idle_cores()
+
+    def _wait_for_idle_cores(self) -> None:
+        """The timeout covers cores that other programs keep busy."""
+        self._cpu_share = 1.0
+        timeout_s = _IDLE_TIMEOUT_S_PER_MEMBER * len(self.host.members) / count_cores()
+        self.poll_until(lambda: self._cpu_share < _IDLE_CPU_SHARE_MAX, timeout_s)
+
+    def _measure_load(self) -> list[records.Record]:
+        now = time.time()
+        if now < self._load_time + _LOAD_INTERVAL_S:
+            return []
+        percents = psutil.cpu_percent(percpu=True)
+        cores = os.sched_getaffinity(0)
+        self._cpu_share = (
+            sum(percent for core, percent in enumerate(percents) if core in cores) / 100 / len(cores)
+        )
+        interval_s, self._load_time = now - self._load_time, now
+        return [records.Load(records.ALL_MEMBERS, now, interval_s, self._cpu_share)]
 
     def _is_ready(self) -> bool:
         plan = self.host.plan

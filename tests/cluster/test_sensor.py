@@ -1,0 +1,30 @@
+import itertools
+
+from quakemesh.seismology.picker import Picker
+from quakemesh.simulation.cluster.sensor import batch_blocks
+from quakemesh.simulation.scenario import load_scenario
+from quakemesh.simulation.synthetic_world import SyntheticWorld
+
+
+def list_timed_outputs(blocks):
+    """Return each output of the picker with the number of samples that had been delivered by then."""
+    picker, sample_count, outputs = Picker(), 0, []
+    for block in blocks:
+        sample_count += len(block.vertical)
+        outputs += [
+            (sample_count, type(output), round(output.arrival_time, 3), output.peak_amplitude)
+            for output in picker.process_block(block)
+        ]
+    return outputs, sample_count
+
+
+def test_batching_changes_neither_the_picks_nor_their_emission_times():
+    world = SyntheticWorld(load_scenario("quake"), 20, "district", seed=1, site_delay_s=0.0)
+    output_count = 0
+    for node_index in range(20):
+        blocks = list(itertools.islice(world.generate_blocks(node_index, 0.0, 0.02, lambda: ([], [])), 1500))
+        batches = list(batch_blocks(iter(blocks), first_due_s=1.0))
+        assert list_timed_outputs(batches) == list_timed_outputs(blocks)
+        assert len(batches) < len(blocks) / 20
+        output_count += len(list_timed_outputs(batches)[0])
+    assert output_count > 20
