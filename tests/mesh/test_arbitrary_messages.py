@@ -42,19 +42,33 @@ def build_overrides(cluster, keys, sender):
         st.dictionaries(float_fields, EXTREME_FLOATS, max_size=2),
     )
     alerts = st.builds(
-        lambda event_id, solution: replace(alert, event_id=event_id, solution=solution), st.sampled_from("ab"), solutions
+        lambda event_id, solution: replace(alert, event_id=event_id, solution=solution),
+        st.sampled_from("ab"),
+        solutions,
     )
     observations = st.tuples(st.integers(0, len(cluster.members)), *[MEASUREMENTS] * 4).map(
         lambda row: Observation(row[0], cluster.wall_time, row[1], 1.0, *row[2:])
     )
-    epochs = [cluster.roster.initial_epoch, Epoch(0, (sender, *cluster.committee[1:], ), emergency=True)]
+    epochs = [
+        cluster.roster.initial_epoch,
+        Epoch(
+            0,
+            (
+                sender,
+                *cluster.committee[1:],
+            ),
+            emergency=True,
+        ),
+    ]
     return {
         Solution: prefer_strategy(solutions),
         Alert: prefer_strategy(alerts),
         Certificate: prefer_strategy(alerts.map(keys.forge_certificate)),
         Epoch: prefer_strategy(st.sampled_from(epochs)),
         Ballot: lambda default: default.map(lambda ballot: replace(ballot, leader=sender)),
-        Pick: prefer_strategy(st.sampled_from(sign_evidence([sender], cluster.wall_time, cluster.plan.derive_key))),
+        Pick: prefer_strategy(
+            st.sampled_from(sign_evidence([sender], cluster.wall_time, cluster.plan.derive_key))
+        ),
         "evidence": prefer_strategy(st.just(alert.evidence)),
         "observations": prefer_strategy(st.lists(observations.map(pack_observation)).map(b"".join)),
         "reference_time_ms": prefer_strategy(st.integers(alert.issued_time_ms, alert.issued_time_ms + 9)),

@@ -114,7 +114,10 @@ def test_forgeries_from_one_source_cause_few_key_derivations(node, monkeypatch):
     [
         (Ping(), 600),
         (["unknown tag"], 30),
-        (Announcement(Role.MEMBER, sign_certificate(build_alert(), get_key=lambda _: derive_key(SENDER))), 600),
+        (
+            Announcement(Role.MEMBER, sign_certificate(build_alert(), get_key=lambda _: derive_key(SENDER))),
+            600,
+        ),
     ],
     ids=["valid", "malformed", "forged votes"],
 )
@@ -128,7 +131,9 @@ def test_flooding_member_exhausts_only_its_own_rate_limit(node, message, handled
 def test_distinct_forged_certificates_are_charged_for_their_verification(node):
     for counter in range(500):
         certificate = replace(ANNOUNCEMENT.certificate, ballot=Ballot(2 + counter, 0, 0))
-        receive_datagram(node, encode_datagram(SENDER, RECEIVER, Announcement(Role.MEMBER, certificate), counter))
+        receive_datagram(
+            node, encode_datagram(SENDER, RECEIVER, Announcement(Role.MEMBER, certificate), counter)
+        )
     assert 1 <= node.counters["dropped.invalid"] == node.counters["received.Announcement"] <= 30
 
 

@@ -5,14 +5,13 @@ import multiprocessing
 import sys
 from concurrent.futures import ProcessPoolExecutor
 
-import pytest
 from msgspec.structs import replace
 
 from quakemesh.mesh.event_planner import EventPlanner
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.mesh.timers import Timer
-from quakemesh.seismology.quorum import select_quorum
 from quakemesh.protocol.delivery import DeliveryFilter
+from quakemesh.seismology.quorum import select_quorum
 from quakemesh.simulation.scenario import KillFault, OfflineFault, PartitionFault
 from quakemesh.simulation.virtual.network import Anomalies
 from tests.mesh.harness import FIRST_P_S, ScriptedCluster
@@ -28,7 +27,9 @@ def find_violation_kinds(*faults, duration_s=16):
 
 def compute_traffic_digest():
     faults = [SHORT_PARTITION, KillFault(at_s=FIRST_P_S, duration_s=1, role="committee", count=2)]
-    cluster = ScriptedCluster(16, faults=faults, anomalies=Anomalies(duplicate_share=0.05, delayed_share=0.02))
+    cluster = ScriptedCluster(
+        16, faults=faults, anomalies=Anomalies(duplicate_share=0.05, delayed_share=0.02)
+    )
     digest = hashlib.sha256()
     for host in cluster.hosts:
         host.send_hooks.append(lambda datagram: digest.update(b"%r" % cluster.network.now + datagram.payload))
@@ -73,7 +74,9 @@ def test_build_that_evaluates_every_3_s_is_caught(monkeypatch):
 
 def test_build_without_expiry_is_caught(monkeypatch):
     admit = DeliveryFilter.admit
-    monkeypatch.setattr(DeliveryFilter, "admit", lambda self, alert, *_: admit(self, alert, alert.issued_time))
+    monkeypatch.setattr(
+        DeliveryFilter, "admit", lambda self, alert, *_: admit(self, alert, alert.issued_time)
+    )
     fault = OfflineFault(at_s=10, duration_s=35, role="gateway")
     assert "stale_alert" in find_violation_kinds(fault, duration_s=50)
 
@@ -94,7 +97,10 @@ def test_build_that_gives_an_update_a_new_id_is_caught(monkeypatch):
     plan_alerts, event_ids = EventPlanner.plan_alerts, iter([None, "second"])
 
     def rename_second_alert(*arguments):
-        return [replace(alert, event_id=next(event_ids, None) or alert.event_id) for alert in plan_alerts(*arguments)]
+        return [
+            replace(alert, event_id=next(event_ids, None) or alert.event_id)
+            for alert in plan_alerts(*arguments)
+        ]
 
     monkeypatch.setattr(EventPlanner, "plan_alerts", rename_second_alert)
     assert "duplicate_id" in find_violation_kinds()
@@ -107,5 +113,7 @@ def test_build_that_never_merges_is_caught(monkeypatch):
 
 def test_build_that_warns_once_per_event_id_is_caught(monkeypatch):
     admit = DeliveryFilter.admit
-    monkeypatch.setattr(DeliveryFilter, "admit", lambda self, alert, *rest: admit(self, alert, *rest) and alert.event_id)
+    monkeypatch.setattr(
+        DeliveryFilter, "admit", lambda self, alert, *rest: admit(self, alert, *rest) and alert.event_id
+    )
     assert "warned_twice" in find_violation_kinds(SHORT_PARTITION)

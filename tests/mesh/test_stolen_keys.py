@@ -34,7 +34,9 @@ def forge_summary(cluster, keys):
     """Return a summary in which every node has picked one wave, with a quorum of validly signed picks."""
     arrivals_s = cluster.plan.world.true_quakes[0].p_arrival_times
     times = [round(cluster.wall_time + arrival_s - max(arrivals_s), 3) for arrival_s in arrivals_s]
-    records = [pack_observation(Observation(node, times[node], 1.0, 0.9, 1.0, 1.0, 8.0)) for node in cluster.nodes]
+    records = [
+        pack_observation(Observation(node, times[node], 1.0, 0.9, 1.0, 1.0, 8.0)) for node in cluster.nodes
+    ]
     picks = [sign_evidence([node], times[node], cluster.plan.derive_key)[0] for node in keys.members[:5]]
     checksum = cluster.roster.topology.compute_cell_checksum(0)
     return messages.Summary(round(cluster.wall_time * 1000), b"".join(records), tuple(picks), checksum, 0)
@@ -45,7 +47,9 @@ def forge_proposal(cluster, keys):
     return messages.Proposal(1, round(cluster.wall_time * 1000), alert.solution, b"", alert.evidence)
 
 
-@pytest.mark.parametrize(("role", "forge_message"), [("aggregator", forge_summary), ("associator", forge_proposal)])
+@pytest.mark.parametrize(
+    ("role", "forge_message"), [("aggregator", forge_summary), ("associator", forge_proposal)]
+)
 def test_forged_report_is_believed_only_from_two_real_holders(cluster, keys, role, forge_message):
     keys.broadcast_message(Heartbeat(Role.COMMITTEE, 0, 0, is_urgent=True))
     holders = [holder for holder in cluster.list_holders(role) if cluster.plan.roles[holder] == role]
@@ -77,14 +81,18 @@ def test_forged_epoch_change_certificate_and_order_are_dropped_and_counted(clust
     drill = Drill("drill", round(cluster.wall_time * 1000), build_solution(cluster.wall_time))
     for message in (
         messages.EpochUpdate((change,)),
-        Announcement(Role.COMMITTEE, keys.forge_certificate(keys.forge_alert(), replace(successor, number=0))),
+        Announcement(
+            Role.COMMITTEE, keys.forge_certificate(keys.forge_alert(), replace(successor, number=0))
+        ),
         messages.OrderRequest(sign_order(get_key(keys.members[0]), drill)),
     ):
         previous_count = cluster.sum_counters()["dropped.invalid"]
         keys.broadcast_message(message)
         cluster.run_for(0.5)
         assert cluster.sum_counters()["dropped.invalid"] >= previous_count + len(keys.honest_members)
-    keys.broadcast_message(Announcement(Role.COMMITTEE, keys.forge_certificate(keys.forge_alert(), successor)))
+    keys.broadcast_message(
+        Announcement(Role.COMMITTEE, keys.forge_certificate(keys.forge_alert(), successor))
+    )
     cluster.run_for(2)
     assert cluster.history.receipts == []
     assert {cluster.get_node(member).chain.current.number for member in keys.honest_members} == {0}
@@ -110,7 +118,9 @@ def test_leader_that_was_deceived_while_cut_off_cannot_convince_the_committee(cl
     assert cluster.get_warning_counts(set(cluster.members) - {cluster.committee[0]}) == {0}
 
 
-@pytest.mark.parametrize("fields", [{"revision": 4999}, {"status": "merged", "merged_into": "0"}], ids=["update", "merge"])
+@pytest.mark.parametrize(
+    "fields", [{"revision": 4999}, {"status": "merged", "merged_into": "0"}], ids=["update", "merge"]
+)
 def test_forged_version_does_not_change_a_real_event(cluster, keys, fields):
     cluster.start_sensors()
     event_id = cluster.run_until_warned(cluster.gateways[0])

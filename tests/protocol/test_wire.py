@@ -18,7 +18,15 @@ from quakemesh.protocol.observations import OBSERVATION_BYTES, pack_observation,
 from quakemesh.protocol.picks import AMPLITUDE_UM_S2_MAX, Pick
 from quakemesh.protocol.roster_transfer import DeltaEncoder, decode_delta, encode_roster_request
 from quakemesh.seismology.types import Observation
-from tests.protocol.signing import NETWORK_KEY, NOW, build_members, build_solution, derive_key, derive_link_key, sign_roster
+from tests.protocol.signing import (
+    NETWORK_KEY,
+    NOW,
+    build_members,
+    build_solution,
+    derive_key,
+    derive_link_key,
+    sign_roster,
+)
 from tests.protocol.strategies import build_strategy, mutate_bytes
 
 LINK_KEY = bytes(range(32))
