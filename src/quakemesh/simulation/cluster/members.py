@@ -24,7 +24,7 @@ from quakemesh.simulation.cluster.addresses import format_url
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.instrumentation import Instrumentation
 from quakemesh.simulation.cluster.priorities import apply_niceness
-from quakemesh.simulation.cluster.sensor import stream_blocks
+from quakemesh.simulation.cluster.sensor import Sensor
 from quakemesh.simulation.cluster.warm_up import warm_up_process
 from quakemesh.simulation.scenario import OfflineFault
 
@@ -60,7 +60,7 @@ def run_members(host: Host, members: list[int]) -> None:
     run_member = runners.get(plan.roles[members[0]], _run_node)
 
     apply_niceness(host.niceness[members[0]])
-    if members[0] < plan.node_count:
+    if members[0] < plan.node_count and time.time() < host.state.start_time:
         warm_up_process(host, members[0])
 
     async def run_all() -> None:
@@ -99,8 +99,9 @@ async def _run_node(host: Host, member: int) -> None:
                 and member in fault.members
             ):
                 _write_backlog(host, member, fault.spec, instrumentation)
+    sensor = Sensor(host, member)
     await host.state.boot_allowed.wait()
-    await run_node(config, stream_blocks(host, member), instrumentation.build_environment())
+    await run_node(config, sensor.stream_blocks(), instrumentation.build_environment())
 
 
 def _write_backlog(host: Host, member: int, spec: OfflineFault, instrumentation: Instrumentation) -> None:

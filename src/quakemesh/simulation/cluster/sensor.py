@@ -4,6 +4,8 @@ import asyncio
 import itertools
 import math
 import time
+from array import array
+from collections import deque
 from collections.abc import AsyncIterator, Iterator
 
 import msgspec
@@ -14,32 +16,52 @@ from quakemesh.simulation.cluster.host import Host
 
 BATCH_S_MAX = 2.5
 
+_PREFETCH_S = 30.0
 _GOLDEN_RATIO = 1.618034
 _QUIET_NOISE_M_S2 = 1e-6
 
 
-async def stream_blocks(host: Host, node_index: int) -> AsyncIterator[SampleBlock]:
-    """Yield each block once its last sample has been taken. After a pause, the missed blocks come at once."""
-    state, plan = host.state, host.plan
-    start_time = await state.wait_for_start_time()
-    end_s = math.inf if host.options.is_interactive else plan.scenario.duration_s
+class Sensor:
+    """Synthesizes well ahead, so that during a quake the cores do only the work of real nodes."""
 
-    def get_injected_times() -> tuple[list[float], list[float]]:
-        return state.injected_quake_times_s.list_times(), state.injected_burst_times_s.list_times()
+    def __init__(self, host: Host, node_index: int) -> None:
+        self._state = host.state
+        self._node_index = node_index
+        # Real sensors are not in phase, and nodes in phase would all wake at once.
+        phase = node_index * _GOLDEN_RATIO % 1
+        first_s = max(0.0, time.time() - host.state.start_time) + phase * host.block_s
+        blocks = host.plan.world.generate_blocks(node_index, first_s, host.block_s, self._get_injected_times)
+        blocks = _end_with_quiet(
+            blocks, math.inf if host.options.is_interactive else host.plan.scenario.duration_s
+        )
+        self._blocks = batch_blocks(blocks, first_s + phase * BATCH_S_MAX) if host.batches_blocks else blocks
+        self._prefetch_s = _PREFETCH_S if host.batches_blocks and not host.options.is_interactive else 0.0
+        self._buffer: deque[SampleBlock] = deque()
+        self._fill_buffer(first_s + (1 + phase) * self._prefetch_s)
 
-    # Real sensors are not in phase, and nodes in phase would all wake at once.
-    phase = node_index * _GOLDEN_RATIO % 1
-    first_sample_s = max(0.0, time.time() - start_time) + phase * host.block_s
-    blocks = _end_with_quiet(
-        plan.world.generate_blocks(node_index, first_sample_s, host.block_s, get_injected_times), end_s
-    )
-    for block in (
-        batch_blocks(blocks, first_sample_s + phase * BATCH_S_MAX) if host.batches_blocks else blocks
-    ):
-        last_sample_s = block.start_time + (len(block.vertical) - 1) / block.sample_rate_hz
-        await asyncio.sleep(start_time + last_sample_s - time.time())
-        block_time = start_time + block.start_time + state.clock_offsets_s.item(node_index)
-        yield msgspec.structs.replace(block, start_time=block_time)
+    async def stream_blocks(self) -> AsyncIterator[SampleBlock]:
+        """Yield each block once its last sample was taken. After a pause, the missed blocks come at once."""
+        start_time = await self._state.wait_for_start_time()
+        while self._buffer:
+            block = self._buffer.popleft()
+            last_sample_s = block.start_time + (len(block.vertical) - 1) / block.sample_rate_hz
+            await asyncio.sleep(start_time + last_sample_s - time.time())
+            block_time = start_time + block.start_time + self._state.clock_offsets_s.item(self._node_index)
+            yield msgspec.structs.replace(block, start_time=block_time)
+            if not self._buffer:
+                self._fill_buffer(last_sample_s + self._prefetch_s)
+
+    def _fill_buffer(self, end_s: float) -> None:
+        for block in self._blocks:
+            self._buffer.append(block)
+            if block.start_time >= end_s:
+                return
+
+    def _get_injected_times(self) -> tuple[list[float], list[float]]:
+        return (
+            self._state.injected_quake_times_s.list_times(),
+            self._state.injected_burst_times_s.list_times(),
+        )
 
 
 def batch_blocks(blocks: Iterator[SampleBlock], first_due_s: float) -> Iterator[SampleBlock]:
@@ -71,7 +93,7 @@ def _is_contiguous(block: SampleBlock, next_block: SampleBlock) -> bool:
 def _join_blocks(blocks: list[SampleBlock]) -> SampleBlock:
     axes = zip(*((block.east, block.north, block.vertical) for block in blocks), strict=True)
     return SampleBlock(
-        blocks[0].start_time, blocks[0].sample_rate_hz, *(list(itertools.chain(*axis)) for axis in axes)
+        blocks[0].start_time, blocks[0].sample_rate_hz, *(array("d", itertools.chain(*axis)) for axis in axes)
     )
 
 

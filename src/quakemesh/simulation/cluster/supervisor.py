@@ -21,7 +21,7 @@ from quakemesh.simulation.cluster.run_files import create_directory
 from quakemesh.simulation.plan import Plan
 
 _POLL_INTERVAL_S = 0.01
-_EXIT_POLL_INTERVAL_S = 0.25
+_EXIT_POLL_INTERVAL_S = 0.5
 _BOOT_TIMEOUT_S = 300.0
 _BOOT_LEAD_S = 15.0
 _LOAD_INTERVAL_S = 1.0
@@ -69,7 +69,8 @@ class Supervisor:
             self.poll_once()
             if (is_met := condition()) or time.monotonic() >= deadline:
                 return is_met
-            time.sleep(_POLL_INTERVAL_S)
+            if not self.table.has_pending:
+                time.sleep(_POLL_INTERVAL_S)
 
     def poll_once(self) -> None:
         new_records = self.injector.apply_due_changes(self.get_elapsed_s())
