@@ -31,6 +31,8 @@ _COST_PER_EXCESS_KM = 3.0
 _PLAUSIBLE_MOVEOUT_SIGMA_S = 0.2
 _COST_PER_EXCESS_MOVEOUT_S = 150.0
 _WIDE_BURST_LIVE_SITE_COUNT_MIN = 45
+_LARGE_NETWORK_SITE_COUNT = 250
+_SMALL_NETWORK_COST = 5.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,7 +41,6 @@ class BurstScan:
 
     evidence: float
     strongest_sites: IndexArray
-    is_wide_burst_plausible: bool = False
 
 
 def scan_bursts(sites: SiteMap, candidate: Candidate, evidence_min: float) -> BurstScan:
@@ -72,9 +73,28 @@ def scan_bursts(sites: SiteMap, candidate: Candidate, evidence_min: float) -> Bu
         reductions[stale] = _compute_reductions(
             columns.take(neighbors[stale], axis=1) @ is_inside, costs[stale]
         )
-    return BurstScan(
-        evidence, strongest_sites, bool(costs[:, sizes <= BURST_SITE_COUNT_MAX].max() < 2 * _BURST_COST)
+    return BurstScan(evidence, strongest_sites)
+
+
+def is_wide_burst_plausible(sites: SiteMap) -> bool:
+    """Return whether the network is so large that `BURST_SITE_COUNT_MAX` adjacent sites are a small part."""
+    return (
+        sites.site_count >= _LARGE_NETWORK_SITE_COUNT
+        and sites.live_site_count >= _WIDE_BURST_LIVE_SITE_COUNT_MIN
     )
+
+
+def count_uncovered_picks(sites: SiteMap, candidate: Candidate) -> tuple[int, int]:
+    """Return how many picks lie outside the best single burst, and outside the best pair of bursts."""
+    pick_count = len(candidate.sites)
+    if pick_count > _CENTER_COUNT_MAX:
+        return pick_count - BURST_SITE_COUNT_MAX, pick_count - 2 * BURST_SITE_COUNT_MAX
+    neighbors = sites.find_neighbors(candidate.sites)[0][:, :BURST_SITE_COUNT_MAX]
+    is_uncovered = np.ones((pick_count, sites.site_count), dtype=np.bool_)
+    np.put_along_axis(is_uncovered, neighbors, False, axis=1)
+    uncovered = is_uncovered[:, candidate.sites].astype(np.float32)
+    pair_counts = uncovered @ uncovered.T
+    return int(pair_counts.diagonal().min()), int(pair_counts.min())
 
 
 def _compute_costs(sites: SiteMap, distances_km: FloatArray, sizes: IndexArray) -> FloatArray:
@@ -84,6 +104,8 @@ def _compute_costs(sites: SiteMap, distances_km: FloatArray, sizes: IndexArray) 
         # In a sparse network, adjacent sites are too far apart to share a source.
         radius_km = float(distances_km[:, BURST_SITE_COUNT_MAX - 1].min())
         wide_cost = _BURST_COST + _COST_PER_EXCESS_KM * max(0.0, radius_km - _PLAUSIBLE_RADIUS_KM)
+        if not is_wide_burst_plausible(sites):
+            wide_cost += _SMALL_NETWORK_COST
     wide_costs = np.where(sizes <= BURST_SITE_COUNT_MAX, wide_cost, math.inf)
     return np.where(distances_km[:, sizes - 1] <= FOOTPRINT_RADIUS_KM, _BURST_COST, wide_costs)
 

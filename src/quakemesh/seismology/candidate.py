@@ -10,6 +10,8 @@ from quakemesh.seismology.site_map import SiteMap, mark_first_occurrences
 from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray
 from quakemesh.seismology.wave import SCALE_PER_SIGMA, Wave, WaveData, compute_logistic
 
+_DELAY_SPREAD_S_MAX = 0.3
+_DELAY_S_MAX = 1.2
 _RESIDUAL_SIGMA_MAX = 3.5
 _RESIDUAL_MARGIN_S = 0.1
 
@@ -66,7 +68,11 @@ def build_window(
     order = picks.times[rows].argsort()
     rows = rows[order]
     pick_sites = picks.sites[rows]
-    delay_s = np.sort(picks.delays_s[rows]).item(3 * len(rows) // 4)
+    delays_s = np.sort(picks.delays_s[rows])
+    # A backlog, as after a failover, has long delays, but no pick of its time is still on its way.
+    delay_s = min(
+        delays_s.item(3 * len(rows) // 4), max(delays_s.item(0), 0) + _DELAY_SPREAD_S_MAX, _DELAY_S_MAX
+    )
     horizon_time = min(now - delay_s, end_time)
     is_silent = sites.is_live.copy()
     is_silent[pick_sites] = False

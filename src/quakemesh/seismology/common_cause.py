@@ -10,6 +10,7 @@ from quakemesh.seismology.wave_shape import WIDESPREAD_RADIUS_KM
 
 _EARLY_MOVEOUT_EVIDENCE = 8.0
 _LATE_MOVEOUT_EVIDENCE = -3.0
+_LATE_MOVEOUT_EVIDENCE_MAX = 4.0
 _MOVEOUT_PER_PICK_MIN = 0.45
 # The logistic fits Gaussian residuals worse, by this much, than the more flexible common-cause density.
 _SHAPE_TOLERANCE_PER_PICK = 0.015
@@ -54,7 +55,7 @@ def compute_moveout_threshold(sites: SiteMap, candidate: Candidate, caution: flo
         late_threshold = _FLAT_MOVEOUT_EVIDENCE - _SHAPE_TOLERANCE_PER_PICK * pick_count
     else:
         late_threshold = _LATE_MOVEOUT_EVIDENCE + _MOVEOUT_PER_PICK_MIN * (pick_count - QUORUM_NODE_COUNT)
-    return caution * _EARLY_MOVEOUT_EVIDENCE + (1 - caution) * min(late_threshold, _EARLY_MOVEOUT_EVIDENCE)
+    return caution * _EARLY_MOVEOUT_EVIDENCE + (1 - caution) * min(late_threshold, _LATE_MOVEOUT_EVIDENCE_MAX)
 
 
 def has_unexplained_picks(sites: SiteMap, candidate: Candidate) -> bool:

@@ -5,8 +5,10 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from quakemesh.seismology.candidate import Candidate, associate_picks, build_window
+from quakemesh.seismology.events import is_same_quake
 from quakemesh.seismology.noise_rates import compute_coda_rates, compute_precursor_rates
 from quakemesh.seismology.noise_test import Verdict, judge_candidate
 from quakemesh.seismology.pick_buffer import NODE_NOISE_RATE_HZ, UNCLAIMED, PickBuffer
@@ -197,5 +199,15 @@ class Detector:
         track.is_reported = not (is_in_coda and candidate.wave.is_s_wave) and not any(
             earlier.is_reported and earlier.explains_track(track) for earlier in self._tracks
         )
+        delay_s = self._picks.delays_s[candidate.rows].mean().item()
+        track.is_reported &= not self._is_known_event_on_wrong_clocks(track, delay_s)
         track.claim_picks()
         self._tracks = [*self._tracks[1 - _TRACK_COUNT_MAX :], track]
+
+    def _is_known_event_on_wrong_clocks(self, track: Track, delay_s: float) -> bool:
+        """Return whether a known event matches the receipt times of the picks but not their arrival times."""
+        solution = track.detection.solution
+        as_received = replace(solution, onset_time=solution.onset_time + delay_s)
+        return not any(is_same_quake(event, solution) for event in self._known_events) and any(
+            is_same_quake(event, as_received) for event in self._known_events
+        )

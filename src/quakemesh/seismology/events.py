@@ -107,7 +107,7 @@ def refine_solution(stations: StationTable, previous: Solution, detections: Sequ
     if not detections:
         return previous
     solutions = [detection.solution for detection in detections]
-    onset = min(map(get_onset, [previous, *solutions]))
+    onset = get_onset(previous)
     best = min(solutions, key=lambda solution: solution.horizontal_uncertainty_km)
     best = replace(
         best, onset_time=onset.time, onset_latitude=onset.latitude, onset_longitude=onset.longitude

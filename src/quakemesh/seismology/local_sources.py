@@ -3,14 +3,19 @@
 import math
 import statistics
 
-import numpy as np
-
-from quakemesh.seismology.burst_scan import scan_bursts
+from quakemesh.seismology.burst_scan import count_uncovered_picks, is_wide_burst_plausible, scan_bursts
 from quakemesh.seismology.candidate import Candidate
 from quakemesh.seismology.pick_buffer import PickBuffer
 from quakemesh.seismology.quorum import fits_one_footprint
 from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.types import BoolArray, IndexArray
+from quakemesh.seismology.wave_shape import (
+    WIDESPREAD_MOVEOUT_PER_PICK,
+    WIDESPREAD_RADIUS_KM,
+    compute_clustering,
+    compute_moveout_evidence,
+    compute_slow_front_share,
+)
 
 STRONG_SHAKING_M_S2 = 0.09
 SUSTAINED_DURATION_S = 0.45
@@ -21,7 +26,9 @@ _SHAKING_SITE_COUNT_MAX = 64
 _SPARSE_SHAKING_SITE_COUNT = 5
 _COMPACT_RADIUS_KM = 1.2
 _COMPACT_PICK_COUNT_MIN = 12
-_OUTSIDE_PICK_COUNT_MIN = 6
+_UNCOVERED_PICK_COUNT_MIN = 4
+_TWO_BURST_CLUSTERING_MAX = 0.12
+_TWO_BURST_SLOW_FRONT_SHARE_MAX = 0.2
 _SATURATED_SHARE_MIN = 0.3
 _WEAK_SATURATED_PICK_COUNT_MIN = 100
 _COMPLETE_PROBABILITY = 0.75
@@ -47,21 +54,17 @@ def excludes_local_sources(
     is_compact = candidate.radius_km < _COMPACT_RADIUS_KM and len(candidate.sites) >= _COMPACT_PICK_COUNT_MIN
     evidence_min = math.inf if is_compact else evidence_floor
     scan = scan_bursts(sites, candidate, evidence_min)
-    is_outside = is_available.copy()
-    is_outside[scan.strongest_sites] = False
-    if scan.evidence >= evidence_min + surcharge:
-        outside_count = np.count_nonzero(candidate.site_has_pick[is_outside])
-        if (
-            scan.is_wide_burst_plausible
-            and outside_count < _OUTSIDE_PICK_COUNT_MIN
-            and picks.has_amplitude_updates
-        ):
-            return measure_shaking(picks, candidate.rows) >= STRONG_SHAKING_M_S2
-        return True
-    if scan.evidence >= evidence_min and not scan.is_wide_burst_plausible:
-        # Waiting brings few picks in a sparse network, so strong shaking at its first sites ends the wait.
-        return measure_shaking(picks, candidate.rows[:_SPARSE_SHAKING_SITE_COUNT]) >= STRONG_SHAKING_M_S2
-    return _is_saturated(picks, candidate, is_available, is_outside)
+    if scan.evidence < evidence_min:
+        return _is_saturated(picks, candidate, is_available, scan.strongest_sites)
+    if not is_wide_burst_plausible(sites):
+        # Waiting brings few picks in a small network, so strong shaking at its first sites ends the wait.
+        shaking = measure_shaking(picks, candidate.rows[:_SPARSE_SHAKING_SITE_COUNT])
+        is_sparse = candidate.radius_km > WIDESPREAD_RADIUS_KM
+        return scan.evidence >= evidence_min + surcharge or (is_sparse and shaking >= STRONG_SHAKING_M_S2)
+    return scan.evidence >= evidence_min + surcharge and (
+        _exceeds_two_bursts(sites, candidate, is_available)
+        or measure_shaking(picks, candidate.rows) >= STRONG_SHAKING_M_S2
+    )
 
 
 def measure_shaking(picks: PickBuffer, rows: IndexArray, duration_s_min: float = 0.0) -> float:
@@ -79,7 +82,7 @@ def measure_shaking(picks: PickBuffer, rows: IndexArray, duration_s_min: float =
 
 
 def _is_saturated(
-    picks: PickBuffer, candidate: Candidate, is_available: BoolArray, is_outside: BoolArray
+    picks: PickBuffer, candidate: Candidate, is_available: BoolArray, burst_sites: IndexArray
 ) -> bool:
     """Decide for a network so small that a few bursts could cover it, once the wave has crossed all of it."""
     passed_min = candidate.site_passed[is_available].min()
@@ -89,7 +92,30 @@ def _is_saturated(
         return True
     if picks.has_amplitude_updates and len(candidate.sites) < _WEAK_SATURATED_PICK_COUNT_MIN:
         return False
+    is_outside = is_available.copy()
+    is_outside[burst_sites] = False
     outside_count_min = _SATURATED_SHARE_MIN * (is_outside.sum() - 1) + 1
     return bool(
         passed_min > _COMPLETE_PROBABILITY and candidate.site_has_pick[is_outside].sum() >= outside_count_min
+    )
+
+
+def _exceeds_two_bursts(sites: SiteMap, candidate: Candidate, is_available: BoolArray) -> bool:
+    """Bursts are so frequent that some imitate a wave, mostly at the edge, where few sites refute it.
+
+    Timing alone therefore never confirms the picks of one burst, and those of two only if nothing is amiss.
+    """
+    single_count, pair_count = count_uncovered_picks(sites, candidate)
+    if single_count < _UNCOVERED_PICK_COUNT_MIN or pair_count >= _UNCOVERED_PICK_COUNT_MIN:
+        return single_count >= _UNCOVERED_PICK_COUNT_MIN
+    wave = candidate.wave
+    is_inside = wave.compute_distances_km(sites.positions[:, candidate.sites]).min() < candidate.radius_km
+    return bool(
+        not wave.is_s_wave
+        and (
+            is_inside
+            or compute_moveout_evidence(candidate) > WIDESPREAD_MOVEOUT_PER_PICK * len(candidate.sites)
+        )
+        and compute_clustering(sites, candidate, is_available) < _TWO_BURST_CLUSTERING_MAX
+        and compute_slow_front_share(sites, candidate) < _TWO_BURST_SLOW_FRONT_SHARE_MAX
     )

@@ -21,6 +21,7 @@ from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, QUORUM_SITE_COUNT
 from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.types import BoolArray
 from quakemesh.seismology.wave_shape import (
+    WIDESPREAD_MOVEOUT_PER_PICK,
     WIDESPREAD_RADIUS_KM,
     compute_clustering,
     compute_core_share,
@@ -28,27 +29,27 @@ from quakemesh.seismology.wave_shape import (
     compute_slow_front_share,
 )
 
-DECISION_DEADLINE_S = 1.1
+DECISION_DEADLINE_S = 0.85
 """The time after the fourth pick by which every threshold has fallen to its floor."""
 
 _EVIDENCE_BASE = 15.0
 _EVIDENCE_PER_LOG_SITE = 2.5
 _EVIDENCE_FLOOR_MAX = 25.0
 _EARLY_EVIDENCE_SURCHARGE = 30.0
+_TINY_NETWORK_SITE_COUNT = 24
 _CAUTION_SITE_COUNTS = (10, 100)
 
-_CORE_SHARE_MIN = 0.15
+_CORE_PICK_COUNTS = (4, 20)
+_CORE_SHARES_MIN = (0.45, 0.15)
 _CODA_CORE_SHARE_MIN = 0.3
 _RECOVERY_S = 8.0
 
 _CLUSTERING_MAX = 0.25
 _CLUSTERING_PICK_COUNT_MIN = 12
 _WIDESPREAD_PICK_COUNT = 150
-_WIDESPREAD_MOVEOUT_PER_PICK = 0.4
 _OVERWHELMING_PICK_COUNT = 450
 
 _SLOW_FRONT_SHARE_MAX = 0.5
-_SLOW_FRONT_PICK_COUNT_MIN = 16
 _S_ONLY_PATH_KM_MIN = 8.0
 
 
@@ -74,7 +75,9 @@ def judge_candidate(
         return Verdict.BACKGROUND
     is_available = _find_available_sites(sites, picks, candidate)
     core_share = compute_core_share(candidate, is_available)
-    if core_share < (_CODA_CORE_SHARE_MIN if is_in_coda else _CORE_SHARE_MIN):
+    if core_share < max(
+        _CODA_CORE_SHARE_MIN * is_in_coda, float(np.interp(pick_count, _CORE_PICK_COUNTS, _CORE_SHARES_MIN))
+    ):
         return Verdict.FEW_SITES_PICKED
     is_patchy = (
         pick_count >= _CLUSTERING_PICK_COUNT_MIN
@@ -86,7 +89,7 @@ def judge_candidate(
     moveout_evidence = compute_moveout_evidence(candidate)
     is_widespread = (
         candidate.radius_km > WIDESPREAD_RADIUS_KM
-        and moveout_evidence > _WIDESPREAD_MOVEOUT_PER_PICK * pick_count
+        and moveout_evidence > WIDESPREAD_MOVEOUT_PER_PICK * pick_count
     )
     # Dead nodes that are believed live also leave gaps, but separate sources do not line up along a wave.
     if is_patchy and not is_widespread and pick_count < _OVERWHELMING_PICK_COUNT:
@@ -98,7 +101,8 @@ def judge_candidate(
     is_flat = moveout_evidence < compute_moveout_threshold(sites, candidate, caution)
     if is_flat and caution < 1:
         # An electrical glitch does not keep the ground shaking.
-        is_flat = measure_shaking(picks, candidate.rows, SUSTAINED_DURATION_S) < STRONG_SHAKING_M_S2
+        shaking_min = STRONG_SHAKING_M_S2 if sites.live_site_count > _TINY_NETWORK_SITE_COUNT else 0.0
+        is_flat = measure_shaking(picks, candidate.rows, SUSTAINED_DURATION_S) <= shaking_min
     if (
         is_flat
         or is_too_diffuse(candidate, core_share, moveout_evidence)
@@ -135,10 +139,7 @@ def _is_slow_front(sites: SiteMap, candidate: Candidate, is_patchy: bool) -> boo
         and (is_patchy or pick_count < _OVERWHELMING_PICK_COUNT)
     ):
         return True
-    return (
-        pick_count >= _SLOW_FRONT_PICK_COUNT_MIN
-        and compute_slow_front_share(sites, candidate) > _SLOW_FRONT_SHARE_MAX
-    )
+    return compute_slow_front_share(sites, candidate) > _SLOW_FRONT_SHARE_MAX
 
 
 def _find_available_sites(sites: SiteMap, picks: PickBuffer, candidate: Candidate) -> BoolArray:

@@ -24,7 +24,7 @@ from quakemesh.seismology.wave_search import search_wave, select_evenly, thin_da
 _UPDATE_INTERVAL_S_MIN = 0.15
 _UPDATE_INTERVAL_S_MAX = 1.0
 _UPDATE_INTERVAL_AGE_SHARE = 0.25
-_ONSET_PICK_COUNT = 16
+_ONSET_PICK_COUNT = 4
 _ONSET_DECIMAL_COUNT = 2
 _FIT_MARGIN_S = 1.5
 _FIT_PICK_COUNT_MAX = 320
@@ -39,6 +39,14 @@ _RESOLVED_DEPTH_UNCERTAINTY_SHARE = 0.15
 _UNRESOLVED_S_MINUS_P_S_MAX = 8.0
 
 
+def _find_onset(sites: SiteMap, candidate: Candidate) -> Onset:
+    """Average adjacent sites. The earliest picks can form a ring, whose center the wave passed earlier."""
+    positions, arrivals = sites.positions[:2, candidate.sites], candidate.site_arrivals[candidate.sites]
+    nearest = np.hypot(*(positions - positions[:, arrivals.argmin(), None])).argsort()[:_ONSET_PICK_COUNT]
+    position = sites.projection.to_degrees(*positions[:, nearest].mean(axis=1))
+    return Onset(float(arrivals[nearest].mean()), *np.round(position, _ONSET_DECIMAL_COUNT).tolist())
+
+
 class Track:
     """A track that is not `is_reported` is a later phase of another quake, and only absorbs picks."""
 
@@ -48,10 +56,7 @@ class Track:
         self._number = number
         self._sites = sites
         self._picks = picks
-        first_sites = candidate.sites[:_ONSET_PICK_COUNT]
-        position = sites.projection.to_degrees(*sites.positions[:2, first_sites].mean(axis=1))
-        latitude, longitude = np.round(position, _ONSET_DECIMAL_COUNT).tolist()
-        self.onset = Onset(float(candidate.site_arrivals[first_sites].mean()), latitude, longitude)
+        self.onset = _find_onset(sites, candidate)
         self.is_reported = True
         self._magnitude_max = -math.inf
         self.site_has_pick = candidate.site_has_pick

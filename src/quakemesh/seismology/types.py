@@ -104,7 +104,7 @@ class Observation(msgspec.Struct, frozen=True, array_like=True):
 class Solution(msgspec.Struct, frozen=True, array_like=True):
     """A hypocenter and magnitude. Each uncertainty is one standard deviation.
 
-    The onset is where and when the wave was first observed: the mean of the earliest picks, with the
+    The onset is where and when the wave was first observed: the mean of a few adjacent picks, with the
     position rounded to about 1 km. It is accurate even when the hypocenter is not, so solutions are
     matched by it. An `onset_time` of 0 stands for the P arrival at the epicenter.
     """

@@ -10,6 +10,9 @@ from quakemesh.seismology.wave import SCALE_PER_SIGMA, compute_logistic
 WIDESPREAD_RADIUS_KM = 3.0
 """Picks with a larger root mean square radius are wide enough to show the moveout of any quake."""
 
+WIDESPREAD_MOVEOUT_PER_PICK = 0.4
+"""More moveout evidence per pick than independent sources reach by chance."""
+
 _CORE_SITE_SHARE = 0.04
 _CORE_SITE_COUNT_MIN = 4
 _VARIANCE_PER_EXPECTED_PICK_MIN = 0.2
@@ -19,6 +22,8 @@ _START_QUANTILES = np.array([0.0, 0.01, 0.03, 0.07, 0.15, 0.3, 0.49, 0.8])
 _END_QUANTILES = np.array([0.51, 0.7, 0.85, 0.93, 0.97, 0.99, 1.0])
 _DURATION_S_MIN = 0.005
 _DENSITY_MIN_HZ = 0.005
+_SLOW_FRONT_PICK_COUNT_MIN = 16
+_JITTER_VARIANCE_S2 = 1e-3
 
 
 def compute_core_share(candidate: Candidate, is_available: BoolArray) -> float:
@@ -82,9 +87,11 @@ def compute_slow_front_share(sites: SiteMap, candidate: Candidate) -> float:
 
     The fit has already used every seismic speed, so a high share means a slower front, such as sound.
     """
+    if len(candidate.sites) < _SLOW_FRONT_PICK_COUNT_MIN:
+        return 0.0
     east, north = sites.positions[:2, candidate.sites] - sites.positions[:2, candidate.sites[:1]]
     residuals = candidate.times - candidate.site_arrivals[candidate.sites]
     terms = np.array([np.ones(len(east)), east, north, east**2, north**2, east * north])
     coefficients = np.linalg.solve(terms @ terms.T + 1e-6 * np.eye(len(terms)), terms @ residuals)
     unexplained = ((residuals - coefficients @ terms) ** 2).sum() / (len(east) - len(terms))
-    return float(1 - (unexplained + 1e-3) / (residuals.var() + 1e-3))
+    return float(1 - (unexplained + _JITTER_VARIANCE_S2) / (residuals.var() + _JITTER_VARIANCE_S2))
