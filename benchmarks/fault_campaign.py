@@ -5,6 +5,7 @@ import json
 import re
 import subprocess
 import sys
+import zlib
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -53,6 +54,9 @@ def list_role_cases() -> Cases:
         }
         if (role, count) == ("committee", 1):
             moments["announcing"] = {"at_s": FIRST_P_S, "after_sending": ("Announcement",)}
+        elif role == "committee":
+            # In "during" each successor is hit at its own first vote. Here all are hit at the leader's.
+            moments["at-once"] = {**moments["during"], "together": True}
         for moment, timing in moments.items():
             fault = fault_type(role=role, count=count, duration_s=duration_s, **timing)
             yield f"{role}-{count}/{action}-{moment}", build_scenario(fault)
@@ -200,17 +204,21 @@ def run_campaign(
     output_directory: Annotated[Path, typer.Option("--output")] = Path("runs/campaign"),
     node_count: Annotated[int, typer.Option("--nodes", min=40)] = 150,
     layout: str = "citywide",
-    first_seed: Annotated[int, typer.Option(help="Each case uses the next seed.")] = 1,
+    seed: Annotated[int, typer.Option(help="Combined with the name of each case.")] = 1,
     job_count: Annotated[int, typer.Option("--jobs", help="Concurrent runs; allow two cores each.")] = 1,
     pattern: Annotated[str, typer.Option("--only", help="Regular expression for case names.")] = "",
 ) -> None:
-    options = [f"--nodes={node_count}", f"--layout={layout}", "--block-ms=100"]
+    options = [f"--nodes={node_count}", f"--layout={layout}"]
     with ThreadPoolExecutor(job_count) as executor:
         futures = {
             name: executor.submit(
-                run_case, name, scenario, output_directory / name, [*options, f"--seed={seed}"]
+                run_case,
+                name,
+                scenario,
+                output_directory / name,
+                [*options, f"--seed={zlib.crc32(name.encode(), seed)}"],
             )
-            for seed, (name, scenario) in enumerate(list_cases(node_count), first_seed)
+            for name, scenario in list_cases(node_count)
             if re.search(pattern, name)
         }
     family_reports = defaultdict(list)

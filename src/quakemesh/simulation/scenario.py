@@ -94,8 +94,12 @@ class BaseFault(_Table, frozen=True, kw_only=True, tag_field="action"):
 
 
 class SignalFault(BaseFault, frozen=True, kw_only=True):
-    """With `after_sending`, each member is hit when it has sent its first such message after `at_s`."""
+    """With `after_sending`, each member is hit when it has sent its first such message after `at_s`.
 
+    With `together`, the first member that does so takes the others on its host with it.
+    """
+
+    together: bool = False
     after_sending: tuple[
         Literal["PickReport", "Summary", "Proposal", "Accept", "Accepted", "Announcement"], ...
     ] = ()

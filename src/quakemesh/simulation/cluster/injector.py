@@ -14,7 +14,7 @@ import numpy as np
 
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.process_table import ProcessTable
-from quakemesh.simulation.cluster.records import ALL_MEMBERS, FaultChange, Record
+from quakemesh.simulation.cluster.records import ALL_MEMBERS, FaultChange, Record, Triggered
 from quakemesh.simulation.faults import Fault
 from quakemesh.simulation.scenario import (
     ClockFault,
@@ -51,11 +51,16 @@ class FaultInjector:
         changes, self._changes = self._changes, []
         return changes
 
-    def handle_trigger(self, change: FaultChange) -> None:
+    def handle_trigger(self, trigger: Triggered) -> None:
         """Complete the fault of a member that stopped itself after sending a message."""
-        self._host.fired_triggers.add((change.fault_index, change.member))
-        self._apply_change(change.fault_index, [change.member], is_active=True)
-        self._schedule_end(change.fault_index, change.member, change.time - self._host.state.start_time)
+        index, fault = trigger.fault_index, self._faults[trigger.fault_index]
+        is_together = isinstance(fault.spec, SignalFault) and fault.spec.together
+        for process in self._table.find_processes(fault.members if is_together else [trigger.member]):
+            (member,) = process.members
+            if (index, member) not in self._host.fired_triggers:
+                self._host.fired_triggers.add((index, member))
+                self._change_fault(index, member, is_active=True)
+                self._schedule_end(index, member, trigger.time - self._host.state.start_time)
 
     def _schedule_action(self, time_s: float, action: Callable[[], None]) -> None:
         heapq.heappush(self._schedule, (time_s, next(self._tie_breakers), action))

@@ -107,5 +107,5 @@ class Instrumentation(Observer):
         del self._triggers[fault_index]
         if self._host.state.is_connected(self._member, datagram.peer):
             send(datagram)
-        self._write_record(records.FaultChange(self._member, time.time(), fault_index, True))
+        self._write_record(records.Triggered(self._member, time.time(), fault_index))
         os.kill(os.getpid(), signal.SIGSTOP)

@@ -84,6 +84,12 @@ class FaultChange(BaseRecord, frozen=True):
     is_active: bool
 
 
+class Triggered(BaseRecord, frozen=True):
+    """The member sent the message that a fault waits for, and stopped itself."""
+
+    fault_index: int
+
+
 class Killed(BaseRecord, frozen=True):
     """The member's process received SIGKILL from outside the run."""
 
@@ -135,6 +141,7 @@ Record = (
     | Sent
     | Stopped
     | FaultChange
+    | Triggered
     | Killed
     | Failure
     | Usage

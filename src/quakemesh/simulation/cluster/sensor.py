@@ -17,6 +17,7 @@ from quakemesh.simulation.cluster.host import Host
 BATCH_S_MAX = 2.5
 
 _PREFETCH_S = 30.0
+_BOOT_SAMPLE_RATE_HZ = 77.0
 _GOLDEN_RATIO = 1.618034
 _QUIET_NOISE_M_S2 = 1e-6
 
@@ -41,6 +42,10 @@ class Sensor:
 
     async def stream_blocks(self) -> AsyncIterator[SampleBlock]:
         """Yield each block once its last sample was taken. After a pause, the missed blocks come at once."""
+        # A real sensor works from boot, before the first heartbeat. The picker starts afresh at the next
+        # block, whose sample rate differs.
+        boot_samples = [0.0, _QUIET_NOISE_M_S2]
+        yield SampleBlock(time.time(), _BOOT_SAMPLE_RATE_HZ, boot_samples, boot_samples, boot_samples)
         start_time = await self._state.wait_for_start_time()
         while self._buffer:
             block = self._buffer.popleft()

@@ -82,7 +82,7 @@ class Supervisor:
             match record:
                 case records.Ready():
                     self.ready_members.add(record.member)
-                case records.FaultChange() if record.member != records.ALL_MEMBERS and record.is_active:
+                case records.Triggered():
                     self.injector.handle_trigger(record)
                 case records.Failure():
                     self.failures.append(f"{self.host.plan.member_ids[record.member]}: {record.message}")
