@@ -26,6 +26,8 @@ _TRIGGER_LOG_SHORTFALLS = (0.95, 0.2, 0.05)
 # The part of the uncertainty that more sites do not reduce: the rupture may still be growing.
 _SYSTEMATIC_DURATIONS_S = (0.0, 0.25, 0.5, 1.0, 3.0)
 _SYSTEMATIC_UNCERTAINTIES = (0.9, 0.6, 0.45, 0.35, 0.25)
+_SOURCE_LOG10_SIGMA = 0.12
+_GUTENBERG_RICHTER_LOG_PRIORS = -np.log(10) * _MAGNITUDES
 _SITE_UNCERTAINTY = 0.45
 _S_RISE_S = 0.6
 
@@ -54,7 +56,9 @@ def estimate_magnitude(
     predicted = _LOG_P_AMPLITUDES[rows] + s_share[:, None] * (
         _LOG_S_AMPLITUDES[rows] - _LOG_P_AMPLITUDES[rows]
     )
-    magnitudes = _MAGNITUDES[(predicted[:, :-1] < log_amplitudes[:, None]).sum(axis=1)]
+    # Near the source, amplitude saturates with magnitude. The prior keeps a little excess from meaning M8.
+    misfits = 0.5 * ((predicted - log_amplitudes[:, None]) / _SOURCE_LOG10_SIGMA) ** 2
+    magnitudes = _MAGNITUDES[(_GUTENBERG_RICHTER_LOG_PRIORS - misfits).argmax(axis=1)]
     systematic = np.interp(durations_s, _SYSTEMATIC_DURATIONS_S, _SYSTEMATIC_UNCERTAINTIES)
     weights = systematic**-4 / (systematic**-4).sum()
     order = magnitudes.argsort()
