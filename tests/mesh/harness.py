@@ -66,7 +66,7 @@ class ScriptedCluster(VirtualCluster):
 
     def add_fault(self, spec, *groups):
         """Apply `spec` to the members in `groups` instead of those that its own fields select."""
-        self._schedule_fault(Fault(spec, [list(group) for group in groups]))
+        self.schedule_fault(Fault(spec, [list(group) for group in groups]))
 
     def cut_links(self, first_members, second_members):
         """Drop the datagrams between the two sets. Unlike in a partition, other members reach both."""
