@@ -24,6 +24,7 @@ class TableEntry:
     certificate: Certificate
     is_trusted: bool
     warning_id: str | None = None
+    announced_time: float = 0.0
     is_expired: bool = False
     is_first_delivery: bool = False
     requested_roles: set[Role] = field(default_factory=set)

@@ -83,11 +83,21 @@ class Gossip:
 
     def handle_suspects_changed(self) -> None:
         """Trust the stored emergency certificates if the regular majority has just proved unreachable."""
-        untrusted = [entry for entry in self._context.events if not entry.is_trusted]
+        untrusted = [
+            entry for entry in self._context.events if not entry.is_trusted and self._may_trust(entry)
+        ]
         if untrusted and self._context.is_majority_missing(_FAILURE_AGE_S_MAX):
             for entry in untrusted:
                 self._deliver_entry(entry)
             self._on_events_changed()
+
+    def _may_trust(self, entry: TableEntry) -> bool:
+        """A certificate that was refused must not start a warning at this node's next dropout."""
+        context = self._context
+        age_s = context.clock.monotonic - entry.announced_time
+        return age_s <= _FAILURE_AGE_S_MAX * context.congestion.slowdown or not entry.alert.is_live(
+            context.clock.wall
+        )
 
     def _handle_announcement(self, sender: int, announcement: Announcement) -> None:
         context, certificate = self._context, announcement.certificate
@@ -100,6 +110,7 @@ class Gossip:
         if (entry := context.events.add_certificate(certificate, context.clock.wall)) is None:
             return
         entry.is_expired = announcement.is_expired
+        entry.announced_time = self._context.clock.monotonic
         entry.requested_roles.add(announcement.role)
         if context.clock.is_fresh(certificate.alert.issued_time):
             # However it arrived, those who depend on this node's roles may not have it yet.
@@ -111,6 +122,7 @@ class Gossip:
         self._on_events_changed()
 
     def _handle_duplicate(self, entry: TableEntry, announcement: Announcement) -> None:
+        entry.announced_time = self._context.clock.monotonic
         entry.requested_roles.add(announcement.role)
         if entry.is_expired and not announcement.is_expired:
             # One sender must not be able to suppress a warning by calling it expired.

@@ -17,6 +17,7 @@ from quakemesh.protocol.messages import Ack, Heartbeat, Message, Ping
 from quakemesh.protocol.roster import Address
 
 _SCAN_INTERVAL_S = 0.02
+_ATTEMPT_COUNT_MAX = 12
 _TRANSMISSION_COUNT_MAX = 16
 _LAG_S_MIN = 0.01
 _PAUSE_S_MIN = 1.0
@@ -32,6 +33,7 @@ class _Transmission:
     key: Hashable
     message: Message
     sent_time: float
+    attempt: int = 1
 
 
 @dataclass(slots=True)
@@ -183,13 +185,18 @@ class Peers:
             self._waiting_peers.pop(peer, None)
             self.suspects.discard(peer)
 
-    def _transmit(self, peer: int, state: _Peer, key: Hashable, message: Message) -> None:
-        transmission = state.pending[key] = _Transmission(key, message, self._clock.monotonic)
+    def _transmit(self, peer: int, state: _Peer, key: Hashable, message: Message, attempt: int = 1) -> None:
+        transmission = state.pending[key] = _Transmission(key, message, self._clock.monotonic, attempt)
         counter = self._links.send_message(peer, message, needs_ack=True)
         if counter is not None:
             state.transmissions[counter] = transmission
             if len(state.transmissions) > _TRANSMISSION_COUNT_MAX:
                 del state.transmissions[next(iter(state.transmissions))]
+
+    def _remove_pending(self, peer: int, state: _Peer, key: Hashable) -> None:
+        del state.pending[key]
+        if not state.pending:
+            del self._waiting_peers[peer]
 
     def _handle_ack(self, peer: int, state: _Peer, ack: Ack, source: Address) -> None:
         transmission = state.transmissions.pop(ack.counter, None)
@@ -208,9 +215,7 @@ class Peers:
         self._last_ack_time = state.ack_time = state.waiting_since = now
         pending = state.pending.get(transmission.key)
         if pending is not None and pending.message is transmission.message:
-            del state.pending[transmission.key]
-            if not state.pending:
-                del self._waiting_peers[peer]
+            self._remove_pending(peer, state, transmission.key)
         if not self._waiting_peers:
             self._scan_timer.cancel()
         if peer in self.suspects:
@@ -236,8 +241,13 @@ class Peers:
             is_still_down = peer in self.suspects and due_time - state.waiting_since >= timeout_s / 2
             for transmission in list(state.pending.values()):
                 is_due = due_time - transmission.sent_time >= timeout_s / ATTEMPT_COUNT
-                if is_due and not (transmission.key is Ping and (is_isolated or is_still_down)):
-                    self._transmit(peer, state, transmission.key, transmission.message)
+                if is_due and transmission.attempt >= _ATTEMPT_COUNT_MAX:
+                    # The peer acknowledges other messages, so the path probably drops this one's size.
+                    self._remove_pending(peer, state, transmission.key)
+                elif is_due and not (transmission.key is Ping and (is_isolated or is_still_down)):
+                    self._transmit(
+                        peer, state, transmission.key, transmission.message, transmission.attempt + 1
+                    )
         if self._waiting_peers:
             self._scan_timer.start(_SCAN_INTERVAL_S * timeout_s / TIMEOUT_S_MIN)
 

@@ -122,6 +122,8 @@ def verify_alert(keys: KeySource, alert: Alert, epoch: Epoch, stations: StationT
     """Raise VerificationError unless `alert` is self-consistent and `epoch` may issue it."""
     if epoch.emergency and (alert.status == "cancelled" or alert.drill):
         raise VerificationError("an emergency epoch cannot cancel an event or start a drill")
+    if epoch.emergency and sum(keys.is_revoked(pick.node_index) for pick in alert.evidence) > 1:
+        raise VerificationError("the evidence of an emergency alert has several revoked nodes")
     if not is_valid_version(alert.version, alert.status, epoch.emergency):
         raise VerificationError(f"version {alert.version} is outside the range of status {alert.status!r}")
     if (alert.status == "merged") != (alert.merged_into is not None):

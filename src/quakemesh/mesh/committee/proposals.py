@@ -12,7 +12,6 @@ from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.certificates import verify_evidence, verify_solution
 from quakemesh.protocol.messages import Proposal
 from quakemesh.protocol.observations import split_records, unpack_observation
-from quakemesh.protocol.topology import REPLICA_COUNT
 from quakemesh.seismology.events import is_same_quake
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection
 
@@ -21,6 +20,7 @@ _SENDER_COUNT_MAX = 16
 _TRACK_COUNT_MAX = 6
 _PROBE_INTERVAL_S = 1.0
 _MAGNITUDE_TOLERANCE = 0.1
+_CELL_PROBE_COUNT = 32
 _NO_DISTRICT = -1
 
 
@@ -127,7 +127,7 @@ class ProposalTable:
     def _review_emergency_alert(self, alert: Alert, is_trusted: bool) -> None:
         """Treat an emergency alert as a proposal if the cells of its evidence cannot report by themselves.
 
-        Stolen keys of ordinary members cannot make those cells' aggregators stop answering.
+        Stolen keys of ordinary members cannot make the other members of those cells stop answering.
         """
         context, topology = self._context, self._context.roster.topology
         if context.is_majority_missing():
@@ -135,10 +135,10 @@ class ProposalTable:
         is_cut_off = True
         for pick in alert.evidence:
             cell = topology.get_cell(pick.node_index)
-            aggregators = () if cell is None else topology.rank_aggregators(cell)[:REPLICA_COUNT]
-            for aggregator in aggregators:
-                context.peers.probe(aggregator, _PROBE_INTERVAL_S)
-            is_cut_off &= 2 * len(context.peers.suspects.intersection(aggregators)) > len(aggregators)
+            members = () if cell is None else topology.rank_aggregators(cell)[:_CELL_PROBE_COUNT]
+            for member in members:
+                context.peers.probe(member, _PROBE_INTERVAL_S)
+            is_cut_off &= 4 * len(context.peers.suspects.intersection(members)) > 3 * len(members)
         if is_trusted or is_cut_off:
             detection = Detection(alert.solution, tuple(pick.to_observation() for pick in alert.evidence))
             self._planner.add_detection(_NO_DISTRICT, detection, alert.evidence, context.clock.wall)

@@ -67,7 +67,7 @@ class VirtualCluster:
         for host in self.hosts:
             self.network.schedule_call(0.0, host.start)
         for fault in resolve_faults(plan.scenario, self.roster, plan.center, plan.settings.seed):
-            self._schedule_fault(fault)
+            self.schedule_fault(fault)
         for impairment in anomalies.impairments:
             self._record_outage(impairment.member, "offline", impairment.start_s, impairment.end_s)
 
@@ -124,7 +124,7 @@ class VirtualCluster:
     def _get_end_s(self, start_s: float, duration_s: float | None) -> float:
         return min(start_s + (duration_s or math.inf), self.plan.scenario.duration_s)
 
-    def _schedule_fault(self, fault: Fault) -> None:
+    def schedule_fault(self, fault: Fault) -> None:
         spec, network = fault.spec, self.network
         end_s = self._get_end_s(spec.at_s, spec.duration_s)
         if isinstance(spec, PartitionFault):
