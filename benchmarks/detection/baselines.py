@@ -15,7 +15,7 @@ COINCIDENCE_RATE_HZ = 20
 
 
 class PyOcto:
-    """`options` override the associator's defaults. Every pick is offered as P, since nodes label no phases."""
+    """`options` override the associator's defaults. Every pick is offered as P, as nodes label no phase."""
 
     def __init__(self, stations, tolerance_s, pick_count_min, margin_km=10.0, **options):
         self.projection = LocalProjection.from_positions(stations.latitude, stations.longitude)

@@ -25,7 +25,7 @@ GROUPS = {"noise": tuple(NOISE_SOURCES), "quakes": QUAKE_CASES}
 
 
 class Outcome(NamedTuple):
-    """Each row of `measurements` is a detected quake: two latencies (s), then the first and last error (km)."""
+    """Each row of `measurements` is a quake: two latencies (s), then the first and last error (km)."""
 
     missed_count: int
     extra_event_count: int

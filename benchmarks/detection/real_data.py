@@ -88,8 +88,8 @@ def report_pleasant_hill(recording):
         solution = alert.solution
         error_km = compute_distance_km(solution.latitude, solution.longitude, quake.latitude, quake.longitude)
         print(
-            f"Pleasant Hill (M{quake.magnitude}), {alert.issued_time - first_pick_time:.2f} s after the first "
-            f"pick: {alert.event_id}, {solution.site_count} sites, error {error_km:.1f} km, "
+            f"Pleasant Hill (M{quake.magnitude}), {alert.issued_time - first_pick_time:.2f} s after the "
+            f"first pick: {alert.event_id}, {solution.site_count} sites, error {error_km:.1f} km, "
             f"depth {solution.depth_km:.0f} km, M{solution.magnitude:.2f}"
         )
 

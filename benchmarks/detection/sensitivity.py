@@ -39,7 +39,8 @@ def main(nodes: int = 1000, first_seed: int = FIRST_SEED, seeds: int = 20, worke
             detected_count = sum(map(bool, counts.values()))
             split_seeds = [seed for seed, count in counts.items() if count > 1]
             print(
-                f"{outside_km} km outside, M{magnitude}: {detected_count}/{seeds} detected, split {split_seeds}",
+                f"{outside_km} km outside, M{magnitude}: {detected_count}/{seeds} detected, "
+                f"split {split_seeds}",
                 flush=True,
             )
 

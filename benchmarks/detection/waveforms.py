@@ -50,7 +50,8 @@ def main(
         format_percentiles(column, (50, 90)) for column in zip(*filter(None, rows), strict=True)
     )
     print(
-        f"{nodes} nodes, {layout}, {seeds} seeds: {sum(false_counts)} false alerts, {event_counts.count(0)} missed, "
+        f"{nodes} nodes, {layout}, {seeds} seeds: {sum(false_counts)} false alerts, "
+        f"{event_counts.count(0)} missed, "
         f"{sum(count > 1 for count in event_counts)} split; p50/p90: {latency} s after first P, "
         f"magnitude error {first} first, {early} at {MAGNITUDE_TIME_S} s, {last} last"
     )

@@ -20,7 +20,9 @@ from quakemesh.seismology.wave_shape import (
 STRONG_SHAKING_M_S2 = 0.09
 SUSTAINED_DURATION_S = 0.45
 
-_FOOTPRINT_SHAKING_M_S2 = 0.18
+# The wider the area, the less strongly a local source can shake most of it.
+_FOOTPRINT_RADII_KM = (0.45, 0.65)
+_FOOTPRINT_SHAKING_M_S2 = (0.18, 0.12)
 _SUSTAINED_AMPLITUDE_RATIO = 0.25
 _SHAKING_SITE_COUNT_MAX = 64
 _SPARSE_SHAKING_SITE_COUNT = 5
@@ -47,9 +49,8 @@ def excludes_local_sources(
         is_majority = (
             min(candidate.site_passed[is_available].min(), candidate.site_has_pick[is_available].mean()) > 0.5
         )
-        return (
-            bool(is_majority)
-            and measure_shaking(picks, candidate.rows, SUSTAINED_DURATION_S) >= _FOOTPRINT_SHAKING_M_S2
+        return bool(is_majority) and measure_shaking(picks, candidate.rows, SUSTAINED_DURATION_S) >= float(
+            np.interp(candidate.radius_km, _FOOTPRINT_RADII_KM, _FOOTPRINT_SHAKING_M_S2)
         )
     is_compact = candidate.radius_km < _COMPACT_RADIUS_KM and len(candidate.sites) >= _COMPACT_PICK_COUNT_MIN
     evidence_min = math.inf if is_compact else evidence_floor

@@ -26,7 +26,7 @@ _TRIGGER_LOG_SHORTFALLS = (0.95, 0.2, 0.05)
 # The part of the uncertainty that more sites do not reduce: the rupture may still be growing.
 _SYSTEMATIC_DURATIONS_S = (0.0, 0.25, 0.5, 1.0, 3.0)
 _SYSTEMATIC_UNCERTAINTIES = (0.9, 0.6, 0.45, 0.35, 0.25)
-_SOURCE_LOG10_SIGMA = 0.12
+_SOURCE_LOG10_SIGMA = 0.07
 _GUTENBERG_RICHTER_LOG_PRIORS = -np.log(10) * _MAGNITUDES
 _SITE_UNCERTAINTY = 0.45
 _S_RISE_S = 0.6

@@ -23,6 +23,7 @@ _TIMING_LIMITS = ((6.5, 0.02), (6.0, 0.3), (3.0, 0.8))
 _SELECTION_DISTANCE_KM_MAX = 14.9
 _ROUNDING_MARGIN_S = 0.002
 _PREFERRED_SPACING_KM = 2.2 * FOOTPRINT_RADIUS_KM
+_EXHAUSTIVE_COUNT_MAX = 10
 _CANDIDATE_COUNT_MAX = 64
 _SEARCH_STEP_COUNT_MAX = 2000
 _ENCLOSING_CIRCLE_STEP_COUNT = 150
@@ -86,7 +87,9 @@ def fits_one_footprint(east_km: FloatArray, north_km: FloatArray) -> bool:
 
 
 def _select_candidates(stations: StationTable, observations: Sequence[Observation]) -> list[Observation]:
-    """Return the first observations, from no more nodes of one site than a quorum can use."""
+    """Of many observations return the first, from no more nodes of one site than a quorum can use."""
+    if len(observations) <= _EXHAUSTIVE_COUNT_MAX:
+        return list(observations)
     site_nodes: dict[int, set[int]] = {}
     candidates = []
     for observation in observations:

@@ -1,0 +1,59 @@
+from itertools import combinations
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from quakemesh.seismology.quorum import fits_one_footprint, satisfies_quorum, select_quorum
+from quakemesh.seismology.types import Observation
+from tests.seismology.networks import build_stations
+
+SQUARE = [(0, 0), (3, 0), (0, 3), (3, 3)]
+
+
+@pytest.mark.parametrize(
+    ("positions", "sites", "nodes", "times", "expected"),
+    [
+        (SQUARE, [0, 1, 2, 3], [0, 1, 2, 3], [0, 0.5, 0.5, 0.7], True),
+        (SQUARE, [0, 1, 2, 2], [0, 1, 2, 3], [0, 0, 0, 0], True),
+        (SQUARE, [0, 0, 1, 1], [0, 1, 2, 3], [0, 0, 0, 0], False),
+        (SQUARE, [0, 1, 2, 3], [0, 1, 2, 2], [0, 0, 0, 0.1], False),
+        (SQUARE, [0, 1, 2, 3], [0, 1, 2, 3], [0, 0, 0, 3], False),
+        ([(-8, 0), (0, 0), (0, 1), (8, 0)], [0, 1, 2, 3], [0, 1, 2, 3], [0, 0, 0, 0], False),
+    ],
+    ids=["wave", "3 sites", "2 sites", "3 nodes", "too slow", "16 km apart"],
+)
+def test_quorum_conditions(positions, sites, nodes, times, expected):
+    stations = build_stations(positions, sites)
+    observations = [Observation(node, time, 1, 1) for node, time in zip(nodes, times, strict=True)]
+    assert satisfies_quorum(stations, observations) is expected
+    assert (select_quorum(stations, observations) is not None) is expected
+
+
+@settings(deadline=None, derandomize=True)
+@given(
+    st.lists(
+        st.tuples(st.integers(0, 20), st.integers(0, 20), st.integers(0, 5), st.integers(0, 4)),
+        min_size=4,
+        max_size=8,
+    )
+)
+def test_selection_agrees_with_exhaustive_search(rows):
+    stations = build_stations([row[:2] for row in rows], [row[2] for row in rows])
+    observations = [Observation(node, row[3], 1, 1) for node, row in enumerate(rows)]
+    quorums = [set(group) for group in combinations(observations, 4) if satisfies_quorum(stations, group)]
+    selected = select_quorum(stations, observations)
+    assert set(selected) in quorums if quorums else selected is None
+
+
+def test_selection_prefers_picks_beyond_one_footprint():
+    stations = build_stations([(0, 0), (0.1, 0), (0, 0.1), (0.1, 0.1), (5, 0)])
+    observations = [Observation(node, node / 1000, 1, 1) for node in range(5)]
+    assert observations[4] in select_quorum(stations, observations)
+
+
+@pytest.mark.parametrize(("radius_km", "expected"), [(0.97, True), (1.03, False)])
+def test_footprint_is_the_smallest_enclosing_circle(radius_km, expected):
+    azimuths = np.radians([0] * 10 + [120, 240])
+    assert fits_one_footprint(radius_km * np.cos(azimuths), radius_km * np.sin(azimuths)) is expected
