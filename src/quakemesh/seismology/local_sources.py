@@ -3,6 +3,8 @@
 import math
 import statistics
 
+import numpy as np
+
 from quakemesh.seismology.burst_scan import count_uncovered_picks, is_wide_burst_plausible, scan_bursts
 from quakemesh.seismology.candidate import Candidate
 from quakemesh.seismology.pick_buffer import PickBuffer
