@@ -31,7 +31,8 @@ class _CellPick:
     report: PickReport
     record: bytes
     updated_time: float
-    signed_count: int
+    expiry_time: float
+    signed_count: int = 0
 
 
 class Aggregator(RoleMachine):
@@ -77,10 +78,12 @@ class Aggregator(RoleMachine):
             return
         amplitudes = (report.duration_s, report.recent_amplitude, report.frequency_hz)
         observation = Observation(sender, pick.arrival_time, report.peak_amplitude, pick.quality, *amplitudes)
-        signed_count = 0 if previous is None else previous.signed_count
-        picks[pick.sequence] = _CellPick(
-            report, pack_observation(observation), context.clock.monotonic, signed_count
-        )
+        now, record = context.clock.monotonic, pack_observation(observation)
+        if previous is None:
+            expiry_time = now + context.clock.get_remaining_life_s(pick.arrival_time)
+            picks[pick.sequence] = _CellPick(report, record, now, expiry_time)
+        else:
+            previous.report, previous.record, previous.updated_time = report, record, now
         if len(picks) > _MEMBER_PICK_COUNT_MAX:
             del picks[next(iter(picks))]
         self._members_without_sensor.discard(sender)
@@ -148,10 +151,9 @@ class Aggregator(RoleMachine):
 
     def _list_recent_picks(self) -> list[_CellPick]:
         picks = [pick for member_picks in self._picks.values() for pick in member_picks.values()]
-        cutoff = self._context.clock.monotonic - PICK_AGE_S_MAX
-        if not self._is_polled:
-            cutoff = max(cutoff, min(self._summary_time, self._context.clock.monotonic - _REPETITION_S))
-        recent = [pick for pick in picks if pick.updated_time >= cutoff]
+        now = self._context.clock.monotonic
+        cutoff = -math.inf if self._is_polled else min(self._summary_time, now - _REPETITION_S)
+        recent = [pick for pick in picks if pick.updated_time >= cutoff and pick.expiry_time > now]
         return sorted(recent, key=lambda pick: pick.updated_time)[-OBSERVATION_COUNT_MAX:]
 
     def _send_summary(self) -> None:
@@ -166,8 +168,9 @@ class Aggregator(RoleMachine):
             self._members_checksum,
             self._sent_offline_mask,
         )
+        lifetime_s = min((pick.expiry_time - clock.monotonic for pick in recent), default=PICK_AGE_S_MAX)
         for route in self._district_routes:
-            route.publish(Summary, summary, PICK_AGE_S_MAX)
+            route.publish(Summary, summary, lifetime_s)
             route.probe_suspects()
 
     def _select_signed_picks(self, picks: list[_CellPick]) -> tuple[Pick, ...]:

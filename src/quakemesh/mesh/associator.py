@@ -179,7 +179,10 @@ class Associator(RoleMachine):
             track.track_id, context.clock.wall_ms, detection.solution, records, track.evidence, track.event_id
         )
         track.proposed_solution, track.proposed_time = detection.solution, context.clock.monotonic
-        self._routes.get_committee_route().publish(track.track_id, proposal, PICK_AGE_S_MAX)
+        lifetime_s = max(
+            _PROPOSAL_INTERVAL_S, context.clock.get_remaining_life_s(track.evidence[0].arrival_time)
+        )
+        self._routes.get_committee_route().publish(track.track_id, proposal, lifetime_s)
 
     def _select_evidence(self, detection: Detection) -> tuple[Pick, ...]:
         """Return verified picks of `detection` that form a quorum, or nothing if too few have arrived."""

@@ -65,6 +65,10 @@ class Clock:
         """Return whether a pick with `arrival_time` may contribute to a live alert."""
         return -_FUTURE_TOLERANCE_S <= self.wall - arrival_time <= PICK_AGE_S_MAX
 
+    def get_remaining_life_s(self, arrival_time: float) -> float:
+        """Convert a pick's expiry to a duration on the monotonic clock, which no later clock step extends."""
+        return arrival_time + PICK_AGE_S_MAX - self.wall
+
     def is_disputed(self) -> bool:
         """Return whether two or more peers disagree with the host, so that more samples are needed."""
         own = self.host_wall - self.monotonic

@@ -7,7 +7,7 @@ from quakemesh.mesh.context import Context
 from quakemesh.mesh.routing import Routes
 from quakemesh.protocol.messages import PickReport
 from quakemesh.protocol.picks import Pick, sign_pick
-from quakemesh.seismology.types import PICK_AGE_S_MAX, AmplitudeUpdate, Trigger
+from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 
 _OPEN_PICK_COUNT_MAX = 4
 _WARNING_DELAY_S = 0.45
@@ -45,8 +45,7 @@ class Reporter:
         route = self._routes.get_cell_route(context.cell)
         if needs_ack or route.is_searching:
             context.is_urgent.set()
-            # The lifetime runs on the monotonic clock, so no wall clock can make an old pick fresh.
-            route.publish(pick.sequence, report, pick.arrival_time + PICK_AGE_S_MAX - context.clock.wall)
+            route.publish(pick.sequence, report, context.clock.get_remaining_life_s(pick.arrival_time))
             route.probe_suspects()
         else:
             route.send(report)

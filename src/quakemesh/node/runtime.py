@@ -14,6 +14,7 @@ from quakemesh.node.environment import Environment
 from quakemesh.node.forwarder import UploadSchedule, run_forwarder
 from quakemesh.node.recorder import Recorder, open_recorder
 from quakemesh.node.siren import Siren
+from quakemesh.node.siren_history import SirenHistory
 from quakemesh.protocol.upload import Health
 from quakemesh.seismology.picker import Picker
 from quakemesh.seismology.types import SampleBlock, Trigger
@@ -35,7 +36,7 @@ class NodeRuntime:
         self._sensor_state: Literal["ok", "stalled", "absent"] = "absent"
         self._has_new_signal = False
 
-    def attach_endpoint(self, endpoint: MeshEndpoint) -> None:
+    def attach_endpoint(self, endpoint: MeshEndpoint, siren_history: SirenHistory) -> None:
         self.endpoint = endpoint
         member = endpoint.node.roster.get_member(endpoint.node.node_index)
         if member.is_gateway:
@@ -43,7 +44,7 @@ class NodeRuntime:
                 f"{self.config.mesh.key_file}: the key belongs to gateway {member.station.node_id}"
             )
         if self.config.siren is not None:
-            self._siren = Siren(self.config.siren, member.station)
+            self._siren = Siren(self.config.siren, member.station, siren_history)
         _logger.info(
             "node %s started with roster version %d", member.station.node_id, endpoint.node.roster.version
         )
@@ -122,16 +123,23 @@ async def run_node(
 ) -> None:
     """Run a node, and each of `services` beside it, until cancelled. The end of `blocks` does not stop it."""
     async with contextlib.AsyncExitStack() as stack:
+        # The two reads overlap, so an unresponsive disk costs one timeout and not the sum.
+        siren_history = SirenHistory(config.data_directory)
+        history_task = asyncio.create_task(siren_history.load_deliveries()) if config.siren else None
         recorder = await stack.enter_async_context(
             open_recorder(config.data_directory, environment.observer.on_pick_saved)
         )
+        if history_task is not None:
+            await history_task
         runtime = NodeRuntime(config, environment, recorder)
         endpoint = await stack.enter_async_context(
             open_endpoint(config.mesh, environment, runtime.handle_effects, recorder.epoch_changes)
         )
-        runtime.attach_endpoint(endpoint)
+        runtime.attach_endpoint(endpoint, siren_history)
         environment.observer.on_ready()
         coroutines = [runtime.watch_sensor(), *(service(runtime) for service in services)]
+        if config.siren is not None:
+            coroutines.append(siren_history.run_writer())
         if blocks is not None:
             coroutines.append(runtime.process_samples(blocks))
         if config.catalog_url is not None:
