@@ -1,11 +1,16 @@
+import asyncio
+import contextlib
+import os
+
 import pytest
 
 from quakemesh.errors import InputError
 from quakemesh.node import alarm as alarm_module
 from quakemesh.node.alarm import DEFAULT_ALARM_INTENSITY, Alarm
 from quakemesh.node.siren import Siren, SirenConfig
+from quakemesh.node.siren_history import SirenHistory
 from quakemesh.seismology.types import Station
-from tests.gateway.support import LATITUDE, LONGITUDE, Network, wait_until
+from tests.gateway.support import LATITUDE, LONGITUDE, Network, cancel_task, wait_until
 
 SCHOOL = Station("school-1", "school", LATITUDE + 0.05, LONGITUDE, 0.0)
 
@@ -46,15 +51,57 @@ def test_update_that_was_issued_or_delivered_late_does_not_sound(monkeypatch):
     assert select_actions({"magnitude": 2.5}, {}) == [None, None]
 
 
-async def test_commands_run_once_per_quake_and_are_told_of_a_drill(tmp_path):
-    log_file = tmp_path / "siren.log"
-    log_file.touch()
+@contextlib.asynccontextmanager
+async def open_siren(directory):
+    """Yield a siren whose commands each append a line to a log in `directory`."""
+    (log_file := directory / "siren.log").touch()
     command = ("sh", "-c", 'echo "$1 $QUAKEMESH_EVENT_ID $QUAKEMESH_DRILL" >> "$0"', str(log_file))
-    network, siren = Network(), Siren(SirenConfig((*command, "sound"), (*command, "cancel")), SCHOOL)
-    for fields in ({}, {}, {"status": "cancelled"}, {"event_id": "b", "drill": True}):
-        siren.handle_delivery(network.issue_alert(**fields))
-    await wait_until(lambda: log_file.read_text().count("\n") >= 3)
-    assert sorted(log_file.read_text().splitlines()) == ["cancel a 0", "sound a 0", "sound b 1"]
+    history = SirenHistory(directory)
+    await history.load_deliveries()
+    writer = asyncio.create_task(history.run_writer())
+    yield Siren(SirenConfig((*command, "sound"), (*command, "cancel")), SCHOOL, history)
+    await cancel_task(writer)
+
+
+async def wait_for_commands(directory, count):
+    log_file = directory / "siren.log"
+    await wait_until(lambda: log_file.read_text().count("\n") >= count)
+    return sorted(log_file.read_text().splitlines())
+
+
+async def test_commands_run_once_per_quake_and_are_told_of_a_drill(tmp_path):
+    network = Network()
+    async with open_siren(tmp_path) as siren:
+        for fields in ({}, {}, {"status": "cancelled"}, {"event_id": "b", "drill": True}):
+            siren.handle_delivery(network.issue_alert(**fields))
+        assert await wait_for_commands(tmp_path, 3) == ["cancel a 0", "sound a 0", "sound b 1"]
+
+
+@pytest.mark.parametrize("event_id", ["a", "duplicate"])
+async def test_restart_does_not_repeat_a_warning_but_can_cancel_it(tmp_path, event_id):
+    network = Network()
+    async with open_siren(tmp_path) as siren:
+        siren.handle_delivery(first := network.issue_alert("a"))
+        await wait_for_commands(tmp_path, 1)
+        await wait_until(SirenHistory(tmp_path).path.exists)
+    async with open_siren(tmp_path) as siren:
+        siren.handle_delivery(first if event_id == "a" else network.issue_alert(event_id))
+        siren.handle_delivery(network.issue_alert(event_id, status="cancelled"))
+        siren.handle_delivery(network.issue_alert("later", age_s=-300))
+        assert await wait_for_commands(tmp_path, 3) == [f"cancel {event_id} 0", "sound a 0", "sound later 0"]
+
+
+@pytest.mark.parametrize(
+    "damage_file",
+    [lambda path: path.write_bytes(b"\x91\xc1"), os.mkdir, os.mkfifo],
+    ids=["corrupt", "unwritable", "unresponsive"],
+)
+async def test_siren_sounds_without_its_history(tmp_path, damage_file, caplog):
+    damage_file(SirenHistory(tmp_path).path)
+    async with open_siren(tmp_path) as siren:
+        siren.handle_delivery(Network().issue_alert())
+        assert await wait_for_commands(tmp_path, 1) == ["sound a 0"]
+    assert "cannot read" in caplog.text
 
 
 @pytest.mark.parametrize(
@@ -64,12 +111,12 @@ async def test_commands_run_once_per_quake_and_are_told_of_a_drill(tmp_path):
         (SirenConfig(("sleep", "5"), timeout_s=0.05), "timeout_s"),
     ],
 )
-async def test_failed_command_is_logged(config, message, caplog):
-    Siren(config, SCHOOL).handle_delivery(Network().issue_alert())
+async def test_failed_command_is_logged(config, message, caplog, tmp_path):
+    Siren(config, SCHOOL, SirenHistory(tmp_path)).handle_delivery(Network().issue_alert())
     await wait_until(lambda: caplog.text)
     assert message in caplog.text
 
 
 def test_missing_program_is_refused_at_start_up(tmp_path):
     with pytest.raises(InputError, match="not an executable"):
-        Siren(SirenConfig((str(tmp_path / "absent"),)), SCHOOL)
+        Siren(SirenConfig((str(tmp_path / "absent"),)), SCHOOL, SirenHistory(tmp_path))

@@ -13,7 +13,8 @@ from quakemesh.administration.network import Network
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway.api import ORDERS_PATH
 from quakemesh.gateway.client import subscribe
-from quakemesh.node.http_request import run_in_daemon_thread, send_request
+from quakemesh.node.daemon_thread import run_in_daemon_thread
+from quakemesh.node.http_request import send_request
 from quakemesh.protocol.alerts import Alert, EventId
 from quakemesh.protocol.certificates import verify_solution
 from quakemesh.protocol.event_ids import build_event_id

@@ -14,8 +14,9 @@ import msgspec
 from nacl.signing import SigningKey
 
 from quakemesh.errors import InputError, VerificationError
+from quakemesh.node.daemon_thread import run_in_daemon_thread
 from quakemesh.node.environment import PostRequest
-from quakemesh.node.http_request import run_in_daemon_thread, send_request
+from quakemesh.node.http_request import send_request
 from quakemesh.node.pick_log import Batch
 from quakemesh.node.recorder import Recorder
 from quakemesh.protocol.upload import (

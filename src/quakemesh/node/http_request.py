@@ -1,19 +1,12 @@
 """HTTP requests with the standard library, which keeps a node's memory small."""
 
-import asyncio
 import contextlib
 import http.client
-import threading
 import urllib.error
 import urllib.request
-from collections.abc import Callable
-from concurrent.futures import Future
-from typing import TypeVar
 
 _TIMEOUT_S = 15.0
 _REASON_BYTES_MAX = 300
-
-_ResultT = TypeVar("_ResultT")
 
 
 def send_request(
@@ -39,18 +32,3 @@ def send_request(
         raise
     except (http.client.HTTPException, ValueError) as error:
         raise OSError(f"invalid URL or HTTP response: {error!r}") from error
-
-
-async def run_in_daemon_thread(function: Callable[[], _ResultT]) -> _ResultT:
-    """Unlike `asyncio.to_thread`, an unresponsive server does not delay the exit of the process."""
-    future: Future[_ResultT] = Future()
-
-    def run_function() -> None:
-        try:
-            future.set_result(function())
-        except Exception as error:
-            future.set_exception(error)
-
-    future.set_running_or_notify_cancel()
-    threading.Thread(target=run_function, name="http", daemon=True).start()
-    return await asyncio.wrap_future(future)

@@ -11,8 +11,9 @@ import msgspec
 
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.formats.atomic_file import stage_replacement
+from quakemesh.node.daemon_thread import run_in_daemon_thread
 from quakemesh.node.endpoint import MeshConfig
-from quakemesh.node.http_request import run_in_daemon_thread, send_request
+from quakemesh.node.http_request import send_request
 from quakemesh.protocol.keys import read_signing_key
 from quakemesh.protocol.roster import Roster, read_roster
 from quakemesh.protocol.roster_transfer import (
