@@ -59,6 +59,7 @@ async def cancel_task(task):
 
 class Network:
     def __init__(self):
+        self.clock_offset_s = 0.0
         self.signing_key = SigningKey.generate()
         self.network_key = bytes(self.signing_key.verify_key).hex()
         self.keys, self.members, self.epoch_changes, self.versions = [], [], [], {}
@@ -92,7 +93,7 @@ class Network:
         **solution_fields,
     ):
         """Return the `Delivery` of the next version of `event_id`, whose picks are `age_s` old."""
-        now = time.time()
+        now = time.time() + self.clock_offset_s
         solution = Solution(now - age_s - 1, LATITUDE, LONGITUDE, 8.0, 6.0, 1.0, 2.0, 0.3, 40)
         solution = msgspec.structs.replace(solution, **solution_fields)
         trigger = Trigger(now - age_s, 0.2, 0.9)
@@ -127,6 +128,7 @@ class Gateway(Source, Observer):
         self.config = GatewayConfig(**defaults | config_fields)
         self.url = f"{'https' if self.config.tls else 'http'}://127.0.0.1:{self.config.port}"
         self.can_warn = True
+        self.clock_offset_s = network.clock_offset_s
         self.orders = []
 
     async def start(self):
@@ -148,7 +150,7 @@ class Gateway(Source, Observer):
         self.publish = publish
         publish(build_keys_update(self.network.roster))
         while True:
-            publish(StatusUpdate(self.can_warn))
+            publish(StatusUpdate(self.can_warn, self.clock_offset_s))
             await asyncio.sleep(0.05)
 
 

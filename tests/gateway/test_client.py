@@ -49,6 +49,35 @@ async def test_expired_alert_continues_a_warning_but_does_not_start_one(network,
     assert [(alert.warning_id, alert.is_live) for alert in client.alerts] == [("new", True), ("new", False)]
 
 
+@pytest.mark.parametrize("clock_offset_s", [-3600, 3600])
+@pytest.mark.parametrize("gateway_count", [1, 2])
+async def test_wrong_local_clock_does_not_affect_expiry(
+    network, start_gateway, connect_client, clock_offset_s, gateway_count
+):
+    network.clock_offset_s = clock_offset_s
+    gateways = [await start_gateway() for _ in range(gateway_count)]
+    client = await connect_client(*(gateway.url for gateway in gateways))
+    await assert_only_live_alert_arrives(network, gateways[0], client)
+
+
+@pytest.mark.parametrize("clock_offset_s", [-3600, 3600])
+async def test_wrong_time_of_one_of_two_gateways_does_not_affect_expiry(
+    network, gateway, start_gateway, connect_client, clock_offset_s
+):
+    network.clock_offset_s = clock_offset_s
+    wrong_gateway = await start_gateway()
+    network.clock_offset_s = 0.0
+    client = await connect_client(gateway.url, wrong_gateway.url)
+    await assert_only_live_alert_arrives(network, wrong_gateway, client)
+
+
+async def assert_only_live_alert_arrives(network, gateway, client):
+    gateway.publish(network.issue_alert("old", age_s=60))
+    gateway.publish(network.issue_alert("new"))
+    await client.wait_for_alerts(1)
+    assert [(alert.warning_id, alert.is_live) for alert in client.alerts] == [("new", True)]
+
+
 async def test_reconnecting_client_gets_the_current_version(network, gateway, connect_client):
     client = await connect_client(gateway.url)
     gateway.publish(first := network.issue_alert())

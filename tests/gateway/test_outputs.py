@@ -35,6 +35,15 @@ async def test_webhooks_are_signed(network, start_gateway, start_receiver):
     assert etree.fromstring(bodies["/cap"]).findtext("{*}msgType") == "Alert"
 
 
+async def test_fast_host_clock_does_not_expire_a_message(network, start_gateway, start_receiver):
+    network.clock_offset_s = -3600
+    receiver = await start_receiver()
+    gateway = await start_gateway(webhook=(WebhookConfig(receiver.url, SECRET),))
+    gateway.publish(network.issue_alert())
+    [request] = await receiver.wait_for_requests(1)
+    assert json.loads(request.body)["live"]
+
+
 async def test_stalled_output_delays_no_other_and_later_gets_the_newest_version(
     network, start_gateway, start_receiver, monkeypatch
 ):

@@ -1,4 +1,4 @@
-"""The subscriber client. It trusts the network key, and no gateway."""
+"""The subscriber client. It trusts the network key for content, and the gateways only for the time."""
 
 import asyncio
 import base64
@@ -20,6 +20,7 @@ from yarl import URL
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway import api
 from quakemesh.gateway.frames import build_delivery_record
+from quakemesh.gateway.network_clock import NetworkClock
 from quakemesh.gateway.trust import NetworkKeyError, TrustStore
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import Certificate, EpochChange
@@ -82,7 +83,7 @@ async def subscribe(
         while True:
             delivery, received_time = await subscription.receive_delivery()
             record = build_delivery_record(delivery, trust.get_node_id)
-            is_live = delivery.certificate.alert.is_live(time.time())
+            is_live = delivery.certificate.alert.is_live(subscription.clock.get_time())
             yield ReceivedAlert(record, received_time, delivery.warning_id, is_live, delivery.certificate)
 
 
@@ -103,6 +104,7 @@ class Subscription:
         self._query = {"format": "signed"}
         if position is not None:
             self._query["area"] = "{:.2f},{:.2f}".format(*api.Area.from_position(*position).center)
+        self.clock = NetworkClock()
         self._trust = trust
         self._on_connected = on_connected
         self._ssl_context = ssl_context
@@ -146,7 +148,7 @@ class Subscription:
                 raise item
             certificate, received_time = item
             # Filtered here and not on arrival, because an alert can expire while a slow consumer is busy.
-            if (warning_id := self._filter.admit(certificate.alert, time.time())) is not None:
+            if (warning_id := self._filter.admit(certificate.alert, self.clock.get_time())) is not None:
                 return Delivery(certificate, warning_id), received_time
 
     async def _forward_exception(self, job: Callable[[str], Awaitable[None]], url: str) -> None:
@@ -196,8 +198,12 @@ class Subscription:
             return
         self._trust.verify_network_key(bytes.fromhex(heartbeat.network_key))
         previous = self._heartbeats.get(url)
+        if previous is None or not previous.can_warn:
+            # A gateway that was cut off from the network may have corrected its time since.
+            self.clock.clear_samples(url)
+        self.clock.add_sample(url, heartbeat.time)
         if previous is None and abs(offset_s := time.time() - heartbeat.time) > _CLOCK_OFFSET_S_MAX:
-            _logger.warning("%s: the local clock, which decides expiry, differs by %+.0f s", url, offset_s)
+            _logger.warning("%s: the local clock differs from the gateway's by %+.0f s", url, offset_s)
         if self._trust.roster_version < 0:
             await self._load_keys(url, heartbeat)
         self._heartbeats[url] = heartbeat

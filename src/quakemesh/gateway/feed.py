@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import EpochChange
 from quakemesh.protocol.orders import SignedOrder
@@ -33,6 +34,8 @@ class EpochsUpdate(msgspec.Struct, frozen=True):
 
 class StatusUpdate(msgspec.Struct, frozen=True):
     can_warn: bool
+    clock_offset_s: float = 0.0
+    """The network's time minus the host's."""
 
 
 class LoadUpdate(msgspec.Struct, frozen=True):
@@ -48,7 +51,9 @@ SubmitOrder = Callable[[SignedOrder], None]
 
 
 class FeedState:
-    def __init__(self) -> None:
+    def __init__(self, get_wall_time: Callable[[], float] = time.time) -> None:
+        self._get_wall_time = get_wall_time
+        self._clock_offset_s = 0.0
         self.keys: KeysUpdate | None = None
         self.load: LoadUpdate | None = None
         self.epoch_changes: tuple[EpochChange, ...] = ()
@@ -72,6 +77,11 @@ class FeedState:
     def epoch_number(self) -> int:
         return self.epoch_changes[-1].successor.number if self.epoch_changes else 0
 
+    def get_time(self) -> float:
+        """Return the network's Unix time, which decides expiry even if the host's clock is wrong."""
+        is_clock_wrong = abs(self._clock_offset_s) > CLOCK_TOLERANCE_S
+        return self._get_wall_time() + (self._clock_offset_s if is_clock_wrong else 0.0)
+
     def get_node_id(self, node_index: int) -> str:
         assert self.keys is not None, "a source publishes the keys before any alert"
         return self.keys.node_ids[node_index]
@@ -84,6 +94,7 @@ class FeedState:
                 self.epoch_changes = update.changes
             case StatusUpdate():
                 self._can_warn_until = time.monotonic() + STATUS_TIMEOUT_S if update.can_warn else 0.0
+                self._clock_offset_s = update.clock_offset_s
             case LoadUpdate():
                 self.load = update
             case Delivery():
@@ -95,6 +106,6 @@ class FeedState:
         return [
             *keys,
             EpochsUpdate(self.epoch_changes),
-            StatusUpdate(self.can_warn),
+            StatusUpdate(self.can_warn, self._clock_offset_s),
             *self.deliveries,
         ]

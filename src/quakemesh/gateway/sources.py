@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from abc import ABC, abstractmethod
 
 from quakemesh.errors import VerificationError
@@ -83,9 +84,9 @@ class MeshSource(Source):
             if chain.current != epoch:
                 publish(EpochsUpdate(tuple(chain.changes)))
             roster_version, epoch = roster.version, chain.current
+            publish(StatusUpdate(endpoint.node.is_committee_reachable(), endpoint.node.clock_offset_s or 0.0))
             while self._deliveries:
                 publish(self._deliveries.pop(0))
-            publish(StatusUpdate(endpoint.node.is_committee_reachable()))
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(STATUS_INTERVAL_S):
                     await self._has_effects.wait()
@@ -97,7 +98,7 @@ class UpstreamSource(Source):
 
     async def run(self, publish: PublishUpdate) -> None:
         def publish_status(_url: str = "") -> None:
-            publish(StatusUpdate(subscription.can_warn))
+            publish(StatusUpdate(subscription.can_warn, subscription.clock.get_time() - time.time()))
 
         trust = TrustStore(self._config.network_key, publish)
         subscription: Subscription = Subscription(self._config.urls, trust, publish_status)

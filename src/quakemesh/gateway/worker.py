@@ -45,9 +45,8 @@ class Worker:
         self._config = config
         self._server_socket = server_socket
         self._submit_order = submit_order
-        self._get_wall_time = get_wall_time
-        self._state = FeedState()
-        self._fanout = Fanout(get_wall_time, self._encode_heartbeat)
+        self._state = FeedState(get_wall_time)
+        self._fanout = Fanout(self._state.get_time, self._encode_heartbeat)
         self._announced_status = self._get_status()
         overhead_count = REQUEST_RESERVE_COUNT + _RESERVED_FILE_COUNT
         file_count = raise_open_file_limit(config.worker_connection_count_max + overhead_count)
@@ -116,4 +115,4 @@ class Worker:
             self._fanout.queue_heartbeat()
 
     def _encode_heartbeat(self) -> bytes:
-        return encode_heartbeat(Heartbeat(round(self._get_wall_time(), 3), *self._get_status()))
+        return encode_heartbeat(Heartbeat(round(self._state.get_time(), 3), *self._get_status()))

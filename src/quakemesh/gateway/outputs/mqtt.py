@@ -5,7 +5,6 @@ import contextlib
 import functools
 import json
 import ssl
-import time
 
 import aiomqtt
 from paho.mqtt.packettypes import PacketTypes
@@ -100,6 +99,6 @@ class MqttOutput(Output):
         # The expiry keeps the broker from delivering a live message later to a subscriber that was offline.
         properties = Properties(PacketTypes.PUBLISH)  # type: ignore[no-untyped-call]
         deadline = alert.expiry_time if record["live"] else message.deadline
-        properties.MessageExpiryInterval = max(1, round(deadline - time.time()))
+        properties.MessageExpiryInterval = max(1, round(deadline - self._state.get_time()))
         topic = self._alarm_topic if message.action else f"{config.topic}/alerts"
         await client.publish(topic, json.dumps(record), qos=1, properties=properties)

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import time
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
@@ -90,8 +89,9 @@ class Output(ABC):
             if not self._queue:
                 await self._has_new_message.wait()
                 continue
-            key, message = max(self._queue.items(), key=lambda item: _rank_message(item[1]))
-            if time.time() <= message.deadline:
+            now = self._state.get_time()
+            key, message = max(self._queue.items(), key=lambda item: _rank_message(item[1], now))
+            if now <= message.deadline:
                 await send(message)
             else:
                 _logger.error("%s: dropped an expired message for event %s", self._name, key[1])
@@ -99,7 +99,7 @@ class Output(ABC):
                 del self._queue[key]
 
     def _build_record(self, delivery: Delivery) -> dict[str, Any]:
-        is_live = delivery.certificate.alert.is_live(time.time())
+        is_live = delivery.certificate.alert.is_live(self._state.get_time())
         return build_delivery_record(delivery, self._state.get_node_id) | {"live": is_live}
 
 
@@ -137,6 +137,6 @@ def describe_error(error: BaseException) -> str:
     return str(error) or type(error).__name__
 
 
-def _rank_message(message: Message) -> tuple[bool, bool]:
+def _rank_message(message: Message, now: float) -> tuple[bool, bool]:
     """The highest is sent first. Equal ones keep their order."""
-    return message.action == "sound", message.delivery.certificate.alert.is_live(time.time())
+    return message.action == "sound", message.delivery.certificate.alert.is_live(now)

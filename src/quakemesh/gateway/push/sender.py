@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import logging
 import math
-import time
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -16,7 +15,7 @@ import msgspec
 from yarl import URL
 
 from quakemesh.gateway.config import PushConfig
-from quakemesh.gateway.feed import EVENT_COUNT_MAX, Update
+from quakemesh.gateway.feed import EVENT_COUNT_MAX, FeedState, Update
 from quakemesh.gateway.frames import build_compact_record
 from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, Message, describe_error, is_temporary_failure
 from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore, find_push_service
@@ -64,6 +63,7 @@ class PushSender:
     def __init__(self, config: PushConfig, shard_index: int) -> None:
         self._config = config
         self._shard_index = shard_index
+        self._state = FeedState()
         self._store = SubscriptionStore(config)
         self._signer = VapidSigner(config)
         self._recipients: dict[_Position, list[_Recipient]] = {}
@@ -78,6 +78,7 @@ class PushSender:
         self._outcome_counts: Counter[str] = Counter()
 
     def publish_update(self, update: Update) -> None:
+        self._state.apply_update(update)
         if not isinstance(update, Delivery):
             return
         alert = update.certificate.alert
@@ -142,7 +143,7 @@ class PushSender:
             notification = request.notification
             if notification.is_alarm and notification.warning_id in self._cancelled_ids:
                 continue
-            if time.time() >= notification.deadline:
+            if self._state.get_time() >= notification.deadline:
                 self._outcome_counts["expired before sending"] += 1
             elif not await self._post_notification(session, notification, request.subscription):
                 await asyncio.sleep(_FAILURE_DELAY_S)
@@ -159,7 +160,7 @@ class PushSender:
             headers = {
                 "Authorization": self._signer.get_authorization(str(url.origin())),
                 "Content-Encoding": "aes128gcm",
-                "TTL": str(max(0, math.floor(notification.deadline - time.time()))),
+                "TTL": str(max(0, math.floor(notification.deadline - self._state.get_time()))),
                 "Topic": notification.warning_id.ljust(16, "_"),
                 "Urgency": "high",
             }
