@@ -37,6 +37,8 @@ _LEADER_TIMEOUT_S = 3 * _HEARTBEAT_INTERVAL_S
 _BUSY_INTERVAL_S = 0.04
 _URGENT_PROBE_AGE_S_MAX = 0.1
 _EMERGENCY_DELAY_S = 0.08
+_BALLOT_TICK_MS = 50
+_BALLOT_COUNTER_MARGIN = 2**42
 _DEFERRAL_S_MAX = 2.0
 _DEFERRED_COUNT_MAX = 32
 
@@ -58,6 +60,7 @@ class CommitteeMember(RoleMachine):
         self._rejected_time = -math.inf
         self._has_recent_proposal = ExpiringFlag(context.clock, _HEARTBEAT_INTERVAL_S)
         self._is_rechecking_majority = ExpiringFlag(context.clock, _EMERGENCY_DELAY_S)
+        self._has_alerted_candidates = ExpiringFlag(context.clock, 2 * _HEARTBEAT_INTERVAL_S)
         self._step_timer = self._create_timer(self._run_step)
         self._heartbeat_timer = self._create_timer(self._send_heartbeats)
         self._heartbeat_timer.start()
@@ -70,10 +73,10 @@ class CommitteeMember(RoleMachine):
             self._routes.get_district_route(district).verify_claim(sender)
 
     def handle_message(self, sender: int, message: CommitteeMessage) -> None:
-        # Counters start at 1, so this limit costs nothing, and no peer can exhaust them.
+        # The limit grows faster than any honest counter, so no peer can exhaust the counters.
         if (
             isinstance(message, LeaderRequest | Reject)
-            and message.ballot.counter > self._context.clock.wall_ms
+            and message.ballot.counter > _BALLOT_COUNTER_MARGIN + self._context.clock.wall_ms
         ):
             raise VerificationError(f"ballot counter {message.ballot.counter} is implausibly high")
         match message:
@@ -118,7 +121,12 @@ class CommitteeMember(RoleMachine):
     def _probe_urgently(self) -> None:
         self._context.is_urgent.set()
         self._context.probe_committee(_URGENT_PROBE_AGE_S_MAX)
-        self._routes.get_committee_route().probe_holders(_URGENT_PROBE_AGE_S_MAX)
+        route = self._routes.get_committee_route()
+        if not self._has_alerted_candidates and self._context.node_index in route.default_holders:
+            # Whoever replaces a failed member then starts its own probe of the majority at once.
+            self._has_alerted_candidates.set()
+            route.send_heartbeat(is_urgent=True)
+        route.probe_holders(_URGENT_PROBE_AGE_S_MAX)
 
     def _handle_reply(
         self, leader: Leader, sender: int, reply: Promise | Accepted | Reject | Endorsement
@@ -130,7 +138,8 @@ class CommitteeMember(RoleMachine):
                 leader.handle_accepted(reply)
             case Reject() if reply.ballot > leader.ballot:
                 self._ballot_counter = max(self._ballot_counter, reply.ballot.counter)
-                self._rejected_time = self._context.clock.monotonic
+                if reply.ballot.leader not in self._context.peers.suspects:
+                    self._rejected_time = self._context.clock.monotonic
                 self._leader = None
             case Reject() if reply.ballot == leader.ballot and not self._has_recent_proposal:
                 self._start_ballot(leader.epoch)
@@ -265,7 +274,14 @@ class CommitteeMember(RoleMachine):
         )
 
     def _start_ballot(self, epoch: Epoch) -> None:
-        self._ballot_counter = max(self._ballot_counter, self._acceptor.promised_ballot.counter) + 1
+        context = self._context
+        waits_s = sorted(map(context.peers.get_wait_s, epoch.members))
+        if waits_s[epoch.majority - 1] > 2 * context.congestion.answer_delay_s:
+            # This node may be able to send but not to receive, and would only preempt a working leader.
+            return
+        # A counter that follows the clock usually exceeds every earlier one without first being rejected.
+        highest_counter = max(self._ballot_counter, self._acceptor.promised_ballot.counter)
+        self._ballot_counter = max(highest_counter + 1, context.clock.wall_ms // _BALLOT_TICK_MS)
         ballot = Ballot(self._ballot_counter, self._context.node_index, self._acceptor.boot_id)
         self._leader = Leader(self._context, self._acceptor, epoch, ballot)
         self._waiting_since = math.inf
