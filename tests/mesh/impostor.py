@@ -24,6 +24,7 @@ class Impostor:
     def __init__(self, cluster, member):
         self.member = member
         self.clock_offset_s = 0.0
+        self.unacknowledged_types = ()
         self.received_messages = []
         self._cluster = cluster
         self._counters = itertools.count(1)
@@ -40,9 +41,9 @@ class Impostor:
             self._cluster.network.transmit_datagram(self.member, build_address(self.member), datagram)
 
     def _receive_datagram(self, payload, _source):
-        header = wire.decode_header(payload)
-        self.received_messages.append(wire.decode_message(payload))
-        if header.needs_ack:
+        header, message = wire.decode_header(payload), wire.decode_message(payload)
+        self.received_messages.append(message)
+        if header.needs_ack and not isinstance(message, self.unacknowledged_types):
             wall_time_ms = round((self._cluster.wall_time + self.clock_offset_s) * 1000)
             self.send_message([header.sender], Ack(header.counter, wall_time_ms))
 

@@ -1,6 +1,8 @@
 """Forged, replayed, malformed and excessive datagrams are dropped and counted."""
 
+import gc
 import random
+import sys
 from unittest.mock import Mock
 
 import numpy as np
@@ -12,9 +14,20 @@ from quakemesh.mesh.effects import Effects
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.protocol import wire
 from quakemesh.protocol.alerts import Ballot
-from quakemesh.protocol.messages import Announcement, PickReport, Ping, Role
+from quakemesh.protocol.messages import (
+    Announcement,
+    Heartbeat,
+    Inventory,
+    PickReport,
+    Ping,
+    Prepare,
+    Reject,
+    Role,
+    Summary,
+)
+from quakemesh.protocol.observations import pack_observation
 from quakemesh.protocol.picks import sign_pick
-from quakemesh.seismology.types import Trigger
+from quakemesh.seismology.types import Observation, Trigger
 from tests.mesh.harness import FIRST_P_S, ScriptedCluster
 from tests.mesh.impostor import Impostor
 from tests.protocol.signing import (
@@ -24,6 +37,7 @@ from tests.protocol.signing import (
     derive_key,
     encode_datagram,
     sign_certificate,
+    sign_evidence,
     sign_roster,
 )
 
@@ -149,3 +163,66 @@ def test_quake_is_alerted_in_time_while_a_member_floods_every_holder_with_picks(
         impostor.send_message(holders, PickReport(pick, 20.0))
     cluster.assert_promises()
     assert all(cluster.get_node(holder).counters["dropped.rate_limited"] > 400 for holder in holders)
+
+
+def test_summaries_for_an_outranked_associator_take_bounded_memory():
+    cluster = ScriptedCluster(quakes=())
+    target = cluster.roster.topology.rank_associators(0)[20]
+    impostor = Impostor(cluster, next(node for node in cluster.ordinary_nodes if node != target))
+
+    def send_summaries(count):
+        for _ in range(count):
+            observations = [Observation(node, cluster.wall_time, 0.1, 0.5) for node in cluster.nodes]
+            records = b"".join(map(pack_observation, observations))
+            impostor.send_message([target], Summary(round(cluster.wall_time * 1000), records, (), 0, 0))
+            cluster.run_for(0.005)
+        gc.collect()
+        return sys.getallocatedblocks()
+
+    block_count = send_summaries(100)
+    assert send_summaries(600) - block_count < 600 * len(cluster.nodes) / 2
+    assert cluster.get_node(target).counters["received.Summary"] > 650
+
+
+def test_repeated_inventories_do_not_multiply_the_certificates_sent(node):
+    receive_datagram(node, encode_datagram(3, RECEIVER, ANNOUNCEMENT))
+    for counter in range(100):
+        receive_datagram(node, encode_datagram(SENDER, RECEIVER, Inventory(0, (), False), counter))
+    assert node.counters["sent.Announcement"] == 1
+
+
+def test_peer_that_keeps_offering_an_unverifiable_certificate_is_not_rate_limited(node):
+    unknown_evidence = sign_evidence((5, 6, 7, len(ROSTER)))
+    announcement = Announcement(Role.MEMBER, sign_certificate(build_alert("b", evidence=unknown_evidence)))
+    for counter in range(2, 100):
+        assert not receive_datagram(node, encode_datagram(SENDER, RECEIVER, announcement, counter)).deliveries
+    assert len(receive_datagram(node, DATAGRAM).deliveries) == 1
+
+
+def test_one_peer_cannot_suppress_a_warning_by_marking_it_expired(node):
+    marked = replace(ANNOUNCEMENT, is_expired=True)
+    assert receive_datagram(node, encode_datagram(3, RECEIVER, marked)).deliveries == []
+    assert len(receive_datagram(node, DATAGRAM).deliveries) == 1
+
+
+def test_highest_possible_ballot_does_not_stop_the_committee():
+    cluster = ScriptedCluster(duration_s=15)
+    cluster.start_sensors()
+    impostor = Impostor(cluster, cluster.committee[-1])
+    ballot = Ballot(2**53 - 1, impostor.member, 1)
+    for message in (Reject(ballot), Prepare(cluster.roster.initial_epoch, ballot)):
+        cluster.schedule_call(5, impostor.send_message, cluster.committee[:-1], message)
+    cluster.assert_promises()
+
+
+def test_retransmission_ends_although_the_peer_acknowledges_other_messages():
+    cluster = ScriptedCluster(quakes=())
+    cluster.schedule_call(3, cluster.start_drill, "drill")
+    cluster.run_until(4)
+    impostor = Impostor(cluster, cluster.ordinary_nodes[0])
+    impostor.unacknowledged_types = (Announcement,)
+    impostor.send_message(cluster.committee[:1], Inventory(0, (), False))
+    for _ in range(100):
+        impostor.send_message(cluster.committee[:1], Heartbeat(Role.MEMBER, 0, event_digest=123))
+        cluster.run_for(0.05)
+    assert 2 <= sum(isinstance(message, Announcement) for message in impostor.received_messages) <= 20

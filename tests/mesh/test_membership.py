@@ -3,7 +3,7 @@
 import pytest
 
 from quakemesh.simulation.scenario import KillFault, OfflineFault, PartitionFault, QuakeSpec
-from tests.mesh.harness import ScriptedCluster
+from tests.mesh.harness import FIRST_P_S, ScriptedCluster
 
 NODE_COUNT = 20
 
@@ -93,3 +93,22 @@ def test_revoked_member_is_replaced_although_it_keeps_running():
     cluster.run_until(90)
     assert cluster.committee[0] not in cluster.get_node(cluster.gateways[0]).chain.current.members
     assert cluster.get_warning_counts(set(cluster.members) - {cluster.committee[0]}) == {1}
+
+
+def test_gateways_accept_the_alert_of_a_committee_that_has_not_learned_of_a_revocation():
+    cluster = ScriptedCluster(duration_s=16)
+    roster = cluster.build_next_roster(revoked={cluster.committee[0]})
+    for gateway in cluster.gateways:
+        cluster.schedule_call(8, cluster.hosts[gateway].replace_roster, roster)
+    cluster.start_sensors()
+    cluster.assert_promises()
+    assert cluster.get_warning_counts() == {1}
+
+
+@pytest.mark.parametrize("delay_s", [0.3, 0.7])
+def test_roster_update_at_every_member_during_a_quake_does_not_delay_the_alert(delay_s):
+    cluster = ScriptedCluster(duration_s=15)
+    cluster.schedule_revocation(set(), FIRST_P_S + delay_s, FIRST_P_S + delay_s + 0.01)
+    cluster.start_sensors()
+    cluster.assert_promises()
+    assert cluster.get_warning_counts() == {1}

@@ -9,6 +9,7 @@ from quakemesh.seismology.types import Trigger
 from quakemesh.simulation.checker.uniqueness import measure_merge_delays
 from quakemesh.simulation.scenario import (
     ClockFault,
+    KillFault,
     LinkSpec,
     OfflineFault,
     PartitionFault,
@@ -121,6 +122,17 @@ class TestTimely:
         cluster.start_sensors()
         cluster.assert_promises()
         assert cluster.get_warning_counts() == {1}
+
+    def test_cell_that_boots_with_the_time_of_its_power_cut_is_not_warned_late(self):
+        cluster = ScriptedCluster(duration_s=80, node_count=60)
+        members = cluster.roster.topology.cell_members[0].tolist()
+        cell = [node for node in members if cluster.plan.roles[node] in ("ordinary", "aggregator")]
+        cluster.add_fault(KillFault(at_s=FIRST_P_S, duration_s=45), cell)
+        cluster.add_fault(ClockFault(at_s=FIRST_P_S, offset_s=-45), cell)
+        cluster.start_sensors()
+        cluster.run_until(79)
+        assert all(cluster.get_node(node).counters["received.Announcement"] for node in cell)
+        assert cluster.get_warning_counts(cell) == {0}
 
 
 class TestOneEvent:

@@ -9,8 +9,8 @@ from quakemesh.protocol.messages import Announcement, Heartbeat, Role
 from quakemesh.protocol.observations import pack_observation
 from quakemesh.protocol.orders import Drill, sign_order
 from quakemesh.seismology.types import Observation
-from quakemesh.simulation.scenario import PartitionFault
-from tests.mesh.harness import FIRST_P_S, ScriptedCluster
+from quakemesh.simulation.scenario import KillFault, OfflineFault, PartitionFault, QuakeSpec
+from tests.mesh.harness import FIRST_P_S, QUAKE, ScriptedCluster
 from tests.mesh.impostor import Impostor, StolenKeys
 from tests.protocol.signing import build_solution, sign_epoch_change, sign_evidence
 
@@ -132,3 +132,53 @@ def test_forged_version_does_not_change_a_real_event(cluster, keys, fields):
     for receipt in cluster.history.receipts:
         assert (receipt.alert.event_id, receipt.alert.status) == (event_id, "active")
         assert receipt.alert.magnitude < 7
+
+
+@pytest.mark.parametrize("age_s", [0, 30], ids=["live", "just expired"])
+def test_linking_two_forged_ids_neither_warns_nor_stalls_the_committee(cluster, keys, age_s):
+    cluster.hosts[cluster.gateways[0]].clock_offset_s = -0.2
+    ballot_count = cluster.sum_counters()["ballots.regular"]
+    for event_id in "ab":
+        certificate = keys.forge_certificate(keys.forge_alert(event_id, age_s))
+        keys.impostors[0].send_message(cluster.committee, Announcement(Role.MEMBER, certificate))
+    cluster.run_for(55 - age_s)
+    assert cluster.history.receipts == []
+    assert cluster.sum_counters()["ballots.regular"] <= ballot_count + 1
+
+
+def test_forged_event_that_matches_every_quake_does_not_hide_an_aftershock():
+    cluster = ScriptedCluster(duration_s=50, quakes=[QUAKE, QuakeSpec(45, magnitude=6.0)])
+    keys = StolenKeys(cluster)
+    cluster.start_sensors()
+    cluster.run_until(45)
+    for index in range(40):
+        antipode = build_solution(cluster.wall_time - 2, latitude=-37.8, longitude=57.8)
+        certificate = keys.forge_certificate(keys.forge_alert(f"z{index}", solution=antipode))
+        keys.impostors[0].send_message(cluster.committee, Announcement(Role.MEMBER, certificate))
+        cluster.run_for(0.05)
+    cluster.run_until(50)
+    assert cluster.get_warning_counts(cluster.gateways) == {2}
+    assert list(cluster.get_statuses(cluster.gateways[0]).values()).count("active") == 2
+
+
+def test_acknowledgements_with_a_false_time_do_not_move_a_clock(cluster, keys):
+    for impostor in keys.impostors:
+        impostor.clock_offset_s = 3600
+    for _ in range(3):
+        keys.broadcast_message(Heartbeat(Role.MEMBER, 0, event_digest=123))
+        cluster.run_for(0.2)
+        assert all(abs(cluster.get_node(member).clock_offset_s or 0) < 1 for member in keys.honest_members)
+
+
+def test_failed_aggregators_do_not_make_a_forged_certificate_credible(cluster, keys):
+    cluster.add_fault(KillFault(at_s=FORGERY_S), cluster.list_holders("aggregator"))
+    keys.broadcast_message(Announcement(Role.MEMBER, keys.forge_certificate(keys.forge_alert())))
+    cluster.run_for(5)
+    assert cluster.history.receipts == []
+
+
+def test_refused_certificate_does_not_sound_at_a_later_dropout(cluster, keys):
+    cluster.add_fault(OfflineFault(at_s=FORGERY_S + 5, duration_s=1), cluster.gateways)
+    keys.broadcast_message(Announcement(Role.MEMBER, keys.forge_certificate(keys.forge_alert())))
+    cluster.run_for(8)
+    assert cluster.history.receipts == []

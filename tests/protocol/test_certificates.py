@@ -133,8 +133,8 @@ def test_chain_starts_at_the_initial_epoch_of_the_roster():
 
 @pytest.mark.parametrize(
     "options",
-    [{"voters": (0, 1)}, {"voters": (3, 4, 5)}, {"ballot": NULL_BALLOT}],
-    ids=["minority", "majority of the successor", "endorsements only"],
+    [{"voters": (0, 1)}, {"voters": (3, 4, 5)}, {"ballot": NULL_BALLOT}, {"voters": (0, 1, 2, 2)}],
+    ids=["minority", "majority of the successor", "endorsements only", "padded votes"],
 )
 def test_epoch_change_needs_a_decision_of_the_previous_majority(options):
     chain = EpochChain(ROSTER)
@@ -153,3 +153,16 @@ def test_epoch_change_survives_one_revoked_voter_but_not_two():
     assert EpochChain(sign_roster(build_members(revoked={0}))).add_change(change)
     with pytest.raises(VerificationError):
         EpochChain(sign_roster(build_members(revoked={0, 1}))).add_change(change)
+
+
+def test_vote_of_a_revoked_member_still_needs_its_signature():
+    change = sign_epoch_change(INITIAL_EPOCH, EPOCH_1, get_key=lambda voter: derive_key(max(voter, 1)))
+    with pytest.raises(VerificationError, match="signature"):
+        EpochChain(sign_roster(build_members(revoked={0}))).add_change(change)
+
+
+def test_evidence_of_several_revoked_nodes_is_accepted_only_from_a_regular_epoch():
+    chain = EpochChain(sign_roster(build_members(revoked={5, 6})))
+    verify_certificate(chain, CERTIFICATE)
+    with pytest.raises(VerificationError, match="revoked"):
+        verify_certificate(chain, VALID_CERTIFICATES["emergency"])

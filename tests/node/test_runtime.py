@@ -1,0 +1,119 @@
+"""Real nodes on loopback sockets, from samples to the siren command."""
+
+import asyncio
+import contextlib
+import math
+import socket
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.errors import InputError
+from quakemesh.node.environment import Environment, Observer
+from quakemesh.node.pick_log import PickLog
+from quakemesh.node.runtime import run_node
+from quakemesh.node.siren import SirenConfig
+from quakemesh.protocol.keys import write_signing_key
+from quakemesh.seismology.geometry import compute_distance_km
+from tests.node.loopback import MEMBERS, NODE_COUNT, write_network
+from tests.protocol.signing import derive_key
+from tests.seismology.signals import Signal
+from tests.waiting import cancel_task, wait_until
+
+_NOISE_S = 10.0
+_SIGNAL_S = 15.0
+
+
+class RecordingObserver(Observer):
+    def __init__(self):
+        self.emitted_picks, self.saved_picks, self.deliveries = [], [], []
+        self.on_pick_emitted = self.emitted_picks.append
+        self.on_pick_saved = self.saved_picks.append
+        self.on_delivery = self.deliveries.append
+        self.is_ready = asyncio.Event()
+        self.on_ready = self.is_ready.set
+
+
+async def generate_blocks(node, end_time):
+    """Once the future `end_time` is set, yield the samples of a quake in the seconds before it."""
+    station = MEMBERS[node].station
+    distance_km = compute_distance_km(station.latitude, station.longitude, 37.82, -122.17)
+    signal = Signal(_SIGNAL_S, seed=node).add_wave(_NOISE_S + math.hypot(distance_km, 6.0) / 6.0, 1.0)
+    for block in signal.build_blocks(start_time=await asyncio.shield(end_time) - _SIGNAL_S):
+        yield block
+        await asyncio.sleep(0)
+
+
+@contextlib.asynccontextmanager
+async def run_quake(configs):
+    """Yield the observer of each node while the nodes run."""
+    end_time = asyncio.get_running_loop().create_future()
+    observers = [RecordingObserver() for _ in configs]
+    async with asyncio.TaskGroup() as tasks, contextlib.AsyncExitStack() as stack:
+        for node, (config, observer) in enumerate(zip(configs, observers, strict=True)):
+            coroutine = run_node(config, generate_blocks(node, end_time), Environment(observer=observer))
+            stack.push_async_callback(cancel_task, tasks.create_task(coroutine))
+        await wait_until(lambda: all(observer.is_ready.is_set() for observer in observers))
+        end_time.set_result(time.time())
+        yield observers
+
+
+async def test_every_node_is_warned_once_and_keeps_its_pick_without_any_server(tmp_path):
+    configs = write_network(tmp_path)[:NODE_COUNT]
+    async with run_quake(configs) as observers:
+        await wait_until(lambda: all(observer.deliveries and observer.saved_picks for observer in observers))
+    for config, observer in zip(configs, observers, strict=True):
+        assert len({delivery.warning_id for delivery in observer.deliveries}) == 1
+        with contextlib.closing(PickLog(config.data_directory)) as log:
+            assert list(log.read_batch(None).picks) == observer.saved_picks == observer.emitted_picks
+
+
+async def test_sirens_sound_although_every_disk_has_failed(tmp_path):
+    (tmp_path / "not-a-directory").touch()
+    siren_files = [tmp_path / f"{node}.siren" for node in range(NODE_COUNT)]
+    configs = [
+        replace(config, data_directory=tmp_path / "not-a-directory", siren=SirenConfig(("touch", str(path))))
+        for config, path in zip(write_network(tmp_path), siren_files, strict=False)
+    ]
+    async with run_quake(configs) as observers:
+        await wait_until(lambda: all(path.exists() for path in siren_files))
+        await wait_until(lambda: all(observer.emitted_picks for observer in observers))
+    assert not any(observer.saved_picks for observer in observers)
+
+
+async def test_nodes_without_a_quorum_save_their_picks(tmp_path):
+    async with run_quake(write_network(tmp_path)[:3]) as observers:
+        await wait_until(lambda: all(observer.saved_picks for observer in observers))
+    assert all(observer.saved_picks == observer.emitted_picks for observer in observers)
+
+
+async def test_key_of_a_gateway_is_refused(tmp_path):
+    with pytest.raises(InputError, match=r"9\.key: the key belongs to gateway node-9"):
+        await run_node(write_network(tmp_path)[NODE_COUNT], None)
+
+
+async def test_unknown_key_is_refused(tmp_path):
+    config = write_network(tmp_path)[0]
+    config.mesh.key_file.unlink()
+    write_signing_key(config.mesh.key_file, derive_key(99))
+    with pytest.raises(InputError, match=r"0\.key: the key is revoked or not in the roster"):
+        await run_node(config, None)
+
+
+async def test_port_in_use_is_named_in_the_error(tmp_path):
+    config = write_network(tmp_path)[0]
+    with socket.socket(type=socket.SOCK_DGRAM) as bound_socket:
+        bound_socket.bind(("127.0.0.1", 0))
+        port = bound_socket.getsockname()[1]
+        with pytest.raises(InputError, match=rf"cannot bind UDP 127\.0\.0\.1:{port}"):
+            await run_node(replace(config, mesh=replace(config.mesh, port=port)), None)
+
+
+async def test_input_error_of_the_sensor_stops_the_node(tmp_path):
+    async def read_invalid_sensor():
+        yield Signal(1).build_blocks()[0]
+        raise InputError("line 26: expected 3 numbers")
+
+    with pytest.raises(InputError, match="line 26"):
+        await run_node(write_network(tmp_path)[0], read_invalid_sensor())
