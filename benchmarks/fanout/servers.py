@@ -16,7 +16,9 @@ from quakemesh.formats.toml_file import write_toml
 from quakemesh.gateway.config import GatewayConfig, TlsConfig, UpstreamConfig
 from quakemesh.gateway.frames import AlertFrames
 from quakemesh.mesh.effects import Delivery
-from tests.gateway.support import Gateway, Network, find_free_port, wait_for_port
+from tests.gateway.support import Gateway, Network
+from tests.ports import find_free_port
+from tests.waiting import wait_for_port
 
 Publish = Callable[[Delivery], None]
 

@@ -14,7 +14,7 @@ from quakemesh.protocol.alerts import Epoch, EpochChange
 from quakemesh.protocol.certificates import EpochChain, sign_vote
 from quakemesh.protocol.keys import read_signing_key
 from tests.administration.organizer import NODE_IDS, run_server
-from tests.catalog.network import BALLOT
+from tests.protocol.signing import BALLOT
 
 
 @pytest.fixture

@@ -11,7 +11,7 @@ from quakemesh.formats.csv_table import read_table
 from quakemesh.node.http_request import send_request
 from quakemesh.protocol.keys import read_signing_key
 from tests.administration.organizer import NODE_IDS, run_server
-from tests.catalog.network import wait_until
+from tests.waiting import wait_until
 
 
 @pytest.fixture(autouse=True)

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import itertools
-import socket
 import time
 
 import aiohttp
@@ -17,36 +16,21 @@ from quakemesh.catalog.ingest import ingest_uploads
 from quakemesh.catalog.node_store import select_node_statuses
 from quakemesh.catalog.review.reviewer import Reviewer
 from quakemesh.catalog.server import run_catalog
-from quakemesh.protocol.alerts import Alert, Ballot, Certificate, EpochChange
-from quakemesh.protocol.certificates import sign_vote
 from quakemesh.protocol.picks import sign_pick
 from quakemesh.protocol.roster import Member, build_roster, read_roster
 from quakemesh.protocol.upload import UPLOAD_PATH, Cursor, Upload, decode_receipt, encode_upload
-from quakemesh.protocol.versions import compute_next_version
 from quakemesh.seismology.types import Solution, Station, Trigger
+from tests.ports import find_free_port
+from tests.protocol.signing import build_alert, sign_certificate, sign_epoch_change
+from tests.waiting import cancel_task, wait_until
 
 OPERATOR_TOKEN = "operator-token-for-tests"
 ORIGIN_TIME = 1_790_000_000.0
 SOLUTION = Solution(ORIGIN_TIME, 37.91, -122.11, 8.0, 4.5, 2.0, 3.0, 0.4, 4)
-BALLOT = Ballot(1, 0, 1)
 GRID_STATIONS = [
     Station(f"node-{index}", f"site-{index}", 37.876543 + index // 4 / 50, -122.134567 + index % 4 / 50, 0)
     for index in range(12)
 ]
-
-
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
-
-
-async def wait_until(predicate, timeout_s=60):
-    """Return the first true result of the coroutine function `predicate`."""
-    deadline = time.monotonic() + timeout_s
-    while not (result := await predicate()):
-        assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
-        await asyncio.sleep(0.02)
-    return result
 
 
 class Network:
@@ -86,23 +70,18 @@ class Network:
         return sign_pick(self.keys[node_index], node_index, sequence, trigger)
 
     def build_certificate(self, event_id, revision=1, status="active", epoch=None, **alert_fields):
-        version = 0
-        for _ in range(revision):
-            version = compute_next_version(version, status)
         origin_time = alert_fields.get("solution", SOLUTION).origin_time
         evidence = tuple(self.build_pick(node_index, origin_time + 1.5) for node_index in (0, 1, 4, 5))
-        alert = Alert(
-            event_id, version, status, round((origin_time + 1 + revision) * 1000), SOLUTION, evidence
-        )
-        alert, epoch = msgspec.structs.replace(alert, **alert_fields), epoch or self.roster.initial_epoch
-        return Certificate(alert, epoch, BALLOT, self._sign_votes(epoch, alert))
+        defaults = {
+            "issued_time_ms": round((origin_time + 1 + revision) * 1000),
+            "solution": SOLUTION,
+            "evidence": evidence,
+        }
+        alert = build_alert(event_id, revision, status, **defaults | alert_fields)
+        return sign_certificate(alert, epoch or self.roster.initial_epoch, get_key=self.keys.__getitem__)
 
     def build_epoch_change(self, epoch, successor):
-        return EpochChange(successor, BALLOT, self._sign_votes(epoch, successor))
-
-    def _sign_votes(self, epoch, value):
-        voters = epoch.members[: epoch.majority]
-        return tuple(sign_vote(self.keys[index], index, epoch, BALLOT, value) for index in voters)
+        return sign_epoch_change(epoch, successor, get_key=self.keys.__getitem__)
 
     def ingest_records(self, picks=(), certificates=()):
         """Commit an upload from each node of `picks`, and `certificates` from node 0, without HTTP."""
@@ -135,9 +114,7 @@ class Network:
             await wait_until(is_started)
             yield self
         finally:
-            task.cancel()
-            with contextlib.suppress(asyncio.CancelledError):
-                await task
+            await cancel_task(task)
 
     async def is_healthy(self):
         with contextlib.suppress(aiohttp.ClientError):

@@ -8,8 +8,9 @@ import aiohttp
 
 from quakemesh.protocol.upload import UPLOAD_PATH, decode_receipt
 from tests.catalog.crash_points import run_crashing_catalog, run_crashing_node, start_process
-from tests.catalog.network import Network, wait_until
+from tests.catalog.network import Network
 from tests.catalog.nodes import deliver_picks
+from tests.waiting import wait_until
 
 
 async def test_node_killed_at_every_line(sqlite_network, tmp_path):

@@ -16,7 +16,8 @@ from quakemesh.protocol.upload import (
     sign_payload,
 )
 from quakemesh.seismology.types import Station
-from tests.catalog.network import OPERATOR_TOKEN, ORIGIN_TIME, wait_until
+from tests.catalog.network import OPERATOR_TOKEN, ORIGIN_TIME
+from tests.waiting import wait_until
 
 
 async def test_repeated_picks_are_stored_once(network):

@@ -18,8 +18,9 @@ from quakemesh.cli.main import build_app
 from quakemesh.errors import InputError
 from quakemesh.formats.picks_csv import read_picks
 from quakemesh.formats.toml_file import write_toml
-from tests.catalog.network import ORIGIN_TIME, Network, wait_until
+from tests.catalog.network import ORIGIN_TIME, Network
 from tests.catalog.nodes import deliver_picks, start_node
+from tests.waiting import wait_until
 
 
 def run_command(network, *arguments):

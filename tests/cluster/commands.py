@@ -5,7 +5,6 @@ import csv
 import json
 import subprocess
 import sys
-import time
 
 TIMEOUT_S = 400
 
@@ -27,13 +26,6 @@ def run_command(*arguments, **options):
     with start_command(*arguments, **options) as process:
         output = process.communicate(timeout=TIMEOUT_S)[0]
     return process.returncode, output
-
-
-def wait_until(condition):
-    deadline = time.monotonic() + TIMEOUT_S
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.1)
 
 
 def read_rows(path):

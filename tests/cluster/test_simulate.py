@@ -1,5 +1,6 @@
 """Small clusters of real processes, through the command line."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -12,15 +13,9 @@ import psutil
 import pytest
 
 from quakemesh.node.http_request import send_request
-from tests.cluster.commands import (
-    TIMEOUT_S,
-    read_checked_report,
-    read_rows,
-    run_command,
-    start_command,
-    wait_until,
-)
+from tests.cluster.commands import TIMEOUT_S, read_checked_report, read_rows, run_command, start_command
 from tests.real_data import get_data_directory
+from tests.waiting import wait_until
 
 REPOSITORY = Path(__file__).parents[2]
 SMALL_CLUSTER = ("--nodes=24", "--seed=1", "--block-ms=100", "--subscribers=2")
@@ -138,4 +133,4 @@ def test_demo_alerts_obeys_controls_and_leaves_no_process_after_sigkill(tmp_path
         children = psutil.Process(process.pid).children(recursive=True)
         assert len(children) >= 20
         children[0].suspend()
-    wait_until(lambda: all(map(has_exited, children)))
+    asyncio.run(wait_until(lambda: all(map(has_exited, children))))

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import json
-import socket
 import time
 from types import SimpleNamespace
 
@@ -20,41 +19,20 @@ from quakemesh.gateway.server import serve_source
 from quakemesh.gateway.sources import Source, build_keys_update
 from quakemesh.mesh.effects import Delivery
 from quakemesh.node.environment import Environment, Observer
-from quakemesh.protocol.alerts import Alert, Ballot, Certificate, Epoch, EpochChange
-from quakemesh.protocol.certificates import sign_vote
-from quakemesh.protocol.picks import sign_pick
+from quakemesh.protocol.alerts import Alert, Epoch
 from quakemesh.protocol.roster import Member, Roster, build_roster
 from quakemesh.protocol.versions import compute_next_version
-from quakemesh.seismology.types import Solution, Station, Trigger
+from quakemesh.seismology.types import Station
+from tests.ports import find_free_port
+from tests.protocol.signing import (
+    build_solution,
+    sign_certificate,
+    sign_epoch_change,
+    sign_evidence,
+)
+from tests.waiting import TIMEOUT_S, cancel_task, wait_until
 
-TIMEOUT_S = 30
 LATITUDE, LONGITUDE = 37.8, -122.2
-BALLOT = Ballot(1, 0, 1)
-
-
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
-
-
-async def wait_until(predicate):
-    async with asyncio.timeout(TIMEOUT_S):
-        while not predicate():
-            await asyncio.sleep(0.01)
-
-
-async def wait_for_port(port):
-    def is_listening():
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", port)) == 0
-
-    await wait_until(is_listening)
-
-
-async def cancel_task(task):
-    task.cancel()
-    with contextlib.suppress(asyncio.CancelledError):
-        await task
 
 
 class Network:
@@ -77,7 +55,7 @@ class Network:
 
     def change_epoch(self, members):
         successor = Epoch(self.epoch.number + 1, members)
-        self.epoch_changes.append(EpochChange(successor, BALLOT, self._sign_votes(successor)))
+        self.epoch_changes.append(sign_epoch_change(self.epoch, successor, get_key=self.keys.__getitem__))
         self.epoch = successor
 
     def issue_alert(
@@ -94,10 +72,10 @@ class Network:
     ):
         """Return the `Delivery` of the next version of `event_id`, whose picks are `age_s` old."""
         now = time.time() + self.clock_offset_s
-        solution = Solution(now - age_s - 1, LATITUDE, LONGITUDE, 8.0, 6.0, 1.0, 2.0, 0.3, 40)
+        solution = build_solution(now - age_s - 1, latitude=LATITUDE, longitude=LONGITUDE)
         solution = msgspec.structs.replace(solution, **solution_fields)
-        trigger = Trigger(now - age_s, 0.2, 0.9)
-        evidence = tuple(sign_pick(key, index, 7, trigger) for index, key in list(enumerate(self.keys))[-4:])
+        get_key = self.keys.__getitem__
+        evidence = sign_evidence(range(len(self.keys))[-4:], now - age_s, get_key)
         version = self.versions[event_id] = compute_next_version(self.versions.get(event_id, 0), status)
         alert = Alert(
             event_id,
@@ -110,13 +88,7 @@ class Network:
             merged_into,
             drill,
         )
-        return Delivery(
-            Certificate(alert, self.epoch, BALLOT, self._sign_votes(alert)), warning_id or event_id
-        )
-
-    def _sign_votes(self, value):
-        voters = self.epoch.members[: self.epoch.majority]
-        return tuple(sign_vote(self.keys[index], index, self.epoch, BALLOT, value) for index in voters)
+        return Delivery(sign_certificate(alert, self.epoch, get_key=get_key), warning_id or event_id)
 
 
 class Gateway(Source, Observer):

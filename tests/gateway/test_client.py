@@ -10,7 +10,9 @@ from quakemesh.gateway.client import Subscription, subscribe
 from quakemesh.gateway.feed import EpochsUpdate
 from quakemesh.gateway.sources import build_keys_update
 from quakemesh.mesh.effects import Delivery
-from tests.gateway.support import TIMEOUT_S, Client, Network, cancel_task, find_free_port, wait_until
+from tests.gateway.support import Client, Network
+from tests.ports import find_free_port
+from tests.waiting import TIMEOUT_S, cancel_task, wait_until
 
 
 async def test_two_gateways_yield_each_version_once_and_never_a_lower_one(

@@ -18,7 +18,8 @@ from quakemesh.node.siren import SirenConfig
 from quakemesh.protocol.keys import write_signing_key
 from quakemesh.protocol.orders import Cancellation, Drill, sign_order
 from quakemesh.protocol.roster import build_roster
-from tests.gateway.support import TIMEOUT_S, cancel_task, find_free_port, wait_for_port, wait_until
+from tests.ports import find_free_port
+from tests.waiting import TIMEOUT_S, cancel_task, wait_for_port, wait_until
 
 
 async def wait_for_correct_time(url):

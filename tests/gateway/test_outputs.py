@@ -11,7 +11,9 @@ from lxml import etree
 
 from quakemesh.gateway.config import MqttConfig, NtfyConfig, WebhookConfig
 from quakemesh.gateway.outputs import output
-from tests.gateway.support import LATITUDE, LONGITUDE, TIMEOUT_S, find_free_port, wait_until
+from tests.gateway.support import LATITUDE, LONGITUDE
+from tests.ports import find_free_port
+from tests.waiting import TIMEOUT_S, wait_until
 
 SECRET_BYTES = bytes(range(32))
 SECRET = "whsec_" + base64.b64encode(SECRET_BYTES).decode()

@@ -16,7 +16,7 @@ from quakemesh.gateway.texts import load_locales
 from quakemesh.seismology.ground_motion import predict_shaking
 from tests.browser import open_page
 from tests.gateway.push_devices import Device, create_push_setup
-from tests.gateway.support import TIMEOUT_S, wait_until
+from tests.waiting import TIMEOUT_S, wait_until
 
 HOME = {"latitude": 38.31234, "longitude": -122.21234}
 

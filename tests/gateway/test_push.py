@@ -14,7 +14,8 @@ from quakemesh.gateway.config import PushConfig
 from quakemesh.gateway.push import routes, sender
 from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore, find_push_service
 from tests.gateway.push_devices import Device, create_push_setup
-from tests.gateway.support import LATITUDE, TIMEOUT_S, cancel_task, wait_until
+from tests.gateway.support import LATITUDE
+from tests.waiting import TIMEOUT_S, cancel_task, wait_until
 
 
 async def send_subscription(gateway, body, method="PUT"):

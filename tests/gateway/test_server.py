@@ -17,7 +17,8 @@ from quakemesh.gateway.client import read_events
 from quakemesh.gateway.config import TlsConfig
 from quakemesh.node.endpoint import MeshConfig
 from quakemesh.protocol.orders import Cancellation, sign_order
-from tests.gateway.support import TIMEOUT_S, Network, open_stream, wait_until
+from tests.gateway.support import Network, open_stream
+from tests.waiting import TIMEOUT_S, wait_until
 
 
 async def send_request(gateway, *parts):

@@ -19,7 +19,8 @@ from quakemesh.protocol.roster_transfer import (
     encode_roster_request,
 )
 from quakemesh.simulation.city import generate_city
-from tests.catalog.network import Network, wait_until
+from tests.catalog.network import Network
+from tests.waiting import wait_until
 
 
 @pytest.fixture

@@ -10,7 +10,8 @@ from quakemesh.node.alarm import DEFAULT_ALARM_INTENSITY, Alarm
 from quakemesh.node.siren import Siren, SirenConfig
 from quakemesh.node.siren_history import SirenHistory
 from quakemesh.seismology.types import Station
-from tests.gateway.support import LATITUDE, LONGITUDE, Network, cancel_task, wait_until
+from tests.gateway.support import LATITUDE, LONGITUDE, Network
+from tests.waiting import cancel_task, wait_until
 
 SCHOOL = Station("school-1", "school", LATITUDE + 0.05, LONGITUDE, 0.0)
 
