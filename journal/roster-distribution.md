@@ -30,5 +30,9 @@ grows by a byte at version 128, which shifts every record; it is now a block by 
 
 Publications are at least 10 minutes apart, which bounds a day of enrollments at 144 × 17 kB = 2.5 MB.
 
+Each update left the previous file mapped: a node's resident memory rose from 74 to 100 MiB in four updates,
+because the old roster is in reference cycles and an idle node rarely runs a full collection. With a collection
+after each switch it stays at 74 MiB, of which 42 MiB is anonymous.
+
 A signed request alone would let an eavesdropper read the response or replay the request. The response is
 therefore sealed to the member's key, which needs no nonce and no correct clock.

@@ -9,7 +9,8 @@ from quakemesh.administration.network import Network
 from quakemesh.cli.main import build_app
 from quakemesh.node.http_request import send_request
 from quakemesh.protocol.roster import read_roster
-from tests.catalog.network import find_free_port, wait_until
+from tests.ports import find_free_port
+from tests.waiting import wait_until
 
 NODE_IDS = [f"home-{index}" for index in range(8)]
 MEMBERS_CSV = "Our members;;;;\n\nNode ID;Site ID;Latitude;Longitude;Elevation (m)\n" + "".join(

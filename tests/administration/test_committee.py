@@ -19,7 +19,7 @@ from tests.protocol.signing import BALLOT
 
 @pytest.fixture
 async def changes(organizer):
-    """A running catalog with three epoch changes, signed by the nodes 0, then 1 to 3, then 4 to 6."""
+    """A running catalog with three epoch changes, signed by the nodes 0, then 1 and 2, then 4 and 5."""
     for node_ids in (NODE_IDS[:1], NODE_IDS[1:]):
         organizer.register_members(*node_ids)
         epoch = organizer.publish_roster().initial_epoch
@@ -27,7 +27,10 @@ async def changes(organizer):
     config, changes = read_toml(organizer.directory / "catalog.toml", CatalogConfig), []
     with open_database(config) as database:
         for successor in (Epoch(1, (1, 2, 3)), Epoch(2, (4, 5, 6)), Epoch(3, (5, 6, 7))):
-            votes = tuple(sign_vote(keys[index], index, epoch, BALLOT, successor) for index in epoch.members)
+            votes = tuple(
+                sign_vote(keys[index], index, epoch, BALLOT, successor)
+                for index in epoch.members[: epoch.majority]
+            )
             changes.append(EpochChange(successor, BALLOT, votes))
             database.write(insert_epoch_change, changes[-1])
             epoch = successor

@@ -9,7 +9,8 @@ import pytest
 
 from quakemesh.node.http_request import send_request
 from tests.administration.organizer import NODE_IDS, is_healthy
-from tests.catalog.network import find_free_port, wait_until
+from tests.ports import find_free_port
+from tests.waiting import wait_until
 
 COMMAND = (sys.executable, "-m", "quakemesh")
 

@@ -8,7 +8,8 @@ from playwright.async_api import expect
 from quakemesh.catalog.database import open_database
 from quakemesh.catalog.operators import add_operator, revoke_operator
 from quakemesh.protocol.upload import Health
-from tests.catalog.network import OPERATOR_TOKEN, SOLUTION, Network, wait_until
+from tests.catalog.network import OPERATOR_TOKEN, SOLUTION, Network
+from tests.waiting import wait_until
 
 HAS_PIXELS_SCRIPT = """canvases => canvases.some(canvas =>
   canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data.some(Boolean))"""
@@ -125,3 +126,14 @@ async def test_page_reports_a_catalog_outage_and_recovers(page, tmp_path):
         await network.upload_records(0)
         await expect(page.locator("#summary")).to_have_text("1 of 12 nodes working")
         await expect(page.locator("#connection-error")).to_be_hidden()
+
+
+async def test_demo_button_posts_its_control_with_the_token(page, sqlite_network):
+    await page.route("**/demo/controls", lambda route: route.fulfill(json=[{"name": "bus", "label": "Bus"}]))
+    await page.route("**/demo/controls/bus", lambda route: route.fulfill(json={"message": "A bus passes."}))
+    await page.goto(f"{sqlite_network.url}/#token={OPERATOR_TOKEN}")
+    async with page.expect_request("**/demo/controls/bus") as request_info:
+        await page.get_by_role("button", name="Bus").click()
+    request = await request_info.value
+    assert (request.method, request.headers["authorization"]) == ("POST", f"Bearer {OPERATOR_TOKEN}")
+    await expect(page.locator("#demo-message")).to_have_text("A bus passes.")

@@ -1,0 +1,34 @@
+# The console
+
+## Problem
+
+The map must stay usable with 38,000 nodes and 15,000 picks, work without internet access, and keep members'
+homes out of public view, without slowing the catalog's ingest.
+
+## Drawing
+
+Nodes and picks are painted on Leaflet canvas tiles, so a pan only moves finished tiles. One Leaflet marker per
+node was not tried.
+
+The first benchmark gave a median frame interval of 133 ms, which looked like a failure of that design. A
+control with 100 nodes gave 117 ms: the cost was software compositing on one shared core, and `--disable-gpu`
+did not help (150 and 133 ms). On four cores both sizes give 33 ms, and the page's main thread uses 11.5 to
+14.2 ms a frame with 38,000 nodes against 9.4 to 12.0 ms with 100. It has not been measured with a GPU.
+
+Picks first faded with age. In screenshots, a half-transparent yellow pick over a red offline node was the
+orange of another problem, so picks now shrink instead.
+
+## Serving
+
+The page polls. Server-sent events would gain little, since picks reach the catalog 1 to 3 s late, and would
+need notifications between catalog processes.
+
+Health and coverage take about 1 s to compute for 38,000 nodes, so all visitors share one snapshot, kept for 20
+times its cost. The first version measured that cost in elapsed time. In an overloaded demo the snapshot was
+then over two minutes old, and a power cut never appeared. The cost is now the thread's CPU time.
+
+## Coverage
+
+An area is judged by the working nodes within 7.5 km of its center, since any two of those are within the
+quorum's 15 km. That avoids a clique search and errs toward less coverage. Showing only the cells next to a node
+left unexplained holes in a network of 60 nodes, so the grid now extends to about the same radius.
