@@ -26,7 +26,10 @@ def summarize_values(values: Iterable[float | None]) -> dict[str, float]:
 
 
 def measure_latencies(truth: GroundTruth, quake: QuakeTruth) -> dict[str, float | None]:
-    """Where a partition has several sides, `qualifying_pick_to_alert` is that of the slowest."""
+    """Where a partition has several sides, `qualifying_pick_to_alert` is that of the slowest.
+
+    A side that had the alert before its own qualifying pick does not count.
+    """
     leaving_times = {
         qualification: receipt.received_time
         for qualification in quake.qualifications
@@ -42,7 +45,7 @@ def measure_latencies(truth: GroundTruth, quake: QuakeTruth) -> dict[str, float 
     latencies = {
         "first_p_to_alert": min((time - first_p_time for time in leaving_times.values()), default=None),
         "qualifying_pick_to_alert": max(
-            (time - pick.time for pick, time in leaving_times.items()), default=None
+            (time - pick.time for pick, time in leaving_times.items() if time >= pick.time), default=None
         ),
         "first_p_to_first_subscriber": min(subscriber_delays, default=None),
         "first_p_to_last_subscriber": max(subscriber_delays, default=None),

@@ -61,6 +61,10 @@ class FaultInjector:
                 self._host.fired_triggers.add((index, member))
                 self._change_fault(index, member, is_active=True)
                 self._schedule_end(index, member, trigger.time - self._host.state.start_time)
+            else:
+                # It was hit together with another member earlier, and has now stopped itself in vain.
+                self._table.pause_process(process)
+                self._table.resume_process(process)
 
     def _schedule_action(self, time_s: float, action: Callable[[], None]) -> None:
         heapq.heappush(self._schedule, (time_s, next(self._tie_breakers), action))

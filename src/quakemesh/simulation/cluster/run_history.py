@@ -26,6 +26,7 @@ from quakemesh.simulation.scenario import KillFault, OfflineFault, PartitionFaul
 
 RecordT = TypeVar("RecordT", bound=records.BaseRecord)
 
+_CORRECTABLE_OFFSET_S_MIN = 1.0
 _RECEIVER_KINDS: dict[str, ReceiverKind] = {"gateway": "gateway", "subscriber": "subscriber"}
 
 
@@ -36,6 +37,14 @@ class AppliedFault:
     fault: Fault
     start_time: float
     end_time: float = math.inf
+
+
+def _compute_true_arrival_time(emitted: records.Emitted) -> float:
+    """A node corrects a large clock error once it has measured it. The emission time shows whether it had."""
+    candidates = [emitted.pick.arrival_time - emitted.clock_offset_s]
+    if abs(emitted.clock_offset_s) > _CORRECTABLE_OFFSET_S_MIN:
+        candidates.append(emitted.pick.arrival_time)
+    return min(candidates, key=lambda time: abs(emitted.time - time))
 
 
 class RecordedRun:
@@ -117,7 +126,7 @@ class RecordedRun:
         return [
             ObservedPick(
                 emitted.pick,
-                emitted.pick.arrival_time - emitted.clock_offset_s,
+                _compute_true_arrival_time(emitted),
                 emitted.time,
                 saved_times.get((emitted.member, emitted.pick.sequence)),
             )
