@@ -15,6 +15,7 @@ import numpy as np
 
 from quakemesh.simulation.checker.uniqueness import measure_merge_delays
 from quakemesh.simulation.virtual.random_faults import build_random_cluster
+from quakemesh.simulation.virtual.serial_failures import list_unexcused_violations
 
 
 @dataclass
@@ -33,7 +34,9 @@ def run_seed(seed: int) -> Outcome:
     except Exception:
         return Outcome(seed, trial.names, [f"exception: {traceback.format_exc(limit=-3)}"])
     outcome = Outcome(
-        seed, trial.names, [f"{item.kind}: {item.message}" for item in trial.select_violations(result)]
+        seed,
+        trial.names,
+        [f"{item.kind}: {item.message}" for item in list_unexcused_violations(cluster, result)],
     )
     for quake in result.truth.quakes:
         for qualification in quake.qualifications:

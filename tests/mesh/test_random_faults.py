@@ -3,6 +3,7 @@
 import pytest
 
 from quakemesh.simulation.virtual.random_faults import build_random_cluster
+from quakemesh.simulation.virtual.serial_failures import list_unexcused_violations
 
 REGRESSION_SEEDS = [5, 683, 808, 1546, 2018, 4052]
 
@@ -13,5 +14,5 @@ def test_promises_hold_under_random_faults(seed):
 
     result = cluster.run_scenario()
 
-    assert trial.select_violations(result) == [], trial.faults
+    assert list_unexcused_violations(cluster, result) == [], trial.faults
     assert result.verdicts["timely"].checked_count > 0

@@ -24,7 +24,7 @@ from quakemesh.protocol.alerts import COMMITTEE_SIZE, Epoch
 from quakemesh.protocol.key_directory import KeyDirectory
 from quakemesh.protocol.keys import SIGNATURE_BYTES, sign_value, verify_value
 from quakemesh.protocol.topology import CELL_SIZE_MAX, DISTRICT_SIZE_MAX, Topology
-from quakemesh.seismology.types import Station, StationTable
+from quakemesh.seismology.types import IndexArray, Station, StationTable
 
 ID_BYTES_MAX = 48
 GATEWAY_COUNT_MAX = 16
@@ -85,11 +85,14 @@ class Roster:
         self.version = self._header.version
         self.initial_epoch = self._header.initial_epoch
         self.stations = _view_stations(self._records)
-        self.sensor_indexes = np.flatnonzero(self._records["kind"] == _SENSOR)
         self.gateway_indexes: list[int] = np.flatnonzero(self._records["kind"] == _GATEWAY).tolist()
 
     def __len__(self) -> int:
         return len(self._records)
+
+    @cached_property
+    def sensor_indexes(self) -> IndexArray:
+        return np.flatnonzero(self._records["kind"] == _SENSOR)
 
     @cached_property
     def topology(self) -> Topology:
@@ -97,6 +100,11 @@ class Roster:
         return _build_topology(
             self._records, self.network_key, header.cell_size_max, header.district_size_max
         )
+
+    def release_pages(self) -> None:
+        """Drop a mapped file's pages from the resident set. A later access maps them again."""
+        if isinstance(self.data, mmap.mmap):
+            self.data.madvise(mmap.MADV_DONTNEED)
 
     def get_public_key(self, node_index: int, allow_revoked: bool = False) -> bytes:
         """Raise VerificationError if `node_index` is unknown or revoked."""

@@ -49,16 +49,16 @@ def _bisect_groups(
     grid: IndexArray, members: IndexArray, size_max: int, depth: int = 0
 ) -> Iterator[tuple[IndexArray, int]]:
     """Yield each group of at most `size_max` of `members`, with the depth at which bisection stopped."""
-    if len(members) <= size_max:
-        if len(members):
-            yield members, depth
-    elif depth == _GRID_DEPTH_MAX:
-        for start in range(0, len(members), size_max):
-            yield members[start : start + size_max], depth
-    else:
-        is_upper = (grid[depth % 2][members] >> (_GRID_DEPTH_MAX // 2 - 1 - depth // 2)) & 1 == 1
-        yield from _bisect_groups(grid, members[~is_upper], size_max, depth + 1)
-        yield from _bisect_groups(grid, members[is_upper], size_max, depth + 1)
+    # Recursion would keep a copy of a whole city alive at each of the 20 levels above its first split.
+    stack = [(members, depth)]
+    while stack:
+        members, depth = stack.pop()
+        if len(members) <= size_max or depth == _GRID_DEPTH_MAX:
+            for start in range(0, len(members), size_max):
+                yield members[start : start + size_max], depth
+        else:
+            is_upper = (grid[depth % 2][members] >> (_GRID_DEPTH_MAX // 2 - 1 - depth // 2)) & 1 == 1
+            stack += [(members[is_upper], depth + 1), (members[~is_upper], depth + 1)]
 
 
 class Topology:
@@ -122,7 +122,7 @@ class Topology:
         members = np.flatnonzero(self._node_cells >= 0)
         cells = self._node_cells[members]
         domains = (self._stations.site_index[members], cells, np.array(self._cell_districts)[cells])
-        return self._rank_members(members, _COMMITTEE_POINT, domains)[:COMMITTEE_CANDIDATE_COUNT]
+        return self._rank_members(members, _COMMITTEE_POINT, domains, COMMITTEE_CANDIDATE_COUNT)
 
     def _rank_aggregators(self, cell: int) -> Ranking:
         members = self.cell_members[cell]
@@ -134,13 +134,17 @@ class Topology:
         return self._rank_members(members, _ASSOCIATOR_POINT, domains)
 
     def _rank_members(
-        self, members: IndexArray, role_point: float, failure_domains: Sequence[IndexArray]
+        self,
+        members: IndexArray,
+        role_point: float,
+        failure_domains: Sequence[IndexArray],
+        count: int | None = None,
     ) -> Ranking:
         """Order `members` by the distance of their hash from `role_point`, taking one per domain in turn."""
         order = np.argsort(np.abs(_hash_indexes(members, self._seed) / 2.0**64 - role_point), kind="stable")
         for domains in failure_domains:
             order = order[np.argsort(_count_earlier_occurrences(domains[order]), kind="stable")]
-        return tuple(members[order].tolist())
+        return tuple(members[order[:count]].tolist())
 
     @cached_property
     def _covered_cells(self) -> list[IndexArray]:

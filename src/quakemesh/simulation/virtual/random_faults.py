@@ -6,8 +6,6 @@ from dataclasses import dataclass, field
 from typing import Any, Literal
 
 from quakemesh.protocol.topology import DISTRICT_SIZE_MAX
-from quakemesh.simulation.checker.check import CheckResult
-from quakemesh.simulation.checker.verdict import Violation
 from quakemesh.simulation.plan import Plan, RunSettings
 from quakemesh.simulation.scenario import (
     ClockFault,
@@ -58,20 +56,6 @@ class Trial:
         """Return a time well before the quake, just before it, or while its alert is being decided."""
         earliest_s, latest_s = self.rng.choice([(-70.0, -2.0), (-2.0, 0.0), (0.0, 0.7), (0.0, 2.0)])
         return max(_FIRST_FAULT_S, self.first_p_s + self.rng.uniform(earliest_s, latest_s))
-
-    def select_violations(self, result: CheckResult) -> list[Violation]:
-        """Return the violations that count. If three or more leaders fail in turn, a late alert does not.
-
-        Each of those failures is visible only after a timeout, so no protocol has a time limit under them.
-        """
-        failed_leader_count = sum(
-            fault.count or 0
-            for fault in self.faults
-            if isinstance(fault, KillFault | PauseFault)
-            and fault.role == "committee"
-            and fault.after_sending == ("Accept",)
-        )
-        return [item for item in result.violations if item.kind != "late_alert" or failed_leader_count < 3]
 
     def draw_role(self) -> Role:
         return self.rng.choice([*_HOLDER_COUNTS, "committee"])
