@@ -38,6 +38,7 @@ _LIVENESS_LOOKBACK_S = 6.0
 _BLURRED_SIGMA_S = 0.25
 _BLURRED_PICK_PROBABILITY = 0.55
 _QUORUM_SEARCH_SITE_COUNT = 128
+_SEARCH_INTERVAL_S_MIN = 0.035
 _RETRY_INTERVAL_S = 0.1
 _RETRY_DURATION_S = 1.5
 _CODA_DURATION_S = 60.0
@@ -66,7 +67,7 @@ class Detector:
         self._track_count = 0
         self._known_events: Sequence[Solution] = ()
         self._focus_time: float | None = None
-        self._retry_end_time = -math.inf
+        self._retry_end_time = self._refused_time = -math.inf
         self._has_liveness_changed = False
         self.verdict: Verdict | None = None
         """The outcome of the latest search, or None if the picks were too few to search."""
@@ -88,11 +89,13 @@ class Detector:
         if self._tracks:
             self._update_tracks(now, has_new_rows=bool(new_rows))
         self._move_focus(new_rows, now)
-        self.verdict = None
-        if self._focus_time is not None:
-            self._search_quake(self._focus_time, now)
-        is_pending = self.verdict not in (None, Verdict.QUAKE)
-        next_time = now + _RETRY_INTERVAL_S
+        next_time = self._refused_time + _SEARCH_INTERVAL_S_MIN
+        if not self._refused_time <= now < next_time:
+            self.verdict, next_time = None, now + _RETRY_INTERVAL_S
+            if self._focus_time is not None:
+                self._search_quake(self._focus_time, now)
+            self._refused_time = -math.inf if self.verdict in (None, Verdict.QUAKE) else now
+        is_pending = self._refused_time > -math.inf
         if not is_pending or now >= self._retry_end_time:
             self._focus_time, next_time = None, math.inf
         detections = []
@@ -111,6 +114,7 @@ class Detector:
             is_due = now >= track.next_update_time and now - track.onset.time < PICK_AGE_S_MAX
             if is_due:
                 track.update(now)
+                track.review_identity(self._tracks)
             if is_due or has_new_rows:
                 track.claim_picks()
 
@@ -196,11 +200,10 @@ class Detector:
     def _start_track(self, candidate: Candidate, is_in_coda: bool, now: float) -> None:
         self._track_count += 1
         track = Track(self._track_count, self._sites, self._picks, candidate, now)
-        track.is_reported = not (is_in_coda and candidate.wave.is_s_wave) and not any(
-            earlier.is_reported and earlier.explains_track(track) for earlier in self._tracks
-        )
         delay_s = self._picks.delays_s[candidate.rows].mean().item()
-        track.is_reported &= not self._is_known_event_on_wrong_clocks(track, delay_s)
+        track.is_in_coda = is_in_coda
+        track.has_wrong_clocks = self._is_known_event_on_wrong_clocks(track, delay_s)
+        track.review_identity(self._tracks)
         track.claim_picks()
         self._tracks = [*self._tracks[1 - _TRACK_COUNT_MAX :], track]
 

@@ -28,6 +28,8 @@ _NEAR_SOURCE_KM = 5.0
 _RELIABLE_SITE_COUNT = 100
 _RELIABLE_UNCERTAINTY_KM = 1.5
 _PRECEDENCE_S = 2.0
+_LOCATED_SITE_COUNT = 12
+_SAME_EPICENTER_KM_MAX = 14.0
 
 _JOINT_PICK_COUNT_MAX = 480
 _OUTLIER_INTERVAL_S = 200.0
@@ -44,9 +46,11 @@ def is_same_quake(a: Solution, b: Solution) -> bool:
 
     First solutions can be tens of kilometers and several seconds apart, but their onsets are measured.
     """
-    (first_onset, first), (second_onset, _) = sorted(
+    (first_onset, first), (second_onset, second) = sorted(
         ((get_onset(a), a), (get_onset(b), b)), key=lambda item: (item[0], item[1].horizontal_uncertainty_km)
     )
+    if _are_located_apart(first, second):
+        return False
     interval_s = second_onset.time - first_onset.time
     first_path_km = _compute_path_km(first, first_onset)
     extra_path_km = float(compute_distance_km(*first_onset[1:], *second_onset[1:]))
@@ -138,6 +142,29 @@ def refine_solution(stations: StationTable, previous: Solution, detections: Sequ
         len(set(stations.site_index[nodes[members]].tolist())), *(s.site_count for s in solutions)
     )
     return build_solution(projection, source, magnitude, site_count, onset)
+
+
+def _are_located_apart(first: Solution, second: Solution) -> bool:
+    """A curved front points to the true epicenter even if its phase, depth and velocity are all mistaken."""
+    if min(first.site_count, second.site_count) < _LOCATED_SITE_COUNT:
+        return False
+    if max(first.horizontal_uncertainty_km, second.horizontal_uncertainty_km) > _RELIABLE_UNCERTAINTY_KM:
+        return False
+    distance_km = float(
+        compute_distance_km(first.latitude, first.longitude, second.latitude, second.longitude)
+    )
+    s_minus_p_s = _S_MINUS_P_S_PER_KM * _compute_path_km(first, get_onset(second))
+    residual_s = compute_onset_residual_s(first, second)
+    # In a dense district, site delays can mislocate a passing wave. Its time of arrival gives it away.
+    if (
+        second.site_count >= _RELIABLE_SITE_COUNT
+        and min(residual_s, abs(residual_s - s_minus_p_s)) < _PRECEDENCE_S
+    ):
+        return False
+    first_onset, second_onset = (get_onset(replace(item, onset_time=0.0)) for item in (first, second))
+    s_minus_p_s = _S_MINUS_P_S_PER_KM * _compute_longest_path_km(first, first_onset)
+    interval_s_max = distance_km / _SLOWEST_S_VELOCITY_KM_S + s_minus_p_s + _ONSET_TOLERANCE_S
+    return distance_km > _SAME_EPICENTER_KM_MAX or second_onset.time - first_onset.time > interval_s_max
 
 
 def _compute_path_km(solution: Solution, onset: Onset) -> float:

@@ -1,6 +1,7 @@
 """One confirmed wave as it crosses a district: it claims its picks and keeps its solution current."""
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -33,7 +34,8 @@ _REFIT_GROWTH_RATIO = 1.1
 _MAGNITUDE_SITE_COUNT_MAX = 96
 _REPORTED_SITE_COUNT_MAX = 384
 _ALERT_MAGNITUDE_MIN = 2.2
-_S_MARGIN_S = 0.5
+_S_WAVE_MAGNITUDE_EXCESS_MAX = 1.3
+_PHASE_MARGIN_S = 0.5
 _S_PICK_SHARE_MIN = 0.25
 _RESOLVED_DEPTH_UNCERTAINTY_SHARE = 0.15
 _UNRESOLVED_S_MINUS_P_S_MAX = 8.0
@@ -57,8 +59,8 @@ class Track:
         self._sites = sites
         self._picks = picks
         self.onset = _find_onset(sites, candidate)
-        self.is_reported = True
-        self._magnitude_max = -math.inf
+        self.is_reported = self.is_in_coda = self.has_wrong_clocks = False
+        self._magnitude_max = self.later_magnitude = -math.inf
         self.site_has_pick = candidate.site_has_pick
         self._set_wave(candidate.wave, thin_data(candidate.data))
         self.detection = self._build_detection(candidate)
@@ -86,7 +88,7 @@ class Track:
         rows = self._find_nearby_rows()
         has_grown = len(rows) > _REFIT_GROWTH_RATIO * self._fitted_row_count
         has_changed = picks.has_amplitude_updates or len(rows) > self._updated_row_count
-        if len(rows) < QUORUM_SITE_COUNT or not (has_grown or (has_changed and self.is_reported)):
+        if len(rows) < QUORUM_SITE_COUNT or not (has_grown or has_changed):
             return
         self._updated_row_count = len(rows)
         window = build_window(sites, picks, rows, picks.noise_rates_hz[rows], now, math.inf)
@@ -102,13 +104,24 @@ class Track:
             self.detection, self.site_has_pick = self._build_detection(candidate), candidate.site_has_pick
 
     def claim_picks(self) -> None:
-        """Claim the unclaimed picks from the P arrival until just after the S arrival."""
+        """Claim the unclaimed picks around the P arrival and the S arrival."""
         picks = self._picks
         rows = (picks.claims == UNCLAIMED).nonzero()[0]
         sites, times = picks.sites[rows], picks.times[rows]
-        rows = rows[(times > self._claim_start_times[sites]) & (times < self._claim_end_times[sites])]
+        p_start, p_end, s_start, s_end = self._claim_times[:, sites]
+        rows = rows[(times > p_start) & (times < s_end) & ((times < p_end) | (times > s_start))]
         if len(rows):
             picks.claim_rows(rows, self._number)
+
+    def review_identity(self, tracks: Sequence["Track"]) -> None:
+        """Report this wave from now on if none of `tracks` explains it, which a better location can show."""
+        if not (self.is_reported or self.has_wrong_clocks or (self.is_in_coda and self.wave.is_s_wave)):
+            cause = next(
+                (track for track in tracks if track.is_reported and track.explains_track(self)), None
+            )
+            self.is_reported = cause is None
+            if cause is not None and self._picks.has_amplitude_updates:
+                cause.later_magnitude = self.detection.solution.magnitude
 
     def explains_track(self, later: "Track") -> bool:
         """Return whether `later` is this quake again: its S wave, or its P wave on clocks that are wrong."""
@@ -131,8 +144,12 @@ class Track:
         self.wave, self._source = wave, estimate_source(data, wave)
         p_times, s_times = wave.predict_phases(self._sites.positions)
         limit_s = compute_residual_limit_s(wave)
-        self._claim_start_times = p_times - limit_s
-        self._claim_end_times = s_times + VP_VS_RATIO * limit_s + _S_MARGIN_S
+        s_limit_s = VP_VS_RATIO * limit_s + _PHASE_MARGIN_S
+        # A second quake can start between P and S. In a city, the districts behind the S wave detect it.
+        p_end_times = s_times if self._sites.has_other_districts else p_times + limit_s + _PHASE_MARGIN_S
+        self._claim_times = np.array(
+            [p_times - limit_s, p_end_times, s_times - s_limit_s, s_times + s_limit_s]
+        )
 
     def _find_nearby_rows(self) -> IndexArray:
         picks = self._picks
@@ -148,6 +165,9 @@ class Track:
             self._sites.positions[:, candidate.sites[sample]],
             self._picks.get_first_observations(candidate.rows[sample]),
         )
+        if self.later_magnitude > magnitude[0] + _S_WAVE_MAGNITUDE_EXCESS_MAX:
+            # A main shock that cannot be separated from its foreshock must at least raise the alert.
+            magnitude = (self.later_magnitude, magnitude[1])
         self._magnitude_max = max(self._magnitude_max, magnitude[0])
         solution = build_solution(
             self._sites.projection, self._source, magnitude, len(candidate.rows), self.onset

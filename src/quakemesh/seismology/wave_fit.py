@@ -48,6 +48,8 @@ _PICKING_SIGMA_S = 0.06
 _SHARED_VARIANCE_SHARE = 0.4
 _SHARED_SIGMA_S_MIN = 0.005
 _CORRELATION_RADIUS_KM = 0.9
+_FALSE_FOCUS_KM_PER_S = 160.0
+_PATCH_COUNT_MIN = 3.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -88,7 +90,12 @@ def estimate_source(data: WaveData, wave: Wave) -> Source:
     problem = _Problem(data, wave)
     point = problem.select_best(problem.encode_wave(wave)[None])
     information = problem.compute_derivatives(point)[1]
-    information *= (share := problem.compute_independent_share(point))
+    pick_count, mean_square_km2 = problem.measure_picks(point)
+    patch_count = 1 + mean_square_km2 / _CORRELATION_RADIUS_KM**2
+    shared_variance = _SHARED_VARIANCE_SHARE * max(wave.sigma_s**2 - _PICKING_SIGMA_S**2, 0)
+    shared_variance += _SHARED_SIGMA_S_MIN**2
+    share = 1 / (1 + pick_count / patch_count * shared_variance / wave.sigma_s**2)
+    information *= share
     covariance = np.linalg.inv((information + (1 - share) * np.diag(_PRIOR_PRECISION))[_GEOMETRY, _GEOMETRY])
     parameters = point.parameters.copy()
     parameters[_GEOMETRY] -= (
@@ -96,7 +103,9 @@ def estimate_source(data: WaveData, wave: Wave) -> Source:
     )
     source = problem.decode_wave(parameters.clip(_LOWER_BOUND, _UPPER_BOUND))
     east_km, north_km, log_depth = np.sqrt(covariance.diagonal()[:_TIME]).tolist()
-    return Source(source, math.hypot(east_km, north_km), source.depth_km * log_depth)
+    # A patch of early sites imitates a shallow source beneath it, which the curvature of the fit cannot show.
+    false_focus_km = _FALSE_FOCUS_KM_PER_S * math.sqrt(shared_variance) / max(patch_count, _PATCH_COUNT_MIN)
+    return Source(source, math.hypot(east_km, north_km, false_focus_km), source.depth_km * log_depth)
 
 
 class _Problem:
@@ -188,14 +197,10 @@ class _Problem:
         information[_LOGIT_PROBABILITY, _LOGIT_PROBABILITY] += pick_count * (1 - probability)
         return gradient, information / 2 + np.diag(_PRIOR_PRECISION)
 
-    def compute_independent_share(self, point: _Point) -> float:
-        """Return the effective number of independent picks, as a share of their number."""
+    def measure_picks(self, point: _Point) -> tuple[float, float]:
+        """Return the number of picks of the wave, and their mean square distance (km²) from their center."""
         weights = self._data.weights * point.picked / (point.picked + point.unpicked) + 1e-9
-        mean_square_km2 = np.average(self._east**2 + self._north**2, weights=weights)
-        patch_count = 1 + mean_square_km2 / _CORRELATION_RADIUS_KM**2
-        variance = math.exp(2 * point.parameters[_LOG_SIGMA])
-        shared = _SHARED_VARIANCE_SHARE * max(variance - _PICKING_SIGMA_S**2, 0) + _SHARED_SIGMA_S_MIN**2
-        return float(1 / (1 + weights.sum() / patch_count * shared / variance))
+        return float(weights.sum()), float(np.average(self._east**2 + self._north**2, weights=weights))
 
     def _compute_arrival_jacobian(self, point: _Point) -> FloatArray:
         east, north, log_depth, _, log_slowness, elevation = point.parameters[:_LOG_SIGMA].tolist()
