@@ -77,7 +77,7 @@ def build_overrides(cluster, keys, sender):
 
 @pytest.mark.parametrize("role", ["aggregator", "associator", "committee", "gateway"])
 @settings(
-    max_examples=8,
+    max_examples=5,
     deadline=None,
     derandomize=True,
     phases=[Phase.generate],

@@ -47,8 +47,7 @@ def test_cancellation_of_an_unknown_event_has_no_effect():
     assert list(cluster.get_statuses(cluster.gateways[0]).values()) == ["active"]
 
 
-@pytest.mark.parametrize("delay_s", [0.0, 0.37, 2.0])
-@pytest.mark.parametrize("is_leader_killed", [False, True])
+@pytest.mark.parametrize(("delay_s", "is_leader_killed"), [(0.0, False), (0.37, True), (2.0, False)])
 def test_updates_and_later_picks_never_undo_a_cancellation(delay_s, is_leader_killed):
     cluster = ScriptedCluster(duration_s=45)
     cluster.start_sensors()

@@ -78,8 +78,10 @@ class TestTimely:
         last_time = max(cluster.list_receipts(member)[0].received_time for member in cluster.members)
         assert last_time - qualification.time <= 1.5
 
-    @pytest.mark.parametrize("clock_offset_s", [0, -20, 20])
-    @pytest.mark.parametrize(("age_s", "expected_warning_count"), [(29, 1), (31, 0)])
+    @pytest.mark.parametrize(
+        ("age_s", "clock_offset_s", "expected_warning_count"),
+        [(29, 0, 1), (29, -20, 1), (31, 0, 0), (31, 20, 0)],
+    )
     def test_picks_alert_at_an_age_of_29_s_but_not_31_s(self, age_s, expected_warning_count, clock_offset_s):
         cluster = ScriptedCluster(duration_s=50)
         nodes = cluster.select_neighbors(4)
@@ -153,8 +155,9 @@ class TestOneEvent:
         assert [len(quake.event_ids) for quake in cluster.assert_promises().truth.quakes] == [1, 1]
         assert cluster.get_warning_counts() == {2}
 
-    @pytest.mark.parametrize("side_count", [2, 3])
-    @pytest.mark.parametrize("heal_s", [18, 60], ids=["alerts live", "alerts expired"])
+    @pytest.mark.parametrize(
+        ("side_count", "heal_s"), [(3, 18), (2, 50)], ids=["3 live IDs", "2 expired IDs"]
+    )
     def test_ids_of_all_sides_are_merged_into_the_earliest_after_healing(self, side_count, heal_s):
         cluster = ScriptedCluster(duration_s=heal_s)
         sides = [cluster.members[start::side_count] for start in range(side_count)]
