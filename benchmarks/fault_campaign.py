@@ -202,7 +202,7 @@ def print_tables(family_reports: dict[str, list[Report]]) -> None:
 
 def run_campaign(
     output_directory: Annotated[Path, typer.Option("--output")] = Path("runs/campaign"),
-    node_count: Annotated[int, typer.Option("--nodes", min=40)] = 150,
+    node_count: Annotated[int, typer.Option("--nodes", min=40)] = 100,
     layout: str = "citywide",
     seed: Annotated[int, typer.Option(help="Combined with the name of each case.")] = 1,
     job_count: Annotated[int, typer.Option("--jobs", help="Concurrent runs; allow two cores each.")] = 1,

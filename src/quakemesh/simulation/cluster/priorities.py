@@ -9,8 +9,8 @@ _IDLE_POLICY = 20
 # By the minimum number of members per core. A low priority also yields to unrelated programs, so it is no
 # lower than the crowding requires.
 _ROLE_NICENESS: dict[int, dict[str, int]] = {
-    200: {"ordinary": _IDLE_POLICY, "aggregator": 14, "catalog": 10},
-    50: {"ordinary": 19, "aggregator": 8, "catalog": 5},
+    50: {"ordinary": _IDLE_POLICY, "aggregator": 19, "catalog": 10},
+    20: {"ordinary": 19, "aggregator": 8, "catalog": 5},
     0: {},
 }
 
