@@ -3,10 +3,13 @@
 import importlib
 import os
 import sys
-
-import typer
+from pathlib import Path
+from typing import TYPE_CHECKING
 
 from quakemesh.errors import InputError
+
+if TYPE_CHECKING:
+    import typer
 
 # Each name is a module of this package that defines `register_commands(app: typer.Typer)`.
 _COMMANDS: tuple[str, ...] = (
@@ -25,7 +28,9 @@ _COMMANDS: tuple[str, ...] = (
 )
 
 
-def build_app(command_names: tuple[str, ...] = _COMMANDS) -> typer.Typer:
+def build_app(command_names: tuple[str, ...] = _COMMANDS) -> "typer.Typer":
+    import typer
+
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
     app.callback(help="Peer-to-peer earthquake early warning.")(lambda: None)
     for name in command_names:
@@ -33,12 +38,24 @@ def build_app(command_names: tuple[str, ...] = _COMMANDS) -> typer.Typer:
     return app
 
 
+def _run_command(arguments: list[str]) -> None:
+    match arguments:
+        case ["node", *options] if not options or options[:-1] == ["--config"]:
+            # Typer and the libraries that it loads would take 10 MiB for as long as the node runs.
+            from quakemesh.node.launcher import launch_node
+
+            launch_node(*map(Path, options[1:]))
+        case [name, *_] if name in _COMMANDS:
+            build_app((name,))(arguments, prog_name="quakemesh")
+        case _:
+            build_app()(arguments, prog_name="quakemesh")
+
+
 def main() -> None:
     # The matrices are small: a BLAS thread pool would add only memory and latency.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    requested = tuple(name for name in sys.argv[1:2] if name in _COMMANDS)
     try:
-        build_app(requested or _COMMANDS)(prog_name="quakemesh")
+        _run_command(sys.argv[1:])
     except InputError as error:
         print(f"quakemesh: {error}", file=sys.stderr)
         sys.exit(2)

@@ -74,9 +74,10 @@ async def run_roster_sync(
             logger.warning("keeping roster version %d: %s: %s", roster.version, catalog_url, error)
         else:
             if successor is not None:
+                on_new_roster(successor)
+                roster.release_pages()
                 roster = successor
-                on_new_roster(roster)
-                # Reference cycles keep the old roster mapped, and an idle node rarely collects them.
+                # Reference cycles keep the old topology alive, and an idle node rarely collects them.
                 gc.collect()
                 logger.info("updated to roster version %d", roster.version)
         await asyncio.sleep(poll_interval_s * random.uniform(0.8, 1))
@@ -90,6 +91,8 @@ def download_roster(config: MeshConfig, catalog_url: str, current: Roster | None
     with stage_replacement(config.roster_file, mode=0o600) as temporary_path:
         with temporary_path.open("wb") as temporary_file:
             temporary_file.writelines(decode_delta(key, current, delta))
+        if current is not None:
+            current.release_pages()  # Verification reads all of the successor.
         roster = read_roster(temporary_path, config.network_key)
         if current is not None and roster.version <= current.version:
             raise VerificationError(

@@ -5,7 +5,6 @@ only its own cell. Rankings use rendezvous hashing, interleaved so that consecut
 different sites (aggregators), cells (associators) or districts (committee).
 """
 
-import zlib
 from collections.abc import Iterator, Sequence
 from functools import cached_property, lru_cache
 
@@ -99,9 +98,6 @@ class Topology:
     def get_district(self, node_index: int) -> int | None:
         cell = self.get_cell(node_index)
         return None if cell is None else self._cell_districts[cell]
-
-    def compute_cell_checksum(self, cell: int) -> int:
-        return zlib.crc32(self.cell_members[cell].astype("<u4").tobytes())
 
     def get_covered_cells(self, district: int) -> list[int]:
         """Return the cells that report to `district`: its own and the surrounding ones."""
