@@ -17,8 +17,6 @@ from quakemesh.seismology.types import SampleBlock
 LINE_LENGTH_MAX = 1024
 
 _READ_SIZE = 65536
-# Bounds how long the reading thread outlives a cancelled node.
-_POLL_TIMEOUT_S = 0.2
 
 _Row = tuple[float | None, list[float]]
 
@@ -62,20 +60,30 @@ class LineDecoder:
 
 
 async def stream_stdin(config: StdinConfig) -> BlockStream:
-    """Yield blocks until the end of input. A thread reads, since an event loop cannot poll a regular file."""
+    """Yield blocks until the end of input."""
     decoder = LineDecoder(config)
     data = None
     while data != b"":
-        data = await asyncio.to_thread(_read_available, sys.stdin.fileno())
-        if data is not None:
-            # At the end of input, the newline completes an unterminated last line.
-            for block in decoder.decode_blocks(data or b"\n", time.time()):
-                yield block
+        await _wait_until_readable(sys.stdin.fileno())
+        data = os.read(sys.stdin.fileno(), _READ_SIZE)
+        # At the end of input, the newline completes an unterminated last line.
+        for block in decoder.decode_blocks(data or b"\n", time.time()):
+            yield block
 
 
-def _read_available(file_descriptor: int) -> bytes | None:
-    readable, _, _ = select.select([file_descriptor], [], [], _POLL_TIMEOUT_S)
-    return os.read(file_descriptor, _READ_SIZE) if readable else None
+async def _wait_until_readable(file_descriptor: int) -> None:
+    # An event loop cannot watch a regular file, but `select` always reports one as readable.
+    if select.select([file_descriptor], [], [], 0)[0]:
+        await asyncio.sleep(0)
+        return
+    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(file_descriptor, is_readable.set)
+    # uvloop has made the descriptor non-blocking, and a terminal shares that flag with the log and the shell.
+    os.set_blocking(file_descriptor, True)
+    try:
+        await is_readable.wait()
+    finally:
+        loop.remove_reader(file_descriptor)
 
 
 def _parse_line(line: bytes) -> _Row:
