@@ -1,4 +1,4 @@
-"""Options and helpers shared by the detection benchmarks."""
+"""Options and functions shared by the detection benchmarks."""
 
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial

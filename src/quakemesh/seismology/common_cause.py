@@ -42,7 +42,7 @@ def is_too_diffuse(candidate: Candidate, core_share: float, moveout_evidence: fl
     )
 
 
-def compute_moveout_threshold(sites: SiteMap, candidate: Candidate, caution: float) -> float:
+def compute_moveout_threshold(sites: SiteMap, candidate: Candidate, strictness: float) -> float:
     """Above its source the front is flat. A small lone network must accept it; a city need not."""
     if sites.has_other_districts:
         return _EARLY_MOVEOUT_EVIDENCE
@@ -55,7 +55,9 @@ def compute_moveout_threshold(sites: SiteMap, candidate: Candidate, caution: flo
         late_threshold = _FLAT_MOVEOUT_EVIDENCE - _SHAPE_TOLERANCE_PER_PICK * pick_count
     else:
         late_threshold = _LATE_MOVEOUT_EVIDENCE + _MOVEOUT_PER_PICK_MIN * (pick_count - QUORUM_NODE_COUNT)
-    return caution * _EARLY_MOVEOUT_EVIDENCE + (1 - caution) * min(late_threshold, _LATE_MOVEOUT_EVIDENCE_MAX)
+    return strictness * _EARLY_MOVEOUT_EVIDENCE + (1 - strictness) * min(
+        late_threshold, _LATE_MOVEOUT_EVIDENCE_MAX
+    )
 
 
 def has_unexplained_picks(sites: SiteMap, candidate: Candidate) -> bool:

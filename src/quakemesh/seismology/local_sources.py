@@ -44,7 +44,7 @@ def excludes_local_sources(
     candidate: Candidate,
     is_available: BoolArray,
     evidence_floor: float,
-    surcharge: float,
+    early_margin: float,
 ) -> bool:
     """Return whether the extent of the picks, or else their strength, rules out local sources."""
     if fits_one_footprint(*sites.positions[:2, candidate.sites]):
@@ -63,8 +63,8 @@ def excludes_local_sources(
         # Waiting brings few picks in a small network, so strong shaking at its first sites ends the wait.
         shaking = measure_shaking(picks, candidate.rows[:_SPARSE_SHAKING_SITE_COUNT])
         is_sparse = candidate.radius_km > WIDESPREAD_RADIUS_KM
-        return scan.evidence >= evidence_min + surcharge or (is_sparse and shaking >= STRONG_SHAKING_M_S2)
-    return scan.evidence >= evidence_min + surcharge and (
+        return scan.evidence >= evidence_min + early_margin or (is_sparse and shaking >= STRONG_SHAKING_M_S2)
+    return scan.evidence >= evidence_min + early_margin and (
         _exceeds_two_bursts(sites, candidate, is_available)
         or measure_shaking(picks, candidate.rows) >= STRONG_SHAKING_M_S2
     )

@@ -35,9 +35,9 @@ DECISION_DEADLINE_S = 0.85
 _EVIDENCE_BASE = 15.0
 _EVIDENCE_PER_LOG_SITE = 2.5
 _EVIDENCE_FLOOR_MAX = 25.0
-_EARLY_EVIDENCE_SURCHARGE = 30.0
+_EARLY_EVIDENCE_MARGIN = 30.0
 _TINY_NETWORK_SITE_COUNT = 24
-_CAUTION_SITE_COUNTS = (10, 100)
+_STRICTNESS_SITE_COUNTS = (10, 100)
 
 _CORE_PICK_COUNTS = (4, 20)
 _CORE_SHARES_MIN = (0.45, 0.15)
@@ -47,7 +47,7 @@ _RECOVERY_S = 8.0
 _CLUSTERING_MAX = 0.25
 _CLUSTERING_PICK_COUNT_MIN = 12
 _WIDESPREAD_PICK_COUNT = 150
-_OVERWHELMING_PICK_COUNT = 450
+_CONCLUSIVE_PICK_COUNT = 450
 
 _SLOW_FRONT_SHARE_MAX = 0.5
 _S_ONLY_PATH_KM_MIN = 8.0
@@ -92,14 +92,16 @@ def judge_candidate(
         and moveout_evidence > WIDESPREAD_MOVEOUT_PER_PICK * pick_count
     )
     # Dead nodes that are believed live also leave gaps, but separate sources do not line up along a wave.
-    if is_patchy and not is_widespread and pick_count < _OVERWHELMING_PICK_COUNT:
+    if is_patchy and not is_widespread and pick_count < _CONCLUSIVE_PICK_COUNT:
         return Verdict.LOCAL_SOURCES
     if not is_widespread and _is_slow_front(sites, candidate, is_patchy):
         return Verdict.SLOW_FRONT
 
-    caution = 1.0 if is_in_coda and sites.has_other_districts else _compute_caution(sites, candidate, now)
-    is_flat = moveout_evidence < compute_moveout_threshold(sites, candidate, caution)
-    if is_flat and caution < 1:
+    strictness = (
+        1.0 if is_in_coda and sites.has_other_districts else _compute_strictness(sites, candidate, now)
+    )
+    is_flat = moveout_evidence < compute_moveout_threshold(sites, candidate, strictness)
+    if is_flat and strictness < 1:
         # An electrical glitch does not keep the ground shaking.
         shaking_min = STRONG_SHAKING_M_S2 if sites.live_site_count > _TINY_NETWORK_SITE_COUNT else 0.0
         is_flat = measure_shaking(picks, candidate.rows, SUSTAINED_DURATION_S) <= shaking_min
@@ -109,8 +111,8 @@ def judge_candidate(
         or has_unexplained_picks(sites, candidate)
     ):
         return Verdict.COMMON_CAUSE
-    surcharge = _EARLY_EVIDENCE_SURCHARGE * caution
-    is_quake = excludes_local_sources(sites, picks, candidate, is_available, evidence_floor, surcharge)
+    early_margin = _EARLY_EVIDENCE_MARGIN * strictness
+    is_quake = excludes_local_sources(sites, picks, candidate, is_available, evidence_floor, early_margin)
     return Verdict.QUAKE if is_quake else Verdict.LOCAL_SOURCES
 
 
@@ -120,12 +122,12 @@ def _compute_evidence_floor(sites: SiteMap) -> float:
     return min(_EVIDENCE_BASE + _EVIDENCE_PER_LOG_SITE * log_site_count, _EVIDENCE_FLOOR_MAX)
 
 
-def _compute_caution(sites: SiteMap, candidate: Candidate, now: float) -> float:
+def _compute_strictness(sites: SiteMap, candidate: Candidate, now: float) -> float:
     """Return 1 while waiting is cheap and brings much evidence, falling to 0 at the deadline."""
     age_s = now - float(candidate.times[:QUORUM_NODE_COUNT][-1])
     remaining_share = min(max(1 - age_s / DECISION_DEADLINE_S, 0.0), 1.0)
     return math.sqrt(remaining_share) * float(
-        np.interp(sites.live_site_count, _CAUTION_SITE_COUNTS, (0.0, 1.0))
+        np.interp(sites.live_site_count, _STRICTNESS_SITE_COUNTS, (0.0, 1.0))
     )
 
 
@@ -136,7 +138,7 @@ def _is_slow_front(sites: SiteMap, candidate: Candidate, is_patchy: bool) -> boo
     if (
         wave.is_s_wave
         and path_km < _S_ONLY_PATH_KM_MIN
-        and (is_patchy or pick_count < _OVERWHELMING_PICK_COUNT)
+        and (is_patchy or pick_count < _CONCLUSIVE_PICK_COUNT)
     ):
         return True
     return compute_slow_front_share(sites, candidate) > _SLOW_FRONT_SHARE_MAX

@@ -38,7 +38,7 @@ def pack_members(host: Host) -> list[list[int]]:
     """Group members into processes. Nodes share one only if every signal that hits one of them hits all."""
     plan = host.plan
     signal_faults = defaultdict(list)
-    solitary = {
+    dedicated_members = {
         member
         for member in host.members
         if plan.roles[member] not in ("ordinary", "aggregator", "subscriber")
@@ -48,13 +48,13 @@ def pack_members(host: Host) -> list[list[int]]:
             for member in fault.members:
                 signal_faults[member].append(index)
             if fault.spec.after_sending:
-                solitary.update(fault.members)
+                dedicated_members.update(fault.members)
     classes = defaultdict(list)
     for member in host.members:
-        if member not in solitary and member not in plan.subscribers:
+        if member not in dedicated_members and member not in plan.subscribers:
             classes[tuple(signal_faults[member])].append(member)
     size = host.options.nodes_per_process
-    groups = [[member] for member in reversed(host.members) if member in solitary]
+    groups = [[member] for member in reversed(host.members) if member in dedicated_members]
     groups += [
         members[start : start + size]
         for members in classes.values()
