@@ -174,7 +174,7 @@ def test_summaries_for_an_outranked_associator_take_bounded_memory():
         for _ in range(count):
             observations = [Observation(node, cluster.wall_time, 0.1, 0.5) for node in cluster.nodes]
             records = b"".join(map(pack_observation, observations))
-            impostor.send_message([target], Summary(round(cluster.wall_time * 1000), records, (), 0, 0))
+            impostor.send_message([target], Summary(round(cluster.wall_time * 1000), records, ()))
             cluster.run_for(0.005)
         gc.collect()
         return sys.getallocatedblocks()

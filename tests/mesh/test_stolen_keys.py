@@ -38,8 +38,7 @@ def forge_summary(cluster, keys):
         pack_observation(Observation(node, times[node], 1.0, 0.9, 1.0, 1.0, 8.0)) for node in cluster.nodes
     ]
     picks = [sign_evidence([node], times[node], cluster.plan.derive_key)[0] for node in keys.members[:5]]
-    checksum = cluster.roster.topology.compute_cell_checksum(0)
-    return messages.Summary(round(cluster.wall_time * 1000), b"".join(records), tuple(picks), checksum, 0)
+    return messages.Summary(round(cluster.wall_time * 1000), b"".join(records), tuple(picks))
 
 
 def forge_proposal(cluster, keys):

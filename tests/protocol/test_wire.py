@@ -138,7 +138,13 @@ def build_largest_messages():
     cell_records = bytes(OBSERVATION_BYTES * OBSERVATION_COUNT_MAX)
     sample_records = bytes(OBSERVATION_BYTES * PROPOSAL_OBSERVATION_COUNT)
     return [
-        messages.Summary(time_ms, cell_records, (pick,) * SIGNED_PICK_COUNT_MAX, 2**32 - 1, integer),
+        messages.Summary(time_ms, cell_records, (pick,) * SIGNED_PICK_COUNT_MAX),
+        messages.Summary(
+            time_ms,
+            cell_records[OBSERVATION_BYTES * 24 :],
+            (pick,) * SIGNED_PICK_COUNT_MAX,
+            (2**32 - 1,) * 48,
+        ),
         messages.Proposal(integer, time_ms, solution, sample_records, evidence[:4], event_id),
         messages.Promise(ballot, integer, True, True, records, ballot, messages.Succession(epoch, votes)),
         messages.Lead(epoch, ballot, (integer,) * alerts.COMMITTEE_SIZE, records),

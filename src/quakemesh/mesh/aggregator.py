@@ -43,13 +43,12 @@ class Aggregator(RoleMachine):
         self._own_route = routes.get_cell_route(cell)
         topology = context.roster.topology
         self._members: list[int] = topology.cell_members[cell].tolist()
-        self._members_checksum = topology.compute_cell_checksum(cell)
         self._district_routes = [
             routes.get_district_route(district) for district in topology.get_covering_districts(cell)
         ]
         self._picks: dict[int, dict[int, _CellPick]] = {member: {} for member in self._members}
         self._members_without_sensor: set[int] = set()
-        self._sent_offline_mask = 0
+        self._sent_offline_nodes: tuple[int, ...] = ()
         self._summary_time = -math.inf
         self._is_polled = ExpiringFlag(context.clock, TIMEOUT_S_MIN)
         self._has_checked_failures = ExpiringFlag(context.clock, 4 * TIMEOUT_S_MIN)
@@ -99,7 +98,7 @@ class Aggregator(RoleMachine):
         if not self._is_polled:
             self._probe_sample()
         self._is_polled.set()
-        if self._sent_offline_mask or self._list_recent_picks():
+        if self._sent_offline_nodes or self._list_recent_picks():
             self._summary_timer.start_throttled(_PICK_INTERVAL_S)
 
     def handle_suspects_changed(self) -> None:
@@ -110,7 +109,7 @@ class Aggregator(RoleMachine):
         self._report_liveness()
 
     def _report_liveness(self) -> None:
-        if self._compute_offline_mask() != self._sent_offline_mask:
+        if self._list_offline_nodes() != self._sent_offline_nodes:
             self._summary_timer.start_throttled(_PICK_INTERVAL_S)
 
     def _probe_sample(self) -> None:
@@ -138,15 +137,13 @@ class Aggregator(RoleMachine):
         self._probe_members(self._members, IDLE_TIMEOUT_S)
         for route in self._district_routes:
             route.send_heartbeat()
-        if self._sent_offline_mask:
+        if self._sent_offline_nodes:
             self._summary_timer.start()
 
-    def _compute_offline_mask(self) -> int:
+    def _list_offline_nodes(self) -> tuple[int, ...]:
         suspects = self._context.peers.suspects
-        return sum(
-            1 << position
-            for position, member in enumerate(self._members)
-            if member in suspects or member in self._members_without_sensor
+        return tuple(
+            node for node in self._members if node in suspects or node in self._members_without_sensor
         )
 
     def _list_recent_picks(self) -> list[_CellPick]:
@@ -154,19 +151,20 @@ class Aggregator(RoleMachine):
         now = self._context.clock.monotonic
         cutoff = -math.inf if self._is_polled else min(self._summary_time, now - _REPETITION_S)
         recent = [pick for pick in picks if pick.updated_time >= cutoff and pick.expiry_time > now]
-        return sorted(recent, key=lambda pick: pick.updated_time)[-OBSERVATION_COUNT_MAX:]
+        # In the datagram, two offline nodes take no more space than one observation.
+        count_max = OBSERVATION_COUNT_MAX - math.ceil(len(self._list_offline_nodes()) / 2)
+        return sorted(recent, key=lambda pick: pick.updated_time)[-count_max:]
 
     def _send_summary(self) -> None:
         clock = self._context.clock
         recent = self._list_recent_picks()
         self._summary_time = clock.monotonic
-        self._sent_offline_mask = self._compute_offline_mask()
+        self._sent_offline_nodes = self._list_offline_nodes()
         summary = Summary(
             clock.wall_ms,
             b"".join(pick.record for pick in recent),
             self._select_signed_picks(recent),
-            self._members_checksum,
-            self._sent_offline_mask,
+            self._sent_offline_nodes,
         )
         lifetime_s = min((pick.expiry_time - clock.monotonic for pick in recent), default=PICK_AGE_S_MAX)
         for route in self._district_routes:

@@ -24,7 +24,7 @@ class _Replica:
 
     received_time: float = 0.0
     reference_time_ms: int = 0
-    offline_mask: int = 0
+    offline_nodes: tuple[int, ...] = ()
     records: frozenset[bytes] = frozenset()
     observations: dict[PickKey, Observation] = field(default_factory=dict)
     signed_picks: dict[PickKey, Pick] = field(default_factory=dict)
@@ -35,13 +35,12 @@ class CellView:
         self._context = context
         self.route = route
         self.members = context.roster.topology.cell_members[cell]
-        self._member_bits = {member: 1 << position for position, member in enumerate(self.members.tolist())}
-        self._members_checksum = context.roster.topology.compute_cell_checksum(cell)
+        self._member_set: frozenset[int] = frozenset(self.members.tolist())
         self._replicas: dict[int, _Replica] = {}
         self._holders: list[int] = []
         self._required_agreement = 2
         self._changed_keys: dict[PickKey, None] = {}
-        self._offline_mask = 0
+        self._offline_nodes: frozenset[int] = frozenset()
 
     def add_summary(self, sender: int, summary: Summary) -> None:
         clock = self._context.clock
@@ -50,7 +49,7 @@ class CellView:
         for record in records:
             if record not in replica.records:
                 observation = unpack_observation(record, summary.reference_time_ms)
-                if observation.node_index in self._member_bits and clock.is_fresh(observation.arrival_time):
+                if observation.node_index in self._member_set and clock.is_fresh(observation.arrival_time):
                     key = (observation.node_index, observation.arrival_time)
                     known = replica.observations.get(key)
                     if known is None or known.duration_s < observation.duration_s:
@@ -66,8 +65,11 @@ class CellView:
                 del table[next(iter(table))]
         # A slightly older reference time means reordering; a much older one means that a clock stepped.
         is_reordered = 0 < replica.reference_time_ms - summary.reference_time_ms < 1000
-        if summary.members_checksum == self._members_checksum and not is_reordered:
-            replica.reference_time_ms, replica.offline_mask = summary.reference_time_ms, summary.offline_mask
+        if not is_reordered:
+            replica.reference_time_ms, replica.offline_nodes = (
+                summary.reference_time_ms,
+                summary.offline_nodes,
+            )
         replica.received_time = clock.monotonic
         if self._changed_keys:
             self._context.is_urgent.set()
@@ -106,13 +108,10 @@ class CellView:
     def _update_liveness(self) -> BoolArray | None:
         """A member is offline if all reachable holders say so, or, without any, if it is suspected here."""
         suspects = self._context.peers.suspects
-        masks = [self._replicas[holder].offline_mask for holder in self._holders if holder not in suspects]
-        if len(masks) < self._required_agreement:
-            masks.append(sum(bit for member, bit in self._member_bits.items() if member in suspects))
-        offline_mask = masks[0]
-        for mask in masks:
-            offline_mask &= mask
-        if offline_mask == self._offline_mask:
+        reports = [self._replicas[holder].offline_nodes for holder in self._holders if holder not in suspects]
+        own_report = [suspects] if len(reports) < self._required_agreement else []
+        offline_nodes = self._member_set.intersection(*reports, *own_report)
+        if offline_nodes == self._offline_nodes:
             return None
-        self._offline_mask = offline_mask
-        return np.array([not offline_mask & bit for bit in self._member_bits.values()])
+        self._offline_nodes = offline_nodes
+        return np.array([member not in offline_nodes for member in self.members.tolist()])

@@ -22,7 +22,8 @@ from quakemesh.protocol.alerts import (
     Votes,
 )
 from quakemesh.protocol.orders import SignedOrder
-from quakemesh.protocol.picks import Pick, SafeInteger, TimeMs
+from quakemesh.protocol.picks import NodeIndex, Pick, SafeInteger, TimeMs
+from quakemesh.protocol.topology import CELL_SIZE_MAX
 from quakemesh.seismology.types import Solution
 
 EVENT_RECORD_COUNT_MAX = 5
@@ -76,17 +77,12 @@ class PickReport(_Record, frozen=True, tag=3):
 
 
 class Summary(_Record, frozen=True, tag=4):
-    """From an aggregator to associators: the recent picks and the liveness of the sender's cell.
-
-    Bit i of `offline_mask` stands for the cell's i-th member. `members_checksum` identifies the member
-    list, which can differ between roster versions.
-    """
+    """From an aggregator to associators: the recent picks of its cell, and the nodes that cannot pick."""
 
     reference_time_ms: TimeMs
     observations: bytes
     signed_picks: Evidence
-    members_checksum: int
-    offline_mask: SafeInteger
+    offline_nodes: Annotated[tuple[NodeIndex, ...], Meta(max_length=CELL_SIZE_MAX)] = ()
 
 
 class Poll(_Record, frozen=True, tag=5):

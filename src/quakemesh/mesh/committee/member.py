@@ -24,6 +24,7 @@ from quakemesh.protocol.messages import (
     Heartbeat,
     LeaderRequest,
     OrderRequest,
+    Prepare,
     Promise,
     Proposal,
     Reject,
@@ -55,6 +56,7 @@ class CommitteeMember(RoleMachine):
         self._acceptor = Acceptor(context)
         self._leader: Leader | None = None
         self._ballot_counter = 0
+        self._ballot_times: list[float] = []
         self._deferred: dict[Hashable, tuple[float, LeaderRequest]] = {}
         self._waiting_since = math.inf
         self._rejected_time = -math.inf
@@ -182,6 +184,9 @@ class CommitteeMember(RoleMachine):
             else request.epoch == context.chain.current
         ):
             return False
+        if isinstance(request, Prepare) and request.ballot.leader != self._acceptor.promised_ballot.leader:
+            # The leader that has just prepared gets time for one round before another preempts it.
+            return context.clock.monotonic - self._acceptor.promised_time >= context.congestion.timeout_s / 3
         if not isinstance(request, Accept) or request.ballot < self._acceptor.promised_ballot:
             return True
         return (
@@ -224,7 +229,11 @@ class CommitteeMember(RoleMachine):
             if not (is_emergency and self._is_rechecking_majority):
                 self._leader.propose_alerts(self._planner)
         leader = self._leader
-        if is_quake_waiting or (leader and (not leader.is_prepared or self._planner.has_pending_updates())):
+        if (
+            is_quake_waiting
+            or self._deferred
+            or (leader and (not leader.is_prepared or self._planner.has_pending_updates()))
+        ):
             self._step_timer.start(_BUSY_INTERVAL_S)
 
     def _select_epoch(self) -> Epoch | None:
@@ -275,6 +284,11 @@ class CommitteeMember(RoleMachine):
 
     def _start_ballot(self, epoch: Epoch) -> None:
         context = self._context
+        now, timeout_s = context.clock.monotonic, context.congestion.timeout_s
+        self._ballot_times = [time for time in self._ballot_times if now - time < 2 * timeout_s]
+        if len(self._ballot_times) >= 2:
+            # A node whose view keeps changing must not keep preempting the others.
+            return
         waits_s = sorted(map(context.peers.get_wait_s, epoch.members))
         if waits_s[epoch.majority - 1] > 2 * context.congestion.answer_delay_s:
             # This node may be able to send but not to receive, and would only preempt a working leader.
@@ -284,5 +298,6 @@ class CommitteeMember(RoleMachine):
         self._ballot_counter = max(highest_counter + 1, context.clock.wall_ms // _BALLOT_TICK_MS)
         ballot = Ballot(self._ballot_counter, self._context.node_index, self._acceptor.boot_id)
         self._leader = Leader(self._context, self._acceptor, epoch, ballot)
+        self._ballot_times.append(now)
         self._waiting_since = math.inf
         self._context.counters["ballots.emergency" if epoch.emergency else "ballots.regular"] += 1

@@ -78,12 +78,16 @@ class VirtualCluster:
         return Roster(data, self.plan.network_key)
 
     def schedule_revocation(self, revoked: set[int], start_s: float, end_s: float) -> None:
-        """Give each host, at a random time in the interval, a roster in which `revoked` are revoked."""
+        """Give each host, at a random time in the interval, a roster in which `revoked` are revoked.
+
+        Those keep running on the old roster until `end_s`, and are then disconnected.
+        """
         members = [replace(member, is_revoked=index in revoked) for index, member in enumerate(self._members)]
         roster = self.build_roster(members, version=2)
         for member, host in enumerate(self.hosts):
             if member in revoked:
                 self._record_outage(member, "offline", start_s, math.inf)
+                self.network.schedule_call(end_s, partial(self.network.offline_counts.update, [member]))
             else:
                 update_time = self.network.rng.uniform(start_s, end_s)
                 self.network.schedule_call(update_time, partial(host.replace_roster, roster))
