@@ -41,6 +41,7 @@ _QUORUM_SEARCH_SITE_COUNT = 128
 _SEARCH_INTERVAL_S_MIN = 0.035
 _RETRY_INTERVAL_S = 0.1
 _RETRY_DURATION_S = 1.5
+_STORM_DURATION_S = 5.0
 _CODA_DURATION_S = 60.0
 _TRACK_COUNT_MAX = 12
 
@@ -104,9 +105,12 @@ class Detector:
                 next_time = min(next_time, track.next_update_time)
                 if not track.is_negligible:
                     detections.append(track.detection)
-        return Evaluation(
-            detections, is_pending and not detections, None if next_time == math.inf else next_time
+        # The storm of a confirmed quake needs no poll, nor does its coda, but a second quake may.
+        needs_poll = is_pending and all(
+            self.verdict is not Verdict.BACKGROUND and now - item.solution.onset_time > _STORM_DURATION_S
+            for item in detections
         )
+        return Evaluation(detections, needs_poll, None if next_time == math.inf else next_time)
 
     def _update_tracks(self, now: float, has_new_rows: bool) -> None:
         self._tracks = [track for track in self._tracks if abs(now - track.onset.time) < _CODA_DURATION_S]

@@ -19,7 +19,7 @@ FOOTPRINT_RADIUS_KM = 1.0
 
 # Pairs of (apparent velocity in km/s, tolerance in s), strictest first. The last one admits an S wave with
 # site delays and defines the quorum. Selection tries the stricter ones first.
-_TIMING_LIMITS = ((6.5, 0.02), (6.0, 0.3), (3.0, 0.8))
+_TIMING_LIMITS = ((6.5, 0.02), (6.0, 0.25), (6.0, 0.5), (3.0, 0.8))
 _SELECTION_DISTANCE_KM_MAX = 14.9
 _ROUNDING_MARGIN_S = 0.002
 _PREFERRED_SPACING_KM = 2.2 * FOOTPRINT_RADIUS_KM

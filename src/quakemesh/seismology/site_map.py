@@ -66,7 +66,8 @@ class SiteMap:
         self.node_counts = np.bincount(self._node_sites)
         self.is_live: BoolArray = np.ones(self.site_count, dtype=np.bool_)
         self.live_site_count = self.site_count
-        self._is_partial_view = len(node_indexes) < _PARTIAL_VIEW_SHARE * len(stations.site_index)
+        self.network_node_count = len(stations.site_index)
+        self._is_partial_view = len(node_indexes) < _PARTIAL_VIEW_SHARE * self.network_node_count
         self.aperture_km = float(np.hypot(*np.ptp(self.positions[:2], axis=1)))
 
         sizes = np.array([len(block) for block in blocks])
