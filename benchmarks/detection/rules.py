@@ -8,7 +8,7 @@ import typer
 from benchmarks.detection.common import FIRST_SEED, build_city, format_percentiles, map_seeds
 from quakemesh.replay.engine import replay_picks
 from quakemesh.seismology.burst_scan import BURST_SITE_COUNT_MAX, scan_bursts
-from quakemesh.seismology.noise_test import Verdict, judge_candidate
+from quakemesh.seismology.decision_rule import Verdict, judge_candidate
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.seismology.types import StationTable
 from quakemesh.simulation.pick_generator.batch import iterate_picks

@@ -8,9 +8,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from quakemesh.seismology.candidate import Candidate, associate_picks, build_window
+from quakemesh.seismology.decision_rule import Verdict, judge_candidate
 from quakemesh.seismology.events import is_same_quake
 from quakemesh.seismology.noise_rates import compute_coda_rates, compute_precursor_rates
-from quakemesh.seismology.noise_test import Verdict, judge_candidate
 from quakemesh.seismology.pick_buffer import NODE_NOISE_RATE_HZ, UNCLAIMED, PickBuffer
 from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM, QUORUM_SITE_COUNT, select_quorum
 from quakemesh.seismology.site_map import SiteMap
