@@ -24,6 +24,7 @@ _REPETITION_S = 0.4
 _MEMBER_PICK_COUNT_MAX = 3
 _POLL_SILENCE_S_MIN = 0.3
 _POLL_SAMPLE_SIZE = 6
+_SMALL_NETWORK_SIZE = 200
 
 
 @dataclass(slots=True)
@@ -50,6 +51,7 @@ class Aggregator(RoleMachine):
         self._members_without_sensor: set[int] = set()
         self._sent_offline_nodes: tuple[int, ...] = ()
         self._summary_time = -math.inf
+        self._start_time = context.clock.monotonic
         self._is_polled = ExpiringFlag(context.clock, TIMEOUT_S_MIN)
         self._has_checked_failures = ExpiringFlag(context.clock, 4 * TIMEOUT_S_MIN)
         self._summary_timer = self._create_timer(self._send_summary)
@@ -102,7 +104,12 @@ class Aggregator(RoleMachine):
             self._summary_timer.start_throttled(_PICK_INTERVAL_S)
 
     def handle_suspects_changed(self) -> None:
-        if self._context.is_urgent and not self._has_checked_failures and self._is_active:
+        if (
+            self._context.is_urgent
+            and not self._context.has_warned
+            and not self._has_checked_failures
+            and self._is_active
+        ):
             # Failures during a quake may be the start of a partition.
             self._has_checked_failures.set()
             self._probe_sample()
@@ -121,9 +128,9 @@ class Aggregator(RoleMachine):
 
     def _check_sample(self) -> None:
         context = self._context
-        if any(
-            context.peers.get_wait_s(member) > context.congestion.answer_delay_s for member in self._members
-        ):
+        waits_s = map(context.peers.get_wait_s, set(self._members) - context.peers.suspects)
+        overdue_count = sum(wait_s > context.congestion.answer_delay_s for wait_s in waits_s)
+        if overdue_count >= (1 if len(context.roster) <= _SMALL_NETWORK_SIZE else 2):
             self._probe_members(self._members)
 
     def _probe_members(self, members: list[int], silence_s_min: float = _POLL_SILENCE_S_MIN) -> None:
@@ -134,7 +141,10 @@ class Aggregator(RoleMachine):
 
     def _send_heartbeats(self) -> None:
         self._heartbeat_timer.start(self._context.add_jitter(HEARTBEAT_INTERVAL_S))
-        self._probe_members(self._members, IDLE_TIMEOUT_S)
+        if self._context.clock.monotonic - self._start_time < IDLE_TIMEOUT_S / 2:
+            self._probe_sample()
+        else:
+            self._probe_members(self._members, IDLE_TIMEOUT_S)
         for route in self._district_routes:
             route.send_heartbeat()
         if self._sent_offline_nodes:

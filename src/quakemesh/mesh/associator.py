@@ -127,7 +127,7 @@ class Associator(RoleMachine):
             self._poll_timer.start()
         elif evaluation.needs_poll:
             # Most quakes are confirmed within the delay, and then need no poll at the peak of the storm.
-            slowdown = self._context.congestion.slowdown
+            slowdown = self._context.congestion.slowdown * (2 if self._context.has_warned else 1)
             due_in_s = self._poll_time + _POLL_INTERVAL_S * slowdown - clock.monotonic
             self._poll_timer.start(max(_POLL_DELAY_S * slowdown, due_in_s))
         if evaluation.next_time is not None:

@@ -196,10 +196,11 @@ class Route:
 
     def _watch_holders(self) -> None:
         congestion = self._context.congestion
-        wait_s = max((self._peers.get_wait_s(holder) for holder in self.get_holders()), default=-math.inf)
+        holders, overdue_s = self.get_holders(), congestion.timeout_s * _OVERDUE_TIMEOUT_SHARE
         if self._search is not None:
             self._continue_search(self._search)
-        elif wait_s >= congestion.timeout_s * _OVERDUE_TIMEOUT_SHARE:
+        elif 2 * sum(self._peers.get_wait_s(holder) >= overdue_s for holder in holders) >= len(holders):
+            # While most holders answer, the role works, and a failed one can wait for its timeout.
             self._widen_search(_SEARCH_GROWTH * self._holder_count)
         self.deliver_publications()
         if any(self._peers.get_wait_s(holder) > -math.inf for holder in self.get_holders()):
