@@ -1,12 +1,13 @@
 """Samples as text lines on standard input, so that a short script can connect any sensor."""
 
 import asyncio
+import contextlib
 import math
 import os
 import select
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 
 from quakemesh.formats.timestamps import parse_time
 from quakemesh.node.sensors.channels import build_block
@@ -61,27 +62,38 @@ class LineDecoder:
 
 async def stream_stdin(config: StdinConfig) -> BlockStream:
     """Yield blocks until the end of input."""
-    decoder = LineDecoder(config)
+    decoder, file_descriptor = LineDecoder(config), sys.stdin.fileno()
     data = None
-    while data != b"":
-        await _wait_until_readable(sys.stdin.fileno())
-        data = os.read(sys.stdin.fileno(), _READ_SIZE)
-        # At the end of input, the newline completes an unterminated last line.
-        for block in decoder.decode_blocks(data or b"\n", time.time()):
-            yield block
+    with _watch_descriptor(file_descriptor) as wait_for_input:
+        while data != b"":
+            await wait_for_input()
+            # After a spurious wake-up, the read would block the event loop.
+            if not select.select([file_descriptor], [], [], 0)[0]:
+                continue
+            data = os.read(file_descriptor, _READ_SIZE)
+            # At the end of input, the newline completes an unterminated last line.
+            for block in decoder.decode_blocks(data or b"\n", time.time()):
+                yield block
 
 
-async def _wait_until_readable(file_descriptor: int) -> None:
-    # An event loop cannot watch a regular file, but `select` always reports one as readable.
-    if select.select([file_descriptor], [], [], 0)[0]:
-        await asyncio.sleep(0)
-        return
+@contextlib.contextmanager
+def _watch_descriptor(file_descriptor: int) -> Iterator[Callable[[], Awaitable[None]]]:
     loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(file_descriptor, is_readable.set)
+
+    async def wait_for_input() -> None:
+        await is_readable.wait()
+        is_readable.clear()
+
+    try:
+        loop.add_reader(file_descriptor, is_readable.set)
+    except OSError:
+        # An event loop refuses a regular file, which is always readable.
+        yield lambda: asyncio.sleep(0)
+        return
     # uvloop has made the descriptor non-blocking, and a terminal shares that flag with the log and the shell.
     os.set_blocking(file_descriptor, True)
     try:
-        await is_readable.wait()
+        yield wait_for_input
     finally:
         loop.remove_reader(file_descriptor)
 
