@@ -73,8 +73,6 @@ class ScriptedPeers:
                 round(time.time() * 1000),
                 b"".join(pack_observation(pick.observation) for pick in batch),
                 tuple(map(_sign_received_pick, batch[:SIGNED_PICK_COUNT_MAX])),
-                self._topology.compute_cell_checksum(cell),
-                offline_mask=0,
             )
             for link in self._list_uplinks(cell):
                 self._send_message(*link, summary)
