@@ -32,64 +32,77 @@ def _reject_nan(value: float | None) -> float | None:
     return value
 
 
+ScenarioArgument = Annotated[
+    str, typer.Argument(help=f"A TOML file, or one of: {', '.join(list_built_in_scenarios())}.")
+]
+NodeCountOption = Annotated[int, typer.Option("--nodes", min=1, max=100_000, help="Number of sensor nodes.")]
+OutputDirectoryOption = Annotated[
+    Path | None, typer.Option("--output", help="Directory of the run files. Default: runs/SCENARIO-SEED.")
+]
+DurationOption = Annotated[
+    float | None,
+    typer.Option(
+        "--duration",
+        min=1,
+        max=DURATION_S_MAX,
+        callback=_reject_nan,
+        help="Replaces the scenario's length, in seconds.",
+    ),
+]
+SubscriberCountOption = Annotated[
+    int, typer.Option("--subscribers", min=0, max=10_000, help="Number of verifying clients.")
+]
+SiteDelayOption = Annotated[
+    float,
+    typer.Option(
+        "--site-delay",
+        min=0,
+        max=2,
+        callback=_reject_nan,
+        help="Standard deviation of site delays, in seconds.",
+    ),
+]
+BlockOption = Annotated[
+    int | None, typer.Option(min=10, max=1000, help="Sample block length. Default: sized to the cores.")
+]
+SettleOption = Annotated[
+    int, typer.Option("--settle", min=0, help="Seconds allowed for uploads and merges at the end.")
+]
+DataDirectoryOption = Annotated[
+    Path | None, typer.Option("--data", help="Keeps the members' disks here instead of deleting them.")
+]
+HostsOption = Annotated[
+    str, typer.Option(help="Comma-separated names of all hosts.", rich_help_panel=_HOSTS_PANEL)
+]
+HostIndexOption = Annotated[
+    int, typer.Option(min=0, help="This host's index in --hosts.", rich_help_panel=_HOSTS_PANEL)
+]
+StartTimeOption = Annotated[
+    int | None,
+    typer.Option(help="Unix time of second 0, equal on all hosts.", rich_help_panel=_HOSTS_PANEL),
+]
+BasePortOption = Annotated[
+    int, typer.Option(min=1, max=65535, help="First port on each host.", rich_help_panel=_HOSTS_PANEL)
+]
+
+
 def simulate_scenario(
-    scenario: Annotated[
-        str, typer.Argument(help=f"A TOML file, or one of: {', '.join(list_built_in_scenarios())}.")
-    ],
-    node_count: Annotated[
-        int, typer.Option("--nodes", min=1, max=100_000, help="Number of sensor nodes.")
-    ] = 100,
+    scenario: ScenarioArgument,
+    node_count: NodeCountOption = 100,
     layout: Annotated[Layout, typer.Option(help="Over 1,400 km², or at 27 nodes per km².")] = Layout.CITYWIDE,
     seed: Annotated[int | None, typer.Option(min=0, max=2**63 - 1, help="Random by default.")] = None,
-    output_directory: Annotated[
-        Path | None, typer.Option("--output", help="Directory of the run files. Default: runs/SCENARIO-SEED.")
-    ] = None,
-    duration_s: Annotated[
-        float | None,
-        typer.Option(
-            "--duration",
-            min=1,
-            max=DURATION_S_MAX,
-            callback=_reject_nan,
-            help="Replaces the scenario's length, in seconds.",
-        ),
-    ] = None,
-    subscriber_count: Annotated[
-        int, typer.Option("--subscribers", min=0, max=10_000, help="Number of verifying clients.")
-    ] = 4,
-    site_delay_s: Annotated[
-        float,
-        typer.Option(
-            "--site-delay",
-            min=0,
-            max=2,
-            callback=_reject_nan,
-            help="Standard deviation of site delays, in seconds.",
-        ),
-    ] = 0.0,
-    block_ms: Annotated[
-        int | None, typer.Option(min=10, max=1000, help="Sample block length. Default: sized to the cores.")
-    ] = None,
+    output_directory: OutputDirectoryOption = None,
+    duration_s: DurationOption = None,
+    subscriber_count: SubscriberCountOption = 4,
+    site_delay_s: SiteDelayOption = 0.0,
+    block_ms: BlockOption = None,
     nodes_per_process: Annotated[int, typer.Option(min=1, max=1000, help="Lets nodes share a process.")] = 1,
-    settle_s: Annotated[
-        int, typer.Option("--settle", min=0, help="Seconds allowed for uploads and merges at the end.")
-    ] = DEFAULT_SETTLE_S,
-    data_directory: Annotated[
-        Path | None, typer.Option("--data", help="Keeps the members' disks here instead of deleting them.")
-    ] = None,
-    hosts: Annotated[
-        str, typer.Option(help="Comma-separated names of all hosts.", rich_help_panel=_HOSTS_PANEL)
-    ] = "",
-    host_index: Annotated[
-        int, typer.Option(min=0, help="This host's index in --hosts.", rich_help_panel=_HOSTS_PANEL)
-    ] = 0,
-    start_time: Annotated[
-        int | None,
-        typer.Option(help="Unix time of second 0, equal on all hosts.", rich_help_panel=_HOSTS_PANEL),
-    ] = None,
-    base_port: Annotated[
-        int, typer.Option(min=1, max=65535, help="First port on each host.", rich_help_panel=_HOSTS_PANEL)
-    ] = DEFAULT_BASE_PORT,
+    settle_s: SettleOption = DEFAULT_SETTLE_S,
+    data_directory: DataDirectoryOption = None,
+    hosts: HostsOption = "",
+    host_index: HostIndexOption = 0,
+    start_time: StartTimeOption = None,
+    base_port: BasePortOption = DEFAULT_BASE_PORT,
 ) -> None:
     """Run a scenario on real processes in real time, and check the five promises."""
     host_names = tuple(hosts.replace(",", " ").split())

@@ -73,6 +73,11 @@ class GroundTruth:
         index = bisect_left(picks, start_time, key=lambda observed: observed.true_arrival_time)
         return picks[index] if index < len(picks) and picks[index].true_arrival_time <= end_time else None
 
+    def find_earliest_qualifying_time(self, truth: QuakeTruth) -> float | None:
+        """Unlike `truth.qualifications`, count nodes that became unreachable just after the quorum formed."""
+        pick_times = {node: observed.true_arrival_time for node, observed in truth.p_picks.items()}
+        return next((pick.time for pick in self._qualify_sides(pick_times, stable_s=0.0)), None)
+
     def find_leaving_receipt(self, truth: QuakeTruth, side: Side) -> Receipt | None:
         """Return the first receipt on `side` outside the committee, or inside if there is no other node."""
         receipts = (
@@ -110,14 +115,16 @@ class GroundTruth:
         qualifications = list(self._qualify_sides(pick_times))
         return QuakeTruth(quake, min(quake.p_arrival_times), expect_alert, p_picks, qualifications)
 
-    def _qualify_sides(self, arrival_times: Mapping[int, float]) -> Iterator[Qualification]:
-        """Yield the first arrival on each side that completes a quorum which stays connected for 1.5 s."""
+    def _qualify_sides(
+        self, arrival_times: Mapping[int, float], stable_s: float = ALERT_LATENCY_S_MAX
+    ) -> Iterator[Qualification]:
+        """Yield each side's first arrival that completes a quorum which stays connected for `stable_s`."""
         nodes = sorted(arrival_times, key=arrival_times.__getitem__)
         node_ids = self.geometry.node_ids
         side_nodes: dict[Side, list[int]] = {}
         qualified_sides: set[Side] = set()
         for node in nodes:
-            time, deadline = arrival_times[node], arrival_times[node] + ALERT_LATENCY_S_MAX
+            time, deadline = arrival_times[node], arrival_times[node] + stable_s
             side = self.reachability.get_side(node_ids[node], time, deadline)
             if side in qualified_sides or self.reachability.get_outages(node_ids[node], time, deadline):
                 continue

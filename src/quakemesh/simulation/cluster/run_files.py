@@ -92,7 +92,10 @@ def check_run(
     )
     create_directory(output_directory)
     truth = {
-        "quakes": [_describe_quake(quake) for quake in result.truth.quakes],
+        "quakes": [
+            _describe_quake(quake, result.truth.find_earliest_qualifying_time(quake))
+            for quake in result.truth.quakes
+        ],
         "faults": [
             _describe_fault(run, applied) for applied in sorted(run.faults, key=lambda item: item.start_time)
         ],
@@ -139,7 +142,7 @@ def _read_external_faults(path: Path, plan: Plan, host_count: int) -> list[Appli
     return applied
 
 
-def _describe_quake(truth: QuakeTruth) -> dict[str, Any]:
+def _describe_quake(truth: QuakeTruth, qualifying_time: float | None) -> dict[str, Any]:
     quake = truth.quake
     return {
         "origin_time": format_time(quake.origin_time),
@@ -148,7 +151,7 @@ def _describe_quake(truth: QuakeTruth) -> dict[str, Any]:
         "depth_km": quake.depth_km,
         "magnitude": quake.magnitude,
         "first_p_time": format_time(truth.first_p_time),
-        "qualifying_pick_time": format_time(truth.qualifications[0].time) if truth.qualifications else None,
+        "qualifying_pick_time": None if qualifying_time is None else format_time(qualifying_time),
         "expect_alert": truth.expect_alert,
     }
 
