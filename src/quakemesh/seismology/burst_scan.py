@@ -31,7 +31,7 @@ _COST_PER_EXCESS_KM = 3.0
 _PLAUSIBLE_MOVEOUT_SIGMA_S = 0.2
 _COST_PER_EXCESS_MOVEOUT_S = 150.0
 _WIDE_BURST_LIVE_SITE_COUNT_MIN = 45
-_LARGE_NETWORK_NODE_COUNT = 250
+LARGE_NETWORK_NODE_COUNT = 250
 _SMALL_NETWORK_COST = 5.0
 
 
@@ -79,7 +79,7 @@ def scan_bursts(sites: SiteMap, candidate: Candidate, evidence_min: float) -> Bu
 def is_wide_burst_plausible(sites: SiteMap) -> bool:
     """Return whether the network is so large that `BURST_SITE_COUNT_MAX` adjacent sites are a small part."""
     return (
-        sites.network_node_count >= _LARGE_NETWORK_NODE_COUNT
+        sites.network_node_count >= LARGE_NETWORK_NODE_COUNT
         and sites.live_site_count >= _WIDE_BURST_LIVE_SITE_COUNT_MIN
     )
 

@@ -5,7 +5,12 @@ import statistics
 
 import numpy as np
 
-from quakemesh.seismology.burst_scan import count_uncovered_picks, is_wide_burst_plausible, scan_bursts
+from quakemesh.seismology.burst_scan import (
+    LARGE_NETWORK_NODE_COUNT,
+    count_uncovered_picks,
+    is_wide_burst_plausible,
+    scan_bursts,
+)
 from quakemesh.seismology.candidate import Candidate
 from quakemesh.seismology.pick_buffer import PickBuffer
 from quakemesh.seismology.quorum import fits_one_footprint
@@ -31,6 +36,8 @@ _SPARSE_SHAKING_SITE_COUNT = 5
 _COMPACT_RADIUS_KM = 1.2
 _COMPACT_PICK_COUNT_MIN = 12
 _UNCOVERED_PICK_COUNT_MIN = 4
+_FRAGMENT_SITE_COUNT_MIN = 16
+_FRAGMENT_PICK_SHARE_MIN = 0.4
 _TWO_BURST_CLUSTERING_MAX = 0.12
 _TWO_BURST_SLOW_FRONT_SHARE_MAX = 0.2
 _SATURATED_SHARE_MIN = 0.3
@@ -60,6 +67,8 @@ def excludes_local_sources(
     if scan.evidence < evidence_min:
         return _is_saturated(picks, candidate, is_available, scan.strongest_sites)
     if not is_wide_burst_plausible(sites):
+        if _is_burst_in_fragment(sites, candidate):
+            return False
         # Waiting brings few picks in a small network, so strong shaking at its first sites ends the wait.
         shaking = measure_shaking(picks, candidate.rows[:_SPARSE_SHAKING_SITE_COUNT])
         is_sparse = candidate.radius_km > WIDESPREAD_RADIUS_KM
@@ -121,4 +130,14 @@ def _exceeds_two_bursts(sites: SiteMap, candidate: Candidate, is_available: Bool
         )
         and compute_clustering(sites, candidate, is_available) < _TWO_BURST_CLUSTERING_MAX
         and compute_slow_front_share(sites, candidate) < _TWO_BURST_SLOW_FRONT_SHARE_MAX
+    )
+
+
+def _is_burst_in_fragment(sites: SiteMap, candidate: Candidate) -> bool:
+    """Return whether one burst covers every pick, while most of a large network's fragment is silent."""
+    return (
+        sites.network_node_count >= LARGE_NETWORK_NODE_COUNT
+        and sites.live_site_count >= _FRAGMENT_SITE_COUNT_MIN
+        and len(candidate.sites) < _FRAGMENT_PICK_SHARE_MIN * sites.live_site_count
+        and count_uncovered_picks(sites, candidate)[0] == 0
     )
