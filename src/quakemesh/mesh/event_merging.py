@@ -19,13 +19,13 @@ _UNTRUSTED_MERGE_INTERVAL_S = 5.0
 class KnownEvent(NamedTuple):
     """The latest certified version of an event. An untrusted one contributes its ID and nothing else.
 
-    An event is witnessed if this node delivered a warning for it.
+    `is_delivered` means that this node delivered a warning for it.
     """
 
     alert: Alert
     is_emergency: bool = False
     is_trusted: bool = True
-    is_witnessed: bool = True
+    is_delivered: bool = True
 
     def is_published(self, is_emergency: bool) -> bool:
         """Return whether the receivers of a regular, or an emergency, epoch accept this version."""
@@ -45,14 +45,14 @@ def find_survivor(events: Mapping[str, KnownEvent], event_id: str) -> str:
 def match_event(solution: Solution, events: Iterable[KnownEvent]) -> KnownEvent | None:
     """Return the event that is the same quake as `solution`.
 
-    The window of `is_same_quake` grows with a solution's uncertainty. A cancelled or unwitnessed event
+    The window of `is_same_quake` grows with a solution's uncertainty. A cancelled or undelivered event
     could hide a real quake in that window, so it matches only the same P wave.
     """
     candidates = (
         (event, event.alert.solution)
         for event in events
         if not event.alert.drill
-        and ((event.is_witnessed and event.alert.status != "cancelled") or _is_same_p_wave(event, solution))
+        and ((event.is_delivered and event.alert.status != "cancelled") or _is_same_p_wave(event, solution))
     )
     return find_same_quake(solution, candidates)
 
@@ -81,7 +81,7 @@ def plan_merges(events: Sequence[KnownEvent], is_emergency: bool, now: float) ->
 
 def _group_duplicates(events: Sequence[KnownEvent]) -> list[list[KnownEvent]]:
     groups: list[list[KnownEvent]] = []
-    for event in sorted(events, key=lambda event: (not event.is_witnessed, not event.is_trusted)):
+    for event in sorted(events, key=lambda event: (not event.is_delivered, not event.is_trusted)):
         linked = [group for group in groups if any(_are_linked(event, other) for other in group)]
         groups = [group for group in groups if group not in linked]
         # Joining only the best match keeps one rough or forged solution from bridging two quakes.
@@ -95,7 +95,7 @@ def _group_duplicates(events: Sequence[KnownEvent]) -> list[list[KnownEvent]]:
                 or _is_same_p_wave(other, event.alert.solution)
             )
         )
-        if (event.is_witnessed or not linked) and (
+        if (event.is_delivered or not linked) and (
             match := find_same_quake(event.alert.solution, candidates)
         ):
             groups.remove(match)
@@ -123,7 +123,7 @@ def _merge_group(group: list[KnownEvent], is_emergency: bool) -> Iterator[Alert]
     best = max(
         group,
         key=lambda event: (
-            event.is_witnessed,
+            event.is_delivered,
             event.is_trusted,
             event.alert.status != "merged",
             event.alert.solution.site_count,

@@ -183,13 +183,13 @@ class EventPlanner:
         return event is not None and event.is_published(is_emergency)
 
     def _assign_event(self, report: _Report) -> None:
-        for is_witnessed in (True, False):
+        for is_delivered in (True, False):
             candidates = (
                 event
                 for event in self._events.values()
-                if event.is_witnessed == is_witnessed
+                if event.is_delivered == is_delivered
                 and (event.is_trusted or event.alert.status == "active")
-                and (is_witnessed or event.alert.expiry_time > report.detection.solution.origin_time)
+                and (is_delivered or event.alert.expiry_time > report.detection.solution.origin_time)
             )
             if report.event_id is None and (event := match_event(report.detection.solution, candidates)):
                 report.event_id = event.alert.event_id

@@ -38,7 +38,7 @@ class _Transmission:
 
 @dataclass(slots=True)
 class _Peer:
-    heard_time: float = -math.inf
+    received_time: float = -math.inf
     ack_time: float = -math.inf
     timeout_time: float = -math.inf
     suspected_since: float = math.inf
@@ -129,7 +129,7 @@ class Peers:
 
     def get_silence_s(self, peer: int) -> float:
         state = self._peers.get(peer)
-        return math.inf if state is None else self._clock.monotonic - state.heard_time
+        return math.inf if state is None else self._clock.monotonic - state.received_time
 
     def get_outage_s(self, peer: int) -> float:
         return self._clock.monotonic - self._peers[peer].suspected_since if peer in self.suspects else 0.0
@@ -144,7 +144,7 @@ class Peers:
             return None
         (peer, counter, needs_ack), message = received
         state = self._get_state(peer)
-        state.heard_time = self._clock.monotonic
+        state.received_time = self._clock.monotonic
         self._unanswered_count, self._isolation_time = 0, math.inf
         if isinstance(message, Ack):
             self._handle_ack(peer, state, message, source)
@@ -178,7 +178,7 @@ class Peers:
     def _evict_peers(self) -> None:
         def get_last_use(peer: int) -> float:
             state = self._peers[peer]
-            return self._clock.monotonic if state.pending else max(state.heard_time, state.timeout_time)
+            return self._clock.monotonic if state.pending else max(state.received_time, state.timeout_time)
 
         for peer in sorted(self._peers, key=get_last_use)[: PEER_COUNT_MAX // 4]:
             del self._peers[peer]

@@ -38,7 +38,7 @@ class Acceptor:
         self.promised_ballot = NULL_BALLOT
         self.promised_epoch: Epoch | None = None
         self.promised_time = -math.inf
-        self.leader_heard_time = -math.inf
+        self.leader_message_time = -math.inf
 
     def get_records(self) -> tuple[EventRecord, ...]:
         """Return the records of the latest quakes, highest ballot first."""
@@ -62,10 +62,10 @@ class Acceptor:
         if request.ballot < self.promised_ballot:
             peers.send_reliably(leader, Reject, Reject(self.promised_ballot))
             return
-        self.leader_heard_time = self._context.clock.monotonic
+        self.leader_message_time = self._context.clock.monotonic
         if request.ballot > self.promised_ballot:
             self.promised_ballot, self.promised_epoch = request.ballot, request.epoch
-            self.promised_time = self.leader_heard_time
+            self.promised_time = self.leader_message_time
         match request:
             case Prepare():
                 peers.send_reliably(leader, Promise, self._build_promise())

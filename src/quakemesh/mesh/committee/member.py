@@ -278,7 +278,7 @@ class CommitteeMember(RoleMachine):
             and (epoch.emergency or promised == epoch)
             and leader != context.node_index
             and leader not in context.peers.suspects
-            and context.clock.monotonic - acceptor.leader_heard_time
+            and context.clock.monotonic - acceptor.leader_message_time
             < _LEADER_TIMEOUT_S * context.congestion.slowdown
         )
 
