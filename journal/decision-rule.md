@@ -1,0 +1,56 @@
+# The decision rule
+
+## Problem
+
+Four picks on one wave occur constantly in a noisy network, and a burst of 30 adjacent nodes fits a wave well. One
+rule must refuse those for any network size from 4 to 38,000 nodes, and still decide within about 1 s.
+
+## Rules compared
+
+`python -m benchmarks.detection.rules` scores the same fitted waves with each rule: 1,000 nodes citywide, 100 seeds
+not used for tuning, half with 0.2 s site delays, at commit 7655aed. The last four columns count false alerts in 100.
+
+| Rule | Threshold | First P to decision, p50/p99 (s) | Missed in 3 s | Burst | 3 bursts | Thunder | Power dip |
+|---|---|---|---|---|---|---|---|
+| picks on one wave | 4 | 0.31/0.71 | 0 | 98 | 100 | 86 | 81 |
+| picks on one wave | 40 | 0.60/1.10 | 0 | 0 | 97 | 0 | 53 |
+| picks on one wave | 100 | 0.95/1.86 | 0 | 0 | 0 | 0 | 36 |
+| picks on one wave | 200 | 1.38/2.67 | 1 | 0 | 0 | 0 | 26 |
+| evidence with silent sites | 25 | 0.31/0.71 | 0 | 98 | 100 | 47 | 81 |
+| evidence with silent sites | 250 | 0.59/1.08 | 0 | 1 | 95 | 0 | 56 |
+| evidence with silent sites | 500 | 0.76/1.51 | 0 | 0 | 1 | 0 | 40 |
+| evidence with silent sites | 1000 | 1.10/2.51 | 0 | 0 | 0 | 0 | 30 |
+| 3 neighborhoods deleted | 0 | 0.52/1.18 | 0 | 1 | 2 | 7 | 59 |
+| 3 neighborhoods deleted | 22 | 0.67/1.51 | 0 | 0 | 0 | 0 | 52 |
+| 3 neighborhoods deleted | 100 | 0.86/1.91 | 0 | 0 | 0 | 0 | 40 |
+| 3 neighborhoods deleted | 300 | 1.13/2.39 | 0 | 0 | 0 | 0 | 34 |
+| burst scan | 15 | 0.38/0.74 | 0 | 9 | 18 | 13 | 70 |
+| burst scan | 25 | 0.45/0.96 | 0 | 0 | 4 | 0 | 63 |
+| burst scan | 55 | 0.66/1.43 | 0 | 0 | 0 | 0 | 48 |
+| burst scan | 150 | 1.25/2.47 | 0 | 0 | 0 | 0 | 28 |
+| complete rule | 1 | 0.69/1.28 | 0 | 0 | 0 | 0 | 0 |
+
+- A pick count or plain evidence needs a threshold above three bursts, which a small network can never reach.
+- Deleting three neighborhoods (greedily here) was the starting design. It cannot confirm anything within about 108 sites.
+- The burst scan charges for each burst instead. **At this size its curve is no better than deletion's** (1.43 against
+  1.51 s). It was chosen because the same formula serves a 4-node fragment.
+- No threshold of any of them refuses power dips. The complete rule does, by its moveout test, and its falling
+  threshold gives the lowest p99 of the settings without a false alert from bursts.
+
+## What failed on the way
+
+Counts are from tuning seeds. Several fixes were often made together, so a count after a fix is not that fix's alone.
+
+| First attempt | Result | Change |
+|---|---|---|
+| The common cause had clock jitter only | Power returning alerted in 44 of 96 | Slow ramps as alternatives, and required moveout in wide networks: 9 of 64 |
+| Strong moveout excused a diffuse front | 6 of 64: among many false picks, any wave selects some that follow it | No excuse under 3.5 evidence per pick: 0 of 48 |
+| S waves could come from any distance | Thunder fitted as an S wave from 1.5 km depth, 11 of 96 at district density | An S-only wave needs an 8 km path: 0 to 2 of 48 |
+| Every pick of a site counted | S picks widened σ until P looked diffuse: 13 of 96 missed at 100 nodes, 18 of 48 late batches | First pick per site, and a retry on the first half: 0 and 1 |
+| A burst that imitates a wave only cost more | 2 of 2,000 single bursts alerted, both at the edge. That is hundreds a year | Timing never confirms what one burst covers |
+| Wide bursts were ruled out by the size of the district | Small districts of a large network alerted on bursts | The size of the network decides |
+| Silence was counted up to the typical pick delay | After a failover every delay is long, so the wave never seemed to have passed | The delay is bounded |
+| Full strictness from 400 sites | 29 of 96 cases of 8 sources alerted at 100 nodes | From 100 sites, and picks ahead of the wave count against it: 10 of 64, for 0.5 s more latency there |
+| Widening the association when a fragment lacks a quorum | Did not rescue the case that prompted it | Removed |
+
+Dominant frequency is not used: real P onsets (5 to 19 Hz) overlap the synthetic buses (8 to 16 Hz).
