@@ -56,3 +56,10 @@ curves is left to the system.
 The first run with a killed gateway showed reconnections taking over 9 s and subscribers missing alerts. The load
 generator was making 18,000 connections from one address to one port, which leaves `connect()` searching for free
 ports. With eight source addresses and an unchanged gateway, the same run took 1.3 s and nobody missed one.
+
+## Two attempts at 2.1 million
+
+Eight 8-core gateway machines with 262,500 connections each, over user-space tunnels, gave a p99 of 27-62 s on the one
+client machine whose results were kept. The suspected cause is packet loss in the tunnels followed by TCP back-off; it was
+not verified. With one gateway core on each of 56 machines and loopback clients, the same code gave 0.77-0.89 s. So the
+CPU budget holds, and the network path is unproven.
