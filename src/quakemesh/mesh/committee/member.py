@@ -1,10 +1,10 @@
-"""The committee role of one node: chooses the epoch, decides when to lead, and guards the acceptor."""
+"""The committee role of one node: dispatches its messages, and admits requests to the acceptor."""
 
-import math
 from collections.abc import Hashable
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.committee.acceptor import Acceptor
+from quakemesh.mesh.committee.election import Election
 from quakemesh.mesh.committee.leader import Leader
 from quakemesh.mesh.committee.membership import Membership
 from quakemesh.mesh.committee.proposals import ProposalTable
@@ -13,7 +13,6 @@ from quakemesh.mesh.event_merging import KnownEvent
 from quakemesh.mesh.event_planner import EventPlanner
 from quakemesh.mesh.role import RoleMachine
 from quakemesh.mesh.routing import Routes
-from quakemesh.protocol.alerts import Ballot, Epoch
 from quakemesh.protocol.certificates import verify_alert
 from quakemesh.protocol.messages import (
     Accept,
@@ -31,14 +30,11 @@ from quakemesh.protocol.messages import (
     Role,
 )
 from quakemesh.protocol.orders import verify_order
-from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 
 _HEARTBEAT_INTERVAL_S = 1.0
-_LEADER_TIMEOUT_S = 3 * _HEARTBEAT_INTERVAL_S
 _BUSY_INTERVAL_S = 0.04
 _URGENT_PROBE_AGE_S_MAX = 0.1
 _EMERGENCY_DELAY_S = 0.08
-_BALLOT_TICK_MS = 50
 _BALLOT_COUNTER_MARGIN = 2**42
 _DEFERRAL_S_MAX = 2.0
 _DEFERRED_COUNT_MAX = 32
@@ -54,12 +50,8 @@ class CommitteeMember(RoleMachine):
         self._proposals = ProposalTable(context, routes, self._planner)
         self._membership = Membership(context, routes)
         self._acceptor = Acceptor(context)
-        self._leader: Leader | None = None
-        self._ballot_counter = 0
-        self._ballot_times: list[float] = []
+        self._election = Election(context, routes, self._acceptor)
         self._deferred: dict[Hashable, tuple[float, LeaderRequest]] = {}
-        self._waiting_since = math.inf
-        self._rejected_time = -math.inf
         self._has_recent_proposal = ExpiringFlag(context.clock, _HEARTBEAT_INTERVAL_S)
         self._is_rechecking_majority = ExpiringFlag(context.clock, _EMERGENCY_DELAY_S)
         self._has_alerted_candidates = ExpiringFlag(context.clock, 2 * _HEARTBEAT_INTERVAL_S)
@@ -88,8 +80,8 @@ class CommitteeMember(RoleMachine):
                 verify_order(self._context.roster.network_key, message.signed_order, self._context.clock.wall)
                 self._planner.add_order(message.signed_order.order)
             case Promise() | Accepted() | Reject() | Endorsement():
-                if self._leader is not None and sender in self._leader.epoch.members:
-                    self._handle_reply(self._leader, sender, message)
+                if self._election.leader is not None and sender in self._election.leader.epoch.members:
+                    self._handle_reply(self._election.leader, sender, message)
             case _:
                 self._handle_request(sender, message)
         self._step_timer.start()
@@ -139,12 +131,9 @@ class CommitteeMember(RoleMachine):
             case Accepted():
                 leader.handle_accepted(reply)
             case Reject() if reply.ballot > leader.ballot:
-                self._ballot_counter = max(self._ballot_counter, reply.ballot.counter)
-                if reply.ballot.leader not in self._context.peers.suspects:
-                    self._rejected_time = self._context.clock.monotonic
-                self._leader = None
+                self._election.step_down(reply.ballot)
             case Reject() if reply.ballot == leader.ballot and not self._has_recent_proposal:
-                self._start_ballot(leader.epoch)
+                self._election.start_ballot(leader.epoch)
             case Endorsement() if not leader.epoch.emergency:
                 succession = self._membership.add_endorsement(reply)
                 is_idle = self._planner.is_idle(self._context.clock.wall) and not self._acceptor.get_records()
@@ -203,8 +192,8 @@ class CommitteeMember(RoleMachine):
             context.peers.send_reliably(peer, Heartbeat, heartbeat)
         route.probe_holders()
         route.probe_suspects()
-        if self._leader is not None:
-            self._leader.send_lead()
+        if self._election.leader is not None:
+            self._election.leader.send_lead()
         if self._acceptor.promised_epoch == context.chain.current and (
             endorsement := self._membership.build_endorsement()
         ):
@@ -223,81 +212,14 @@ class CommitteeMember(RoleMachine):
         is_quake_waiting = self._planner.has_unpublished_quake(self._context.clock.wall, is_emergency)
         if is_quake_waiting:
             self._probe_urgently()
-        self._update_leadership(self._select_epoch(), is_quake_waiting)
-        if self._leader is not None:
-            self._leader.finish_preparation()
+        self._election.update_leadership(is_quake_waiting)
+        if (leader := self._election.leader) is not None:
+            leader.finish_preparation()
             if not (is_emergency and self._is_rechecking_majority):
-                self._leader.propose_alerts(self._planner)
-        leader = self._leader
+                leader.propose_alerts(self._planner)
         if (
             is_quake_waiting
             or self._deferred
             or (leader and (not leader.is_prepared or self._planner.has_pending_updates()))
         ):
             self._step_timer.start(_BUSY_INTERVAL_S)
-
-    def _select_epoch(self) -> Epoch | None:
-        """Return the epoch that should issue alerts, or None until enough members for one are found."""
-        regular = self._context.chain.current
-        if not self._context.is_majority_missing():
-            return regular
-        route = self._routes.get_committee_route()
-        if len(route.get_holders()) < QUORUM_NODE_COUNT or not route.are_holders_confirmed(_LEADER_TIMEOUT_S):
-            return None
-        return Epoch(regular.number, tuple(route.get_holders()), emergency=True)
-
-    def _update_leadership(self, epoch: Epoch | None, is_quake_waiting: bool) -> None:
-        context, acceptor, leader = self._context, self._acceptor, self._leader
-        if leader is not None and (leader.epoch != epoch or leader.ballot < acceptor.promised_ballot):
-            leader = self._leader = None
-        has_leader = epoch is not None and self._has_other_leader(epoch)
-        if epoch is None or context.node_index not in epoch.members or (has_leader and not is_quake_waiting):
-            self._waiting_since = math.inf
-        elif leader is None:
-            now, timeout_s = context.clock.monotonic, context.congestion.timeout_s
-            self._waiting_since = min(self._waiting_since, now)
-            # Members take over in order, one timeout apart. A live leader that leaves a quake waiting,
-            # or one known only from a rejection, is first given time to finish.
-            reachable = [member for member in epoch.members if member not in context.peers.suspects]
-            start_time = max(self._waiting_since, self._rejected_time + timeout_s)
-            if has_leader:
-                start_time = max(start_time, acceptor.promised_time) + 1.5 * timeout_s
-            if now >= start_time + reachable.index(context.node_index) * timeout_s:
-                self._start_ballot(epoch)
-        elif leader.is_stalled():
-            self._start_ballot(epoch)
-
-    def _has_other_leader(self, epoch: Epoch) -> bool:
-        context, acceptor = self._context, self._acceptor
-        leader, promised = acceptor.promised_ballot.leader, acceptor.promised_epoch
-        if epoch.emergency and promised is not None and not promised.emergency:
-            # Links need not be transitive: a regular leader that has just prepared may reach a majority.
-            return context.clock.monotonic - acceptor.promised_time < context.congestion.timeout_s / 2
-        return (
-            promised is not None
-            and (epoch.emergency or promised == epoch)
-            and leader != context.node_index
-            and leader not in context.peers.suspects
-            and context.clock.monotonic - acceptor.leader_message_time
-            < _LEADER_TIMEOUT_S * context.congestion.slowdown
-        )
-
-    def _start_ballot(self, epoch: Epoch) -> None:
-        context = self._context
-        now, timeout_s = context.clock.monotonic, context.congestion.timeout_s
-        self._ballot_times = [time for time in self._ballot_times if now - time < 2 * timeout_s]
-        if len(self._ballot_times) >= 2:
-            # A node whose view keeps changing must not keep preempting the others.
-            return
-        waits_s = sorted(map(context.peers.get_wait_s, epoch.members))
-        if waits_s[epoch.majority - 1] > 2 * context.congestion.answer_delay_s:
-            # This node may be able to send but not to receive, and would only preempt a working leader.
-            return
-        # A counter that follows the clock usually exceeds every earlier one without first being rejected.
-        highest_counter = max(self._ballot_counter, self._acceptor.promised_ballot.counter)
-        self._ballot_counter = max(highest_counter + 1, context.clock.wall_ms // _BALLOT_TICK_MS)
-        ballot = Ballot(self._ballot_counter, self._context.node_index, self._acceptor.boot_id)
-        self._leader = Leader(self._context, self._acceptor, epoch, ballot)
-        self._ballot_times.append(now)
-        self._waiting_since = math.inf
-        self._context.counters["ballots.emergency" if epoch.emergency else "ballots.regular"] += 1

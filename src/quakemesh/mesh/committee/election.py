@@ -1,0 +1,103 @@
+"""Decides in which epoch alerts are issued, and when this node starts a ballot.
+
+Safety does not depend on these decisions. They only keep competing leaders from delaying an alert.
+"""
+
+import math
+
+from quakemesh.mesh.committee.acceptor import Acceptor
+from quakemesh.mesh.committee.leader import Leader
+from quakemesh.mesh.context import Context
+from quakemesh.mesh.routing import Routes
+from quakemesh.protocol.alerts import Ballot, Epoch
+from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
+
+_LEADER_TIMEOUT_S = 3.0
+_BALLOT_TICK_MS = 50
+
+
+class Election:
+    """`leader` is set while this node leads a ballot."""
+
+    def __init__(self, context: Context, routes: Routes, acceptor: Acceptor) -> None:
+        self._context = context
+        self._routes = routes
+        self._acceptor = acceptor
+        self.leader: Leader | None = None
+        self._ballot_counter = 0
+        self._ballot_times: list[float] = []
+        self._waiting_since = math.inf
+        self._rejected_time = -math.inf
+
+    def step_down(self, higher_ballot: Ballot) -> None:
+        self._ballot_counter = max(self._ballot_counter, higher_ballot.counter)
+        if higher_ballot.leader not in self._context.peers.suspects:
+            self._rejected_time = self._context.clock.monotonic
+        self.leader = None
+
+    def _select_epoch(self) -> Epoch | None:
+        """Return the epoch that should issue alerts, or None until enough members for one are found."""
+        regular = self._context.chain.current
+        if not self._context.is_majority_missing():
+            return regular
+        route = self._routes.get_committee_route()
+        if len(route.get_holders()) < QUORUM_NODE_COUNT or not route.are_holders_confirmed(_LEADER_TIMEOUT_S):
+            return None
+        return Epoch(regular.number, tuple(route.get_holders()), emergency=True)
+
+    def update_leadership(self, is_quake_waiting: bool) -> None:
+        epoch = self._select_epoch()
+        context, acceptor, leader = self._context, self._acceptor, self.leader
+        if leader is not None and (leader.epoch != epoch or leader.ballot < acceptor.promised_ballot):
+            leader = self.leader = None
+        has_leader = epoch is not None and self._has_other_leader(epoch)
+        if epoch is None or context.node_index not in epoch.members or (has_leader and not is_quake_waiting):
+            self._waiting_since = math.inf
+        elif leader is None:
+            now, timeout_s = context.clock.monotonic, context.congestion.timeout_s
+            self._waiting_since = min(self._waiting_since, now)
+            # Members take over in order, one timeout apart. A live leader that leaves a quake waiting,
+            # or one known only from a rejection, is first given time to finish.
+            reachable = [member for member in epoch.members if member not in context.peers.suspects]
+            start_time = max(self._waiting_since, self._rejected_time + timeout_s)
+            if has_leader:
+                start_time = max(start_time, acceptor.promised_time) + 1.5 * timeout_s
+            if now >= start_time + reachable.index(context.node_index) * timeout_s:
+                self.start_ballot(epoch)
+        elif leader.is_stalled():
+            self.start_ballot(epoch)
+
+    def _has_other_leader(self, epoch: Epoch) -> bool:
+        context, acceptor = self._context, self._acceptor
+        leader, promised = acceptor.promised_ballot.leader, acceptor.promised_epoch
+        if epoch.emergency and promised is not None and not promised.emergency:
+            # Links need not be transitive: a regular leader that has just prepared may reach a majority.
+            return context.clock.monotonic - acceptor.promised_time < context.congestion.timeout_s / 2
+        return (
+            promised is not None
+            and (epoch.emergency or promised == epoch)
+            and leader != context.node_index
+            and leader not in context.peers.suspects
+            and context.clock.monotonic - acceptor.leader_message_time
+            < _LEADER_TIMEOUT_S * context.congestion.slowdown
+        )
+
+    def start_ballot(self, epoch: Epoch) -> None:
+        context = self._context
+        now, timeout_s = context.clock.monotonic, context.congestion.timeout_s
+        self._ballot_times = [time for time in self._ballot_times if now - time < 2 * timeout_s]
+        if len(self._ballot_times) >= 2:
+            # A node whose view keeps changing must not keep preempting the others.
+            return
+        waits_s = sorted(map(context.peers.get_wait_s, epoch.members))
+        if waits_s[epoch.majority - 1] > 2 * context.congestion.answer_delay_s:
+            # This node may be able to send but not to receive, and would only preempt a working leader.
+            return
+        # A counter that follows the clock usually exceeds every earlier one without first being rejected.
+        highest_counter = max(self._ballot_counter, self._acceptor.promised_ballot.counter)
+        self._ballot_counter = max(highest_counter + 1, context.clock.wall_ms // _BALLOT_TICK_MS)
+        ballot = Ballot(self._ballot_counter, self._context.node_index, self._acceptor.boot_id)
+        self.leader = Leader(self._context, self._acceptor, epoch, ballot)
+        self._ballot_times.append(now)
+        self._waiting_since = math.inf
+        self._context.counters["ballots.emergency" if epoch.emergency else "ballots.regular"] += 1
