@@ -17,9 +17,9 @@ QUORUM_DISTANCE_KM_MAX = 15.0
 FOOTPRINT_RADIUS_KM = 1.0
 """The reach of one local noise source, such as a bus or a construction site."""
 
-# Pairs of (apparent velocity in km/s, tolerance in s), strictest first. The last one admits an S wave with
-# site delays and defines the quorum. Selection tries the stricter ones first.
-_TIMING_LIMITS = ((6.5, 0.02), (6.0, 0.25), (6.0, 0.5), (3.0, 0.8))
+# Pairs of (apparent velocity in km/s, tolerance in s), strictest first. The last one allows for site delays
+# and late picks, and defines the quorum. Selection tries the stricter ones first.
+_TIMING_LIMITS = ((6.5, 0.02), (6.0, 0.25), (6.0, 0.5), (6.0, 0.95))
 _SELECTION_DISTANCE_KM_MAX = 14.9
 _ROUNDING_MARGIN_S = 0.002
 _PREFERRED_SPACING_KM = 2.2 * FOOTPRINT_RADIUS_KM
