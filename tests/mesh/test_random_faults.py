@@ -5,7 +5,7 @@ import pytest
 from quakemesh.simulation.virtual.random_faults import build_random_cluster
 from quakemesh.simulation.virtual.serial_failures import list_unexcused_violations
 
-REGRESSION_SEEDS = [5, 683, 808, 1546, 2018, 4052, 4934, 5061, 5137]
+REGRESSION_SEEDS = [5, 683, 808, 1546, 2018, 4052, 4934, 5061, 5137, 22590, 23826, 29673]
 
 
 @pytest.mark.parametrize("seed", [*range(100, 112), *REGRESSION_SEEDS])

@@ -141,7 +141,7 @@ class EventPlanner:
         self._remove_expired(now)
         drafts = [] if is_emergency else list(self._plan_orders())
         if abs(now - self._merge_check_time) >= _MERGE_CHECK_INTERVAL_S:
-            merges = plan_merges(list(self._events.values()), is_emergency, now)
+            merges = plan_merges(self._list_merge_candidates(), is_emergency, now)
             drafts += merges
             self._merge_check_time = -math.inf if merges else now
         excluded_ids = {*busy_event_ids, *(draft.event_id for draft in drafts)}
@@ -155,12 +155,9 @@ class EventPlanner:
         alerts: dict[str, Alert] = {}
         for draft in drafts:
             if draft.event_id not in busy_event_ids and draft.event_id not in alerts:
-                previous_versions = [
-                    version
-                    for event_id, version in versions
-                    if event_id == draft.event_id and get_version_status(version) == draft.status
-                ]
-                version = compute_next_version(max(previous_versions, default=0), draft.status, issuer_id)
+                version = compute_next_version(
+                    _find_highest_version(versions, draft), draft.status, issuer_id
+                )
                 alerts[draft.event_id] = replace(draft, version=version, issued_time_ms=round(now * 1000))
         return list(alerts.values())
 
@@ -176,6 +173,15 @@ class EventPlanner:
             report.is_refined |= now - report.received_time > 2 * _UPDATE_INTERVAL_S_MAX
         self._orders = [
             order for order in self._orders if now - order.issued_time_ms / 1000 < ORDER_AGE_S_MAX
+        ]
+
+    def _list_merge_candidates(self) -> list[KnownEvent]:
+        """Count an event as unpublished if some receivers hold a higher emergency version of it."""
+        return [
+            event._replace(is_emergency=True)
+            if _find_highest_version(self._versions, event.alert) > event.alert.version
+            else event
+            for event in self._events.values()
         ]
 
     def _is_published(self, event_id: str | None, is_emergency: bool) -> bool:
@@ -247,6 +253,15 @@ class EventPlanner:
                     yield Alert(order.event_id, 0, "active", 0, order.solution, (), drill=True)
             elif event is not None and event.alert.status != "cancelled":
                 yield replace(event.alert, status="cancelled", merged_into=None)
+
+
+def _find_highest_version(versions: Iterable[tuple[str, int]], alert: Alert) -> int:
+    """Return the highest of `versions` that has the event ID and status of `alert`, or 0."""
+    key = (alert.event_id, alert.status)
+    return max(
+        (version for event_id, version in versions if (event_id, get_version_status(version)) == key),
+        default=0,
+    )
 
 
 def _continues_alert(alert: Alert, known: Alert) -> bool:
