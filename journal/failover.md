@@ -33,3 +33,20 @@ prefers its own part of the hash range. A liveness bit mask failed across roster
 
 Widening one tier at a time with a full timeout for each was not built. Flooding picks to the nearest neighbors instead of
 tiered summaries was not built either, so neither has numbers here.
+
+## Open: a fresh partition on shared cores
+
+With 130 node processes on 2 cores, cutting off a random 30% one second before the P-wave delays the slower side's alert by
+seconds. The guess was that timeouts grow too much under load. It was wrong: shorter ones add messages and delay. Figures
+are the median seconds from the qualifying pick, and the mean datagram count; variants alternated on the same machines.
+
+| Timeout growth | Partition, 2 cores (20 seeds) | No fault, 1,000 district nodes, 8 cores (26 seeds) |
+|---|---|---|
+| 3 times the lag (kept) | 7.5 s, 89,000 | 0.9 s, 236,000 |
+| 1 times the lag, faster decay | 8.7 s, 102,000 | 0.9 s, 297,000 |
+| The same, doubling instead of tripling | 8.8 s, 185,000 | |
+| The same, half the lag and half the round trip | 8.7 s, 224,000 | 1.0 s, 1,328,000 |
+
+Probing suspects and the committee less often gave 7.1 s against 7.8 s, and 2.5 s against 2.6 s with 90 nodes: within the
+noise, and one virtual seed (20969) then produced a second ID, so it was dropped. The profile is flat. About 40 nodes start
+the associator role and 30 the committee role where 6 and 10 are needed, so the next thing to try is starting fewer.
