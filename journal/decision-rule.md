@@ -51,6 +51,8 @@ Counts are from tuning seeds. Several fixes were often made together, so a count
 | Wide bursts were ruled out by the size of the district | Small districts of a large network alerted on bursts | The size of the network decides |
 | Silence was counted up to the typical pick delay | After a failover every delay is long, so the wave never seemed to have passed | The delay is bounded |
 | Full strictness from 400 sites | 29 of 96 cases of 8 sources alerted at 100 nodes | From 100 sites, and picks ahead of the wave count against it: 10 of 64, for 0.5 s more latency there |
+| A quadratic surface described every slow front | At 38,000 nodes, 17 of 440 thunderclaps passed, as P or S waves: several loud points give an irregular front | Adjacent picks shared 0.66 or more of the residual variance, against 0.40 at most in 24 quakes, so a city refuses over 0.55. The exception was an S wave that few sites picked, now refused too: 0 of 800 on new seeds (first 3 s of each) |
+| Only a solution with 100 sites could be a mislocated passing wave | Districts 25 km away located 55 and 76 picks near themselves, and started a second event | An onset within 0.4 s of a known P wave is that quake |
 | Widening the association when a fragment lacks a quorum | Did not rescue the case that prompted it | Removed |
 
 Dominant frequency is not used: real P onsets (5 to 19 Hz) overlap the synthetic buses (8 to 16 Hz).

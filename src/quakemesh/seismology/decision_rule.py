@@ -26,6 +26,7 @@ from quakemesh.seismology.wave_shape import (
     compute_clustering,
     compute_core_share,
     compute_moveout_evidence,
+    compute_residual_correlation,
     compute_slow_front_share,
 )
 
@@ -51,6 +52,8 @@ _CONCLUSIVE_PICK_COUNT = 450
 
 _SLOW_FRONT_SHARE_MAX = 0.5
 _S_ONLY_PATH_KM_MIN = 8.0
+_S_ONLY_PICK_PROBABILITY_MIN = 0.5
+_RESIDUAL_CORRELATION_MAX = 0.55
 
 
 class Verdict(Enum):
@@ -139,6 +142,12 @@ def _is_slow_front(sites: SiteMap, candidate: Candidate, is_patchy: bool) -> boo
         wave.is_s_wave
         and path_km < _S_ONLY_PATH_KM_MIN
         and (is_patchy or pick_count < _CONCLUSIVE_PICK_COUNT)
+    ):
+        return True
+    # A weak quake or smooth geology can also fail these tests, but in a city it soon becomes widespread.
+    if sites.has_other_districts and (
+        (wave.is_s_wave and wave.pick_probability < _S_ONLY_PICK_PROBABILITY_MIN)
+        or compute_residual_correlation(sites, candidate) > _RESIDUAL_CORRELATION_MAX
     ):
         return True
     return compute_slow_front_share(sites, candidate) > _SLOW_FRONT_SHARE_MAX

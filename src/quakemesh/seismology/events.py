@@ -30,6 +30,7 @@ _RELIABLE_UNCERTAINTY_KM = 1.5
 _PRECEDENCE_S = 2.0
 _LOCATED_SITE_COUNT = 12
 _SAME_EPICENTER_KM_MAX = 14.0
+_PASSING_P_RESIDUAL_S_MAX = 0.4
 
 _JOINT_PICK_COUNT_MAX = 480
 _OUTLIER_INTERVAL_S = 200.0
@@ -160,6 +161,9 @@ def _are_located_apart(first: Solution, second: Solution) -> bool:
         second.site_count >= _RELIABLE_SITE_COUNT
         and min(residual_s, abs(residual_s - s_minus_p_s)) < _PRECEDENCE_S
     ):
+        return False
+    # So can the first few picks at the edge of a district, even without site delays.
+    if first.site_count >= _RELIABLE_SITE_COUNT and residual_s < _PASSING_P_RESIDUAL_S_MAX:
         return False
     first_onset, second_onset = (get_onset(replace(item, onset_time=0.0)) for item in (first, second))
     s_minus_p_s = _S_MINUS_P_S_PER_KM * _compute_longest_path_km(first, first_onset)

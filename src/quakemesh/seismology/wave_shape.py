@@ -6,6 +6,7 @@ from quakemesh.seismology.candidate import Candidate
 from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.types import BoolArray
 from quakemesh.seismology.wave import SCALE_PER_SIGMA, compute_logistic
+from quakemesh.seismology.wave_search import select_evenly
 
 WIDESPREAD_RADIUS_KM = 3.0
 """Picks with a larger root mean square radius are wide enough to show the moveout of any quake."""
@@ -24,6 +25,7 @@ _DURATION_S_MIN = 0.005
 _DENSITY_MIN_HZ = 0.005
 _SLOW_FRONT_PICK_COUNT_MIN = 16
 _JITTER_VARIANCE_S2 = 1e-3
+_NEIGHBOR_PAIR_COUNT_MAX = 128
 
 
 def compute_core_share(candidate: Candidate, is_available: BoolArray) -> float:
@@ -95,3 +97,19 @@ def compute_slow_front_share(sites: SiteMap, candidate: Candidate) -> float:
     coefficients = np.linalg.solve(terms @ terms.T + 1e-6 * np.eye(len(terms)), terms @ residuals)
     unexplained = ((residuals - coefficients @ terms) ** 2).sum() / (len(east) - len(terms))
     return float(1 - (unexplained + _JITTER_VARIANCE_S2) / (residuals.var() + _JITTER_VARIANCE_S2))
+
+
+def compute_residual_correlation(sites: SiteMap, candidate: Candidate) -> float:
+    """Return the share of the residual variance that a pick has in common with the nearest other pick.
+
+    A slow front of any shape makes it high, whereas site delays differ between adjacent buildings.
+    """
+    if len(candidate.sites) < _SLOW_FRONT_PICK_COUNT_MIN:
+        return 0.0
+    east, north = sites.positions[:2, candidate.sites]
+    residuals = candidate.times - candidate.site_arrivals[candidate.sites]
+    sample = select_evenly(np.arange(len(east)), _NEIGHBOR_PAIR_COUNT_MAX)
+    squares_km2 = (east[sample, None] - east) ** 2 + (north[sample, None] - north) ** 2
+    squares_km2[np.arange(len(sample)), sample] = np.inf
+    semivariance = ((residuals[sample] - residuals[squares_km2.argmin(axis=1)]) ** 2).mean() / 2
+    return float(1 - (semivariance + _JITTER_VARIANCE_S2) / (residuals.var() + _JITTER_VARIANCE_S2))
