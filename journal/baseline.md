@@ -66,3 +66,8 @@ worst of 15 quakes were 0.39 and 0.46 s in a uniform crust, and 0.91 and 1.20 s 
 - Thunder raised 3 false alerts in 30 days at 38,000 nodes, and 2 of 1,000 quakes got a second event. Both are fixed in
   `133d7b5`.
 - `examples/city-storm.toml` alerted after 13.3 s.
+
+## Repeated at `133d7b5`
+
+Seeds 8851-8856 passed in both layouts (12 runs): at worst 1.03 s from the first P and 0.82 s from the qualifying pick.
+Fourteen minutes of noise with 57 bursts gave no alert in either layout.
