@@ -33,11 +33,8 @@ class AttenuationRelation(NamedTuple):
     sigma: float
 
 
-P_VERTICAL_ROCK = AttenuationRelation(0.74, 4.01e-3, 1.75, 1.09, 1.20, -0.96, 0.29)
 P_VERTICAL_SOIL = AttenuationRelation(0.74, 5.17e-7, 2.03, 0.97, 1.20, -0.77, 0.31)
-P_HORIZONTAL_ROCK = AttenuationRelation(0.72, 3.3e-3, 1.60, 1.05, 1.20, -1.06, 0.31)
 P_HORIZONTAL_SOIL = AttenuationRelation(0.74, 3.3e-3, 2.41, 0.95, 1.26, -1.05, 0.29)
-S_HORIZONTAL_ROCK = AttenuationRelation(0.733, 7.216e-4, 1.16, 0.96, 1.48, -0.4202, 0.307)
 S_HORIZONTAL_SOIL = AttenuationRelation(0.709, 2.3878e-3, 1.722, 0.956, 1.4386, -0.024525, 0.326)
 
 
