@@ -13,8 +13,8 @@ OTHER_NETWORK_KEY = bytes(derive_key(99).verify_key)
 def test_members_survive_a_round_trip_through_a_file(tmp_path):
     members = [
         *build_members(6, revoked={5}),
-        build_member(6, site_id="École n° 3"),
-        replace(build_member(7), address=None),
+        replace(build_member(6, site_id="École n° 3"), is_quarantined=True),
+        replace(build_member(7), address=None, is_reachable=False),
         build_member(8, is_gateway=True),
     ]
     (tmp_path / "roster").write_bytes(sign_roster(members, version=7).data)
@@ -23,6 +23,8 @@ def test_members_survive_a_round_trip_through_a_file(tmp_path):
     assert roster.version == 7
     assert roster.sensor_indexes.tolist() == [0, 1, 2, 3, 4, 6, 7]
     assert roster.gateway_indexes == [8]
+    assert list(filter(roster.is_quarantined, range(10))) == roster.quarantined_indexes.tolist() == [6]
+    assert roster.is_reachable.tolist() == [index != 7 for index in range(9)]
     assert roster.find_index_by_id("node-6") == roster.find_index_by_key(members[6].public_key) == 6
     assert roster.find_index_by_id("node") is None
     assert roster.find_index_by_key(OTHER_NETWORK_KEY) is None

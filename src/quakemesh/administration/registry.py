@@ -46,6 +46,8 @@ class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
     address: Address | None = None
     is_gateway: bool = False
     is_revoked: bool = False
+    is_quarantined: bool = False
+    is_reachable: bool = True
     public_key: bytes | None = None
     node_index: int | None = None
     invitation: Invitation | None = None
@@ -85,7 +87,7 @@ class Registry:
     def list_roster_members(self) -> list[Member]:
         """Return the members that have a key, in the order of their indexes."""
         return [
-            Member(entry.station, entry.public_key, entry.address, entry.is_gateway, entry.is_revoked)
+            msgspec.convert(entry, Member, from_attributes=True)
             for entry in self._select_entries("ORDER BY node_index")
             if entry.public_key is not None
         ]

@@ -24,7 +24,7 @@ from quakemesh.protocol.alerts import COMMITTEE_SIZE, Epoch
 from quakemesh.protocol.key_directory import KeyDirectory
 from quakemesh.protocol.keys import SIGNATURE_BYTES, sign_value, verify_value
 from quakemesh.protocol.topology import CELL_SIZE_MAX, DISTRICT_SIZE_MAX, Topology
-from quakemesh.seismology.types import IndexArray, Station, StationTable
+from quakemesh.seismology.types import BoolArray, IndexArray, Station, StationTable
 
 ID_BYTES_MAX = 48
 GATEWAY_COUNT_MAX = 16
@@ -34,6 +34,7 @@ Address = tuple[str, int]
 _MAGIC = b"QMROSTR1"
 _PREFIX = struct.Struct("<8sI")
 _SENSOR, _GATEWAY, _REVOKED = range(3)
+_QUARANTINED_FLAG, _UNREACHABLE_FLAG = 1, 2
 _RECORD = np.dtype(
     [
         ("latitude", "<f8"),
@@ -45,19 +46,26 @@ _RECORD = np.dtype(
         ("site_id", f"S{ID_BYTES_MAX}"),
         ("host", "<u4"),
         ("port", "<u2"),
-        ("kind", "<u2"),
+        ("kind", "u1"),
+        ("flags", "u1"),
     ]
 )
 
 
 class Member(msgspec.Struct, frozen=True):
-    """A sensor node, or a gateway (whose position is unused). `address` is an IPv4 address and UDP port."""
+    """A sensor node, or a gateway (whose position is unused). `address` is an IPv4 address and UDP port.
+
+    A quarantined node logs, relays and sounds, but neither its picks nor its silence count as evidence.
+    `is_reachable` means that the member accepts unsolicited inbound UDP.
+    """
 
     station: Station
     public_key: bytes
     address: Address | None = None
     is_gateway: bool = False
     is_revoked: bool = False
+    is_quarantined: bool = False
+    is_reachable: bool = True
 
 
 class _Header(msgspec.Struct, frozen=True):
@@ -95,6 +103,15 @@ class Roster:
         return np.flatnonzero(self._records["kind"] == _SENSOR)
 
     @cached_property
+    def quarantined_indexes(self) -> IndexArray:
+        return np.flatnonzero(self._records["flags"] & _QUARANTINED_FLAG)
+
+    @cached_property
+    def is_reachable(self) -> BoolArray:
+        """`Member.is_reachable` by node index."""
+        return _get_reachability(self._records)
+
+    @cached_property
     def topology(self) -> Topology:
         header = self._header
         return _build_topology(
@@ -115,6 +132,9 @@ class Roster:
     def is_revoked(self, node_index: int) -> bool:
         return node_index < len(self._records) and bool(self._records["kind"][node_index] == _REVOKED)
 
+    def is_quarantined(self, node_index: int) -> bool:
+        return node_index < len(self) and bool(self._records["flags"][node_index] & _QUARANTINED_FLAG)
+
     def get_node_id(self, node_index: int) -> str:
         return bytes(self._records["node_id"][node_index]).decode()
 
@@ -123,11 +143,18 @@ class Roster:
         return (str(IPv4Address(int(self._records["host"][node_index]))), port) if port else None
 
     def get_member(self, node_index: int) -> Member:
-        latitude, longitude, elevation_m, _, key, node_id, site_id, _, _, kind = self._records[
-            node_index
-        ].item()
+        record = self._records[node_index].item()
+        latitude, longitude, elevation_m, _, key, node_id, site_id, _, _, kind, flags = record
         station = Station(node_id.decode(), site_id.decode(), latitude, longitude, elevation_m)
-        return Member(station, key, self.get_address(node_index), kind == _GATEWAY, kind == _REVOKED)
+        return Member(
+            station,
+            key,
+            self.get_address(node_index),
+            is_gateway=kind == _GATEWAY,
+            is_revoked=kind == _REVOKED,
+            is_quarantined=bool(flags & _QUARANTINED_FLAG),
+            is_reachable=not flags & _UNREACHABLE_FLAG,
+        )
 
     def find_index_by_key(self, public_key: bytes) -> int | None:
         matches = np.flatnonzero(self._records["public_key"] == np.void(public_key))
@@ -216,8 +243,14 @@ def _build_records(members: Sequence[Member]) -> NDArray[np.void]:
         identity = (member.public_key, station.node_id.encode(), station.site_id.encode())
         host, port = member.address or ("0.0.0.0", 0)
         kind = _REVOKED if member.is_revoked else _GATEWAY if member.is_gateway else _SENSOR
-        rows.append((*position, *identity, int(IPv4Address(host)), port, kind))
+        flags = _QUARANTINED_FLAG * member.is_quarantined | _UNREACHABLE_FLAG * (not member.is_reachable)
+        rows.append((*position, *identity, int(IPv4Address(host)), port, kind, flags))
     return np.array(rows, dtype=_RECORD)
+
+
+def _get_reachability(records: NDArray[np.void]) -> BoolArray:
+    is_reachable: BoolArray = records["flags"] & _UNREACHABLE_FLAG == 0
+    return is_reachable
 
 
 def _view_stations(records: NDArray[np.void]) -> StationTable:
