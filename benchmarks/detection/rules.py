@@ -40,14 +40,14 @@ def record_scores(name, node_count, layout, seed):
     start_time = quakes[0].first_p_time if quakes else 0.0
     rows = []
 
-    def record_candidate(sites, buffer, candidate, now, is_in_coda):
+    def record_candidate(sites, buffer, candidate, now, *arguments):
         if len(candidate.sites) >= QUORUM_NODE_COUNT:
             scores = (
                 len(candidate.sites),
                 candidate.evidence,
                 delete_neighborhoods(sites, candidate),
                 scan_bursts(sites, candidate, 0.0).evidence,
-                judge_candidate(sites, buffer, candidate, now, is_in_coda) is Verdict.QUAKE,
+                judge_candidate(sites, buffer, candidate, now, *arguments) is Verdict.QUAKE,
             )
             rows.append((now - start_time, *scores))
         return Verdict.BACKGROUND

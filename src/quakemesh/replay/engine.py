@@ -116,7 +116,7 @@ class Replay:
     def _evaluate_district(self, index: int, now: float) -> None:
         district = self._districts[index]
         district.evaluated_time = now
-        detections, _, next_time = district.detector.evaluate(now)
+        detections, _, next_time, _ = district.detector.evaluate(now)
         if next_time is not None:
             self._start_timer(index, max(next_time, now + self._get_evaluation_interval_s(now)))
         if detections or district.proposals:

@@ -11,13 +11,13 @@ import numpy as np
 from quakemesh.seismology.candidate import Candidate
 from quakemesh.seismology.common_cause import compute_moveout_threshold, has_unexplained_picks, is_too_diffuse
 from quakemesh.seismology.local_sources import (
-    STRONG_SHAKING_M_S2,
     SUSTAINED_DURATION_S,
     excludes_local_sources,
     measure_shaking,
 )
 from quakemesh.seismology.pick_buffer import UNCLAIMED, PickBuffer
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, QUORUM_SITE_COUNT
+from quakemesh.seismology.settings import DetectorSettings
 from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.types import BoolArray
 from quakemesh.seismology.wave_shape import (
@@ -41,7 +41,7 @@ _TINY_NETWORK_SITE_COUNT = 24
 _STRICTNESS_SITE_COUNTS = (10, 100)
 
 _CORE_PICK_COUNTS = (4, 20)
-_CORE_SHARES_MIN = (0.45, 0.15)
+_QUORUM_CORE_SHARE_MIN = 0.45
 _CODA_CORE_SHARE_MIN = 0.3
 _RECOVERY_S = 8.0
 
@@ -69,17 +69,23 @@ class Verdict(Enum):
 
 
 def judge_candidate(
-    sites: SiteMap, picks: PickBuffer, candidate: Candidate, now: float, is_in_coda: bool
+    sites: SiteMap,
+    picks: PickBuffer,
+    candidate: Candidate,
+    now: float,
+    is_in_coda: bool,
+    settings: DetectorSettings,
 ) -> Verdict:
     """Apply the tests in order of cost, and return the first refusal."""
     pick_count = len(candidate.sites)
-    evidence_floor = _compute_evidence_floor(sites)
+    evidence_floor = _compute_evidence_floor(sites) + settings.evidence_margin
     if pick_count < QUORUM_SITE_COUNT or candidate.evidence < evidence_floor:
         return Verdict.BACKGROUND
     is_available = _find_available_sites(sites, picks, candidate)
     core_share = compute_core_share(candidate, is_available)
     if core_share < max(
-        _CODA_CORE_SHARE_MIN * is_in_coda, float(np.interp(pick_count, _CORE_PICK_COUNTS, _CORE_SHARES_MIN))
+        _CODA_CORE_SHARE_MIN * is_in_coda,
+        float(np.interp(pick_count, _CORE_PICK_COUNTS, (_QUORUM_CORE_SHARE_MIN, settings.picking_share_min))),
     ):
         return Verdict.FEW_SITES_PICKED
     is_patchy = (
@@ -106,7 +112,9 @@ def judge_candidate(
     is_flat = moveout_evidence < compute_moveout_threshold(sites, candidate, strictness)
     if is_flat and strictness < 1:
         # An electrical glitch does not keep the ground shaking.
-        shaking_min = STRONG_SHAKING_M_S2 if sites.live_site_count > _TINY_NETWORK_SITE_COUNT else 0.0
+        shaking_min = (
+            settings.strong_shaking_m_s2 if sites.live_site_count > _TINY_NETWORK_SITE_COUNT else 0.0
+        )
         is_flat = measure_shaking(picks, candidate.rows, SUSTAINED_DURATION_S) <= shaking_min
     if (
         is_flat
@@ -115,7 +123,9 @@ def judge_candidate(
     ):
         return Verdict.COMMON_CAUSE
     early_margin = _EARLY_EVIDENCE_MARGIN * strictness
-    is_quake = excludes_local_sources(sites, picks, candidate, is_available, evidence_floor, early_margin)
+    is_quake = excludes_local_sources(
+        sites, picks, candidate, is_available, evidence_floor, early_margin, settings.strong_shaking_m_s2
+    )
     return Verdict.QUAKE if is_quake else Verdict.LOCAL_SOURCES
 
 

@@ -5,19 +5,16 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from quakemesh.seismology.candidate import Candidate, associate_picks, build_window
 from quakemesh.seismology.decision_rule import Verdict, judge_candidate
-from quakemesh.seismology.events import is_same_quake
 from quakemesh.seismology.noise_rates import compute_coda_rates, compute_precursor_rates
 from quakemesh.seismology.pick_buffer import NODE_NOISE_RATE_HZ, UNCLAIMED, PickBuffer
 from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM, QUORUM_SITE_COUNT, select_quorum
+from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
 from quakemesh.seismology.site_map import SiteMap
-from quakemesh.seismology.solutions import build_p_wave, get_onset
-from quakemesh.seismology.track import Track
+from quakemesh.seismology.tracker import Tracker
 from quakemesh.seismology.types import (
-    PICK_AGE_S_MAX,
     BoolArray,
     Detection,
     IndexArray,
@@ -42,31 +39,58 @@ _SEARCH_INTERVAL_S_MIN = 0.035
 _RETRY_INTERVAL_S = 0.1
 _RETRY_DURATION_S = 1.5
 _STORM_DURATION_S = 5.0
-_CODA_DURATION_S = 60.0
-_TRACK_COUNT_MAX = 12
+
+
+class Rejection(NamedTuple):
+    """An unusual set of picks that is no quake: its first arrival time, centroid and RMS radius.
+
+    Successive evaluations repeat it as it grows, and a quake is rejected until it has enough evidence.
+    """
+
+    time: float
+    latitude: float
+    longitude: float
+    radius_km: float
+    site_count: int
+    verdict: Verdict
 
 
 class Evaluation(NamedTuple):
     """`needs_poll`: silent nodes count against an unusual set of picks, so their liveness should be checked.
 
-    `next_time` is when to call `evaluate` again if no input arrives.
+    `next_time` is when to call `evaluate` again if no input arrives. `rejection` is set if this call
+    searched for a quake and found none.
     """
 
     detections: list[Detection]
     needs_poll: bool
     next_time: float | None
+    rejection: Rejection | None = None
+
+
+def _describe_rejection(sites: SiteMap, candidate: Candidate, verdict: Verdict) -> Rejection | None:
+    if verdict is Verdict.QUAKE or len(candidate.sites) < QUORUM_SITE_COUNT:
+        return None
+    latitude, longitude = map(
+        float, sites.projection.to_degrees(*sites.positions[:2, candidate.sites].mean(axis=1))
+    )
+    return Rejection(
+        candidate.times.item(0), latitude, longitude, candidate.radius_km, len(candidate.sites), verdict
+    )
 
 
 class Detector:
     """Detects quakes among `node_indexes`, which are rows of `stations`. Every node is live at first."""
 
-    def __init__(self, stations: StationTable, node_indexes: IndexArray) -> None:
+    def __init__(
+        self, stations: StationTable, node_indexes: IndexArray, settings: DetectorSettings = DEFAULT_SETTINGS
+    ) -> None:
+        self._settings = settings
+        self._rejection: Rejection | None = None
         self._stations = stations
         self._sites = SiteMap(stations, node_indexes)
         self._picks = PickBuffer(self._sites)
-        self._tracks: list[Track] = []
-        self._track_count = 0
-        self._known_events: Sequence[Solution] = ()
+        self._tracker = Tracker(self._sites, self._picks, settings)
         self._focus_time: float | None = None
         self._retry_end_time = self._refused_time = -math.inf
         self._has_liveness_changed = False
@@ -82,13 +106,14 @@ class Detector:
 
     def set_known_events(self, solutions: Sequence[Solution]) -> None:
         """Replace the certified events, whose S waves and coda must not be taken for new quakes."""
-        self._known_events = solutions
+        self._tracker.known_events = solutions
 
     def evaluate(self, now: float) -> Evaluation:
         """Process the input since the last call, and return every quake of the last 30 s."""
+        self._rejection = None
         new_rows = self._picks.admit_rows(now)
-        if self._tracks:
-            self._update_tracks(now, has_new_rows=bool(new_rows))
+        if self._tracker.has_tracks:
+            self._tracker.update_tracks(now, has_new_rows=bool(new_rows))
         self._move_focus(new_rows, now)
         next_time = self._refused_time + _SEARCH_INTERVAL_S_MIN
         if not self._refused_time <= now < next_time:
@@ -99,28 +124,16 @@ class Detector:
         is_pending = self._refused_time > -math.inf
         if not is_pending or now >= self._retry_end_time:
             self._focus_time, next_time = None, math.inf
-        detections = []
-        for track in self._tracks:
-            if track.is_reported and now - track.onset.time < PICK_AGE_S_MAX:
-                next_time = min(next_time, track.next_update_time)
-                if not track.is_negligible:
-                    detections.append(track.detection)
+        detections, update_time = self._tracker.list_detections(now)
+        next_time = min(next_time, update_time)
         # The storm of a confirmed quake needs no poll, nor does its coda, but a second quake may.
         needs_poll = is_pending and all(
             self.verdict is not Verdict.BACKGROUND and now - item.solution.onset_time > _STORM_DURATION_S
             for item in detections
         )
-        return Evaluation(detections, needs_poll, None if next_time == math.inf else next_time)
-
-    def _update_tracks(self, now: float, has_new_rows: bool) -> None:
-        self._tracks = [track for track in self._tracks if abs(now - track.onset.time) < _CODA_DURATION_S]
-        for track in self._tracks:
-            is_due = now >= track.next_update_time and now - track.onset.time < PICK_AGE_S_MAX
-            if is_due:
-                track.update(now)
-                track.review_identity(self._tracks)
-            if is_due or has_new_rows:
-                track.claim_picks()
+        return Evaluation(
+            detections, needs_poll, None if next_time == math.inf else next_time, self._rejection
+        )
 
     def _move_focus(self, new_rows: range, now: float) -> None:
         """Center the search on the new unclaimed picks. They can be old, after a failover or a partition."""
@@ -168,30 +181,27 @@ class Detector:
     def _test_window(self, rows: IndexArray, end_time: float, now: float) -> Candidate:
         """Fit a wave to `rows`, set `verdict`, and start a track if the wave is a quake."""
         sites, picks = self._sites, self._picks
-        waves = [track.wave for track in self._tracks] or [
-            build_p_wave(sites.projection, solution)
-            for solution in self._known_events
-            if abs(now - get_onset(solution).time) < _CODA_DURATION_S
-        ]
+        waves = self._tracker.list_waves(now)
         coda_rates_hz = compute_coda_rates(waves, sites.positions[:, picks.sites[rows]], picks.times[rows])
         rates_hz = picks.noise_rates_hz[rows] + compute_precursor_rates(sites, picks, rows) + coda_rates_hz
         window = build_window(sites, picks, rows, rates_hz, now, end_time)
         candidate = associate_picks(sites, window, search_wave(thin_data(window.data))[0])
         is_in_coda = 2 * int(np.count_nonzero(coda_rates_hz)) > len(rows)
-        self.verdict = judge_candidate(sites, picks, candidate, now, is_in_coda)
+        self.verdict = judge_candidate(sites, picks, candidate, now, is_in_coda, self._settings)
         if self.verdict is Verdict.QUAKE:
             observations = picks.get_all_observations(candidate.rows[:_QUORUM_SEARCH_SITE_COUNT])
             if select_quorum(self._stations, observations) is None:
                 self.verdict = Verdict.NO_QUORUM
             else:
-                self._start_track(candidate, is_in_coda, now)
+                self._tracker.start_track(candidate, is_in_coda, now)
+        self._rejection = _describe_rejection(sites, candidate, self.verdict)
         return candidate
 
     def _is_unusual(self, rows: IndexArray, focus_time: float, half_window_s: float) -> bool:
         """Return whether `rows` are too many for background noise or coda and, if dense, for one burst."""
         sites, picks = self._sites, self._picks
         expected_count = sites.live_site_count * NODE_NOISE_RATE_HZ * half_window_s
-        if self._tracks and sites.live_site_count >= _DENSE_SITE_COUNT:
+        if self._tracker.has_tracks and sites.live_site_count >= _DENSE_SITE_COUNT:
             is_preceding = np.abs(picks.times - (focus_time - 1.5 * half_window_s)) < half_window_s / 2
             expected_count += int(np.count_nonzero(is_preceding & (picks.claims == UNCLAIMED)))
         count_min = max(QUORUM_SITE_COUNT, expected_count + _GATE_SIGMA_COUNT * math.sqrt(expected_count) + 1)
@@ -200,21 +210,3 @@ class Detector:
         positions = sites.positions[:2, picks.sites[rows]]
         offsets = positions - np.sort(positions)[:, len(rows) // 2, None]
         return bool(np.count_nonzero(np.hypot(*offsets) > FOOTPRINT_RADIUS_KM) >= count_min)
-
-    def _start_track(self, candidate: Candidate, is_in_coda: bool, now: float) -> None:
-        self._track_count += 1
-        track = Track(self._track_count, self._sites, self._picks, candidate, now)
-        delay_s = self._picks.delays_s[candidate.rows].mean().item()
-        track.is_in_coda = is_in_coda
-        track.has_wrong_clocks = self._is_known_event_on_wrong_clocks(track, delay_s)
-        track.review_identity(self._tracks)
-        track.claim_picks()
-        self._tracks = [*self._tracks[1 - _TRACK_COUNT_MAX :], track]
-
-    def _is_known_event_on_wrong_clocks(self, track: Track, delay_s: float) -> bool:
-        """Return whether a known event matches the receipt times of the picks but not their arrival times."""
-        solution = track.detection.solution
-        as_received = replace(solution, onset_time=solution.onset_time + delay_s)
-        return not any(is_same_quake(event, solution) for event in self._known_events) and any(
-            is_same_quake(event, as_received) for event in self._known_events
-        )

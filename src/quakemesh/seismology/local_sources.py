@@ -24,12 +24,11 @@ from quakemesh.seismology.wave_shape import (
     compute_slow_front_share,
 )
 
-STRONG_SHAKING_M_S2 = 0.09
 SUSTAINED_DURATION_S = 0.45
 
 # The wider the area, the less strongly a local source can shake most of it.
 _FOOTPRINT_RADII_KM = (0.45, 0.65)
-_FOOTPRINT_SHAKING_M_S2 = (0.18, 0.12)
+_FOOTPRINT_SHAKING_RATIOS = (2.0, 4 / 3)
 _SUSTAINED_AMPLITUDE_RATIO = 0.25
 _SHAKING_SITE_COUNT_MAX = 64
 _SPARSE_SHAKING_SITE_COUNT = 5
@@ -52,6 +51,7 @@ def excludes_local_sources(
     is_available: BoolArray,
     evidence_floor: float,
     early_margin: float,
+    strong_shaking_m_s2: float,
 ) -> bool:
     """Return whether the extent of the picks, or else their strength, rules out local sources."""
     if fits_one_footprint(*sites.positions[:2, candidate.sites]):
@@ -59,23 +59,24 @@ def excludes_local_sources(
             min(candidate.site_passed[is_available].min(), candidate.site_has_pick[is_available].mean()) > 0.5
         )
         return bool(is_majority) and measure_shaking(picks, candidate.rows, SUSTAINED_DURATION_S) >= float(
-            np.interp(candidate.radius_km, _FOOTPRINT_RADII_KM, _FOOTPRINT_SHAKING_M_S2)
+            strong_shaking_m_s2
+            * np.interp(candidate.radius_km, _FOOTPRINT_RADII_KM, _FOOTPRINT_SHAKING_RATIOS)
         )
     is_compact = candidate.radius_km < _COMPACT_RADIUS_KM and len(candidate.sites) >= _COMPACT_PICK_COUNT_MIN
     evidence_min = math.inf if is_compact else evidence_floor
     scan = scan_bursts(sites, candidate, evidence_min)
     if scan.evidence < evidence_min:
-        return _is_saturated(picks, candidate, is_available, scan.strongest_sites)
+        return _is_saturated(picks, candidate, is_available, scan.strongest_sites, strong_shaking_m_s2)
     if not is_wide_burst_plausible(sites):
         if _is_burst_in_fragment(sites, candidate):
             return False
         # Waiting brings few picks in a small network, so strong shaking at its first sites ends the wait.
         shaking = measure_shaking(picks, candidate.rows[:_SPARSE_SHAKING_SITE_COUNT])
         is_sparse = candidate.radius_km > WIDESPREAD_RADIUS_KM
-        return scan.evidence >= evidence_min + early_margin or (is_sparse and shaking >= STRONG_SHAKING_M_S2)
+        return scan.evidence >= evidence_min + early_margin or (is_sparse and shaking >= strong_shaking_m_s2)
     return scan.evidence >= evidence_min + early_margin and (
         _exceeds_two_bursts(sites, candidate, is_available)
-        or measure_shaking(picks, candidate.rows) >= STRONG_SHAKING_M_S2
+        or measure_shaking(picks, candidate.rows) >= strong_shaking_m_s2
     )
 
 
@@ -94,13 +95,17 @@ def measure_shaking(picks: PickBuffer, rows: IndexArray, duration_s_min: float =
 
 
 def _is_saturated(
-    picks: PickBuffer, candidate: Candidate, is_available: BoolArray, burst_sites: IndexArray
+    picks: PickBuffer,
+    candidate: Candidate,
+    is_available: BoolArray,
+    burst_sites: IndexArray,
+    strong_shaking_m_s2: float,
 ) -> bool:
     """Decide for a network so small that a few bursts could cover it, once the wave has crossed all of it."""
     passed_min = candidate.site_passed[is_available].min()
     if passed_min < 0.5 or candidate.site_has_pick[is_available].mean() < _SATURATED_SHARE_MIN:
         return False
-    if measure_shaking(picks, candidate.rows) >= STRONG_SHAKING_M_S2:
+    if measure_shaking(picks, candidate.rows) >= strong_shaking_m_s2:
         return True
     if picks.has_amplitude_updates and len(candidate.sites) < _WEAK_SATURATED_PICK_COUNT_MIN:
         return False

@@ -33,7 +33,6 @@ _GLOBAL_SEARCH_PICK_COUNT_MAX = 60
 _REFIT_GROWTH_RATIO = 1.1
 _MAGNITUDE_SITE_COUNT_MAX = 96
 _REPORTED_SITE_COUNT_MAX = 384
-_ALERT_MAGNITUDE_MIN = 2.2
 _S_WAVE_MAGNITUDE_EXCESS_MAX = 1.3
 _PHASE_MARGIN_S = 0.5
 _S_PICK_SHARE_MIN = 0.25
@@ -76,10 +75,9 @@ class Track:
         interval_s = _UPDATE_INTERVAL_AGE_SHARE * (self._updated_time - self._start_time)
         return self._updated_time + min(max(interval_s, _UPDATE_INTERVAL_S_MIN), _UPDATE_INTERVAL_S_MAX)
 
-    @property
-    def is_negligible(self) -> bool:
+    def is_negligible(self, magnitude_min: float) -> bool:
         """Whether the amplitudes show a quake too small to be felt. Peaks at the trigger alone cannot."""
-        return self._picks.has_amplitude_updates and self._magnitude_max < _ALERT_MAGNITUDE_MIN
+        return self._picks.has_amplitude_updates and self._magnitude_max < magnitude_min
 
     def update(self, now: float) -> None:
         """Fit the wave again if it has gained picks, and rebuild the detection."""
