@@ -108,6 +108,7 @@ def _build_upload(recorder: Recorder, receipt: Receipt, batch: Batch, health: He
         batch.certificates,
         tuple(changes[:EPOCH_CHANGE_COUNT_MAX]),
         msgspec.structs.replace(health, is_disk_ok=recorder.is_disk_ok, backlog_count=batch.remaining_count),
+        batch.snapshots,
     )
 
 

@@ -13,10 +13,11 @@ import msgspec
 
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.picks import Pick
+from quakemesh.protocol.upload import LivenessSnapshot
 
-Record = Pick | Certificate | EpochChange
+Record = Pick | Certificate | EpochChange | LivenessSnapshot
 
-_RECORD_TYPES: tuple[type[Record], ...] = (Pick, Certificate, EpochChange)
+_RECORD_TYPES: tuple[type[Record], ...] = (Pick, Certificate, EpochChange, LivenessSnapshot)
 _MARKER = b"\xc1QMR"
 _HEADER = struct.Struct("<4sHI")  # marker, content length, content CRC-32
 

@@ -1,4 +1,4 @@
-"""The node's durable log of picks, certificates and epoch changes. All calls block."""
+"""The node's durable log of picks, certificates, liveness snapshots and epoch changes. All calls block."""
 
 import contextlib
 import logging
@@ -14,7 +14,14 @@ from quakemesh.errors import VerificationError
 from quakemesh.node.log_frames import Record, decode_frames, encode_frame
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.picks import Pick
-from quakemesh.protocol.upload import INITIAL_RECEIPT, RECORD_COUNT_MAX, Receipt, decode_receipt
+from quakemesh.protocol.upload import (
+    INITIAL_RECEIPT,
+    RECORD_COUNT_MAX,
+    SNAPSHOT_COUNT_MAX,
+    LivenessSnapshot,
+    Receipt,
+    decode_receipt,
+)
 
 LOG_FILE_NAME = "picks.sqlite"
 RETENTION_MS = 7 * 86_400_000
@@ -74,6 +81,7 @@ class Batch:
     picks: tuple[Pick, ...] = ()
     certificates: tuple[Certificate, ...] = ()
     remaining_count: int = 0
+    snapshots: tuple[LivenessSnapshot, ...] = ()
 
 
 def is_corruption(error: Exception) -> bool:
@@ -123,20 +131,25 @@ class PickLog:
 
     def read_batch(self, after_entry_id: int | None) -> Batch:
         """Return the entries that follow `after_entry_id`, or the first ones if it is not in the log."""
-        rows = self._connection.execute(
-            "SELECT position, entry_id, CAST(frame AS BLOB) FROM entries"
-            " WHERE position > ? ORDER BY position LIMIT ?",
-            (self._find_position(after_entry_id), RECORD_COUNT_MAX),
-        ).fetchall()
-        if not rows:
-            return Batch(after_entry_id)
-        records = [_decode_stored_frame(frame) for _, _, frame in rows]
-        last_position, last_entry_id, _ = rows[-1]
+        position, entry_id = self._find_position(after_entry_id), after_entry_id
+        query = (
+            "SELECT position, entry_id, CAST(frame AS BLOB) FROM entries WHERE position > ? ORDER BY position"
+        )
+        records, snapshots = [], []
+        with contextlib.closing(self._connection.execute(query, (position,))) as rows:
+            for row in rows:
+                position, entry_id, frame = row
+                records.append(record := _decode_stored_frame(frame))
+                if isinstance(record, LivenessSnapshot):
+                    snapshots.append(record)
+                if len(records) == RECORD_COUNT_MAX or len(snapshots) == SNAPSHOT_COUNT_MAX:
+                    break
         return Batch(
-            last_entry_id,
+            entry_id,
             tuple(record for record in records if isinstance(record, Pick)),
             tuple(record for record in records if isinstance(record, Certificate)),
-            self._select_integer("SELECT count(*) FROM entries WHERE position > ?", last_position),
+            self._select_integer("SELECT count(*) FROM entries WHERE position > ?", position),
+            tuple(snapshots),
         )
 
     def count_backlog(self) -> int:

@@ -20,7 +20,7 @@ from quakemesh.node.pick_log import (
 )
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.picks import Pick
-from quakemesh.protocol.upload import INITIAL_RECEIPT, Receipt
+from quakemesh.protocol.upload import INITIAL_RECEIPT, LivenessSnapshot, Receipt
 
 UNSAVED_RECORD_COUNT_MAX = 4096
 _WRITE_RETRY_INTERVAL_S = 2.0
@@ -41,7 +41,7 @@ class Recorder:
         self.is_disk_ok = True
         self.dropped_record_count = 0
         self.entry_saved = asyncio.Event()
-        """Set when a pick or certificate becomes durable. The forwarder clears it."""
+        """Set when a pick, certificate or snapshot becomes durable. The forwarder clears it."""
         self._data_directory = data_directory
         self._on_pick_saved = on_pick_saved
         self._epoch_changes: dict[int, EpochChange] = {}
@@ -61,6 +61,9 @@ class Recorder:
 
     def save_certificate(self, certificate: Certificate) -> None:
         self._queue_record(certificate)
+
+    def save_snapshot(self, snapshot: LivenessSnapshot) -> None:
+        self._queue_record(snapshot)
 
     def save_epoch_change(self, change: EpochChange) -> None:
         self._epoch_changes[change.successor.number] = change

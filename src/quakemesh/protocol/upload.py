@@ -18,16 +18,23 @@ from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.key_directory import KeySource
 from quakemesh.protocol.keys import SIGNATURE_BYTES, sign_value, verify_value
-from quakemesh.protocol.picks import Pick, SafeInteger, TimeMs
+from quakemesh.protocol.observations import OBSERVATION_BYTES, pack_observation, unpack_observation
+from quakemesh.protocol.picks import NodeIndex, Pick, SafeInteger, TimeMs
+from quakemesh.seismology.types import Observation
 
 UPLOAD_PATH = "/v1/uploads"
 UPLOAD_BYTES_MAX = 512 * 1024
 RECORD_COUNT_MAX = 256
 EPOCH_CHANGE_COUNT_MAX = 16
+SNAPSHOT_COUNT_MAX = 2
+OFFLINE_NODE_COUNT_MAX = 4096
+DETECTOR_INPUT_COUNT_MAX = 2048
+UPSTREAM_PEER_COUNT_MAX = 16
 HEALTH_INTERVAL_S = 300.0
 """The longest time between two uploads of a node that can reach the catalog."""
 
 _HEADER = struct.Struct(f">I{SIGNATURE_BYTES}s")  # node_index, signature
+_DETECTOR_INPUT = struct.Struct(f"<Q{OBSERVATION_BYTES}s")  # received_time_ms, observation
 _MessageT = TypeVar("_MessageT")
 
 
@@ -38,9 +45,40 @@ class Health(msgspec.Struct, frozen=True, omit_defaults=True):
     sensor_state: Literal["ok", "stalled", "absent"] | None = None
     reachable_peer_count: SafeInteger | None = None
     is_committee_reachable: bool | None = None
+    """Whether a majority of the regular committee answers. Only associators and its members know."""
     roster_version: SafeInteger | None = None
     is_disk_ok: bool | None = None
     backlog_count: SafeInteger | None = None
+    upstream_peers: Annotated[tuple[NodeIndex, ...], msgspec.Meta(max_length=UPSTREAM_PEER_COUNT_MAX)] = ()
+    """The role holders that answer this node's heartbeats. The console finds partitions from these edges."""
+
+
+class LivenessSnapshot(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What an associator knew when it first proposed a quake, at `time_ms`, for a replay of the decision.
+
+    `detector_inputs` are the picks and amplitude updates around that time, from `pack_detector_input`.
+    """
+
+    time_ms: TimeMs
+    offline_nodes: Annotated[tuple[NodeIndex, ...], msgspec.Meta(max_length=OFFLINE_NODE_COUNT_MAX)]
+    detector_inputs: Annotated[
+        bytes, msgspec.Meta(max_length=DETECTOR_INPUT_COUNT_MAX * _DETECTOR_INPUT.size)
+    ] = b""
+
+    def __post_init__(self) -> None:
+        if len(self.detector_inputs) % _DETECTOR_INPUT.size:
+            raise ValueError(f"the length of detector_inputs is not a multiple of {_DETECTOR_INPUT.size}")
+
+    def unpack_inputs(self) -> list[tuple[float, Observation]]:
+        """Return each observation with the time at which the detector received it."""
+        return [
+            (time_ms / 1000, unpack_observation(record, time_ms))
+            for time_ms, record in _DETECTOR_INPUT.iter_unpack(self.detector_inputs)
+        ]
+
+
+def pack_detector_input(received_time_ms: int, observation: Observation) -> bytes:
+    return _DETECTOR_INPUT.pack(received_time_ms, pack_observation(observation))
 
 
 class Cursor(msgspec.Struct, frozen=True, array_like=True):
@@ -59,6 +97,7 @@ class Upload(msgspec.Struct, frozen=True, omit_defaults=True):
     certificates: Annotated[tuple[Certificate, ...], msgspec.Meta(max_length=RECORD_COUNT_MAX)] = ()
     epoch_changes: Annotated[tuple[EpochChange, ...], msgspec.Meta(max_length=EPOCH_CHANGE_COUNT_MAX)] = ()
     health: Health | None = None
+    snapshots: Annotated[tuple[LivenessSnapshot, ...], msgspec.Meta(max_length=SNAPSHOT_COUNT_MAX)] = ()
 
 
 class Receipt(msgspec.Struct, frozen=True):
