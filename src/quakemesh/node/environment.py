@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from quakemesh.mesh.effects import Datagram, Delivery
+from quakemesh.node.pick_log import PickLog
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Roster, read_roster
 
@@ -37,6 +38,7 @@ class Observer:
 class Environment:
     get_wall_time: Callable[[], float] = time.time
     read_roster: Callable[[Path, str], Roster] = read_roster
+    open_pick_log: Callable[[Path], PickLog] = PickLog
     wrap_send: Callable[[SendDatagram], SendDatagram] = lambda send: send
     wrap_post: Callable[[PostRequest], PostRequest] = lambda post: post
     observer: Observer = field(default_factory=Observer)

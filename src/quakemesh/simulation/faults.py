@@ -9,9 +9,18 @@ import numpy as np
 from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.simulation.roles import list_highest_roles, list_replica_groups
-from quakemesh.simulation.scenario import FaultSpec, LinkSpec, OfflineFault, PartitionFault, Scenario
+from quakemesh.simulation.scenario import (
+    BoardSpec,
+    FaultSpec,
+    LinkSpec,
+    OfflineFault,
+    PartitionFault,
+    Scenario,
+    Selection,
+)
 
 _FAULT_STREAM = 0xFA17
+_BOARD_STREAM = 0xB0A2D
 
 
 @dataclass(frozen=True)
@@ -38,14 +47,18 @@ def resolve_faults(scenario: Scenario, roster: Roster, center: tuple[float, floa
     return faults + _draw_dropouts(scenario.links, len(roster.sensor_indexes), scenario.duration_s, random)
 
 
+def resolve_boards(
+    scenario: Scenario, roster: Roster, center: tuple[float, float], seed: int
+) -> list[tuple[BoardSpec, list[int]]]:
+    """Return each of `scenario.boards` with its member indexes."""
+    random = np.random.default_rng([seed, _BOARD_STREAM])
+    return [(spec, _select_members(spec, roster, center, random)) for spec in scenario.boards]
+
+
 def resolve_fault(
     spec: FaultSpec, roster: Roster, center: tuple[float, float], random: np.random.Generator
 ) -> Fault:
-    if spec.role in ("node", "ordinary"):
-        candidate_groups = [_order_nodes(spec, roster, center, random)]
-    else:
-        candidate_groups = list_replica_groups(roster)[spec.role]
-    members = [member for group in candidate_groups for member in group[: _count_selected(spec, group)]]
+    members = _select_members(spec, roster, center, random)
     if not isinstance(spec, PartitionFault) or not members:
         return Fault(spec, [members])
     size = spec.group_size or len(members)
@@ -54,12 +67,22 @@ def resolve_fault(
     return Fault(spec, groups)
 
 
-def _count_selected(spec: FaultSpec, candidates: Sequence[int]) -> int:
+def _select_members(
+    spec: Selection, roster: Roster, center: tuple[float, float], random: np.random.Generator
+) -> list[int]:
+    if spec.role in ("node", "ordinary"):
+        candidate_groups = [_order_nodes(spec, roster, center, random)]
+    else:
+        candidate_groups = list_replica_groups(roster)[spec.role]
+    return [member for group in candidate_groups for member in group[: _count_selected(spec, group)]]
+
+
+def _count_selected(spec: Selection, candidates: Sequence[int]) -> int:
     return spec.count or math.ceil(len(candidates) * (1 if spec.share is None else spec.share))
 
 
 def _order_nodes(
-    spec: FaultSpec, roster: Roster, center: tuple[float, float], random: np.random.Generator
+    spec: Selection, roster: Roster, center: tuple[float, float], random: np.random.Generator
 ) -> list[int]:
     nodes, stations = roster.sensor_indexes, roster.stations
     if spec.role == "ordinary":

@@ -23,6 +23,7 @@ Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
 Count = Annotated[int, msgspec.Meta(ge=1, le=100_000)]
 Role = Literal["node", "ordinary", "aggregator", "associator", "committee", "gateway", "catalog"]
 DiskState = Literal["intact", "wiped", "old", "corrupt"]
+DiskFault = Literal["full", "failed", "hung"]
 
 
 class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -77,7 +78,7 @@ class RecordingSpec(_Table, frozen=True):
     magnitude: float
 
 
-class BaseFault(_Table, frozen=True, kw_only=True, tag_field="action"):
+class Selection(_Table, frozen=True, kw_only=True):
     """When a fault happens, and to whom. Without `duration_s` it lasts until the scenario ends."""
 
     at_s: Seconds
@@ -91,6 +92,27 @@ class BaseFault(_Table, frozen=True, kw_only=True, tag_field="action"):
     def __post_init__(self) -> None:
         if sum(value is not None for value in (self.count, self.share, self.site_count)) > 1:
             raise ValueError("expected at most one of `count`, `share` and `site_count`")
+
+
+class BoardSpec(Selection, frozen=True, kw_only=True):
+    """Weak or failing hardware of nodes. They stay reachable, so the checker excuses nothing for it.
+
+    A `full` disk refuses writes, a `failed` one also reads, and a `hung` one blocks both.
+    """
+
+    at_s: Seconds = 0.0
+    cpu_cores: Annotated[float, msgspec.Meta(ge=0.01, le=1)] = 1.0
+    fsync_ms: Milliseconds = 0.0
+    disk: DiskFault | None = None
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.role in ("gateway", "catalog"):
+            raise ValueError(f"`boards` applies to nodes, not to the role {self.role!r}")
+
+
+class BaseFault(Selection, frozen=True, kw_only=True, tag_field="action"):
+    """A fault that `action` names."""
 
 
 class SignalFault(BaseFault, frozen=True, kw_only=True):
@@ -156,6 +178,7 @@ class Scenario(_Table, frozen=True):
     recording: RecordingSpec | None = None
     cancel_at_s: Seconds | None = None
     """When an operator cancels the first event."""
+    boards: tuple[BoardSpec, ...] = ()
 
     def __post_init__(self) -> None:
         if self.recording and (self.quakes or self.bursts):

@@ -15,7 +15,7 @@ import numpy as np
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.process_table import ProcessTable
 from quakemesh.simulation.cluster.records import ALL_MEMBERS, FaultChange, Record, Triggered
-from quakemesh.simulation.faults import Fault
+from quakemesh.simulation.faults import Fault, resolve_boards
 from quakemesh.simulation.scenario import (
     ClockFault,
     DiskState,
@@ -40,6 +40,13 @@ class FaultInjector:
         self._active_partitions: set[int] = set()
         for index in range(len(self._faults)):
             self._schedule_fault(index)
+        plan = host.plan
+        self._boards = resolve_boards(plan.scenario, plan.roster, plan.center, plan.settings.seed)
+        self._active_boards: set[int] = set()
+        for index, (spec, _) in enumerate(self._boards):
+            if spec.at_s < self._end_s:
+                for time_s in (spec.at_s, self._compute_end_s(spec.at_s, spec.duration_s)):
+                    self._schedule_action(time_s, partial(self._toggle_board, index))
 
     def add_fault(self, fault: Fault) -> None:
         self._faults.append(fault)
@@ -79,8 +86,11 @@ class FaultInjector:
             self._schedule_action(spec.at_s, partial(self._change_fault, index, ALL_MEMBERS, True))
             self._schedule_end(index, ALL_MEMBERS, spec.at_s)
 
+    def _compute_end_s(self, start_s: float, duration_s: float | None) -> float:
+        return min(self._end_s, start_s + (duration_s or math.inf))
+
     def _schedule_end(self, index: int, member: int, start_s: float) -> None:
-        end_s = min(self._end_s, start_s + (self._faults[index].spec.duration_s or math.inf))
+        end_s = self._compute_end_s(start_s, self._faults[index].spec.duration_s)
         self._schedule_action(end_s, partial(self._change_fault, index, member, False))
 
     def _change_fault(self, index: int, member: int, is_active: bool) -> None:
@@ -114,6 +124,18 @@ class FaultInjector:
                     table.restart_process(process)
                     for member in process.members:
                         self._damage_disk(index, member, "intact" if is_replay else spec.disk)
+
+    def _toggle_board(self, index: int) -> None:
+        """Where the active boards overlap, the worst value applies."""
+        self._active_boards ^= {index}
+        state = self._host.state
+        active = [(self._boards[other][0], set(self._boards[other][1])) for other in self._active_boards]
+        for member in self._boards[index][1]:
+            specs = [spec for spec, members in active if member in members]
+            state.cpu_cores[member] = min((spec.cpu_cores for spec in specs), default=1.0)
+            state.fsync_delays_s[member] = max((spec.fsync_ms for spec in specs), default=0.0) / 1000
+            for fault, is_active in state.disk_faults.items():
+                is_active[member] = any(spec.disk == fault for spec in specs)
 
     def _assign_sides(self) -> None:
         sides = np.zeros(len(self._host.state.sides), dtype=np.int64)

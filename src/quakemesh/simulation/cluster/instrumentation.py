@@ -12,6 +12,7 @@ from quakemesh.node.environment import Environment, Observer, SendDatagram
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.picks import Pick
 from quakemesh.simulation.cluster import records
+from quakemesh.simulation.cluster.board import CpuThrottle, FaultyPickLog
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.links import UDP_IP_HEADER_BYTES, Link
 from quakemesh.simulation.observations import convert_certificate, convert_pick
@@ -33,6 +34,7 @@ class Instrumentation(Observer):
         self._host = host
         self._member = member
         self._link = Link(member, host.plan.scenario.links, host.state, host.plan.settings.seed)
+        self._throttle = CpuThrottle(member, host.state, self._link.block_until)
         self._write_record = host.pipe.write_record
         self._sent_counts: Counter[str] = Counter()
         self._sent_bytes = 0
@@ -49,7 +51,8 @@ class Instrumentation(Observer):
 
     def build_environment(self) -> Environment:
         return Environment(
-            get_wall_time=lambda: time.time() + self._get_clock_offset_s(),
+            get_wall_time=self._get_wall_time,
+            open_pick_log=partial(FaultyPickLog, self._member, self._host.state),
             read_roster=lambda _path, _network_key: self._host.roster,
             wrap_send=lambda send: partial(self._send_datagram, send),
             wrap_post=lambda post: partial(self._link.transmit_request, post, self._host.plan.catalog),
@@ -67,6 +70,7 @@ class Instrumentation(Observer):
         self._write_record(records.Saved(self._member, time.time(), pick.sequence))
 
     def on_delivery(self, delivery: Delivery) -> None:
+        self._throttle.wait_for_cpu()
         record_receipt(self._host, self._member, time.time(), delivery.certificate, delivery.warning_id)
 
     def on_stopped(self, counters: Mapping[str, int]) -> None:
@@ -81,10 +85,16 @@ class Instrumentation(Observer):
             )
         )
 
+    def _get_wall_time(self) -> float:
+        # Every mesh step begins by reading the clock.
+        self._throttle.wait_for_cpu()
+        return time.time() + self._get_clock_offset_s()
+
     def _get_clock_offset_s(self) -> float:
         return self._host.state.clock_offsets_s.item(self._member)
 
     def _send_datagram(self, send: SendDatagram, datagram: Datagram) -> None:
+        self._throttle.wait_for_cpu()
         message_type, now = datagram.message_type, time.time()
         self._sent_counts[message_type] += 1
         self._sent_bytes += len(datagram.payload) + UDP_IP_HEADER_BYTES

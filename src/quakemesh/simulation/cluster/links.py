@@ -5,6 +5,8 @@ import errno
 import random
 import time
 from collections import deque
+from collections.abc import Callable
+from functools import partial
 
 from quakemesh.mesh.effects import Datagram
 from quakemesh.node.environment import PostRequest, SendDatagram
@@ -31,6 +33,7 @@ class Link:
         self._uplink_idle_time = 0.0
         self._group: deque[Datagram] = deque()
         self._group_departure_time = 0.0
+        self._due_times: dict[Callable[[], None], float] = {}
 
     def transmit_datagram(self, send: SendDatagram, datagram: Datagram) -> None:
         queue_delay_s = self._reserve_uplink(len(datagram.payload) + UDP_IP_HEADER_BYTES)
@@ -43,8 +46,18 @@ class Link:
         if not self._group or departure_time > self._group_departure_time + _GROUP_INTERVAL_S:
             self._group, self._group_departure_time = deque(), departure_time
             delay_s = queue_delay_s + self._spec.draw_delay_s(self._random)
-            asyncio.get_running_loop().call_later(delay_s, _send_group, send, self._group)
+            send_group = partial(_send_group, send, self._group)
+            self._due_times[send_group] = time.monotonic() + delay_s
+            asyncio.get_running_loop().call_later(delay_s, self._complete_transit, send_group)
         self._group.append(datagram)
+
+    def block_until(self, end_time: float) -> None:
+        """Block the event loop until the monotonic `end_time`. Datagrams in transit still arrive on time."""
+        for send_group, due_time in sorted(self._due_times.items(), key=lambda item: item[1]):
+            if due_time <= end_time:
+                time.sleep(max(0.0, due_time - time.monotonic()))
+                self._complete_transit(send_group)
+        time.sleep(max(0.0, end_time - time.monotonic()))
 
     def transmit_request(self, post: PostRequest, server: int, url: str, body: bytes) -> bytes:
         """Blocks. A lost response leaves the request committed, which exercises the retry."""
@@ -53,6 +66,10 @@ class Link:
         response = post(url, body)
         self._require_delivery(server)
         return response
+
+    def _complete_transit(self, send_group: Callable[[], None]) -> None:
+        if self._due_times.pop(send_group, None) is not None:
+            send_group()
 
     def _require_delivery(self, peer: int) -> None:
         if not self._state.is_connected(self._member, peer) or self._random.random() < self._spec.loss:

@@ -5,10 +5,12 @@ import math
 import mmap
 import os
 import weakref
+from typing import get_args
 
 import numpy as np
 
 from quakemesh.seismology.types import FloatArray
+from quakemesh.simulation.scenario import DiskFault
 
 _SHARED_TIME_COUNT = 16
 
@@ -59,6 +61,11 @@ class SharedState:
         self.sides = _allocate_shared(member_count)
         self.offline_counts = _allocate_shared(member_count)
         self.clock_offsets_s = _allocate_shared(member_count)
+        self.cpu_cores = _allocate_shared(member_count, 1.0)
+        self.fsync_delays_s = _allocate_shared(member_count)
+        self.disk_faults: dict[DiskFault, FloatArray] = {
+            fault: _allocate_shared(member_count) for fault in get_args(DiskFault)
+        }
         self.injected_quake_times_s = SharedTimes()
         self.injected_burst_times_s = SharedTimes()
         self._start_time = _allocate_shared(1, math.inf)
