@@ -36,7 +36,12 @@ logger = logging.getLogger(__name__)
 class Recorder:
     """No method raises when the disk fails: records wait in a bounded queue until a write succeeds."""
 
-    def __init__(self, data_directory: Path, on_pick_saved: Callable[[Pick], None]) -> None:
+    def __init__(
+        self,
+        data_directory: Path,
+        on_pick_saved: Callable[[Pick], None],
+        open_pick_log: Callable[[Path], PickLog] = PickLog,
+    ) -> None:
         self.allocate_sequence = SequenceAllocator().allocate_sequence
         self.is_disk_ok = True
         self.dropped_record_count = 0
@@ -44,6 +49,7 @@ class Recorder:
         """Set when a pick, certificate or snapshot becomes durable. The forwarder clears it."""
         self._data_directory = data_directory
         self._on_pick_saved = on_pick_saved
+        self._open_pick_log = open_pick_log
         self._epoch_changes: dict[int, EpochChange] = {}
         self._unsaved: list[Record] = []
         self._writer: asyncio.Task[None] | None = None
@@ -156,7 +162,7 @@ class Recorder:
 
     def _open_log(self) -> PickLog:
         if self._log is None:
-            self._log = PickLog(self._data_directory)
+            self._log = self._open_pick_log(self._data_directory)
         return self._log
 
     def _close_log(self) -> None:
@@ -167,10 +173,12 @@ class Recorder:
 
 @contextlib.asynccontextmanager
 async def open_recorder(
-    data_directory: Path, on_pick_saved: Callable[[Pick], None]
+    data_directory: Path,
+    on_pick_saved: Callable[[Pick], None],
+    open_pick_log: Callable[[Path], PickLog] = PickLog,
 ) -> AsyncIterator[Recorder]:
     """Open the log in `data_directory`. Queued records are written on exit, unless the disk has failed."""
-    recorder = Recorder(data_directory, on_pick_saved)
+    recorder = Recorder(data_directory, on_pick_saved, open_pick_log)
     try:
         await recorder.open()
         yield recorder

@@ -127,7 +127,9 @@ async def run_node(
         siren_history = SirenHistory(config.data_directory)
         history_task = asyncio.create_task(siren_history.load_deliveries()) if config.siren else None
         recorder = await stack.enter_async_context(
-            open_recorder(config.data_directory, environment.observer.on_pick_saved)
+            open_recorder(
+                config.data_directory, environment.observer.on_pick_saved, environment.open_pick_log
+            )
         )
         if history_task is not None:
             await history_task
