@@ -14,6 +14,7 @@ import psutil
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.processes import fork_child
+from quakemesh.simulation.faults import resolve_boards
 from quakemesh.simulation.scenario import SignalFault
 
 _FORK_BATCH_S = 0.02
@@ -49,6 +50,10 @@ def pack_members(host: Host) -> list[list[int]]:
                 signal_faults[member].append(index)
             if fault.spec.after_sending:
                 dedicated_members.update(fault.members)
+    for spec, members in resolve_boards(plan.scenario, plan.roster, plan.center, plan.settings.seed):
+        if spec.cpu_cores < 1:
+            # The limit applies to the CPU time of a whole process.
+            dedicated_members.update(members)
     classes = defaultdict(list)
     for member in host.members:
         if member not in dedicated_members and member not in plan.subscribers:
