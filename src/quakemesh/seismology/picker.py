@@ -9,6 +9,7 @@ All deadlines are sample counts, so the output does not depend on how the stream
 """
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import islice
 
@@ -66,11 +67,15 @@ class Picker:
         self._stream: _StreamPicker | None = None
 
     def process_block(self, block: SampleBlock) -> list[Trigger | AmplitudeUpdate]:
+        return [output for _, output in self.iterate_outputs(block)]
+
+    def iterate_outputs(self, block: SampleBlock) -> Iterator[tuple[int, Trigger | AmplitudeUpdate]]:
+        """Process `block`, and yield each output with the number of samples of `block` that it required."""
         if self._stream is None or not math.isclose(
             block.sample_rate_hz, self._stream.sample_rate_hz, rel_tol=_SAMPLE_RATE_TOLERANCE
         ):
             self._stream = _StreamPicker(block.sample_rate_hz, block.start_time)
-        return self._stream.process_block(block)
+        return self._stream.iterate_outputs(block)
 
 
 class _StreamPicker:
@@ -89,7 +94,7 @@ class _StreamPicker:
         self._crossing: _Crossing | None = None
         self._trackers: list[AmplitudeTracker] = []
 
-    def process_block(self, block: SampleBlock) -> list[Trigger | AmplitudeUpdate]:
+    def iterate_outputs(self, block: SampleBlock) -> Iterator[tuple[int, Trigger | AmplitudeUpdate]]:
         outputs: list[Trigger | AmplitudeUpdate] = []
         sta_lta = self._sta_lta
         samples = zip(block.east, block.north, block.vertical, strict=True)
@@ -104,7 +109,8 @@ class _StreamPicker:
             if accepted_count := sta_lta.sample_count - previous_count:
                 self._latest_time = sample_time + (accepted_count - 1) / block.sample_rate_hz
                 self._advance_state(outputs)
-        return outputs
+                while outputs:
+                    yield index, outputs.pop(0)
 
     def _count_samples(self, duration_s: float) -> int:
         return max(1, round(duration_s * self.sample_rate_hz))
