@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.cell_view import CellView
 from quakemesh.mesh.context import Context, ExpiringFlag
+from quakemesh.mesh.detector_log import DetectorLog
 from quakemesh.mesh.event_merging import KnownEvent, match_event
 from quakemesh.mesh.role import RoleMachine
 from quakemesh.mesh.routing import Routes
@@ -52,6 +53,7 @@ class Associator(RoleMachine):
         self._district_count = len(topology.district_cells)
         self._is_refining = district % math.ceil(self._district_count / _REFINING_DISTRICT_COUNT) == 0
         self._detector = Detector(context.roster.stations, topology.get_covered_nodes(district))
+        self._detector_log = DetectorLog(context)
         self._cells = {
             cell: CellView(context, routes.get_cell_route(cell), cell)
             for cell in topology.get_covered_cells(district)
@@ -112,6 +114,7 @@ class Associator(RoleMachine):
                 self._detector.set_live(self._cells[cell].members, is_live)
             for observation in observations:
                 self._detector.add_observation(observation)
+            self._detector_log.add_observations(observations)
         self._changed_cells.clear()
         evaluation = self._detector.evaluate(clock.wall)
         self._tracks = [
@@ -178,6 +181,10 @@ class Associator(RoleMachine):
         proposal = Proposal(
             track.track_id, context.clock.wall_ms, detection.solution, records, track.evidence, track.event_id
         )
+        if track.event_id is None and track.proposed_solution is None:
+            self._detector_log.start_snapshot(
+                node for view in self._cells.values() for node in view.offline_nodes
+            )
         track.proposed_solution, track.proposed_time = detection.solution, context.clock.monotonic
         lifetime_s = max(
             _PROPOSAL_INTERVAL_S, context.clock.get_remaining_life_s(track.evidence[0].arrival_time)

@@ -40,7 +40,7 @@ class CellView:
         self._holders: list[int] = []
         self._required_agreement = 2
         self._changed_keys: dict[PickKey, None] = {}
-        self._offline_nodes: frozenset[int] = frozenset()
+        self.offline_nodes: frozenset[int] = frozenset()
 
     def add_summary(self, sender: int, summary: Summary) -> None:
         clock = self._context.clock
@@ -111,7 +111,7 @@ class CellView:
         reports = [self._replicas[holder].offline_nodes for holder in self._holders if holder not in suspects]
         own_report = [suspects] if len(reports) < self._required_agreement else []
         offline_nodes = self._member_set.intersection(*reports, *own_report)
-        if offline_nodes == self._offline_nodes:
+        if offline_nodes == self.offline_nodes:
             return None
-        self._offline_nodes = offline_nodes
+        self.offline_nodes = offline_nodes
         return np.array([member not in offline_nodes for member in self.members.tolist()])

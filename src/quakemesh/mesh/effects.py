@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.roster import Address
+from quakemesh.protocol.upload import LivenessSnapshot
 
 
 @dataclass(frozen=True, slots=True)
@@ -37,3 +38,5 @@ class Effects:
     """Certificates of a committee that this node belongs to. Log them and forward them to the catalog."""
     epoch_changes: list[EpochChange] = field(default_factory=list)
     """New links of the epoch chain, in order. Store them, and pass them all to the next boot."""
+    liveness_snapshots: list[LivenessSnapshot] = field(default_factory=list)
+    """The input to this node's proposals as an associator. Log them and forward them to the catalog."""

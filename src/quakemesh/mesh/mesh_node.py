@@ -87,6 +87,26 @@ class MeshNode:
         answered_count = sum(self._context.peers.has_answered_since(holder, start_time) for holder in holders)
         return answered_count >= self.chain.current.majority
 
+    def list_upstream_peers(self) -> tuple[int, ...]:
+        """Return the role holders that answer this node's heartbeats, at every tier that it addresses."""
+        context, routes = self._context, []
+        if context.cell is not None:
+            routes.append(self._routes.get_cell_route(context.cell))
+        if context.district is not None and Role.AGGREGATOR in context.active_roles:
+            routes.append(self._routes.get_district_route(context.district))
+        if self.has_regular_majority() is not None:
+            routes.append(self._routes.get_committee_route())
+        holders = {holder for route in routes for holder in route.get_holders()} - {self.node_index}
+        start_time = context.clock.monotonic - IDLE_TIMEOUT_S
+        return tuple(sorted(peer for peer in holders if context.peers.has_answered_since(peer, start_time)))
+
+    def has_regular_majority(self) -> bool | None:
+        """Return whether most regular committee members are unsuspected, or None if none is addressed."""
+        context, epoch = self._context, self.chain.current
+        if context.active_roles.isdisjoint((Role.ASSOCIATOR, Role.COMMITTEE)):
+            return None
+        return sum(member not in context.peers.suspects for member in epoch.members) >= epoch.majority
+
     def get_next_deadline(self) -> float:
         """Return the monotonic time at which `run_timers` is due."""
         return self._context.scheduler.get_next_deadline()

@@ -15,7 +15,7 @@ from quakemesh.node.forwarder import UploadSchedule, run_forwarder
 from quakemesh.node.recorder import Recorder, open_recorder
 from quakemesh.node.siren import Siren
 from quakemesh.node.siren_history import SirenHistory
-from quakemesh.protocol.upload import Health
+from quakemesh.protocol.upload import UPSTREAM_PEER_COUNT_MAX, Health
 from quakemesh.seismology.picker import Picker
 from quakemesh.seismology.types import SampleBlock, Trigger
 
@@ -55,6 +55,8 @@ class NodeRuntime:
             clock_offset_s=node.clock_offset_s,
             sensor_state=self._sensor_state,
             reachable_peer_count=node.count_reachable_peers(),
+            is_committee_reachable=node.has_regular_majority(),
+            upstream_peers=node.list_upstream_peers()[:UPSTREAM_PEER_COUNT_MAX],
             roster_version=node.roster.version,
         )
 
@@ -74,6 +76,8 @@ class NodeRuntime:
             self.recorder.save_epoch_change(change)
         for certificate in effects.certificates_to_upload:
             self.recorder.save_certificate(certificate)
+        for snapshot in effects.liveness_snapshots:
+            self.recorder.save_snapshot(snapshot)
 
     async def process_samples(self, blocks: AsyncIterator[SampleBlock]) -> None:
         picker, endpoint = Picker(), self.endpoint

@@ -1,0 +1,51 @@
+"""Records the input of an associator's detector, so that an operator can replay its decision."""
+
+from collections import deque
+from collections.abc import Iterable
+
+from quakemesh.mesh.context import Context
+from quakemesh.protocol.upload import (
+    DETECTOR_INPUT_COUNT_MAX,
+    OFFLINE_NODE_COUNT_MAX,
+    LivenessSnapshot,
+    pack_detector_input,
+)
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Observation
+
+# Stricter settings decide later, so a replay with them needs the input that followed the proposal.
+_TAIL_S = 3.0
+
+
+class DetectorLog:
+    """At most half of a snapshot's inputs precede the proposal."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._inputs: deque[tuple[float, bytes]] = deque()
+        self._pending_liveness: tuple[int, tuple[int, ...]] | None = None
+        self._snapshot_timer = context.create_timer(self._emit_snapshot)
+
+    def add_observations(self, observations: Iterable[Observation]) -> None:
+        clock, inputs = self._context.clock, self._inputs
+        for observation in observations:
+            if len(inputs) == DETECTOR_INPUT_COUNT_MAX:
+                return
+            inputs.append((clock.monotonic, pack_detector_input(clock.wall_ms, observation)))
+            while self._pending_liveness is None and (
+                2 * len(inputs) > DETECTOR_INPUT_COUNT_MAX or clock.monotonic - inputs[0][0] > PICK_AGE_S_MAX
+            ):
+                inputs.popleft()
+
+    def start_snapshot(self, offline_nodes: Iterable[int]) -> None:
+        """Record the liveness now. The snapshot is emitted `_TAIL_S` later, off the alert's path."""
+        if self._pending_liveness is None:
+            nodes = tuple(sorted(offline_nodes)[:OFFLINE_NODE_COUNT_MAX])
+            self._pending_liveness = (self._context.clock.wall_ms, nodes)
+            self._snapshot_timer.start(_TAIL_S)
+
+    def _emit_snapshot(self) -> None:
+        assert self._pending_liveness is not None
+        inputs = b"".join(record for _, record in self._inputs)
+        self._context.effects.liveness_snapshots.append(LivenessSnapshot(*self._pending_liveness, inputs))
+        self._pending_liveness = None
+        self._inputs.clear()
