@@ -5,10 +5,14 @@ import subprocess
 import sys
 
 import pytest
+from msgspec.structs import replace
 
-from quakemesh.formats.picks_csv import PickRow, write_picks
+from quakemesh.formats.liveness_csv import LivenessRow, write_liveness
+from quakemesh.formats.picks_csv import PickRow, write_picks, write_picks_with_updates
 from quakemesh.formats.stations_csv import write_stations
 from quakemesh.formats.timestamps import format_time
+from quakemesh.replay.rejections import VERDICT_EXPLANATIONS
+from quakemesh.seismology.decision_rule import Verdict
 from quakemesh.simulation.city import generate_city
 from quakemesh.simulation.quake import compute_p_arrival_times, draw_quake
 
@@ -25,10 +29,13 @@ def write_inputs(directory, delay_s=0.1):
     return rows
 
 
-def run_replay(directory, output="alerts.jsonl"):
+def run_replay(directory, output="alerts.jsonl", options=()):
     arguments = ["replay", "--stations", "stations.csv", "--picks", "picks.csv", "--output", output]
     return subprocess.run(
-        [sys.executable, "-m", "quakemesh", *arguments], cwd=directory, capture_output=True, text=True
+        [sys.executable, "-m", "quakemesh", *arguments, *options],
+        cwd=directory,
+        capture_output=True,
+        text=True,
     )
 
 
@@ -63,3 +70,65 @@ def test_unusable_output_path_is_refused(tmp_path, output):
     assert result.returncode == 2
     assert output in result.stderr
     assert (tmp_path / "picks.csv").read_bytes() == expected
+
+
+def read_records(path):
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def test_silent_nodes_reject_a_cluster_unless_the_liveness_file_lists_them_offline(tmp_path):
+    city = generate_city(300, "citywide", 1)
+    times = compute_p_arrival_times(city, draw_quake(city, 1, 1.8e9))
+    picking = times.argsort()[:72:12].tolist()
+    write_stations(tmp_path / "stations.csv", city.stations)
+    write_picks(
+        tmp_path / "picks.csv",
+        [PickRow(city.stations[index].node_id, 1, times[index], 0.1, 0.9, times[index]) for index in picking],
+    )
+    write_liveness(
+        tmp_path / "liveness.csv",
+        [LivenessRow(item.node_id, 1.8e9, index in picking) for index, item in enumerate(city.stations)],
+    )
+    options = ["--rejections", "rejections.jsonl"]
+    assert run_replay(tmp_path, options=options).returncode == 0
+    assert read_records(tmp_path / "alerts.jsonl") == []
+    (rejection,) = read_records(tmp_path / "rejections.jsonl")
+    assert rejection["verdict"] in ("background", "few_sites_picked")
+
+    assert run_replay(tmp_path, options=[*options, "--liveness", "liveness.csv"]).returncode == 0
+    assert {alert["status"] for alert in read_records(tmp_path / "alerts.jsonl")} == {"active"}
+    assert read_records(tmp_path / "rejections.jsonl") == []
+
+
+@pytest.mark.parametrize(("magnitude_min", "has_alert"), [(1.0, True), (3.0, False)])
+def test_settings_file_applies_to_picks_with_amplitude_updates(tmp_path, magnitude_min, has_alert):
+    rows = [
+        replace(row, peak_amplitude=0.003, duration_s=1.0, recent_amplitude=0.002)
+        for row in write_inputs(tmp_path, delay_s=1.1)
+    ]
+    write_picks_with_updates(tmp_path / "picks.csv", rows)
+    (tmp_path / "settings.toml").write_text(f"magnitude_min = {magnitude_min}")
+    assert run_replay(tmp_path, options=["--settings", "settings.toml"]).returncode == 0
+    assert bool(read_records(tmp_path / "alerts.jsonl")) is has_alert
+
+
+@pytest.mark.parametrize(
+    ("option", "content", "cause"),
+    [
+        ("--settings", "magnitude_min = 9", "magnitude_min must be from"),
+        ("--settings", "magnitude = 2", "unknown field"),
+        ("--liveness", "node_id,time,is_live\nnode-000001,2027-01-15T08:00:00Z,maybe", "row 2: is_live"),
+        ("--liveness", "node_id,time,is_live\nother,2027-01-15T08:00:00Z,TRUE", "row 2: node_id"),
+    ],
+)
+def test_invalid_optional_input_is_named(tmp_path, option, content, cause):
+    write_inputs(tmp_path)
+    (tmp_path / "input.txt").write_text(content)
+    result = run_replay(tmp_path, options=[option, "input.txt"])
+    assert result.returncode == 2
+    assert "input.txt" in result.stderr
+    assert cause in result.stderr
+
+
+def test_every_refusal_has_an_explanation():
+    assert set(VERDICT_EXPLANATIONS) == set(Verdict) - {Verdict.QUAKE}

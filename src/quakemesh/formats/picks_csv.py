@@ -1,4 +1,4 @@
-"""The picks file: one row per pick."""
+"""The picks file: one row per pick, and optionally one per amplitude update."""
 
 from collections.abc import Container, Iterable
 from pathlib import Path
@@ -6,7 +6,9 @@ from pathlib import Path
 import msgspec
 
 from quakemesh.formats.csv_table import TableRow, read_table, write_table
+from quakemesh.formats.stations_csv import get_known_node_id
 from quakemesh.formats.timestamps import format_time
+from quakemesh.seismology.types import Observation
 
 _REQUIRED_COLUMNS = ("node_id", "sequence", "arrival_time", "peak_amplitude", "quality")
 PICK_COLUMNS = (*_REQUIRED_COLUMNS, "received_time")
@@ -14,10 +16,11 @@ PICK_COLUMNS = (*_REQUIRED_COLUMNS, "received_time")
 _SEQUENCE_MAX = 2**53 - 1
 # Far above any ground motion, because the picks of a broken sensor are valid input.
 _PEAK_AMPLITUDE_MAX = 1e39
+_UPDATE_COLUMN_MAXIMA = {"duration_s": 600.0, "recent_amplitude": _PEAK_AMPLITUDE_MAX, "frequency_hz": 500.0}
 
 
 class PickRow(msgspec.Struct, frozen=True):
-    """Times are Unix seconds, `peak_amplitude` is m/s² and `quality` is 0 to 1."""
+    """Times are Unix seconds, amplitudes are m/s² and `quality` is 0 to 1. See `Observation`."""
 
     node_id: str
     sequence: int
@@ -25,6 +28,13 @@ class PickRow(msgspec.Struct, frozen=True):
     peak_amplitude: float
     quality: float
     received_time: float
+    duration_s: float = 0.0
+    recent_amplitude: float = 0.0
+    frequency_hz: float = 0.0
+
+    def to_observation(self, node_index: int) -> Observation:
+        update = (self.duration_s, self.recent_amplitude, self.frequency_hz)
+        return Observation(node_index, self.arrival_time, self.peak_amplitude, self.quality, *update)
 
 
 def read_picks(path: Path, node_ids: Container[str] | None = None) -> list[PickRow]:
@@ -36,6 +46,12 @@ def write_picks(path: Path, rows: Iterable[PickRow]) -> None:
     write_table(path, PICK_COLUMNS, map(format_pick, rows))
 
 
+def write_picks_with_updates(path: Path, rows: Iterable[PickRow]) -> None:
+    """Write the optional columns too. A further row of the same pick is an amplitude update."""
+    cells = ((*format_pick(row), row.duration_s, row.recent_amplitude, row.frequency_hz) for row in rows)
+    write_table(path, (*PICK_COLUMNS, *_UPDATE_COLUMN_MAXIMA), cells)
+
+
 def format_pick(row: PickRow) -> tuple[str | float, ...]:
     """Return the cells of `row` in the order of `PICK_COLUMNS`."""
     arrival_time, received_time = format_time(row.arrival_time), format_time(row.received_time)
@@ -43,9 +59,7 @@ def format_pick(row: PickRow) -> tuple[str | float, ...]:
 
 
 def _parse_pick(row: TableRow, node_ids: Container[str] | None) -> PickRow:
-    node_id = row.get_text("node_id")
-    if node_ids is not None and node_id not in node_ids:
-        raise row.build_error(f"node_id {node_id!r} is not in the stations file")
+    node_id = get_known_node_id(row, node_ids)
     arrival_time = row.get_time("arrival_time")
     # Read before peak_amplitude, since a value under 1 establishes the file's decimal mark.
     quality = row.get_float("quality", 0, 1)
@@ -56,4 +70,8 @@ def _parse_pick(row: TableRow, node_ids: Container[str] | None) -> PickRow:
         row.get_float("peak_amplitude", 0, _PEAK_AMPLITUDE_MAX),
         quality,
         row.get_time("received_time") if row.get_optional_text("received_time") else arrival_time,
+        *(
+            row.get_float(column, 0, maximum) if row.get_optional_text(column) else 0.0
+            for column, maximum in _UPDATE_COLUMN_MAXIMA.items()
+        ),
     )

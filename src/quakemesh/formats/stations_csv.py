@@ -1,6 +1,6 @@
 """The stations file: one row per node."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -35,6 +35,14 @@ def read_station_rows(path: Path) -> Iterator[tuple[Station, TableRow]]:
 
 def read_stations(path: Path) -> list[Station]:
     return [station for station, _ in read_station_rows(path)]
+
+
+def get_known_node_id(row: TableRow, node_ids: Container[str] | None) -> str:
+    """Return the `node_id` of another file's `row`, which must be one of `node_ids` if those are given."""
+    node_id = row.get_text("node_id")
+    if node_ids is not None and node_id not in node_ids:
+        raise row.build_error(f"node_id {node_id!r} is not in the stations file")
+    return node_id
 
 
 def write_stations(path: Path, stations: Iterable[Station]) -> None:

@@ -4,6 +4,7 @@ import heapq
 import math
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -14,9 +15,11 @@ from quakemesh.mesh.event_planner import EventPlanner
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.topology import Topology
-from quakemesh.seismology.detector import Detector
+from quakemesh.replay.rejections import RejectionLog
+from quakemesh.seismology.detector import Detector, Rejection
 from quakemesh.seismology.events import sample_observations
 from quakemesh.seismology.quorum import select_quorum
+from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Observation, Solution, StationTable
 
 _EVALUATION_INTERVAL_S = 0.02
@@ -32,6 +35,12 @@ class ReceivedPick(NamedTuple):
     received_time: float
     sequence: int
     observation: Observation
+
+
+class LivenessChange(NamedTuple):
+    time: float
+    node_index: int
+    is_live: bool
 
 
 class _Proposal(NamedTuple):
@@ -54,14 +63,14 @@ def replay_picks(stations: StationTable, picks: Iterable[ReceivedPick]) -> Itera
 
 
 class Replay:
-    def __init__(self, stations: StationTable) -> None:
+    def __init__(self, stations: StationTable, settings: DetectorSettings = DEFAULT_SETTINGS) -> None:
         self._stations = stations
         topology = Topology(stations, np.arange(len(stations.site_index)))
         self._districts: list[_District] = []
         self._node_districts: list[list[int]] = [[] for _ in stations.site_index]
         for index in range(len(topology.district_cells)):
             nodes = topology.get_covered_nodes(index)
-            self._districts.append(_District(Detector(stations, nodes)))
+            self._districts.append(_District(Detector(stations, nodes, settings)))
             for node in nodes.tolist():
                 self._node_districts[node].append(index)
         self._planner = EventPlanner(stations)
@@ -71,15 +80,40 @@ class Replay:
         self._due_times = dict.fromkeys(range(_PLANNER, len(self._districts)), math.inf)
         self._sequences: dict[tuple[int, float], int] = {}
         self._pruned_time = -math.inf
+        self._rejections = RejectionLog()
 
-    def process_picks(self, picks: Iterable[ReceivedPick]) -> Iterator[Alert]:
-        """Yield each alert when it is issued, until no timer is left after the last pick."""
-        for pick in picks:
-            while self._timers and self._timers[0][0] < pick.received_time:
+    def process_picks(
+        self, picks: Iterable[ReceivedPick], liveness: Iterable[LivenessChange] = ()
+    ) -> Iterator[Alert]:
+        """Yield each alert when it is issued, until no timer is left after the last pick.
+
+        `picks` must be in order of receipt. A node is live until `liveness`, in any order, says otherwise.
+        """
+        inputs: Iterable[LivenessChange | ReceivedPick] = picks
+        if changes := sorted(liveness, key=itemgetter(0)):
+            inputs = heapq.merge(changes, inputs, key=itemgetter(0))
+        for item in inputs:
+            while self._timers and self._timers[0][0] < item[0]:
                 yield from self._run_next_timer()
-            self._add_pick(*pick)
+            if isinstance(item, LivenessChange):
+                self._set_live(*item)
+            else:
+                self._add_pick(*item)
         while self._timers:
             yield from self._run_next_timer()
+
+    def list_rejections(self) -> list[Rejection]:
+        """Return one rejection for each cluster of picks so far that belongs to no event."""
+        return self._rejections.list_rejections()
+
+    def _set_live(self, now: float, node_index: int, is_live: bool) -> None:
+        for index in self._node_districts[node_index]:
+            self._districts[index].detector.set_live(np.array([node_index]), np.array([is_live]))
+            self._schedule_evaluation(index, now)
+
+    def _schedule_evaluation(self, index: int, now: float) -> None:
+        due_time = self._districts[index].evaluated_time + self._get_evaluation_interval_s(now)
+        self._start_timer(index, max(now, due_time))
 
     def _add_pick(self, now: float, sequence: int, observation: Observation) -> None:
         if abs(now - observation.arrival_time) > PICK_AGE_S_MAX:
@@ -90,11 +124,9 @@ class Replay:
                 key: value for key, value in self._sequences.items() if now - key[1] <= PICK_AGE_S_MAX
             }
         self._sequences.setdefault((observation.node_index, observation.arrival_time), sequence)
-        interval_s = self._get_evaluation_interval_s(now)
         for index in self._node_districts[observation.node_index]:
-            district = self._districts[index]
-            district.detector.add_observation(observation)
-            self._start_timer(index, max(now, district.evaluated_time + interval_s))
+            self._districts[index].detector.add_observation(observation)
+            self._schedule_evaluation(index, now)
 
     def _get_evaluation_interval_s(self, now: float) -> float:
         return _EVALUATION_INTERVAL_AFTER_WARNING_S if now < self._warned_until else _EVALUATION_INTERVAL_S
@@ -116,7 +148,9 @@ class Replay:
     def _evaluate_district(self, index: int, now: float) -> None:
         district = self._districts[index]
         district.evaluated_time = now
-        detections, _, next_time, _ = district.detector.evaluate(now)
+        detections, _, next_time, rejection = district.detector.evaluate(now)
+        if rejection is not None:
+            self._rejections.add_rejection(rejection, now)
         if next_time is not None:
             self._start_timer(index, max(next_time, now + self._get_evaluation_interval_s(now)))
         if detections or district.proposals:
@@ -153,6 +187,9 @@ class Replay:
 
     def _issue_alerts(self, now: float) -> list[Alert]:
         alerts = self._planner.plan_alerts(now)
+        for alert in alerts:
+            if alert.event_id not in self._events:
+                self._rejections.add_event(alert.solution)
         if alerts:
             self._events = {
                 key: alert

@@ -2,48 +2,77 @@
 
 import json
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import ExitStack
 from pathlib import Path
 from typing import NamedTuple
 
 from quakemesh.errors import InputError
+from quakemesh.formats.liveness_csv import read_liveness
 from quakemesh.formats.picks_csv import PickRow, read_picks
 from quakemesh.formats.stations_csv import read_stations
+from quakemesh.formats.toml_file import read_toml
 from quakemesh.protocol.alerts import build_alert_record
-from quakemesh.replay.engine import ReceivedPick, replay_picks
-from quakemesh.seismology.types import Observation, StationTable
+from quakemesh.replay.engine import LivenessChange, ReceivedPick, Replay
+from quakemesh.replay.rejections import build_rejection_record
+from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
+from quakemesh.seismology.types import StationTable
+
+
+class ReplayPaths(NamedTuple):
+    stations: Path
+    picks: Path
+    output: Path
+    liveness: Path | None = None
+    settings: Path | None = None
+    rejections: Path | None = None
 
 
 class ReplaySummary(NamedTuple):
     pick_count: int
     event_count: int
     alert_count: int
+    rejection_count: int
 
 
 def replay_files(
-    stations_path: Path,
-    picks_path: Path,
-    output_path: Path,
-    track_progress: Callable[[Sequence[PickRow]], Iterable[PickRow]] = iter,
+    paths: ReplayPaths, track_progress: Callable[[Sequence[PickRow]], Iterable[PickRow]] = iter
 ) -> ReplaySummary:
-    """Write the alert stream to `output_path`, which is left untouched if the input is invalid."""
-    for input_path in (stations_path, picks_path):
-        if output_path.exists() and output_path.samefile(input_path):
-            raise InputError(f"{output_path}: the output would overwrite an input file")
-    stations = read_stations(stations_path)
+    """Write `paths.output` and `paths.rejections`, which are left untouched if the input is invalid."""
+    _check_output_paths(paths)
+    stations = read_stations(paths.stations)
     node_indexes = {station.node_id: index for index, station in enumerate(stations)}
-    rows = read_picks(picks_path, node_indexes)
+    settings = read_toml(paths.settings, DetectorSettings) if paths.settings else DEFAULT_SETTINGS
+    liveness = [
+        LivenessChange(row.time, node_indexes[row.node_id], row.is_live)
+        for row in (read_liveness(paths.liveness, node_indexes) if paths.liveness else ())
+    ]
+    rows = read_picks(paths.picks, node_indexes)
     rows.sort(key=lambda row: (row.received_time, row.node_id, row.sequence))
     picks = (
-        ReceivedPick(
-            row.received_time,
-            row.sequence,
-            Observation(node_indexes[row.node_id], row.arrival_time, row.peak_amplitude, row.quality),
-        )
+        ReceivedPick(row.received_time, row.sequence, row.to_observation(node_indexes[row.node_id]))
         for row in track_progress(rows)
     )
-    event_ids = []
-    with output_path.open("w", encoding="utf-8") as output:
-        for alert in replay_picks(StationTable.from_stations(stations), picks):
+    replay, event_ids = Replay(StationTable.from_stations(stations), settings), []
+    with ExitStack() as stack:
+        rejections_file = paths.rejections and stack.enter_context(
+            paths.rejections.open("w", encoding="utf-8")
+        )
+        output = stack.enter_context(paths.output.open("w", encoding="utf-8"))
+        for alert in replay.process_picks(picks, liveness):
             print(json.dumps(build_alert_record(alert, lambda index: stations[index].node_id)), file=output)
             event_ids.append(alert.event_id)
-    return ReplaySummary(len(rows), len(set(event_ids)), len(event_ids))
+        rejections = replay.list_rejections()
+        if rejections_file:
+            rejections_file.writelines(f"{json.dumps(build_rejection_record(item))}\n" for item in rejections)
+    return ReplaySummary(len(rows), len(set(event_ids)), len(event_ids), len(rejections))
+
+
+def _check_output_paths(paths: ReplayPaths) -> None:
+    used_paths = [path for path in (paths.stations, paths.picks, paths.liveness, paths.settings) if path]
+    for path in filter(None, (paths.output, paths.rejections)):
+        if any(
+            path.samefile(other) if path.exists() and other.exists() else path.resolve() == other.resolve()
+            for other in used_paths
+        ):
+            raise InputError(f"{path}: the output would overwrite another file of this replay")
+        used_paths.append(path)
