@@ -8,9 +8,10 @@ from pathlib import Path
 from quakemesh.mesh.effects import Datagram, Delivery
 from quakemesh.node.pick_log import PickLog
 from quakemesh.protocol.picks import Pick
-from quakemesh.protocol.roster import Roster, read_roster
+from quakemesh.protocol.roster import Address, Roster, read_roster
 
 SendDatagram = Callable[[Datagram], None]
+ReceiveDatagram = Callable[[bytes, Address], None]
 PostRequest = Callable[[str, bytes], bytes]
 """Blocking HTTP POST of a body to a URL. Returns the response body or raises OSError."""
 
@@ -40,5 +41,6 @@ class Environment:
     read_roster: Callable[[Path, str], Roster] = read_roster
     open_pick_log: Callable[[Path], PickLog] = PickLog
     wrap_send: Callable[[SendDatagram], SendDatagram] = lambda send: send
+    wrap_receive: Callable[[ReceiveDatagram], ReceiveDatagram] = lambda receive: receive
     wrap_post: Callable[[PostRequest], PostRequest] = lambda post: post
     observer: Observer = field(default_factory=Observer)
