@@ -42,9 +42,9 @@ _STA_LENGTH_MIN = 8
 _CONFIRMATION_LENGTH_MIN = 2
 _RETEST_INTERVAL_S = 0.01
 _DEGLITCHED_RATIO = 2.5
-# One test has a lower ratio, so that a weak onset is not held back. Repeating it would let glitches pass.
-_DEADLINE_S = 0.05
-_DEADLINE_DEGLITCHED_RATIO = 1.7
+# At these times (s) after a crossing, a lower ratio over all its samples confirms a weak onset. The longer
+# mean fluctuates less, but testing it at every sample would let glitches pass.
+_DEADLINE_DEGLITCHED_RATIOS = {0.05: 1.7, 0.09: 1.6}
 _ONSET_SEARCH_S = 1.0
 _FULL_QUALITY_RATIO = 100.0
 _SAMPLE_RATE_TOLERANCE = 0.05
@@ -85,6 +85,9 @@ class _StreamPicker:
         self.sample_rate_hz = sample_rate_hz
         self._sta_length = max(self._count_samples(STA_S), _STA_LENGTH_MIN)
         self._confirmation_length = max(self._count_samples(CONFIRMATION_S), _CONFIRMATION_LENGTH_MIN)
+        self._deadline_ratios = {
+            self._count_samples(delay_s): ratio for delay_s, ratio in _DEADLINE_DEGLITCHED_RATIOS.items()
+        }
         history_length = self._count_samples(_ONSET_SEARCH_S) + 3 * self._sta_length
         self._sta_lta = StaLta(sample_rate_hz, self._sta_length, self._count_samples(LTA_S), history_length)
         self._retrigger = RetriggerThreshold(self._sta_lta, sample_rate_hz)
@@ -166,10 +169,14 @@ class _StreamPicker:
     def _confirm_crossing(self, crossing: _Crossing) -> list[Trigger]:
         elapsed_count = self._sta_lta.sample_count - crossing.sample_count
         raw_samples = self._sta_lta.get_raw(2 * self._sta_length + elapsed_count)
-        energy = measure_deglitched_energy(raw_samples, self._sta_length)
-        deadline_count = self._count_samples(_DEADLINE_S)
-        ratio = _DEADLINE_DEGLITCHED_RATIO if elapsed_count == deadline_count else _DEGLITCHED_RATIO
-        if energy > ratio * crossing.background_energy:
+        deadline_ratio = self._deadline_ratios.get(elapsed_count)
+        if measure_deglitched_energy(
+            raw_samples, self._sta_length
+        ) > _DEGLITCHED_RATIO * crossing.background_energy or (
+            deadline_ratio is not None
+            and measure_deglitched_energy(raw_samples, self._sta_length + elapsed_count)
+            > deadline_ratio * crossing.background_energy
+        ):
             self._crossing = None
             self._retrigger.start_holdoff(TRIGGER_RATIO * crossing.background_energy)
             is_warm = crossing.sample_count >= self._count_samples(WARM_UP_S)
@@ -178,9 +185,8 @@ class _StreamPicker:
             self._remove_glitch(crossing)
         else:
             next_count = elapsed_count + self._count_samples(_RETEST_INTERVAL_S)
-            if elapsed_count < deadline_count:
-                next_count = min(next_count, deadline_count)
-            crossing.due_count = crossing.sample_count + next_count
+            deadline_counts = (count for count in self._deadline_ratios if count > elapsed_count)
+            crossing.due_count = crossing.sample_count + min([next_count, *deadline_counts])
         return []
 
     def _remove_glitch(self, crossing: _Crossing) -> None:
