@@ -5,11 +5,15 @@ from collections.abc import Callable
 
 import sqlalchemy as sa
 from aiohttp import web
+from cachetools import TTLCache
 from prometheus_client import CollectorRegistry, ProcessCollector
 
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.database import ArgumentsT, Database, ResultT
 from quakemesh.protocol.roster import Roster
+
+_RECENT_ACTION_COUNT_MAX = 4096
+_RECENT_ACTION_AGE_S_MAX = 3600.0
 
 
 class Catalog:
@@ -18,6 +22,10 @@ class Catalog:
         self.roster = roster
         """Replaced when `config.roster_file` gets a higher version."""
         self.database = database
+        self.recent_actions: TTLCache[tuple[str, str], None] = TTLCache(
+            _RECENT_ACTION_COUNT_MAX, _RECENT_ACTION_AGE_S_MAX
+        )
+        """The operator names and requests that the audit log already has."""
         self.registry = CollectorRegistry()
         ProcessCollector(registry=self.registry)
 

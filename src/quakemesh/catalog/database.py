@@ -1,8 +1,9 @@
 """Connections, transactions and migrations: everything that differs between SQLite and PostgreSQL."""
 
 import contextlib
+import itertools
 import sqlite3
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
@@ -20,6 +21,7 @@ DATABASE_ERRORS = (sa.exc.DBAPIError, sa.exc.TimeoutError)
 
 _LOCK_TIMEOUT_S = 30
 _WRITE_LOCK_ID = int.from_bytes(b"quakemsh")
+_STATEMENT_ROW_COUNT_MAX = 500
 _SQLITE_CACHE_KIB = 32 * 1024
 
 ResultT = TypeVar("ResultT")
@@ -120,3 +122,32 @@ def build_upsert(connection: sa.Connection, table: sa.Table) -> sa.Insert:
     insert = build_insert(connection, table)
     values = {column.name: insert.excluded[column.name] for column in table.c if not column.primary_key}
     return insert.on_conflict_do_update(index_elements=list(table.primary_key), set_=values)
+
+
+def insert_rows(
+    connection: sa.Connection,
+    table: sa.Table,
+    column_names: Sequence[str],
+    rows: Sequence[Sequence[object]],
+    *,
+    replace: bool = False,
+) -> int:
+    """Insert `rows` and return the number written. Without `replace`, existing keys are skipped.
+
+    The values go to the driver as they are, because SQLAlchemy's conversion costs more than the insert.
+    """
+    placeholders = ", ".join(["?" if connection.dialect.name == "sqlite" else "%s"] * len(column_names))
+    action = "DO NOTHING"
+    if replace:
+        key_names = table.primary_key.columns.keys()
+        assignments = [f"{name} = excluded.{name}" for name in column_names if name not in key_names]
+        action = f"({', '.join(key_names)}) DO UPDATE SET {', '.join(assignments)}"
+    row_count = 0
+    for start in range(0, len(rows), _STATEMENT_ROW_COUNT_MAX):
+        chunk = rows[start : start + _STATEMENT_ROW_COUNT_MAX]
+        values = ", ".join([f"({placeholders})"] * len(chunk))
+        row_count += connection.exec_driver_sql(
+            f"INSERT INTO {table.name} ({', '.join(column_names)}) VALUES {values} ON CONFLICT {action}",
+            tuple(itertools.chain.from_iterable(chunk)),
+        ).rowcount
+    return row_count

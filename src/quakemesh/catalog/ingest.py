@@ -11,6 +11,7 @@ import sqlalchemy as sa
 
 from quakemesh.catalog import event_store
 from quakemesh.catalog.database import Database
+from quakemesh.catalog.decision_store import insert_event_roster, insert_snapshots
 from quakemesh.catalog.node_store import NodeStatus, select_node_statuses, upsert_node_statuses
 from quakemesh.catalog.pick_store import insert_picks
 from quakemesh.catalog.review.windows import queue_windows
@@ -23,7 +24,7 @@ from quakemesh.protocol.upload import Cursor, Receipt, Upload
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 OutcomeCounts = Counter[tuple[str, str]]
-"""Counts by kind ("upload", "pick", "certificate" or "epoch_change") and outcome."""
+"""Counts by kind ("upload", "pick", "certificate", "snapshot" or "epoch_change") and outcome."""
 
 logger = logging.getLogger(__name__)
 
@@ -77,6 +78,10 @@ class _Transaction:
                 continue
             picks += valid_picks[node_index]
             self.counts["pick", "invalid"] += len(upload.picks) - len(valid_picks[node_index])
+            if upload.snapshots:
+                self.counts["snapshot", "stored"] += insert_snapshots(
+                    self._connection, node_index, upload.snapshots
+                )
             for change in upload.epoch_changes:
                 self.counts["epoch_change", self._apply_epoch_change(change)] += 1
             outcomes = [self._apply_certificate(certificate) for certificate in upload.certificates]
@@ -127,5 +132,6 @@ class _Transaction:
             return "invalid"
         if not event_store.insert_certificate(self._connection, certificate, self._now):
             return "duplicate"
+        insert_event_roster(self._connection, certificate.alert.event_id, self._roster)
         queue_windows(self._connection, [certificate.alert.solution.origin_time + PICK_AGE_S_MAX], self._now)
         return "stored"

@@ -4,11 +4,13 @@ from collections.abc import Collection
 
 import msgspec
 import sqlalchemy as sa
+from msgspec.structs import astuple
 
-from quakemesh.catalog.database import build_upsert
+from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.schema import nodes
 from quakemesh.protocol.upload import Cursor, Health
 
+_COLUMN_NAMES = ("node_index", "contact_time_ms", "health", "upload_count", "entry_id")
 _HEALTH_DECODER = msgspec.msgpack.Decoder(Health | None)
 
 
@@ -23,7 +25,7 @@ def select_node_statuses(
     connection: sa.Connection, node_indexes: Collection[int] | None = None
 ) -> list[NodeStatus]:
     """Return the status of every node that has ever uploaded, or of those among `node_indexes`."""
-    statement = sa.select(*nodes.c["node_index", "contact_time_ms", "health", "upload_count", "entry_id"])
+    statement = sa.select(*nodes.c[_COLUMN_NAMES])
     if node_indexes is not None:
         statement = statement.where(nodes.c.node_index.in_(node_indexes))
     return [
@@ -34,13 +36,7 @@ def select_node_statuses(
 
 def upsert_node_statuses(connection: sa.Connection, statuses: Collection[NodeStatus]) -> None:
     rows = [
-        {
-            "node_index": status.node_index,
-            "contact_time_ms": status.contact_time_ms,
-            "health": msgspec.msgpack.encode(status.health),
-            **msgspec.structs.asdict(status.cursor),
-        }
-        for status in statuses
+        (item.node_index, item.contact_time_ms, msgspec.msgpack.encode(item.health), *astuple(item.cursor))
+        for item in statuses
     ]
-    if rows:
-        connection.execute(build_upsert(connection, nodes), rows)
+    insert_rows(connection, nodes, _COLUMN_NAMES, rows, replace=True)

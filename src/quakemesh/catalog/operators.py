@@ -1,5 +1,6 @@
 """Bearer tokens of operators and gateways. The database holds only digests."""
 
+import contextlib
 import hashlib
 import logging
 import re
@@ -8,7 +9,9 @@ import secrets
 import sqlalchemy as sa
 from aiohttp import web
 
+from quakemesh.catalog.audit_log import insert_action
 from quakemesh.catalog.context import CATALOG
+from quakemesh.catalog.database import DATABASE_ERRORS
 from quakemesh.catalog.schema import operators
 from quakemesh.errors import InputError
 
@@ -45,9 +48,21 @@ async def require_operator(request: web.Request) -> str:
             headers={"WWW-Authenticate": "Bearer"},
             text="expected 'Authorization: Bearer TOKEN' with a token from `quakemesh catalog add-operator`",
         )
-    if request.method not in ("GET", "HEAD"):
-        logger.info("operator=%r method=%s path=%r", name, request.method, request.path)
+    await _record_request(request, name)
     return name
+
+
+async def _record_request(request: web.Request, name: str) -> None:
+    """Log the request. A repeated read, such as a poll or a further page, is logged once an hour."""
+    catalog = request.app[CATALOG]
+    action = f"{request.method} {request.rel_url.without_query_params('after')}"
+    if request.method in ("GET", "HEAD") and (name, action) in catalog.recent_actions:
+        return
+    catalog.recent_actions[name, action] = None
+    logger.info("operator=%r action=%r", name, action)
+    # On a full disk the console must still work. The line above is then the only record.
+    with contextlib.suppress(*DATABASE_ERRORS):
+        await catalog.write(insert_action, name, action)
 
 
 def require_gateway(request: web.Request) -> None:

@@ -1,5 +1,6 @@
 """Stores each pick exactly once, and queries picks."""
 
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -7,17 +8,20 @@ import msgspec
 import sqlalchemy as sa
 
 from quakemesh.catalog import schema
-from quakemesh.catalog.database import build_insert
+from quakemesh.catalog.database import build_insert, insert_rows
+from quakemesh.catalog.pick_blocks import index_picks, select_id_ranges
 from quakemesh.protocol.picks import Pick
 
 PICK_PAGE_SIZE_MAX = 10_000
 
+_TIME_MS_MAX = 2**62
 _FINGERPRINT_BYTES = 8
 _DELETE_ARCHIVED = sa.text("""
     DELETE FROM picks WHERE pick_id > :after AND EXISTS (
         SELECT 1 FROM archived_picks WHERE node_index = picks.node_index AND sequence = picks.sequence
-    ) RETURNING signature
+    )
 """)
+_SELECT_SIGNATURES = sa.text("SELECT signature FROM picks WHERE pick_id > :after")
 _SELECT_FINGERPRINT = sa.text(f"""
     SELECT substr(signature, 1, {_FINGERPRINT_BYTES}) FROM picks
     WHERE node_index = :node_index AND sequence = :sequence
@@ -58,13 +62,17 @@ class InsertCounts:
 
 def insert_picks(connection: sa.Connection, picks: Sequence[Pick], received_time_ms: int) -> InsertCounts:
     """Insert verified `picks`. One whose key belongs to a different pick goes to `conflicting_picks`."""
+    if not picks:
+        return InsertCounts()
     last_pick_id = select_last_pick_id(connection)
-    new_signatures = _insert_new_picks(connection, schema.picks, picks, received_time_ms)
-    new_signatures.difference_update(connection.scalars(_DELETE_ARCHIVED, {"after": last_pick_id}))
+    _insert_new_picks(connection, schema.picks, picks, received_time_ms)
+    connection.execute(_DELETE_ARCHIVED, {"after": last_pick_id})
+    index_picks(connection, last_pick_id)
+    new_signatures = set(connection.scalars(_SELECT_SIGNATURES, {"after": last_pick_id}).all())
     conflicts = [
         pick for pick in picks if pick.signature not in new_signatures and not _is_duplicate(connection, pick)
     ]
-    conflict_count = len(_insert_new_picks(connection, schema.conflicting_picks, conflicts, received_time_ms))
+    conflict_count = _insert_new_picks(connection, schema.conflicting_picks, conflicts, received_time_ms)
     stored_count = len(new_signatures)
     return InsertCounts(stored_count, len(picks) - stored_count - conflict_count, conflict_count)
 
@@ -81,34 +89,37 @@ def _is_duplicate(connection: sa.Connection, pick: Pick) -> bool:
 
 def _insert_new_picks(
     connection: sa.Connection, table: sa.Table, picks: Sequence[Pick], received_time_ms: int
-) -> set[bytes]:
-    """Insert the picks whose key is not in `table`, and return their signatures."""
-    if not picks:
-        return set()
-    rows = [msgspec.structs.asdict(pick) | {"received_time_ms": received_time_ms} for pick in picks]
-    statement = build_insert(connection, table).on_conflict_do_nothing().returning(table.c.signature)
-    return set(connection.scalars(statement, rows))
+) -> int:
+    """Insert the picks whose key is not in `table`, and return their number."""
+    rows = [(*msgspec.structs.astuple(pick), received_time_ms) for pick in picks]
+    return insert_rows(connection, table, (*Pick.__struct_fields__, "received_time_ms"), rows)
 
 
 def select_picks(connection: sa.Connection, query: PickQuery) -> list[StoredPick]:
     """Return the matching picks in commit order."""
     table = schema.conflicting_picks if query.conflicting else schema.picks
-    columns = table.c[("pick_id", "received_time_ms", *Pick.__struct_fields__)]
-    statement = sa.select(*columns).where(table.c.pick_id > query.after)
+    statement = sa.select(*table.c[("pick_id", "received_time_ms", *Pick.__struct_fields__)])
+    id_ranges = [range(2**62)]
     if query.start_time_ms is not None or query.end_time_ms is not None:
-        # SQLite prefers the arrival time index to a scan in `pick_id` order only if both bounds are given.
-        end_time_ms = 2**62 if query.end_time_ms is None else query.end_time_ms
-        statement = statement.where(
-            table.c.arrival_time_ms.between(query.start_time_ms or 0, end_time_ms - 1)
-        )
+        start_time_ms = query.start_time_ms or 0
+        end_time_ms = _TIME_MS_MAX if query.end_time_ms is None else query.end_time_ms
+        statement = statement.where(table.c.arrival_time_ms.between(start_time_ms, end_time_ms - 1))
+        if query.node_index is None and query.event_id is None and not query.conflicting:
+            id_ranges = select_id_ranges(connection, start_time_ms, end_time_ms)
     if query.node_index is not None:
         statement = statement.where(table.c.node_index == query.node_index)
     if query.event_id is not None:
         statement = statement.where(table.c.pick_id.in_(build_event_pick_query(query.event_id)))
     if query.unassociated:
         statement = statement.where(~sa.exists().where(schema.event_picks.c.pick_id == table.c.pick_id))
-    rows = connection.execute(statement.order_by(table.c.pick_id).limit(query.limit))
-    return [StoredPick(pick_id, Pick(*fields), time_ms) for pick_id, time_ms, *fields in rows]
+    picks: list[StoredPick] = []
+    for id_range in id_ranges:
+        if id_range[-1] > query.after and len(picks) != query.limit:
+            is_in_range = table.c.pick_id.between(max(id_range.start, query.after + 1), id_range[-1])
+            limit = query.limit and query.limit - len(picks)
+            rows = connection.execute(statement.where(is_in_range).order_by(table.c.pick_id).limit(limit))
+            picks += [StoredPick(pick_id, Pick(*fields), time_ms) for pick_id, time_ms, *fields in rows]
+    return picks
 
 
 def build_event_pick_query(event_id: str) -> sa.Select[int]:
@@ -139,11 +150,15 @@ def count_event_picks(connection: sa.Connection, event_id: str) -> int:
 
 def count_picks_by_node(connection: sa.Connection, start_time_ms: int) -> dict[int, int]:
     """Return each node's number of picks with an arrival time from `start_time_ms` on."""
-    table = schema.picks
-    statement = sa.select(table.c.node_index, sa.func.count()).where(
-        table.c.arrival_time_ms.between(start_time_ms, 2**62)
-    )
-    return {row[0]: row[1] for row in connection.execute(statement.group_by(table.c.node_index))}
+    columns = schema.picks.c
+    statement = sa.select(columns.node_index, sa.func.count()).where(columns.arrival_time_ms >= start_time_ms)
+    counts: Counter[int] = Counter()
+    for id_range in select_id_ranges(connection, start_time_ms, _TIME_MS_MAX):
+        is_in_range = columns.pick_id.between(id_range.start, id_range[-1])
+        counts.update(
+            dict(connection.execute(statement.where(is_in_range).group_by(columns.node_index)).all())
+        )
+    return counts
 
 
 def select_last_pick_id(connection: sa.Connection) -> int:

@@ -23,8 +23,16 @@ picks = sa.Table(
     metadata,
     *_build_pick_columns(),
     sa.Index("picks_key", "node_index", "sequence", unique=True),
-    sa.Index("picks_arrival_time", "arrival_time_ms"),
     sqlite_autoincrement=True,
+)
+
+# Which blocks of consecutive `pick_id` hold picks of each interval of arrival time. See `pick_blocks.py`.
+pick_blocks = sa.Table(
+    "pick_blocks",
+    metadata,
+    sa.Column("interval_index", sa.BigInteger, primary_key=True),
+    sa.Column("block_index", sa.BigInteger, primary_key=True),
+    sqlite_with_rowid=False,
 )
 
 # Validly signed picks whose node and sequence already belong to a different pick.
@@ -69,6 +77,29 @@ certificates = sa.Table(
     sa.Column("event_id", sa.Text, primary_key=True),
     sa.Column("version", sa.BigInteger, primary_key=True),
     sa.Column("certificate", sa.LargeBinary, nullable=False),
+)
+
+# The roster that was current when an event's first certificate arrived, for a replay of that event.
+rosters = sa.Table(
+    "rosters",
+    metadata,
+    sa.Column("version", sa.BigInteger, primary_key=True, autoincrement=False),
+    sa.Column("data", sa.LargeBinary, nullable=False),
+)
+
+event_rosters = sa.Table(
+    "event_rosters",
+    metadata,
+    sa.Column("event_id", sa.Text, primary_key=True),
+    sa.Column("version", sa.BigInteger, nullable=False),
+)
+
+liveness_snapshots = sa.Table(
+    "liveness_snapshots",
+    metadata,
+    sa.Column("time_ms", sa.BigInteger, primary_key=True),
+    sa.Column("node_index", sa.BigInteger, primary_key=True),
+    sa.Column("snapshot", sa.LargeBinary, nullable=False),
 )
 
 # The current state of each event ID. The columns after `state` are copies of its fields, for filtering.
@@ -123,4 +154,31 @@ operators = sa.Table(
     metadata,
     sa.Column("name", sa.Text, primary_key=True),
     sa.Column("token_digest", sa.LargeBinary, nullable=False),
+)
+
+operator_actions = sa.Table(
+    "operator_actions",
+    metadata,
+    sa.Column("time", sa.Double, nullable=False),
+    sa.Column("operator", sa.Text, nullable=False),
+    sa.Column("action", sa.Text, nullable=False),
+    sa.Index("operator_actions_time", "time"),
+)
+
+rejected_clusters = sa.Table(
+    "rejected_clusters",
+    metadata,
+    *(sa.Column(name, sa.Double, nullable=False) for name in ("time", "latitude", "longitude", "radius_km")),
+    sa.Column("site_count", sa.BigInteger, nullable=False),
+    sa.Column("reason", sa.Text, nullable=False),
+    sa.Index("rejected_clusters_time", "time"),
+)
+
+# The latest report of each gateway on its silent test.
+gateway_reports = sa.Table(
+    "gateway_reports",
+    metadata,
+    sa.Column("name", sa.Text, primary_key=True),
+    sa.Column("received_time", sa.Double, nullable=False),
+    sa.Column("report", sa.LargeBinary, nullable=False),
 )

@@ -8,10 +8,13 @@ import typer
 
 from quakemesh.catalog import operators
 from quakemesh.catalog.archive import archive_picks
+from quakemesh.catalog.audit_log import insert_action, select_actions
 from quakemesh.catalog.backup import restore_backup, write_backup
 from quakemesh.catalog.config import CatalogConfig
-from quakemesh.catalog.database import open_database
+from quakemesh.catalog.database import Database, open_database
 from quakemesh.catalog.server import run_catalog
+from quakemesh.cli.network.options import get_actor
+from quakemesh.formats.timestamps import format_time
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.protocol.roster import read_roster
 from quakemesh.service import run_service
@@ -42,6 +45,7 @@ def add_operator(context: typer.Context, name: str, config_file: _ConfigOption =
     """Create an operator and print its token, which cannot be shown again."""
     with open_database(_read_config(context, config_file)) as database:
         print(database.write(operators.add_operator, name))
+        _record_command(database, f"add-operator {name}")
 
 
 @_commands.command()
@@ -49,6 +53,7 @@ def revoke_operator(context: typer.Context, name: str, config_file: _ConfigOptio
     """Invalidate an operator's token, with immediate effect."""
     with open_database(_read_config(context, config_file)) as database:
         database.write(operators.revoke_operator, name)
+        _record_command(database, f"revoke-operator {name}")
 
 
 @_commands.command()
@@ -59,18 +64,34 @@ def list_operators(context: typer.Context, config_file: _ConfigOption = None) ->
             print(name)
 
 
+@_commands.command("history")
+def print_history(
+    context: typer.Context,
+    days: Annotated[int, typer.Option(min=1, help="How many days to show.")] = 30,
+    config_file: _ConfigOption = None,
+) -> None:
+    """Print what each operator has read, and the maintenance commands that were run."""
+    with open_database(_read_config(context, config_file)) as database:
+        for item in database.read(select_actions, time.time() - days * _DAY_S):
+            print(format_time(item.time), item.operator, item.action, sep="\t")
+
+
 @_commands.command("backup")
 def create_backup(context: typer.Context, output_file: Path, config_file: _ConfigOption = None) -> None:
     """Write a snapshot of the database to a new file. The catalog may be running."""
     with open_database(_read_config(context, config_file)) as database:
         row_counts = write_backup(database, output_file)
+        _record_command(database, f"backup {output_file}")
     print(f"Wrote {row_counts['picks']} picks and {row_counts['events']} events to {output_file}")
 
 
 @_commands.command("restore")
 def restore_database(context: typer.Context, backup_file: Path, config_file: _ConfigOption = None) -> None:
     """Fill an empty database from a backup. The nodes then upload what the backup lacks."""
-    row_counts = restore_backup(_read_config(context, config_file), backup_file)
+    config = _read_config(context, config_file)
+    row_counts = restore_backup(config, backup_file)
+    with open_database(config) as database:
+        _record_command(database, f"restore {backup_file}")
     print(f"Restored {row_counts['picks']} picks and {row_counts['events']} events from {backup_file}")
 
 
@@ -87,10 +108,15 @@ def archive_old_picks(
     before_time = time.time() - keep_days * _DAY_S
     pick_count = 0
     with open_database(config) as database:
+        _record_command(database, f"archive {output_directory} --keep-days {keep_days}")
         for path, file_pick_count in archive_picks(database, roster, output_directory, before_time):
             print(path)
             pick_count += file_pick_count
     print(f"Archived {pick_count} picks")
+
+
+def _record_command(database: Database, command: str) -> None:
+    database.write(insert_action, f"(login {get_actor()})", command)
 
 
 def _read_config(context: typer.Context, config_file: Path | None) -> CatalogConfig:

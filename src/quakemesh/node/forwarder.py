@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import operator
 import random
 import time
 import urllib.error
@@ -29,6 +30,8 @@ from quakemesh.protocol.upload import (
     decode_receipt,
     encode_upload,
 )
+
+_HEALTH_CHECKS_PER_REPORT = 5
 
 logger = logging.getLogger(__name__)
 
@@ -64,7 +67,7 @@ async def run_forwarder(
     node_index: int,
     key: SigningKey,
     wrap_post: Callable[[PostRequest], PostRequest] = lambda post: post,
-    get_health: Callable[[], Health] | None = None,
+    get_health: Callable[[], Health] = Health,
     schedule: UploadSchedule = _DEFAULT_SCHEDULE,
 ) -> None:
     """Upload new entries, backlog and health reports until cancelled."""
@@ -82,7 +85,7 @@ async def run_forwarder(
             await asyncio.sleep(schedule.draw_pick_delay())
             recorder.entry_saved.clear()
         batch = await recorder.read_batch(receipt.cursor.entry_id)
-        upload = _build_upload(recorder, receipt, batch, get_health() if get_health else Health())
+        upload = _build_upload(recorder, receipt, batch, health := get_health())
         try:
             response = await run_in_daemon_thread(partial(post, url, encode_upload(key, node_index, upload)))
             receipt = _decode_next_receipt(response, receipt)
@@ -96,7 +99,7 @@ async def run_forwarder(
         outage_start = None
         await recorder.save_receipt(receipt)
         if receipt.cursor.entry_id == batch.last_entry_id and not batch.remaining_count:
-            await _wait_for_entry(recorder, schedule.draw_idle_delay())
+            await _wait_for_next_report(recorder, schedule, health, get_health)
 
 
 def _build_upload(recorder: Recorder, receipt: Receipt, batch: Batch, health: Health) -> Upload:
@@ -122,6 +125,18 @@ def _decode_next_receipt(response: bytes, previous: Receipt) -> Receipt:
 def _get_retry_after(error: Exception) -> float:
     value = error.headers.get("Retry-After", "") if isinstance(error, urllib.error.HTTPError) else ""
     return float(value) if value.isdecimal() else 0.0
+
+
+async def _wait_for_next_report(
+    recorder: Recorder, schedule: UploadSchedule, reported: Health, get_health: Callable[[], Health]
+) -> None:
+    """Wait for a new entry, the next health report, or a change of the sensor or of the reachable peers."""
+    get_state = operator.attrgetter("sensor_state", "upstream_peers", "is_committee_reachable")
+    check_interval_s = schedule.draw_idle_delay() / _HEALTH_CHECKS_PER_REPORT
+    for _ in range(_HEALTH_CHECKS_PER_REPORT):
+        await _wait_for_entry(recorder, check_interval_s)
+        if recorder.entry_saved.is_set() or get_state(get_health()) != get_state(reported):
+            return
 
 
 async def _wait_for_entry(recorder: Recorder, timeout_s: float) -> None:

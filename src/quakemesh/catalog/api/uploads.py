@@ -1,6 +1,7 @@
 """POST /v1/uploads: authentication, admission control and group commit."""
 
 import asyncio
+import concurrent.futures
 import logging
 import math
 import random
@@ -24,6 +25,12 @@ NODE_COST_PER_S = 20
 QUEUED_COST_MAX = 20_000
 _UPLOAD_COST = 20
 _CERTIFICATE_COST = 20
+_SNAPSHOT_COST = 400  # A snapshot can take the disk space of this many picks.
+
+# A transaction costs about as much as ten uploads, so under load the uploads must share it.
+_COMMIT_INTERVAL_S_MAX = 0.1
+_COMMIT_INTERVAL_S_PER_UPLOAD = 0.01
+_EXCLUSIVE_COMMIT_S_MAX = 2.0
 
 # Bodies are buffered before they can be authenticated, so only a few large ones are read at a time.
 _LARGE_BODY_BYTES = 16 * 1024
@@ -93,18 +100,22 @@ class UploadService:
 
     async def run_commits(self) -> None:
         """Commit queued uploads until cancelled, on a thread that slow queries cannot occupy."""
-        loop = asyncio.get_running_loop()
         with ThreadPoolExecutor(1, "ingest") as executor:
             while await self._upload_queued.wait():
                 self._upload_queued.clear()
                 uploads, self._queue, self._queued_cost = self._queue, {}, 0
-                receipts = await loop.run_in_executor(executor, self._ingest_group, uploads)
+                commit = executor.submit(self._ingest_group, uploads)
+                # This blocks the event loop on purpose. The commit releases the GIL for every signature and
+                # row, and a busy loop would keep it for 5 ms each time (journal/catalog-scale.md).
+                concurrent.futures.wait([commit], _EXCLUSIVE_COMMIT_S_MAX)
+                receipts = await asyncio.wrap_future(commit)
                 for node_index in uploads:
                     sender = self._senders[node_index]
                     sender.receipt = receipts.get(node_index)
                     future, sender.pending_receipt = sender.pending_receipt, None
                     if future is not None and not future.cancelled():
                         future.set_result(sender.receipt)
+                await asyncio.sleep(min(_COMMIT_INTERVAL_S_MAX, _COMMIT_INTERVAL_S_PER_UPLOAD * len(uploads)))
 
     def _ingest_group(self, uploads: dict[int, Upload]) -> dict[int, Receipt]:
         try:
@@ -124,6 +135,7 @@ class UploadService:
     async def _commit_upload(self, node_index: int, sender: _Sender, upload: Upload) -> Receipt:
         certificate_count = len(upload.certificates) + len(upload.epoch_changes)
         cost = _UPLOAD_COST + len(upload.picks) + _CERTIFICATE_COST * certificate_count
+        cost += _SNAPSHOT_COST * len(upload.snapshots)
         if delay_s := 1.0 if sender.pending_receipt is not None else sender.charge_cost(cost):
             headers = {"Retry-After": str(math.ceil(delay_s))}
             raise self._count_refusal("rate_limited", web.HTTPTooManyRequests(headers=headers))

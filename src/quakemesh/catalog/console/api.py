@@ -1,7 +1,6 @@
 """The JSON that the console's page polls. Whatever depends on a member's exact position needs an operator."""
 
 import asyncio
-import logging
 import time
 
 import msgspec
@@ -26,7 +25,6 @@ SNAPSHOTS = web.AppKey("console snapshots", SnapshotCache)
 
 _RECENT_EVENT_COUNT = 20
 
-logger = logging.getLogger(__name__)
 routes = web.RouteTableDef()
 
 
@@ -95,7 +93,7 @@ async def list_event_arrivals(request: web.Request) -> web.Response:
 
 @routes.get("/console/nodes")
 async def list_nodes(request: web.Request) -> web.Response:
-    logger.info("operator=%r read the members' positions", await require_operator(request))
+    await require_operator(request)
     roster = request.app[CATALOG].roster
     return _build_response(
         roster_version=roster.version, nodes=await asyncio.to_thread(_describe_nodes, roster)

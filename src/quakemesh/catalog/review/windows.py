@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import sqlalchemy as sa
 
-from quakemesh.catalog.database import build_upsert
+from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.schema import events, review_windows
 from quakemesh.seismology.solutions import get_onset
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Solution
@@ -42,9 +42,8 @@ class Window(NamedTuple):
 def queue_windows(connection: sa.Connection, arrival_times: Iterable[float], now: float) -> None:
     """Queue every window that can own the quake of a pick at one of `arrival_times`."""
     indexes = {int((time - age_s) // WINDOW_S) for time in arrival_times for age_s in (0, PICK_AGE_S_MAX)}
-    if indexes:
-        rows = [{"window_index": index, "changed_time": now} for index in indexes]
-        connection.execute(build_upsert(connection, review_windows), rows)
+    rows = [(index, now) for index in indexes]
+    insert_rows(connection, review_windows, Window._fields, rows, replace=True)
 
 
 def select_due_windows(connection: sa.Connection, now: float, limit: int) -> list[Window]:
