@@ -1,17 +1,21 @@
 """Options and functions shared by the detection benchmarks."""
 
+import math
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 import numpy as np
 
+from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.simulation.city import generate_city
 
 FIRST_SEED = 10_000
 """Smaller seeds were used for tuning."""
 
 SITE_DELAYS_S = (0.0, 0.2)
+EVALUATION_INTERVAL_S = 0.02
 
 
 def get_site_delay_s(seed):
@@ -27,6 +31,31 @@ def map_seeds(function, arguments, first_seed, seed_count, worker_count):
     seeds = range(first_seed, first_seed + seed_count)
     with ProcessPoolExecutor(worker_count) as executor:
         return dict(zip(seeds, executor.map(partial(function, *arguments), seeds), strict=True))
+
+
+def find_decision_time(stations, districts, picks, is_live=None):
+    """Return when the first detector of `districts`, each an array of nodes, confirms a quake, or infinity."""
+    decision_time = math.inf
+    for nodes in districts:
+        live_nodes = set((nodes if is_live is None else nodes[is_live[nodes]]).tolist())
+        pending = [pick for pick in reversed(picks) if pick.observation.node_index in live_nodes]
+        if len({pick.observation.node_index for pick in pending}) < QUORUM_NODE_COUNT:
+            continue
+        detector = Detector(stations, nodes)
+        if is_live is not None:
+            detector.set_live(nodes, is_live[nodes])
+        now = pending[-1].received_time
+        while now < decision_time:
+            while pending and pending[-1].received_time <= now:
+                detector.add_observation(pending.pop().observation)
+            evaluation = detector.evaluate(now)
+            if evaluation.detections:
+                decision_time = now
+            due_time = min(
+                evaluation.next_time or math.inf, pending[-1].received_time if pending else math.inf
+            )
+            now = max(due_time, now + EVALUATION_INTERVAL_S)
+    return decision_time
 
 
 def compute_error_km(solution, quake):

@@ -1,5 +1,8 @@
 """Picks and amplitude updates from the node's own picker, for synthetic or recorded waveforms."""
 
+import math
+from collections import defaultdict
+
 from msgspec.structs import replace
 
 from quakemesh.replay.engine import ReceivedPick
@@ -21,27 +24,39 @@ def pick_blocks(node_index, blocks, clock_offset_s=0.0):
         for output in picker.process_block(block):
             if isinstance(output, Trigger):
                 arrival_time = output.arrival_time + clock_offset_s
-                observation = Observation(node_index, arrival_time, output.peak_amplitude, output.quality)
+                observation = Observation(
+                    node_index,
+                    arrival_time,
+                    output.peak_amplitude,
+                    output.quality,
+                    frequency_hz=output.frequency_hz,
+                )
                 picks[output.arrival_time] = (len(picks), observation)
                 yield ReceivedPick(received_time, *picks[output.arrival_time])
             else:
                 sequence, observation = picks[output.arrival_time]
-                fields = ("duration_s", "peak_amplitude", "recent_amplitude")
+                fields = ("duration_s", "peak_amplitude", "recent_amplitude", "frequency_hz")
                 update = replace(observation, **{field: getattr(output, field) for field in fields})
                 yield ReceivedPick(received_time, sequence, update)
 
 
-def pick_city(city, quake, bursts, seed, duration_s):
-    """Return the picks of `duration_s` after each node starts to shake, in order of receipt."""
-    start_times = {} if quake is None else dict(enumerate(compute_p_arrival_times(city, quake)))
+def pick_city(city, quake, bursts, seed, duration_s, end_time=math.inf):
+    """Return the picks until `duration_s` after each node's last onset, in order of receipt.
+
+    Nodes that the P wave reaches after `end_time` are left out.
+    """
+    onset_times = defaultdict(list)
+    for node_index, p_time in enumerate(compute_p_arrival_times(city, quake).tolist() if quake else ()):
+        if p_time < end_time:
+            onset_times[node_index].append(p_time)
     for burst in bursts:
         for node_index in burst.node_indexes:
-            start_times[node_index] = min(burst.start_time, start_times.get(node_index, burst.start_time))
+            onset_times[node_index].append(burst.start_time)
     picks = []
-    for node_index, start_time in start_times.items():
+    for node_index, times in onset_times.items():
         generator = WaveformGenerator(city, node_index, [quake] if quake else [], bursts, seed)
-        first = int(start_time * SAMPLE_RATE_HZ) - node_index % BLOCK_SAMPLE_COUNT
-        starts = range(first, first + round(duration_s * SAMPLE_RATE_HZ), BLOCK_SAMPLE_COUNT)
+        first = int(min(times) * SAMPLE_RATE_HZ) - node_index % BLOCK_SAMPLE_COUNT
+        starts = range(first, round((max(times) + duration_s) * SAMPLE_RATE_HZ), BLOCK_SAMPLE_COUNT)
         blocks = [generator.generate_block(first - WARM_UP_SAMPLE_COUNT, WARM_UP_SAMPLE_COUNT)]
         blocks += (generator.generate_block(start, BLOCK_SAMPLE_COUNT) for start in starts)
         picks += pick_blocks(node_index, blocks, city.clock_offset_s.item(node_index))

@@ -26,7 +26,8 @@ _RANDOM_DELAY_SHARE = 0.3
 _DURATION_RANGE_S = (2.0, 6.0)
 _MEDIAN_PEAK_M_S2 = 0.04
 # The peak over the sensor's RMS noise at which a packet reliably triggers the picker.
-_TRIGGERING_PEAK_RATIO = 14.0
+TRIGGERING_PEAK_RATIOS = (14.0, 21.0)
+PEAK_LOG_SIGMA = 0.7
 
 
 class Burst(msgspec.Struct, frozen=True):
@@ -78,8 +79,8 @@ def draw_burst(city: City, start_time: float, seed: int) -> Burst:
 
 def draw_triggering_peak(rng: np.random.Generator, median_peak: float, sensor_noise: float) -> float:
     """Return a log-normal peak in m/s², raised if necessary so that it triggers a sensor with this noise."""
-    triggering_peak = _TRIGGERING_PEAK_RATIO * sensor_noise * rng.uniform(1.0, 1.5)
-    return max(median_peak * rng.lognormal(0.0, 0.7), triggering_peak)
+    triggering_peak = sensor_noise * rng.uniform(*TRIGGERING_PEAK_RATIOS)
+    return max(median_peak * rng.lognormal(0.0, PEAK_LOG_SIGMA), triggering_peak)
 
 
 def build_burst_packets(city: City, node_index: int, burst: Burst, seed: int) -> list[WavePacket]:

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import replace
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -22,6 +23,7 @@ from quakemesh.simulation.wave_packet import WavePacket, draw_carrier_seed
 MAGNITUDE_MIN = 4.0
 MAGNITUDE_MAX = 7.0
 DEPTH_RANGE_KM = (4.0, 16.0)
+RISE_LOG_SIGMA = 0.3
 
 # With the city's site term of 0.2, these add up to the published scatter of 0.31 in log10.
 _SOURCE_LOG10_SIGMA = 0.12
@@ -37,6 +39,8 @@ _REFERENCE_S_FREQUENCY_HZ = 4.0
 _S_VERTICAL_RATIO = 0.4
 _CODA_RATIO = 0.12
 _BANDWIDTH = 0.5
+
+_Distance = TypeVar("_Distance", float, FloatArray)
 
 
 class Quake(msgspec.Struct, frozen=True):
@@ -68,6 +72,15 @@ def compute_s_arrival_times(city: City, quake: Quake) -> FloatArray:
     return _compute_arrival_times(city, quake, slice(None), S_VELOCITY_KM_S)
 
 
+def compute_durations_s(magnitude: float, distance_km: _Distance) -> tuple[float, float, _Distance]:
+    """Return the median rise time, the hold time and the decay constant of a phase."""
+    # The rise lengthens with the peak, so the first tenths of a second do not reveal the final magnitude.
+    excess = magnitude - _REFERENCE_MAGNITUDE
+    hold_s = _REFERENCE_RUPTURE_S * math.pow(10, 0.5 * excess)
+    # Scattering lengthens the wave train with distance.
+    return _REFERENCE_RISE_S * 10 ** (0.3 * excess), hold_s, 1.0 + 0.5 * hold_s + 0.04 * distance_km
+
+
 def build_quake_packets(city: City, node_index: int, quake: Quake, seed: int) -> list[WavePacket]:
     """Return the P wave, the S wave and the late coda of `quake` at one node."""
     quake_key = hash(msgspec.structs.astuple(quake))
@@ -78,12 +91,10 @@ def build_quake_packets(city: City, node_index: int, quake: Quake, seed: int) ->
     distance_km = float(_compute_epicentral_km(city, quake, node_index))
     s_peak = s_gain * compute_peak_acceleration(S_HORIZONTAL_SOIL, quake.magnitude, distance_km)
 
-    # The rise lengthens with the peak, so the first tenths of a second do not reveal the final magnitude.
+    median_rise_s, hold_s, decay_s = compute_durations_s(quake.magnitude, distance_km)
+    rise_s = median_rise_s * rng.lognormal(0.0, RISE_LOG_SIGMA)
+    # Absorption removes the high frequencies with distance.
     excess = quake.magnitude - _REFERENCE_MAGNITUDE
-    rise_s = _REFERENCE_RISE_S * 10 ** (0.3 * excess) * rng.lognormal(0.0, 0.3)
-    hold_s = _REFERENCE_RUPTURE_S * 10 ** (0.5 * excess)
-    # Scattering lengthens the wave train with distance, and absorption removes its high frequencies.
-    decay_s = 1.0 + 0.5 * hold_s + 0.04 * distance_km
     frequency_factor = 10 ** (-0.1 * excess - 0.002 * distance_km) * rng.lognormal(0.0, 0.25)
     p_wave = WavePacket(
         float(_compute_arrival_times(city, quake, node_index, P_VELOCITY_KM_S)),

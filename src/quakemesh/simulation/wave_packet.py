@@ -43,12 +43,11 @@ class WavePacket:
     def compute_acceleration(self, times: FloatArray) -> FloatArray:
         """Return the rows east, north and vertical at `times`."""
         elapsed_s = np.maximum(times - self.start_time, 0.0)
-        growth = (elapsed_s / self.rise_s) ** _RISE_EXPONENT
-        decay = np.exp(np.minimum(self.rise_s + self.hold_s - elapsed_s, 0.0) / self.decay_s)
+        envelope = compute_envelope(elapsed_s, self.rise_s, self.hold_s, self.decay_s)
         angular_frequency, phase, tone_amplitude = self._carrier
         # numpy vectorizes the sine only in single precision.
         tones = np.sin(angular_frequency * elapsed_s + phase, dtype=np.float32)
-        acceleration: FloatArray = tones.sum(axis=0) * tone_amplitude * np.minimum(growth, decay)
+        acceleration: FloatArray = tones.sum(axis=0) * tone_amplitude * envelope
         return acceleration
 
     @cached_property
@@ -61,6 +60,15 @@ class WavePacket:
         peaks = np.array([[self.horizontal_peak], [self.horizontal_peak], [self.vertical_peak]])
         tone_amplitude = peaks / _CREST_FACTOR * math.sqrt(2 / _TONE_COUNT)
         return math.tau * frequency_hz, rng.uniform(0.0, math.tau, shape), tone_amplitude
+
+
+def compute_envelope(
+    elapsed_s: FloatArray, rise_s: float | FloatArray, hold_s: float | FloatArray, decay_s: float | FloatArray
+) -> FloatArray:
+    """Return the share of its peak that a `WavePacket` has after `elapsed_s`. The arguments broadcast."""
+    growth = (elapsed_s / rise_s) ** _RISE_EXPONENT
+    envelope: FloatArray = np.minimum(growth, np.exp(np.minimum(rise_s + hold_s - elapsed_s, 0.0) / decay_s))
+    return envelope
 
 
 def draw_carrier_seed(rng: np.random.Generator) -> int:

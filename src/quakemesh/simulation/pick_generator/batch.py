@@ -6,8 +6,10 @@ from typing import NamedTuple
 import numpy as np
 
 from quakemesh.replay.engine import ReceivedPick
+from quakemesh.seismology.picker_amplitude import UPDATE_DURATIONS_S
 from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, Observation
 from quakemesh.simulation.city import City
+from quakemesh.simulation.pick_generator.envelopes import LocalSource, draw_amplitudes, draw_envelopes
 
 # Confirmation and block length on the node, then two network hops and the aggregator's coalescing.
 _EMISSION_DELAY_RANGE_S = (0.04, 0.11)
@@ -15,6 +17,7 @@ _TRANSPORT_DELAY_RANGE_S = (0.03, 0.08)
 _RETRANSMISSION_SHARE = 0.01
 _RETRANSMISSION_DELAY_S = 0.3
 _TRIGGER_PEAK_PER_SENSOR_NOISE = 8.0
+_CONFIRMATION_S = 0.05
 
 
 class PickBatch(NamedTuple):
@@ -25,13 +28,20 @@ class PickBatch(NamedTuple):
     received_times: FloatArray
     peak_amplitudes: FloatArray
     qualities: FloatArray
+    envelopes: FloatArray
 
     def select_rows(self, rows: BoolArray | IndexArray) -> "PickBatch":
         return PickBatch._make(column[rows] for column in self)
 
 
-def emit_picks(rng: np.random.Generator, city: City, nodes: IndexArray, onset_times: FloatArray) -> PickBatch:
-    """Return the picks of `nodes` for onsets on the true clock.
+def emit_picks(
+    rng: np.random.Generator,
+    city: City,
+    nodes: IndexArray,
+    onset_times: FloatArray,
+    shaking: LocalSource | FloatArray,
+) -> PickBatch:
+    """Return the picks of `nodes` for onsets on the true clock. `shaking` is their source or envelopes.
 
     Amplitude and quality depend on the sensor alone, so they do not reveal the cause of a pick.
     """
@@ -40,8 +50,10 @@ def emit_picks(rng: np.random.Generator, city: City, nodes: IndexArray, onset_ti
     delays_s += (rng.random(count) < _RETRANSMISSION_SHARE) * rng.exponential(_RETRANSMISSION_DELAY_S, count)
     peaks = _TRIGGER_PEAK_PER_SENSOR_NOISE * city.sensor_noise[nodes] * rng.lognormal(0.0, 0.5, count)
     arrival_times = (onset_times + city.clock_offset_s[nodes]).round(3)
+    if isinstance(shaking, LocalSource):
+        shaking = draw_envelopes(rng.spawn(1)[0], shaking, city.sensor_noise[nodes])
     return PickBatch(
-        nodes, arrival_times, (onset_times + delays_s).round(3), peaks, rng.uniform(0.3, 1.0, count)
+        nodes, arrival_times, (onset_times + delays_s).round(3), peaks, rng.uniform(0.3, 1.0, count), shaking
     )
 
 
@@ -53,6 +65,26 @@ def merge_batches(batches: Iterable[PickBatch]) -> PickBatch:
 
 def iterate_picks(batch: PickBatch) -> Iterator[ReceivedPick]:
     """Yield the picks of `batch`, with the row number as the sequence number."""
-    rows = zip(*(column.tolist() for column in batch), strict=True)
+    rows = zip(*(column.tolist() for column in batch[:-1]), strict=True)
     for sequence, (node, arrival_time, received_time, peak, quality) in enumerate(rows):
         yield ReceivedPick(received_time, sequence, Observation(node, arrival_time, peak, quality))
+
+
+def list_updated_picks(rng: np.random.Generator, batch: PickBatch) -> list[ReceivedPick]:
+    """Return the picks of `batch` with the amplitude updates of a live network, in order of receipt."""
+    amplitudes = draw_amplitudes(rng, batch.envelopes)
+    amplitudes[:, 0] = np.maximum(amplitudes[:, 0], batch.peak_amplitudes)
+    peaks = np.maximum.accumulate(amplitudes, axis=1)
+    picks = list(iterate_picks(batch._replace(peak_amplitudes=peaks[:, 0])))
+    updates = [
+        ReceivedPick(
+            received_time + duration_s - _CONFIRMATION_S,
+            sequence,
+            Observation(item.node_index, item.arrival_time, peak, item.quality, duration_s, recent),
+        )
+        for column, duration_s in enumerate(UPDATE_DURATIONS_S, start=1)
+        for (received_time, sequence, item), peak, recent in zip(
+            picks, peaks[:, column].tolist(), amplitudes[:, column].tolist(), strict=True
+        )
+    ]
+    return sorted(picks + updates, key=lambda pick: pick.received_time)

@@ -9,11 +9,24 @@ from quakemesh.simulation.city import City
 from quakemesh.simulation.household import HOUR_S
 from quakemesh.simulation.noise import Burst
 from quakemesh.simulation.pick_generator.batch import PickBatch, emit_picks
+from quakemesh.simulation.pick_generator.envelopes import LocalSource
 
 _SOUND_VELOCITY_KM_S = 0.34
 _BROKEN_SENSOR_SHARE = 0.003
 _BROKEN_SENSOR_INTERVAL_RANGE_S = (3.0, 60.0)
 _MEAN_ONSET_DELAY_S = 0.04
+
+# The bursts are calibrated against the waveform generator. The other values are assumptions.
+_BURSTS = {
+    "bus": LocalSource((0.05, 0.05), (0.1, 0.4), (1.5, 5.5), (0.6, 0.6)),
+    "construction": LocalSource((0.05, 0.05), (0.03, 0.03), (0.1, 0.1), (0.2, 0.2)),
+}
+_HOUSEHOLD = LocalSource((0.05, 0.05), (0.01, 1.0), (0.05, 2.0), (0.1, 1.5))
+_THUNDER = LocalSource((0.02, 0.3), (0.02, 0.5), (0.1, 1.0), (0.3, 1.5))
+_SONIC_BOOM = LocalSource((0.05, 0.5), (0.01, 0.05), (0.1, 0.4), (0.1, 0.5))
+_TRAIN = LocalSource((0.02, 0.1), (0.2, 2.0), (5.0, 30.0), (2.0, 5.0))
+_GLITCH = LocalSource((0.02, 1.0), (0.001, 0.01), (0.01, 0.1), (0.01, 0.15))
+_APPLIANCE = LocalSource((0.02, 0.04), (0.05, 2.0), (5.0, 60.0), (1.0, 5.0))
 
 
 def generate_background(
@@ -24,12 +37,14 @@ def generate_background(
     is_broken = rng.random(len(rates_hz)) < _BROKEN_SENSOR_SHARE
     rates_hz[is_broken] = 1 / rng.uniform(*_BROKEN_SENSOR_INTERVAL_RANGE_S, np.count_nonzero(is_broken))
     nodes = np.repeat(np.arange(len(rates_hz)), rng.poisson(rates_hz * (end_time - start_time)))
-    return emit_picks(rng, city, nodes, rng.uniform(start_time, end_time, len(nodes)))
+    return emit_picks(rng, city, nodes, rng.uniform(start_time, end_time, len(nodes)), _HOUSEHOLD)
 
 
 def generate_burst_picks(rng: np.random.Generator, city: City, burst: Burst) -> PickBatch:
     delays_s = np.add(burst.delays_s, rng.exponential(_MEAN_ONSET_DELAY_S, len(burst.delays_s)))
-    return emit_picks(rng, city, np.array(burst.node_indexes), burst.start_time + delays_s)
+    return emit_picks(
+        rng, city, np.array(burst.node_indexes), burst.start_time + delays_s, _BURSTS[burst.kind]
+    )
 
 
 def generate_thunder(rng: np.random.Generator, city: City, start_time: float) -> PickBatch:
@@ -44,7 +59,7 @@ def generate_thunder(rng: np.random.Generator, city: City, start_time: float) ->
     nodes = _select_nodes(rng, distances_km.min(axis=0) < rng.uniform(3.0, 10.0))
     delays_s = (paths_km[nodes] - paths_km.min()) / _SOUND_VELOCITY_KM_S
     return emit_picks(
-        rng, city, nodes, start_time + delays_s + rng.exponential(_MEAN_ONSET_DELAY_S, len(nodes))
+        rng, city, nodes, start_time + delays_s + rng.exponential(_MEAN_ONSET_DELAY_S, len(nodes)), _THUNDER
     )
 
 
@@ -54,21 +69,25 @@ def generate_sonic_boom(rng: np.random.Generator, city: City, start_time: float)
     nodes = _select_nodes(
         rng, (along_km >= 0) & (along_km < 12) & (np.abs(across_km) < rng.uniform(3.0, 15.0))
     )
-    return emit_picks(rng, city, nodes, start_time + along_km[nodes] / rng.uniform(_SOUND_VELOCITY_KM_S, 1.0))
+    return emit_picks(
+        rng, city, nodes, start_time + along_km[nodes] / rng.uniform(_SOUND_VELOCITY_KM_S, 1.0), _SONIC_BOOM
+    )
 
 
 def generate_train(rng: np.random.Generator, city: City, start_time: float) -> PickBatch:
     """Return the triggers along a freight train of up to 3 km that starts to move."""
     along_km, across_km = _draw_offsets_km(rng, city, rng.uniform(0.0, math.tau))
     nodes = np.flatnonzero((np.abs(along_km) < rng.uniform(0.5, 1.5)) & (np.abs(across_km) < 0.2))
-    return emit_picks(rng, city, nodes, start_time + rng.uniform(0.0, rng.uniform(0.2, 3.0), len(nodes)))
+    return emit_picks(
+        rng, city, nodes, start_time + rng.uniform(0.0, rng.uniform(0.2, 3.0), len(nodes)), _TRAIN
+    )
 
 
 def generate_power_dip(rng: np.random.Generator, city: City, start_time: float) -> PickBatch:
     """Return glitches spread over 0.01 to 0.8 s, in the area of one substation or in the whole city."""
     nodes = _select_grid_nodes(rng, city)
     return emit_picks(
-        rng, city, nodes, start_time + rng.uniform(0, _draw_log_uniform(rng, 0.01, 0.8), len(nodes))
+        rng, city, nodes, start_time + rng.uniform(0, _draw_log_uniform(rng, 0.01, 0.8), len(nodes)), _GLITCH
     )
 
 
@@ -76,7 +95,11 @@ def generate_power_return(rng: np.random.Generator, city: City, start_time: floa
     """Return the triggers of appliances that restart, normally distributed with a sigma of 0.5 to 5 s."""
     nodes = _select_grid_nodes(rng, city)
     return emit_picks(
-        rng, city, nodes, start_time + _draw_log_uniform(rng, 0.5, 5.0) * rng.normal(3, 1, len(nodes))
+        rng,
+        city,
+        nodes,
+        start_time + _draw_log_uniform(rng, 0.5, 5.0) * rng.normal(3, 1, len(nodes)),
+        _APPLIANCE,
     )
 
 

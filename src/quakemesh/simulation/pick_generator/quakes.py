@@ -12,7 +12,8 @@ from quakemesh.seismology.ground_motion import P_VERTICAL_SOIL, S_HORIZONTAL_SOI
 from quakemesh.seismology.types import FloatArray
 from quakemesh.simulation.city import City
 from quakemesh.simulation.pick_generator.batch import PickBatch, emit_picks, merge_batches
-from quakemesh.simulation.quake import Quake
+from quakemesh.simulation.pick_generator.envelopes import build_envelopes, delay_onsets
+from quakemesh.simulation.quake import RISE_LOG_SIGMA, Quake, compute_durations_s
 
 # Calibrated against the picker on synthetic waveforms: benchmarks/detection/calibration.py.
 _TRIGGERING_PEAK_PER_SENSOR_NOISE = 6.5
@@ -71,11 +72,22 @@ def generate_quake_picks(
     s_thresholds = np.maximum(thresholds, _S_TRIGGERING_PEAK_PER_P_PEAK * p_peaks)
     coda_nodes = np.repeat(np.arange(node_count), rng.poisson(_CODA_PICKS_PER_NODE * (s_peaks > thresholds)))
     coda_times = s_times[coda_nodes] + _CODA_START_S + rng.exponential(_CODA_DECAY_S, len(coda_nodes))
+    median_rise_s, hold_s, decay_s = compute_durations_s(quake.magnitude, distances_km)
+    rise_s = median_rise_s * rng.spawn(1)[0].lognormal(0.0, RISE_LOG_SIGMA, node_count)
+    p_envelopes, s_envelopes = (
+        build_envelopes(0.0, peaks, rise_s, hold_s, decay_s) for peaks in (p_peaks, s_peaks)
+    )
     later_picks = [
-        _pick_phase(rng, city, s_times, s_thresholds / s_peaks),
-        emit_picks(rng, city, coda_nodes, coda_times),
+        _pick_phase(rng, city, s_times, s_thresholds / s_peaks, s_envelopes),
+        emit_picks(
+            rng,
+            city,
+            coda_nodes,
+            coda_times,
+            delay_onsets(s_envelopes[coda_nodes], coda_times - s_times[coda_nodes]),
+        ),
     ]
-    p_picks = _pick_phase(rng, city, p_times, thresholds / p_peaks)
+    p_picks = _pick_phase(rng, city, p_times, thresholds / p_peaks, p_envelopes)
     return QuakePicks(quake, float(p_times.min()), p_picks, merge_batches(later_picks))
 
 
@@ -90,8 +102,13 @@ def _compute_travel_times(crust: Crust, distances_km: FloatArray, depths_km: Flo
 
 
 def _pick_phase(
-    rng: np.random.Generator, city: City, times: FloatArray, threshold_ratios: FloatArray
+    rng: np.random.Generator,
+    city: City,
+    times: FloatArray,
+    threshold_ratios: FloatArray,
+    envelopes: FloatArray,
 ) -> PickBatch:
     nodes = np.flatnonzero(threshold_ratios < 1)
     delays_s = _ONSET_DELAY_S_MAX * threshold_ratios[nodes] ** _ONSET_DELAY_EXPONENT
-    return emit_picks(rng, city, nodes, times[nodes] + delays_s * rng.lognormal(0.0, 0.4, len(nodes)))
+    delays_s *= rng.lognormal(0.0, 0.4, len(nodes))
+    return emit_picks(rng, city, nodes, times[nodes] + delays_s, delay_onsets(envelopes[nodes], delays_s))
