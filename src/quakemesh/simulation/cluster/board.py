@@ -29,12 +29,16 @@ class CpuThrottle:
         self._state = state
         self._block_until = block_until
         self._finish_time = time.monotonic()
-        self._charged_cpu_s = time.process_time()
+        self._charged_cpu_s: float | None = None
 
     def wait_for_cpu(self) -> None:
         cpu_cores = self._state.cpu_cores.item(self._member)
+        if cpu_cores >= 1:
+            # Reading the CPU time is a system call that visits every thread of the process.
+            self._charged_cpu_s = None
+            return
         cpu_s, now = time.process_time(), time.monotonic()
-        work_s = (cpu_s - self._charged_cpu_s) / cpu_cores if cpu_cores < 1 else 0.0
+        work_s = 0.0 if self._charged_cpu_s is None else (cpu_s - self._charged_cpu_s) / cpu_cores
         self._finish_time, self._charged_cpu_s = max(now, self._finish_time + work_s), cpu_s
         if self._finish_time - now >= _SLEEP_S_MIN:
             self._block_until(self._finish_time)
