@@ -75,3 +75,16 @@ def test_seed_changes_the_rankings_but_not_the_cells(stations, topology):
     reseeded = Topology(stations, np.arange(8000), seed=2)
     assert get_cells(reseeded) == get_cells(topology)
     assert not set(reseeded.committee_ranking[:5]) & set(topology.committee_ranking[:5])
+
+
+def test_roles_go_to_reachable_nodes_at_different_sites(stations):
+    is_reachable = np.random.default_rng(1).random(8000) < 0.1
+    topology = Topology(stations, np.arange(8000), is_reachable=is_reachable)
+    for cell, members in enumerate(topology.cell_members):
+        holders = list(topology.rank_aggregators(cell)[:REPLICA_COUNT])
+        sites = stations.site_index[members]
+        assert is_reachable[holders].sum() == min(REPLICA_COUNT, len(set(sites[is_reachable[members]])))
+        assert len(set(stations.site_index[holders])) == min(REPLICA_COUNT, len(set(sites)))
+    for district in range(len(topology.district_cells)):
+        assert is_reachable[list(topology.rank_associators(district)[:REPLICA_COUNT])].all()
+    assert is_reachable[list(topology.committee_ranking)].all()

@@ -264,7 +264,8 @@ def _build_topology(
 ) -> Topology:
     sensor_indexes = np.flatnonzero(records["kind"] == _SENSOR)
     seed = int.from_bytes(network_key[:8])
-    return Topology(_view_stations(records), sensor_indexes, seed, cell_size_max, district_size_max)
+    stations, is_reachable = _view_stations(records), _get_reachability(records)
+    return Topology(stations, sensor_indexes, seed, cell_size_max, district_size_max, is_reachable)
 
 
 def _build_key_directory(records: NDArray[np.void], version: int, initial_epoch: Epoch) -> KeyDirectory:

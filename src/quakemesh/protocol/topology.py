@@ -2,7 +2,8 @@
 
 Groups come from bisecting a fixed global grid until each part is small enough, so adding a node changes
 only its own cell. Rankings use rendezvous hashing, interleaved so that consecutive candidates are at
-different sites (aggregators), cells (associators) or districts (committee).
+different sites (aggregators), cells (associators) or districts (committee). Members that accept
+unsolicited datagrams come first, one for each site; the others can hold a role through NAT traversal.
 """
 
 from collections.abc import Iterator, Sequence
@@ -11,7 +12,7 @@ from functools import cached_property, lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from quakemesh.seismology.types import FloatArray, IndexArray, StationTable
+from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, StationTable
 
 REPLICA_COUNT = 3
 """Active aggregators per cell, and active associators per district."""
@@ -29,7 +30,7 @@ _AGGREGATOR_POINT, _ASSOCIATOR_POINT, _COMMITTEE_POINT = 0.0, 0.5, 1.0
 Ranking = tuple[int, ...]
 
 
-def _hash_indexes(indexes: IndexArray, seed: int) -> NDArray[np.uint64]:
+def hash_indexes(indexes: IndexArray, seed: int) -> NDArray[np.uint64]:
     """SplitMix64. The operator assigns indexes, so a member cannot choose its own rank."""
     value = (indexes.astype(np.uint64) + np.uint64(1)) * np.uint64(0x9E3779B97F4A7C15) + np.uint64(seed)
     value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
@@ -70,8 +71,10 @@ class Topology:
         seed: int = 0,
         cell_size_max: int = CELL_SIZE_MAX,
         district_size_max: int = DISTRICT_SIZE_MAX,
+        is_reachable: BoolArray | None = None,
     ) -> None:
         self._stations = stations
+        self._is_reachable = np.ones(len(stations.latitude), bool) if is_reachable is None else is_reachable
         self._seed = seed
         self._district_size_max = district_size_max
         self.cell_members: list[IndexArray] = []
@@ -117,17 +120,15 @@ class Topology:
     def committee_ranking(self) -> Ranking:
         members = np.flatnonzero(self._node_cells >= 0)
         cells = self._node_cells[members]
-        domains = (self._stations.site_index[members], cells, np.array(self._cell_districts)[cells])
+        domains = (cells, np.array(self._cell_districts)[cells])
         return self._rank_members(members, _COMMITTEE_POINT, domains, COMMITTEE_CANDIDATE_COUNT)
 
     def _rank_aggregators(self, cell: int) -> Ranking:
-        members = self.cell_members[cell]
-        return self._rank_members(members, _AGGREGATOR_POINT, [self._stations.site_index[members]])
+        return self._rank_members(self.cell_members[cell], _AGGREGATOR_POINT, [])
 
     def _rank_associators(self, district: int) -> Ranking:
         members = np.concatenate([self.cell_members[cell] for cell in self.district_cells[district]])
-        domains = (self._stations.site_index[members], self._node_cells[members])
-        return self._rank_members(members, _ASSOCIATOR_POINT, domains)
+        return self._rank_members(members, _ASSOCIATOR_POINT, [self._node_cells[members]])
 
     def _rank_members(
         self,
@@ -136,10 +137,20 @@ class Topology:
         failure_domains: Sequence[IndexArray],
         count: int | None = None,
     ) -> Ranking:
-        """Order `members` by the distance of their hash from `role_point`, taking one per domain in turn."""
-        order = np.argsort(np.abs(_hash_indexes(members, self._seed) / 2.0**64 - role_point), kind="stable")
+        """Order `members` by the distance of their hash from `role_point`, taking one per domain in turn.
+
+        Sites are the smallest domains, and `failure_domains` are the larger ones.
+        """
+        order = np.argsort(np.abs(hash_indexes(members, self._seed) / 2.0**64 - role_point), kind="stable")
+        is_deferred = ~self._is_reachable[members]
+        order = order[np.argsort(is_deferred[order], kind="stable")]
+        site_ranks = _count_earlier_occurrences(self._stations.site_index[members[order]])
+        # Several reachable nodes in one building must not hold all replicas of a role.
+        is_deferred[order[site_ranks > 0]] = True
+        order = order[np.argsort(site_ranks, kind="stable")]
         for domains in failure_domains:
             order = order[np.argsort(_count_earlier_occurrences(domains[order]), kind="stable")]
+        order = order[np.argsort(is_deferred[order], kind="stable")]
         return tuple(members[order[:count]].tolist())
 
     @cached_property
