@@ -7,6 +7,7 @@ import msgspec
 import pytest
 from hypothesis import HealthCheck, assume, given, settings
 from hypothesis import strategies as st
+from nacl.public import Box
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.aggregator import OBSERVATION_COUNT_MAX, SIGNED_PICK_COUNT_MAX
@@ -82,6 +83,19 @@ def test_tag_covers_every_bit_of_the_datagram():
     for bit in range(8 * len(PING_DATAGRAM)):
         with pytest.raises(VerificationError):
             wire.verify_tag(LINK_KEY, (int.from_bytes(PING_DATAGRAM) ^ 1 << bit).to_bytes(len(PING_DATAGRAM)))
+
+
+@pytest.mark.parametrize("peer", range(1, 9))
+def test_link_key_equals_that_of_libsodium(peer):
+    key, peer_key = derive_key(0), derive_key(peer)
+    box = Box(key.to_curve25519_private_key(), peer_key.verify_key.to_curve25519_public_key())
+    assert derive_link_key(key, peer_key) == box.shared_key()
+
+
+@pytest.mark.parametrize("y", [0, 1, 2**255 - 20])
+def test_public_key_of_small_order_gives_no_link_key(y):
+    with pytest.raises(VerificationError):
+        wire.derive_link_key(derive_key(0).to_curve25519_private_key(), y.to_bytes(32, "little"))
 
 
 def test_link_key_is_shared_by_exactly_one_pair():

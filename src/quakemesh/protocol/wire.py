@@ -10,9 +10,9 @@ import struct
 from typing import NamedTuple
 
 import msgspec
+from nacl.bindings import crypto_box_beforenm
 from nacl.exceptions import CryptoError
-from nacl.public import Box, PrivateKey
-from nacl.signing import VerifyKey
+from nacl.public import PrivateKey
 
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.messages import Message
@@ -23,6 +23,7 @@ DATAGRAM_BYTES_MAX = 1200
 _HEADER = struct.Struct("<BBIQ")
 _TAG_BYTES = 16
 _NEEDS_ACK = 1
+_FIELD_PRIME = 2**255 - 19
 _ENCODER = msgspec.msgpack.Encoder()
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 
@@ -34,9 +35,14 @@ class Header(NamedTuple):
 
 
 def derive_link_key(private_key: PrivateKey, peer_public_key: bytes) -> bytes:
+    """`peer_public_key` is an Ed25519 key from the roster."""
+    # This is the birational map of RFC 7748. libsodium's conversion also checks the point's subgroup,
+    # which costs more than the key exchange, and which was done when the key was registered.
+    y = int.from_bytes(peer_public_key, "little") % 2**255
     try:
-        return Box(private_key, VerifyKey(peer_public_key).to_curve25519_public_key()).shared_key()
-    except CryptoError as error:
+        u = (1 + y) * pow(1 - y, -1, _FIELD_PRIME) % _FIELD_PRIME
+        return crypto_box_beforenm(u.to_bytes(PrivateKey.SIZE, "little"), bytes(private_key))
+    except (CryptoError, ValueError) as error:
         raise VerificationError(f"{peer_public_key.hex()} is not a valid Ed25519 public key") from error
 
 
