@@ -18,7 +18,7 @@ from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.node.environment import Environment
 from quakemesh.protocol.alerts import EpochChange
 from quakemesh.protocol.keys import read_signing_key
-from quakemesh.protocol.roster import Roster
+from quakemesh.protocol.roster import Address, Roster
 
 _RECEIVE_BUFFER_BYTES = 2 * 1024 * 1024
 _TIMER_RESOLUTION_S = 0.001
@@ -45,6 +45,7 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         self._handle_effects = handle_effects
         self._loop = asyncio.get_running_loop()
         self._send = environment.wrap_send(self._send_datagram)
+        self._receive = environment.wrap_receive(self._receive_datagram)
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = 0.0
 
@@ -60,7 +61,7 @@ class MeshEndpoint(asyncio.DatagramProtocol):
             self._timer.cancel()
 
     def datagram_received(self, data: bytes, addr: tuple[str | Any, int]) -> None:
-        self.execute_effects(self.node.receive_datagram(data, addr, self.read_clock()))
+        self._receive(data, addr)
 
     def replace_roster(self, roster: Roster) -> None:
         self.execute_effects(self.node.replace_roster(roster, self.read_clock()))
@@ -73,6 +74,9 @@ class MeshEndpoint(asyncio.DatagramProtocol):
             self._handle_effects(effects)
         for datagram in effects.datagrams:
             self._send(datagram)
+
+    def _receive_datagram(self, payload: bytes, source: Address) -> None:
+        self.execute_effects(self.node.receive_datagram(payload, source, self.read_clock()))
 
     def _send_datagram(self, datagram: Datagram) -> None:
         if not self._transport.is_closing():
