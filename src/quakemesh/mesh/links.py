@@ -1,67 +1,28 @@
-"""Authenticated links: keys, addresses, replay windows and rate limits for each peer."""
+"""Authenticated datagrams between members, each on the best known path: direct, or through relays."""
 
+import math
 import random
 from collections import Counter
-from dataclasses import dataclass, field
 
-from cachetools import LRUCache
 from nacl.signing import SigningKey
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.clock import Clock
 from quakemesh.mesh.effects import Datagram
-from quakemesh.protocol import wire
+from quakemesh.mesh.transport.datagram_relay import DatagramRelay
+from quakemesh.mesh.transport.hole_puncher import HolePuncher
+from quakemesh.mesh.transport.link_table import PATH_LIFETIME_S, Link, LinkTable
+from quakemesh.mesh.transport.link_table import PEER_COUNT_MAX as PEER_COUNT_MAX
+from quakemesh.mesh.transport.path_maintainer import PathMaintainer
+from quakemesh.mesh.transport.path_validator import PathValidator
+from quakemesh.protocol import frames, wire
 from quakemesh.protocol.messages import Message
 from quakemesh.protocol.roster import Address, Roster
 
-PEER_COUNT_MAX = 8192
+_PATH_TIMEOUT_S = 0.1
+"""After this long without an answer, retransmissions take every path. Two remain before a peer's timeout."""
 
-_MESSAGE_RATE_PER_S = 200.0
-_MESSAGE_BURST = 600.0
-_INVALID_MESSAGE_COST = 20.0
-_SOURCE_COUNT_MAX = 1024
-_SESSION_COUNT_MAX = 4
-_REPLAY_WINDOW = 256
-_SESSION_SHIFT = 32
-
-
-@dataclass(slots=True)
-class _TokenBucket:
-    updated_time: float
-    tokens: float = _MESSAGE_BURST
-
-    def has_token(self, now: float) -> bool:
-        self.tokens = min(_MESSAGE_BURST, self.tokens + (now - self.updated_time) * _MESSAGE_RATE_PER_S)
-        self.updated_time = now
-        return self.tokens >= 1
-
-
-@dataclass(slots=True)
-class _Link:
-    """The high half of a counter is a random session number, so a restart is not taken for a replay."""
-
-    key: bytes
-    address: Address | None
-    counter: int
-    bucket: _TokenBucket
-    unconfirmed_address: Address | None = None
-    # For each session: the highest counter received, and a bitmap of the counters at and below it.
-    windows: dict[int, tuple[int, int]] = field(default_factory=dict)
-
-    def register_counter(self, counter: int) -> bool:
-        """Return False if `counter` was received before, or is too old to tell."""
-        session = counter >> _SESSION_SHIFT
-        highest, bitmap = self.windows.get(session, (counter, 0))
-        if counter > highest:
-            bitmap = (bitmap << min(counter - highest, _REPLAY_WINDOW)) % (1 << _REPLAY_WINDOW)
-            highest = counter
-        if highest - counter >= _REPLAY_WINDOW or bitmap >> (highest - counter) & 1:
-            return False
-        self.windows.pop(session, None)
-        self.windows[session] = (highest, bitmap | 1 << (highest - counter))
-        if len(self.windows) > _SESSION_COUNT_MAX:
-            del self.windows[next(iter(self.windows))]
-        return True
+_Received = tuple[wire.Header, Message]
 
 
 class Links:
@@ -74,98 +35,174 @@ class Links:
         rng: random.Random,
         counters: Counter[str],
     ) -> None:
-        self._roster = roster
-        self._node_index = node_index
-        self._private_key = key.to_curve25519_private_key()
         self._clock = clock
-        self._rng = rng
         self._counters = counters
-        self._links: LRUCache[int, _Link] = LRUCache(PEER_COUNT_MAX)
-        self._failing_sources: LRUCache[Address, _TokenBucket] = LRUCache(_SOURCE_COUNT_MAX)
-        self.outbox: list[Datagram] = []
+        self._table = table = LinkTable(roster, node_index, key, clock, rng, counters)
+        self._validator = PathValidator(table, key)
+        self._relay = DatagramRelay(table, self._validator)
+        self._puncher = HolePuncher(table, self._validator, self._relay)
+        self.paths = PathMaintainer(table, self._validator, self._puncher)
+        self.received_via: int | None = None
+        """The `via` with which the latest result of `receive_datagram` was sent."""
+
+    @property
+    def outbox(self) -> list[Datagram]:
+        return self._table.outbox
+
+    @outbox.setter
+    def outbox(self, datagrams: list[Datagram]) -> None:
+        self._table.outbox = datagrams
 
     def replace_roster(self, roster: Roster) -> None:
-        """Forget the links of members whose record changed, which includes revocation."""
-        for peer in list(self._links):
-            if peer >= len(roster) or roster.get_member(peer) != self._roster.get_member(peer):
-                del self._links[peer]
-        self._roster = roster
+        self._table.replace_roster(roster)
 
-    def send_message(self, peer: int, message: Message, needs_ack: bool) -> int | None:
-        """Append the datagram to `outbox` and return its counter, or None if `peer` has no valid key."""
-        try:
-            link = self._links.get(peer) or self._links.setdefault(peer, self._create_link(peer))
-        except VerificationError:
+    def send_message(
+        self, peer: int, message: Message, needs_ack: bool, via: int | None = None
+    ) -> int | None:
+        """Append the datagram to `outbox` and return its counter, or None if `peer` has no valid key.
+
+        With `via`, the datagram goes only through that member, and changes the default path at neither end.
+        """
+        table = self._table
+        if (link := table.open_link(peer)) is None:
             return None
-        link.counter += 1
-        payload = wire.encode_datagram(
-            link.key, wire.Header(self._node_index, link.counter, needs_ack), message
-        )
-        message_type = type(message).__name__
-        for address in (link.address, link.unconfirmed_address):
-            if address is not None:
-                self.outbox.append(Datagram(peer, address, payload, message_type))
-                self._counters["sent." + message_type] += 1
-        return link.counter
+        link.counter = counter = link.counter + 1
+        payload = wire.encode_datagram(link.key, wire.Header(table.node_index, counter, needs_ack), message)
+        if via is not None:
+            self._relay.send_payload(peer, payload, [via], is_explicit=True)
+            return counter
+        is_direct = True
+        if table.relay_assignment.is_needed or link.relay is not None:
+            is_direct, relays = self._select_paths(link)
+            if relays:
+                self._relay.send_payload(peer, payload, relays)
+            if needs_ack:
+                link.expect_answer(self._clock.monotonic)
+        if is_direct:
+            table.send_payload(peer, link.address, payload, type(message).__name__)
+            if link.unconfirmed_address is not None:
+                table.send_payload(peer, link.unconfirmed_address, payload, type(message).__name__)
+        return counter
 
-    def receive_datagram(self, payload: bytes, source: Address) -> tuple[wire.Header, Message] | None:
-        """Return the authenticated content of `payload`, or count why it was dropped and return None."""
-        now = self._clock.monotonic
+    def receive_datagram(self, payload: bytes, source: Address) -> _Received | None:
+        """Return the authenticated message in `payload`, or None if it has none or was dropped."""
+        self.received_via = None
         try:
             header = wire.decode_header(payload)
-            link = self._authenticate_sender(header.sender, payload, source)
+            link = self._table.authenticate_sender(header.sender, payload, source)
         except VerificationError:
             self._counters["dropped.unauthenticated"] += 1
             return None
         if not link.register_counter(header.counter):
             self._counters["dropped.replayed"] += 1
+            if source == link.address:
+                # A relayed copy was faster, but the direct path works.
+                link.direct_time = self._clock.monotonic
             return None
-        if not link.bucket.has_token(now):
-            self._counters["dropped.rate_limited"] += 1
-            return None
-        link.bucket.tokens -= 1
+        link.direct_time, link.unanswered_since = self._clock.monotonic, math.inf
         if source != link.address:
-            # A source address is not authenticated, so the old one stays in use until `confirm_address`.
             link.unconfirmed_address = source
         try:
-            message = wire.decode_message(payload)
+            if wire.has_frame(payload):
+                received = self._handle_frame(link, wire.decode_frame(payload), source)
+            else:
+                received = self._decode_message(link, header, payload)
         except VerificationError:
-            self.penalize_peer(header.sender)
+            self._reject_datagram(link)
             return None
-        self._counters["received." + type(message).__name__] += 1
-        return header, message
+        if source != link.address:
+            self._validator.challenge_source(link)
+        return received
 
     def confirm_address(self, peer: int, address: Address) -> None:
-        """Record that `peer` acknowledged a recent datagram from `address`."""
-        link = self._links[peer]
-        link.address, link.unconfirmed_address = address, None
+        """Record that `peer` acknowledged a recent datagram. The `address` of a relay is ignored."""
+        link = self._table.links[peer]
+        if link.unconfirmed_address is not None and address in (link.address, link.unconfirmed_address):
+            link.set_address(address)
 
     def penalize_peer(self, peer: int) -> None:
         """Count an invalid message, and charge its verification to the rate limit of `peer`."""
-        self._counters["dropped.invalid"] += 1
-        if link := self._links.get(peer):
-            link.bucket.tokens -= _INVALID_MESSAGE_COST
+        self._table.penalize_peer(peer)
 
-    def _authenticate_sender(self, sender: int, payload: bytes, source: Address) -> _Link:
-        if link := self._links.get(sender):
-            wire.verify_tag(link.key, payload)
-            return link
-        # Deriving a key costs a hundred tag checks, so failed attempts are limited for each source.
-        now = self._clock.monotonic
-        bucket = self._failing_sources.get(source) or _TokenBucket(now)
-        if sender == self._node_index or not bucket.has_token(now):
-            raise VerificationError(f"refused sender {sender} at {source}")
+    def _select_paths(self, link: Link) -> tuple[bool, tuple[int | None, ...]]:
+        """Return whether to send directly, and the relays to send through."""
+        table, now = self._table, self._clock.monotonic
+        is_direct_open = now - link.direct_time < PATH_LIFETIME_S
+        if now - link.unanswered_since < _PATH_TIMEOUT_S:
+            if is_direct_open and link.direct_time >= link.relayed_time:
+                return True, ()
+            if now - link.relayed_time < PATH_LIFETIME_S:
+                return is_direct_open or bool(table.roster.is_reachable[link.peer]), (link.relay,)
+        if (
+            link.relay is None
+            and table.roster.is_reachable[link.peer]
+            and not self._puncher.is_behind_own_router(link.address)
+        ):
+            return True, ()
+        return True, (*table.relay_assignment.select_relays(link.peer), link.relay)
+
+    def _decode_message(self, link: Link, header: wire.Header, payload: bytes) -> _Received | None:
+        if not self._table.take_token(link):
+            return None
+        message = wire.decode_message(payload)
+        self._counters["received." + type(message).__name__] += 1
+        return header, message
+
+    def _reject_datagram(self, link: Link) -> None:
+        # Frames are decoded before the rate limit applies, so this bounds the debt of the bucket.
+        if self._table.take_token(link):
+            self.penalize_peer(link.peer)
+
+    def _handle_frame(self, link: Link, frame: frames.Frame, source: Address) -> _Received | None:
+        """Relayed traffic has its own rate limits: it must not displace the messages of the relay itself."""
+        match frame:
+            case frames.RelayedDatagram():
+                return self._receive_relayed(link, frame)
+            case frames.RelayRequest():
+                self._relay.handle_request(link, frame)
+            case frames.PathChallenge() if self._table.take_token(link):
+                self._table.send_frame(link, frames.PathResponse(frame.token, source), source)
+                self._relay.register_client(link)
+            case frames.PathResponse() if self._table.take_token(link):
+                self._validator.handle_response(link, frame, source)
+                self._relay.flush_queue(link)
+        return None
+
+    def _receive_relayed(self, relay: Link, frame: frames.RelayedDatagram) -> _Received | None:
+        payload = frame.payload
+        header = wire.decode_header(payload)
         try:
-            link = self._create_link(sender)
+            if (link := self._relay.open_link_for(header.sender, relay)) is None:
+                raise VerificationError(f"no link to sender {header.sender}")
             wire.verify_tag(link.key, payload)
         except VerificationError:
-            bucket.tokens -= _INVALID_MESSAGE_COST
-            self._failing_sources[source] = bucket
-            raise
-        self._links[sender] = link
-        return link
+            # The relay cannot check the inner tag, so it is not penalized.
+            self._counters["dropped.unauthenticated"] += 1
+            return None
+        if not link.register_counter(header.counter):
+            self._counters["dropped.redundant"] += 1
+            return None
+        if frame.is_explicit:
+            self.received_via = relay.peer
+        else:
+            link.relay, link.relayed_time = relay.peer, self._clock.monotonic
+            link.unanswered_since = math.inf
+        try:
+            return self._handle_relayed_content(link, header, frame, relay.peer)
+        except VerificationError:
+            self._reject_datagram(link)
+            return None
 
-    def _create_link(self, peer: int) -> _Link:
-        key = wire.derive_link_key(self._private_key, self._roster.get_public_key(peer))
-        counter = self._rng.getrandbits(_SESSION_SHIFT - 1) << _SESSION_SHIFT
-        return _Link(key, self._roster.get_address(peer), counter, _TokenBucket(self._clock.monotonic))
+    def _handle_relayed_content(
+        self, link: Link, header: wire.Header, frame: frames.RelayedDatagram, relay: int
+    ) -> _Received | None:
+        if not wire.has_frame(frame.payload):
+            if not frame.is_explicit:
+                self._puncher.start_exchange(link, [relay])
+            return self._decode_message(link, header, frame.payload)
+        offer = wire.decode_frame(frame.payload)
+        if not isinstance(offer, frames.AddressOffer):
+            raise VerificationError(f"a {type(offer).__name__} cannot be relayed")
+        if self._table.take_token(link):
+            self._puncher.handle_offer(link, offer, relay)
+        return None

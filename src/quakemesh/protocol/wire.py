@@ -1,13 +1,14 @@
 """Datagram framing and link authentication.
 
-A datagram is a header (protocol version, flags, sender index, counter), one message, and a keyed BLAKE2b
-tag of both. Two members derive their link key from their roster keys by X25519, with no handshake.
+A datagram is a header (protocol version, flags, sender index, counter), one message or transport frame, and
+a keyed BLAKE2b tag of both. Two members derive their link key from their roster keys by X25519, with no
+handshake.
 """
 
 import hashlib
 import hmac
 import struct
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 from nacl.bindings import crypto_box_beforenm
@@ -15,17 +16,24 @@ from nacl.exceptions import CryptoError
 from nacl.public import PrivateKey
 
 from quakemesh.errors import VerificationError
+from quakemesh.protocol.frames import Frame
 from quakemesh.protocol.messages import Message
 
 PROTOCOL_VERSION = 1
-DATAGRAM_BYTES_MAX = 1200
+MESSAGE_DATAGRAM_BYTES_MAX = 1200
+DATAGRAM_BYTES_MAX = 1252
+"""Leaves room for a relay's frame around a message. With the UDP and IP headers, this is 1,280 bytes."""
 
 _HEADER = struct.Struct("<BBIQ")
 _TAG_BYTES = 16
-_NEEDS_ACK = 1
+_NEEDS_ACK, _HAS_FRAME = 1, 2
+_FLAGS_OFFSET = 1
 _FIELD_PRIME = 2**255 - 19
 _ENCODER = msgspec.msgpack.Encoder()
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+_FRAME_DECODER: msgspec.msgpack.Decoder[Frame] = msgspec.msgpack.Decoder(Frame)
+
+_BodyT = TypeVar("_BodyT")
 
 
 class Header(NamedTuple):
@@ -56,6 +64,16 @@ def encode_datagram(link_key: bytes, header: Header, message: Message) -> bytes:
     return content + _compute_tag(link_key, content)
 
 
+def encode_frame(link_key: bytes, sender: int, counter: int, frame: Frame) -> bytes:
+    content = _HEADER.pack(PROTOCOL_VERSION, _HAS_FRAME, sender, counter) + _ENCODER.encode(frame)
+    return content + _compute_tag(link_key, content)
+
+
+def has_frame(payload: bytes) -> bool:
+    """Return whether the datagram holds a transport frame instead of a message."""
+    return payload[_FLAGS_OFFSET] & _HAS_FRAME != 0
+
+
 def decode_header(payload: bytes) -> Header:
     """Return the header, which is not authenticated until `verify_tag` has passed."""
     if not _HEADER.size + _TAG_BYTES < len(payload) <= DATAGRAM_BYTES_MAX:
@@ -63,7 +81,9 @@ def decode_header(payload: bytes) -> Header:
     version, flags, sender, counter = _HEADER.unpack_from(payload)
     if version != PROTOCOL_VERSION:
         raise VerificationError(f"protocol version {version}; expected {PROTOCOL_VERSION}")
-    return Header(sender, counter, bool(flags & _NEEDS_ACK))
+    if len(payload) > MESSAGE_DATAGRAM_BYTES_MAX and not flags & _HAS_FRAME:
+        raise VerificationError(f"invalid datagram length {len(payload)} for a message")
+    return Header(sender, counter, flags & _NEEDS_ACK != 0)
 
 
 def verify_tag(link_key: bytes, payload: bytes) -> None:
@@ -72,7 +92,15 @@ def verify_tag(link_key: bytes, payload: bytes) -> None:
 
 
 def decode_message(payload: bytes) -> Message:
+    return _decode_body(_DECODER, payload)
+
+
+def decode_frame(payload: bytes) -> Frame:
+    return _decode_body(_FRAME_DECODER, payload)
+
+
+def _decode_body(decoder: msgspec.msgpack.Decoder[_BodyT], payload: bytes) -> _BodyT:
     try:
-        return _DECODER.decode(payload[_HEADER.size : -_TAG_BYTES])
+        return decoder.decode(payload[_HEADER.size : -_TAG_BYTES])
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise VerificationError(f"malformed message: {error}") from error

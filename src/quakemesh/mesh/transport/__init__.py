@@ -1,0 +1,1 @@
+"""What `Links` is made of: link authentication, hole punching, relaying and keepalives. No I/O."""

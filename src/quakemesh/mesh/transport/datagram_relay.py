@@ -1,0 +1,108 @@
+"""Sends datagrams through other members, and forwards theirs.
+
+A relay sends one datagram for one, and never a larger one. It sends only to the roster address of a
+reachable member or to an address that has answered a challenge, so it cannot be aimed at an outsider.
+"""
+
+import math
+from collections import deque
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from cachetools import LRUCache
+
+from quakemesh.errors import VerificationError
+from quakemesh.mesh.transport.link_table import PATH_LIFETIME_S, Link, LinkTable
+from quakemesh.mesh.transport.path_validator import PathValidator
+from quakemesh.mesh.transport.token_bucket import TokenBucket
+from quakemesh.protocol import wire
+from quakemesh.protocol.frames import RelayedDatagram, RelayRequest
+
+SENDER_BURST = 1500.0
+
+_SENDER_RATE_PER_S = 500.0
+_TOTAL_RATE_PER_S = 10_000.0
+_TOTAL_BURST = 20_000.0
+_SENDER_COUNT_MAX = 1024
+_REGISTRATION_LIFETIME_S = 4 * PATH_LIFETIME_S
+_QUEUED_COUNT_MAX = 256
+_QUEUED_AGE_S_MAX = 1.0
+
+
+class _QueuedFrame(NamedTuple):
+    target: int
+    frame: RelayedDatagram
+    received_time: float
+
+
+class DatagramRelay:
+    def __init__(self, table: LinkTable, validator: PathValidator) -> None:
+        self._table = table
+        self._validator = validator
+        self._total_bucket = TokenBucket(_TOTAL_RATE_PER_S, _TOTAL_BURST)
+        self._sender_buckets: LRUCache[int, TokenBucket] = LRUCache(_SENDER_COUNT_MAX)
+        self._queue: deque[_QueuedFrame] = deque(maxlen=_QUEUED_COUNT_MAX)
+
+    def send_payload(
+        self, target: int, payload: bytes, relays: Iterable[int | None], is_explicit: bool = False
+    ) -> None:
+        """Send one copy of the datagram `payload` through each distinct member in `relays`."""
+        request = RelayRequest(target, payload, is_explicit)
+        for relay in dict.fromkeys(relays):
+            if relay is not None and relay != target and (link := self._table.open_link(relay)):
+                self._table.send_frame(link, request, link.address)
+
+    def register_client(self, link: Link) -> None:
+        """Validate the address of a peer that may need datagrams forwarded to it."""
+        if not self._is_address_trusted(link):
+            self._validator.challenge_source(link)
+
+    def handle_request(self, sender: Link, request: RelayRequest) -> None:
+        table, now = self._table, self._table.clock.monotonic
+        if wire.decode_header(request.payload).sender != sender.peer:
+            raise VerificationError(f"member {sender.peer} asked to relay the datagram of another member")
+        bucket = self._sender_buckets.get(sender.peer)
+        if bucket is None:
+            bucket = self._sender_buckets[sender.peer] = TokenBucket(_SENDER_RATE_PER_S, SENDER_BURST)
+        if not (bucket.take_token(now) and self._total_bucket.take_token(now)):
+            table.counters["dropped.rate_limited"] += 1
+            return
+        self.register_client(sender)
+        target = self.open_link_for(request.target, sender)
+        frame = RelayedDatagram(request.payload, request.is_explicit)
+        if target is None or not self._forward_frame(target, frame):
+            table.counters["dropped.unroutable"] += 1
+
+    def open_link_for(self, peer: int, requester: Link) -> Link | None:
+        """Return the link to `peer`, and charge the derivation of a new key to `requester`."""
+        table = self._table
+        return table.open_link(peer) if peer in table.links or table.take_token(requester) else None
+
+    def flush_queue(self, link: Link) -> None:
+        """Forward the frames that were waiting for the address of `link` to be validated."""
+        cutoff_time = self._table.clock.monotonic - _QUEUED_AGE_S_MAX
+        while self._queue and self._queue[0].received_time < cutoff_time:
+            self._queue.popleft()
+        if self._is_address_trusted(link):
+            for queued in [queued for queued in self._queue if queued.target == link.peer]:
+                self._queue.remove(queued)
+                self._table.send_frame(link, queued.frame, link.address)
+
+    def _forward_frame(self, target: Link, frame: RelayedDatagram) -> bool:
+        """Return whether `frame` was sent or queued."""
+        now, is_trusted = self._table.clock.monotonic, self._is_address_trusted(target)
+        if is_trusted:
+            self._table.send_frame(target, frame, target.address)
+        if (target.unconfirmed_address or not is_trusted) and now - target.direct_time < PATH_LIFETIME_S:
+            self._queue.append(_QueuedFrame(target.peer, frame, now))
+            self._validator.challenge_source(target)
+            return True
+        return is_trusted
+
+    def _is_address_trusted(self, link: Link) -> bool:
+        table = self._table
+        silence_s = table.clock.monotonic - link.direct_time
+        if link.validated_time > -math.inf and silence_s < _REGISTRATION_LIFETIME_S:
+            return True
+        roster = table.roster
+        return bool(roster.is_reachable[link.peer]) and link.address == roster.get_address(link.peer)

@@ -1,0 +1,55 @@
+"""Replaces a relayed path with a direct one.
+
+Two peers exchange addresses through a relay and challenge each other. The first challenge is dropped by the
+receiver's router but opens the sender's, so the second passes. Offers are repeated only while relayed traffic
+arrives, and with exponential backoff, because they never succeed across a symmetric NAT.
+"""
+
+from collections.abc import Iterable
+
+from quakemesh.mesh.transport.datagram_relay import DatagramRelay
+from quakemesh.mesh.transport.link_table import Link, LinkTable
+from quakemesh.mesh.transport.path_validator import PathValidator
+from quakemesh.protocol.frames import AddressOffer
+from quakemesh.protocol.roster import Address
+
+_OFFER_INTERVAL_S_MIN = 1.0
+_OFFER_INTERVAL_S_MAX = 300.0
+
+
+class HolePuncher:
+    def __init__(self, table: LinkTable, validator: PathValidator, relay: DatagramRelay) -> None:
+        self._table = table
+        self._validator = validator
+        self._relay = relay
+
+    def start_exchange(self, link: Link, relays: Iterable[int]) -> bool:
+        """Send an offer through `relays`, or return False if the backoff of `link` has not expired."""
+        if self._table.clock.monotonic < link.next_offer_time:
+            return False
+        self._send_offer(link, relays, needs_reply=True)
+        return True
+
+    def handle_offer(self, link: Link, offer: AddressOffer, relay: int) -> None:
+        self._validator.challenge_address(link, offer.public_address)
+        if self.is_behind_own_router(offer.public_address) and offer.local_address != offer.public_address:
+            # Many routers do not return a datagram from the LAN to the LAN (no hairpinning).
+            self._validator.challenge_address(link, offer.local_address)
+        if offer.needs_reply:
+            self._send_offer(link, [relay], needs_reply=False)
+
+    def is_behind_own_router(self, address: Address | None) -> bool:
+        own_address = self._validator.public_address
+        return address is not None and own_address is not None and address[0] == own_address[0]
+
+    def _send_offer(self, link: Link, relays: Iterable[int], needs_reply: bool) -> None:
+        now, validator = self._table.clock.monotonic, self._validator
+        if validator.public_address is None:
+            return
+        if now >= link.next_offer_time:
+            link.offer_interval_s = min(
+                _OFFER_INTERVAL_S_MAX, 2 * link.offer_interval_s or _OFFER_INTERVAL_S_MIN
+            )
+            link.next_offer_time = now + link.offer_interval_s
+        offer = AddressOffer(validator.public_address, validator.local_address, needs_reply)
+        self._relay.send_payload(link.peer, self._table.encode_frame(link, offer), relays)

@@ -1,0 +1,184 @@
+"""The state kept for each peer (key, replay window, rate limit, path), and the outbox."""
+
+import math
+import random
+from collections import Counter, OrderedDict
+from dataclasses import dataclass, field
+
+from cachetools import LRUCache
+from nacl.signing import SigningKey
+
+from quakemesh.errors import VerificationError
+from quakemesh.mesh.clock import Clock
+from quakemesh.mesh.effects import Datagram
+from quakemesh.mesh.transport.token_bucket import TokenBucket
+from quakemesh.protocol import wire
+from quakemesh.protocol.frames import Frame
+from quakemesh.protocol.relay_assignment import RelayAssignment
+from quakemesh.protocol.roster import Address, Roster
+
+PEER_COUNT_MAX = 8192
+PATH_LIFETIME_S = 28.0
+"""Some routers drop a UDP mapping that has been idle for 30 s."""
+
+_MESSAGE_RATE_PER_S = 200.0
+_MESSAGE_BURST = 600.0
+_INVALID_MESSAGE_COST = 20.0
+_SOURCE_COUNT_MAX = 1024
+_SESSION_COUNT_MAX = 4
+_REPLAY_WINDOW = 256
+_REPLAY_MASK = (1 << _REPLAY_WINDOW) - 1
+_SESSION_SHIFT = 32
+
+
+@dataclass(slots=True)
+class Link:
+    """The high half of a counter is a random session number, so a restart is not taken for a replay."""
+
+    peer: int
+    key: bytes
+    address: Address | None
+    counter: int
+    bucket: TokenBucket
+    # For each session: the highest counter received, and a bitmap of the counters at and below it.
+    windows: dict[int, tuple[int, int]] = field(default_factory=dict)
+    unconfirmed_address: Address | None = None
+    """A new source. Source addresses can be forged, so `address` stays in use until this one answers."""
+    direct_time: float = -math.inf
+    """When a datagram last arrived directly."""
+    relay: int | None = None
+    """The relay through which a datagram last arrived, at `relayed_time`."""
+    relayed_time: float = -math.inf
+    unanswered_since: float = math.inf
+    needs_lookup: bool = False
+    """Whether an answer was requested since the last lookup."""
+    challenged_time: float = -math.inf
+    validated_time: float = -math.inf
+    """When `address` last answered a `PathChallenge`."""
+    next_offer_time: float = -math.inf
+    offer_interval_s: float = 0.0
+
+    def register_counter(self, counter: int) -> bool:
+        """Return False if `counter` was received before, or is too old to tell."""
+        windows, session = self.windows, counter >> _SESSION_SHIFT
+        highest, bitmap = windows.get(session, (counter, 0))
+        age = highest - counter
+        if age < 0:
+            window = counter, ((bitmap << -age) & _REPLAY_MASK | 1 if -age < _REPLAY_WINDOW else 1)
+        elif age >= _REPLAY_WINDOW or bitmap >> age & 1:
+            return False
+        else:
+            window = highest, bitmap | 1 << age
+        windows.pop(session, None)
+        windows[session] = window
+        if len(windows) > _SESSION_COUNT_MAX:
+            del windows[next(iter(windows))]
+        return True
+
+    def expect_answer(self, now: float) -> None:
+        self.unanswered_since, self.needs_lookup = min(self.unanswered_since, now), True
+
+    def set_address(self, address: Address | None) -> None:
+        if address != self.address:
+            self.address, self.validated_time = address, -math.inf
+        self.unconfirmed_address = None
+
+
+class LinkTable:
+    """`links` is ordered from the least to the most recently used."""
+
+    def __init__(
+        self,
+        roster: Roster,
+        node_index: int,
+        key: SigningKey,
+        clock: Clock,
+        rng: random.Random,
+        counters: Counter[str],
+    ) -> None:
+        self.roster = roster
+        self.relay_assignment = RelayAssignment(roster)
+        self.node_index = node_index
+        self.clock = clock
+        self.counters = counters
+        self.links: OrderedDict[int, Link] = OrderedDict()
+        self.outbox: list[Datagram] = []
+        self._private_key = key.to_curve25519_private_key()
+        self._rng = rng
+        self._failing_sources: LRUCache[Address, TokenBucket] = LRUCache(_SOURCE_COUNT_MAX)
+
+    def replace_roster(self, roster: Roster) -> None:
+        """Close the links of revoked members, and adopt the addresses that `roster` has changed."""
+        for peer, link in list(self.links.items()):
+            if peer >= len(roster) or roster.is_revoked(peer):
+                del self.links[peer]
+            elif (address := roster.get_address(peer)) != self.roster.get_address(peer):
+                link.set_address(address)
+        self.roster, self.relay_assignment = roster, RelayAssignment(roster)
+
+    def open_link(self, peer: int) -> Link | None:
+        """Return the link to `peer`, created if necessary, or None if `peer` has no valid key."""
+        if link := self.links.get(peer):
+            self.links.move_to_end(peer)
+            return link
+        try:
+            return self._store_link(self._create_link(peer))
+        except VerificationError:
+            return None
+
+    def authenticate_sender(self, sender: int, payload: bytes, source: Address) -> Link:
+        """Return the link to `sender`, or raise VerificationError if `payload` is not from it."""
+        if link := self.links.get(sender):
+            wire.verify_tag(link.key, payload)
+            self.links.move_to_end(sender)
+            return link
+        # Deriving a key costs a hundred tag checks, so failed attempts are limited for each source.
+        bucket = self._failing_sources.get(source) or TokenBucket(_MESSAGE_RATE_PER_S, _MESSAGE_BURST)
+        if not bucket.has_token(self.clock.monotonic):
+            raise VerificationError(f"refused sender {sender} at {source}")
+        try:
+            link = self._create_link(sender)
+            wire.verify_tag(link.key, payload)
+        except VerificationError:
+            bucket.tokens -= _INVALID_MESSAGE_COST
+            self._failing_sources[source] = bucket
+            raise
+        return self._store_link(link)
+
+    def take_token(self, link: Link) -> bool:
+        """Charge one datagram to the rate limit of `link`, or count it as dropped and return False."""
+        if link.bucket.take_token(self.clock.monotonic):
+            return True
+        self.counters["dropped.rate_limited"] += 1
+        return False
+
+    def penalize_peer(self, peer: int) -> None:
+        self.counters["dropped.invalid"] += 1
+        if link := self.links.get(peer):
+            link.bucket.tokens -= _INVALID_MESSAGE_COST
+
+    def encode_frame(self, link: Link, frame: Frame) -> bytes:
+        link.counter += 1
+        return wire.encode_frame(link.key, self.node_index, link.counter, frame)
+
+    def send_frame(self, link: Link, frame: Frame, address: Address | None) -> None:
+        self.send_payload(link.peer, address, self.encode_frame(link, frame), type(frame).__name__)
+
+    def send_payload(self, peer: int, address: Address | None, payload: bytes, message_type: str) -> None:
+        if address is not None:
+            self.outbox.append(Datagram(peer, address, payload, message_type))
+            self.counters["sent." + message_type] += 1
+
+    def _create_link(self, peer: int) -> Link:
+        if peer == self.node_index:
+            raise VerificationError(f"member {peer} has no link to itself")
+        key = wire.derive_link_key(self._private_key, self.roster.get_public_key(peer))
+        counter = self._rng.getrandbits(_SESSION_SHIFT - 1) << _SESSION_SHIFT
+        bucket = TokenBucket(_MESSAGE_RATE_PER_S, _MESSAGE_BURST)
+        return Link(peer, key, self.roster.get_address(peer), counter, bucket)
+
+    def _store_link(self, link: Link) -> Link:
+        self.links[link.peer] = link
+        if len(self.links) > PEER_COUNT_MAX:
+            self.links.popitem(last=False)
+        return link

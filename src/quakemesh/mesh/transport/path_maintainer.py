@@ -1,0 +1,129 @@
+"""Periodic work that keeps a node reachable: keepalives to its relays, and lookups of peers that moved."""
+
+import math
+from collections.abc import Mapping
+from itertools import islice
+from typing import NamedTuple
+
+from quakemesh.mesh.transport.hole_puncher import HolePuncher
+from quakemesh.mesh.transport.link_table import PATH_LIFETIME_S, Link, LinkTable
+from quakemesh.mesh.transport.path_validator import PathValidator
+from quakemesh.protocol.roster import Address
+
+MAINTENANCE_INTERVAL_S = 4.0
+REMEMBERED_PEER_COUNT_MAX = 256
+
+# A keepalive is due in the fifth round, which leaves two retries before the path expires.
+_KEEPALIVE_AGE_S = 4.5 * MAINTENANCE_INTERVAL_S
+_RESPONSE_TIMEOUT_S = 1.0
+_LOOKUP_COUNT_MAX = 6
+_REMEMBERED_AGE_S_MAX = 600.0
+_ROSTER_SPREAD_S = 600.0
+
+
+class PathSummary(NamedTuple):
+    """Counts of this node's relays, and of the peers heard in the last `PATH_LIFETIME_S` by their path."""
+
+    public_address: Address | None
+    relay_count: int
+    answering_relay_count: int
+    direct_peer_count: int
+    relayed_peer_count: int
+
+
+class PathMaintainer:
+    def __init__(self, table: LinkTable, validator: PathValidator, puncher: HolePuncher) -> None:
+        self._table = table
+        self._validator = validator
+        self._puncher = puncher
+        self._relay_expiry_times: dict[int, float] = {}
+        self._restored_addresses: dict[int, Address] = {}
+        self._start_time = math.inf
+
+    def set_local_address(self, address: Address | None) -> None:
+        self._validator.local_address = address
+
+    def restore_addresses(self, addresses: Mapping[int, Address]) -> None:
+        """Adopt an earlier boot's `export_addresses`. The roster may be newer, so both are tried."""
+        for peer, address in islice(addresses.items(), REMEMBERED_PEER_COUNT_MAX):
+            if link := self._table.open_link(peer):
+                self._restored_addresses[peer] = address
+                if address != link.address:
+                    link.unconfirmed_address = address
+
+    def export_addresses(self) -> dict[int, Address]:
+        """Return the addresses of recent direct peers, except those for which the roster is enough."""
+        roster, addresses = self._table.roster, {}
+        for link in self._list_recent_links():
+            address = link.address if link.direct_time > -math.inf else self._restored_addresses[link.peer]
+            if address and not (roster.is_reachable[link.peer] and address == roster.get_address(link.peer)):
+                addresses[link.peer] = address
+        return addresses
+
+    def summarize_paths(self) -> PathSummary:
+        table = self._table
+        cutoff_time, links = table.clock.monotonic - PATH_LIFETIME_S, table.links.values()
+        direct_peers = {link.peer for link in links if link.direct_time > cutoff_time}
+        relayed_peers = {link.peer for link in links if link.relayed_time > cutoff_time} - direct_peers
+        relays = set(table.relay_assignment.select_relays(table.node_index)) - {table.node_index}
+        counts = map(len, (relays, relays & direct_peers, direct_peers, relayed_peers))
+        return PathSummary(self._validator.public_address, *counts)
+
+    def run_round(self) -> float:
+        """Return the delay until the next round, which is infinite while every node is reachable."""
+        table, assignment = self._table, self._table.relay_assignment
+        is_first_round = self._start_time == math.inf
+        if is_first_round:
+            self._start_time = table.clock.monotonic
+        targets = self._open_relay_links()
+        has_no_relay = assignment.needs_relays(table.node_index) and all(map(self._is_unanswered, targets))
+        if has_no_relay:
+            targets += filter(None, map(table.open_link, assignment.select_fallback_relays(table.node_index)))
+        if has_no_relay or is_first_round:
+            # Without a relay, an expired path reopens only if both of its ends keep sending.
+            targets += self._list_recent_links()
+        for link in {link.peer: link for link in targets}.values():
+            self._send_keepalive(link)
+        if not assignment.is_needed:
+            return math.inf
+        self._look_up_unanswered_peers()
+        return MAINTENANCE_INTERVAL_S
+
+    def _open_relay_links(self) -> list[Link]:
+        """A relay of an earlier roster version is kept until the senders have the new version."""
+        table, now = self._table, self._table.clock.monotonic
+        relays = table.relay_assignment.select_relays(table.node_index)
+        expiry_times = self._relay_expiry_times | dict.fromkeys(relays, now + _ROSTER_SPREAD_S)
+        self._relay_expiry_times = {relay: time for relay, time in expiry_times.items() if time > now}
+        return list(filter(None, map(table.open_link, self._relay_expiry_times)))
+
+    def _list_recent_links(self) -> list[Link]:
+        cutoff_time = self._table.clock.monotonic - _REMEMBERED_AGE_S_MAX
+        if self._start_time < cutoff_time:
+            self._restored_addresses.clear()
+        links = (
+            link
+            for link in reversed(self._table.links.values())
+            if link.direct_time > cutoff_time or link.peer in self._restored_addresses
+        )
+        return list(islice(links, REMEMBERED_PEER_COUNT_MAX))
+
+    def _is_unanswered(self, link: Link) -> bool:
+        return self._table.clock.monotonic - link.unanswered_since >= _RESPONSE_TIMEOUT_S
+
+    def _send_keepalive(self, link: Link) -> None:
+        now = self._table.clock.monotonic
+        if now - link.validated_time >= _KEEPALIVE_AGE_S:
+            link.expect_answer(now)
+            for address in filter(None, (link.address, link.unconfirmed_address)):
+                self._validator.challenge_address(link, address)
+
+    def _look_up_unanswered_peers(self) -> None:
+        """Most of them have failed and not moved, so this is paced to protect the gateways."""
+        assignment, lookup_count = self._table.relay_assignment, 0
+        for link in list(islice(reversed(self._table.links.values()), REMEMBERED_PEER_COUNT_MAX)):
+            if link.needs_lookup and self._is_unanswered(link) and lookup_count < _LOOKUP_COUNT_MAX:
+                relays = assignment.select_relays(link.peer) + assignment.select_fallback_relays(link.peer)
+                if self._puncher.start_exchange(link, relays):
+                    link.needs_lookup = False
+                    lookup_count += 1

@@ -1,0 +1,63 @@
+"""The relays through which each node can be reached: a pure function of the roster.
+
+A node keeps a path open to its relays, and a sender computes the same list, so a first datagram needs no
+lookup. The nodes of a cell share their relays, so addressing a whole cell needs only three more link keys.
+"""
+
+from functools import lru_cache
+
+import numpy as np
+
+from quakemesh.protocol.roster import Roster
+from quakemesh.protocol.topology import REPLICA_COUNT, hash_indexes
+from quakemesh.seismology.types import IndexArray
+
+RELAY_COUNT = 3
+
+_CELLS_PER_RELAY = 4
+"""The mean number of other cells for which a node is eligible, however few nodes are reachable."""
+
+
+class RelayAssignment:
+    def __init__(self, roster: Roster) -> None:
+        self._roster = roster
+        self.is_needed = not roster.is_reachable[roster.sensor_indexes].all()
+        self._select_cell_relays = lru_cache(maxsize=1024)(self._compute_cell_relays)
+
+    def needs_relays(self, node_index: int) -> bool:
+        """A reachable node has relays too, because its address can change. That of a gateway is fixed."""
+        return self.is_needed and self._roster.topology.get_cell(node_index) is not None
+
+    def select_relays(self, node_index: int) -> tuple[int, ...]:
+        """The result may include `node_index`. It is empty unless `needs_relays`."""
+        cell = self._roster.topology.get_cell(node_index) if self.is_needed else None
+        return () if cell is None else self._select_cell_relays(cell)
+
+    def select_fallback_relays(self, node_index: int) -> tuple[int, ...]:
+        """Return at most two gateways, which find a node after all its relays have failed or moved."""
+        gateways = self._roster.gateway_indexes if self.needs_relays(node_index) else []
+        return tuple(gateways[(node_index + offset) % len(gateways)] for offset in range(len(gateways[:2])))
+
+    def _compute_cell_relays(self, cell: int) -> tuple[int, ...]:
+        """One relay in the cell survives a partition with it. The others survive its local power cut."""
+        roster, topology = self._roster, self._roster.topology
+        members = topology.cell_members[cell]
+        # Unlike the number of a cell, its first member rarely changes with the roster version.
+        seed = int(members[0])
+        district = topology.get_district(seed)
+        assert district is not None
+        cells = topology.district_cells[district]
+        district_members = np.concatenate(topology.cell_members[cells.start : cells.stop])
+        eligible = self._shuffle_reachable(district_members, seed, _CELLS_PER_RELAY / len(cells))
+        outside = [node for node in eligible if topology.get_cell(node) != cell]
+        # Relays are needed most when the aggregators have failed.
+        aggregators = topology.rank_aggregators(cell)[:REPLICA_COUNT]
+        inside = sorted(self._shuffle_reachable(members, seed), key=aggregators.__contains__)
+        gateways = self._shuffle_reachable(np.array(roster.gateway_indexes, dtype=np.int64), seed)
+        return tuple((inside[:1] + outside + gateways + inside[1:])[:RELAY_COUNT])
+
+    def _shuffle_reachable(self, members: IndexArray, seed: int, share: float = 1.0) -> list[int]:
+        """Return about `share` of the reachable `members`, ordered by rendezvous hashing."""
+        members = members[self._roster.is_reachable[members]]
+        points = hash_indexes(members, seed) / 2.0**64
+        return list(members[np.argsort(points)[: np.count_nonzero(points <= share)]].tolist())
