@@ -6,9 +6,11 @@ version when its turn comes. So updates cannot starve distant areas, and nothing
 """
 
 import asyncio
+import os
 from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from quakemesh.gateway.api import Area, StreamFormat
 from quakemesh.gateway.feed import EVENT_COUNT_MAX
@@ -26,23 +28,64 @@ REPLAY_DURATION_S = 900.0
 """A new subscriber gets an event's newest version for this long after it was issued."""
 
 Write = Callable[[bytes], object]
-_Audience = tuple[Area | None, StreamFormat]
+
+
+class _Audience(NamedTuple):
+    area: Area | None
+    stream_format: StreamFormat
+    is_backup: bool
 
 
 @dataclass(slots=True, eq=False)
 class _Batch:
-    area: Area | None
-    stream_format: StreamFormat
+    audience: _Audience
     writers: dict["Subscriber", Write] = field(default_factory=dict)
+    direct_writers: dict[int, Write] = field(default_factory=dict)
+    """By file descriptor."""
+
+    def count_subscribers(self) -> int:
+        return len(self.writers) + len(self.direct_writers)
+
+    def add_subscriber(self, subscriber: "Subscriber") -> None:
+        if subscriber.descriptor is None:
+            self.writers[subscriber] = subscriber.write
+        else:
+            self.direct_writers[subscriber.descriptor] = subscriber.write
+
+    def remove_subscriber(self, subscriber: "Subscriber") -> None:
+        if subscriber.descriptor is None:
+            del self.writers[subscriber]
+        else:
+            del self.direct_writers[subscriber.descriptor]
+
+    def write_frame(self, frame: bytes) -> None:
+        # A write to a full socket removes its subscriber from the batch, hence the copies.
+        for write in list(self.writers.values()):
+            write(frame)
+        frame_size = len(frame)
+        # This loop touches none of a connection's objects, each of which would be a cache miss.
+        for descriptor in list(self.direct_writers):
+            try:
+                written_size = os.write(descriptor, frame)
+            except OSError:
+                written_size = 0  # The transport meets the same error, and buffers the frame or closes.
+            if written_size < frame_size:
+                self.direct_writers[descriptor](frame[written_size:])
 
 
 @dataclass(slots=True, eq=False)
 class Subscriber:
-    """`write` must neither block nor raise. `batch` and `received` belong to `Fanout`."""
+    """`write` must neither block nor raise. `batch` and `received` belong to `Fanout`.
+
+    With a `descriptor`, frames go straight to that non-blocking socket, and `write` gets what it refuses.
+    The owner must remove the subscriber while it has data buffered, and before the socket is closed.
+    """
 
     write: Write
     area: Area | None
     stream_format: StreamFormat
+    is_backup: bool = False
+    descriptor: int | None = None
     batch: _Batch | None = None
     received: tuple[AlertFrames, ...] = ()
 
@@ -69,12 +112,13 @@ class Fanout:
 
     def add_subscriber(self, subscriber: Subscriber) -> bytes:
         """Return the frames that the caller must write to bring `subscriber` up to date."""
-        batch = subscriber.batch = self._find_open_batch(subscriber.area, subscriber.stream_format)
-        batch.writers[subscriber] = subscriber.write
+        audience = _Audience(subscriber.area, subscriber.stream_format, subscriber.is_backup)
+        batch = subscriber.batch = self._find_open_batch(audience)
+        batch.add_subscriber(subscriber)
         received, subscriber.received = subscriber.received, ()
         now = self._get_wall_time()
         return b"".join(
-            frames.get_frame(batch.stream_format, now)
+            frames.get_frame(subscriber.stream_format, now)
             for frames in self._get_sent_frames(batch)
             if frames not in received and now < frames.alert.issued_time + REPLAY_DURATION_S
         )
@@ -85,12 +129,11 @@ class Fanout:
         if batch is None:
             return
         subscriber.received = self._get_sent_frames(batch)
-        del batch.writers[subscriber]
-        if not batch.writers:
-            audience = (batch.area, batch.stream_format)
-            self._batches[audience].remove(batch)
-            if not self._batches[audience]:
-                del self._batches[audience]
+        batch.remove_subscriber(subscriber)
+        if batch.count_subscribers() == 0:
+            self._batches[batch.audience].remove(batch)
+            if not self._batches[batch.audience]:
+                del self._batches[batch.audience]
 
     def queue_alert(self, frames: AlertFrames) -> None:
         warning_id = frames.delivery.warning_id
@@ -122,30 +165,28 @@ class Fanout:
         if events := [event for event in self._events.values() if event.queue]:
             event = max(events, key=_rank_event)
             batch, _ = event.queue.popitem(last=False)
-            frame = event.frames.get_frame(batch.stream_format, self._get_wall_time())
+            frame = event.frames.get_frame(batch.audience.stream_format, self._get_wall_time())
         elif self._heartbeat_queue:
             batch, _ = self._heartbeat_queue.popitem(last=False)
             frame = self._encode_heartbeat()
         else:
             self._has_work.clear()
             return 0
-        # A write to a full socket removes its subscriber from the batch, hence the copy.
-        writers = list(batch.writers.values())
-        for write in writers:
-            write(frame)
-        return len(writers)
+        subscriber_count = batch.count_subscribers()
+        batch.write_frame(frame)
+        return subscriber_count
 
     def _get_sent_frames(self, batch: _Batch) -> tuple[AlertFrames, ...]:
         return tuple(event.frames for event in self._events.values() if batch not in event.queue)
 
-    def _find_open_batch(self, area: Area | None, stream_format: StreamFormat) -> _Batch:
-        if (area, stream_format) not in self._batches and len(self._batches) >= AREA_COUNT_MAX:
-            area = None
-        batches = self._batches.setdefault((area, stream_format), [])
+    def _find_open_batch(self, audience: _Audience) -> _Batch:
+        if audience not in self._batches and len(self._batches) >= AREA_COUNT_MAX:
+            audience = audience._replace(area=None)
+        batches = self._batches.setdefault(audience, [])
         for batch in reversed(batches):
-            if len(batch.writers) < BATCH_SIZE:
+            if batch.count_subscribers() < BATCH_SIZE:
                 return batch
-        batches.append(_Batch(area, stream_format))
+        batches.append(_Batch(audience))
         return batches[-1]
 
 
@@ -154,9 +195,9 @@ def _rank_event(event: _Event) -> tuple[bool, bool, int]:
     return next(iter(event.queue.values())), not event.frames.alert.drill, len(event.queue)
 
 
-def _rank_audience(audience: _Audience, solution: Solution) -> float:
+def _rank_audience(audience: _Audience, solution: Solution) -> tuple[bool, float]:
     """The lowest is written first. Chained gateways, which have subscribers everywhere, precede all areas."""
-    area, stream_format = audience
+    area, stream_format, is_backup = audience
     if area is None:
-        return float("-inf") if stream_format == "signed" else float("inf")
-    return float(compute_distance_km(solution.latitude, solution.longitude, *area.center))
+        return is_backup, float("-inf") if stream_format == "signed" else float("inf")
+    return is_backup, float(compute_distance_km(solution.latitude, solution.longitude, *area.center))

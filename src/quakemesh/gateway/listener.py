@@ -35,12 +35,15 @@ _STREAM_HEAD = (
 )
 
 
-def parse_stream_query(query: str) -> tuple[Area | None, StreamFormat]:
-    """Raise ValueError, with a message for the client, if `query` is invalid."""
+def parse_stream_query(query: str) -> tuple[Area | None, StreamFormat, bool]:
+    """Return the area, the format and whether the stream is a backup. A ValueError is for the client."""
     parameters = dict(parse_qsl(query))
     stream_format = parameters.get("format", "json")
     if stream_format not in get_args(StreamFormat):
         raise ValueError(f"format: expected one of {', '.join(get_args(StreamFormat))}")
+    backup = parameters.get("backup", "false")
+    if backup not in ("true", "false"):
+        raise ValueError("backup: expected true or false")
     area = None
     if "area" in parameters:
         try:
@@ -48,7 +51,7 @@ def parse_stream_query(query: str) -> tuple[Area | None, StreamFormat]:
             area = Area.from_position(latitude, longitude)
         except ValueError:
             raise ValueError("area: expected latitude,longitude in degrees, such as 37.85,-122.25") from None
-    return area, cast(StreamFormat, stream_format)
+    return area, cast(StreamFormat, stream_format), backup == "true"
 
 
 class Listener:
@@ -90,7 +93,7 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self.transport.set_write_buffer_limits(high=1, low=0)
+        self.transport.set_write_buffer_limits(high=0)
         listener = self._listener
         deadlines = listener.request_deadlines
         if len(listener.streams) + len(deadlines) >= listener.stream_count_max + REQUEST_RESERVE_COUNT:
@@ -156,14 +159,16 @@ class Connection(asyncio.Protocol):
         if len(listener.streams) >= listener.stream_count_max:
             self._reject_request(HTTPStatus.SERVICE_UNAVAILABLE, "the gateway is at its connection limit")
             return
+        stream_socket = self.transport.get_extra_info("socket")
+        # The event loop closes the socket only after `connection_lost`, so the descriptor cannot be reused.
+        descriptor = None if isinstance(self.transport, TlsTransport) else stream_socket.fileno()
         try:
-            self._subscriber = Subscriber(self._write, *parse_stream_query(query))
+            self._subscriber = Subscriber(self._write, *parse_stream_query(query), descriptor)
         except ValueError as error:
             self._reject_request(HTTPStatus.BAD_REQUEST, str(error))
             return
         del listener.request_deadlines[self]
         listener.streams.add(self)
-        stream_socket = self.transport.get_extra_info("socket")
         stream_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
         self._write(
             _STREAM_HEAD + listener.encode_heartbeat() + listener.fanout.add_subscriber(self._subscriber)

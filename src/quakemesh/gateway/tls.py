@@ -18,6 +18,7 @@ _RECORD_BYTES_MAX = 16 * 1024
 def load_tls_context(config: TlsConfig) -> ssl.SSLContext:
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     context.options |= ssl.OP_NO_RENEGOTIATION
+    context.num_tickets = 0  # Only the process that issued a ticket could resume its session.
     try:
         context.load_cert_chain(config.certificate_file, config.key_file)
     except OSError as error:
