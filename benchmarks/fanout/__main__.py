@@ -1,43 +1,36 @@
-"""`local` runs everything on one machine. `origin`, `subscribers` and `report` run it across several.
-
-An alert's event ID is the Unix time of its publication in milliseconds, so hosts need synchronized clocks.
-"""
+"""`local` runs everything on one machine. `origin`, `gateway` and `subscribers` run it across several."""
 
 import asyncio
 import contextlib
 import math
-import multiprocessing
-import os
-import socket
-import statistics
 import tempfile
 import time
-from collections import Counter, defaultdict
-from collections.abc import Iterator
-from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Annotated, Literal
 
-import msgspec
-import numpy as np
 import psutil
-import trustme
 import typer
 import uvloop
 
-from benchmarks.fanout.servers import Publish, ServerOptions, start_brokers, start_gateway
+from benchmarks.fanout.hosts import run_gateway_host, run_subscriber_host
+from benchmarks.fanout.origin import Origin, RunOptions
+from benchmarks.fanout.rounds import SETTLING_S, print_report, publish_alerts
+from benchmarks.fanout.servers import ServerOptions, start_brokers, start_gateway
 from benchmarks.fanout.subscribers import (
     CONNECTIONS_PER_PROCESS,
-    TLS_HOST_NAME,
     Load,
-    Result,
-    run_client_process,
+    collect_results,
+    create_credentials,
+    start_clients,
 )
 from quakemesh.gateway.worker import raise_open_file_limit
-from tests.gateway.support import Gateway, Network
+from tests.gateway.support import Network
 
-_LOCAL_TIMEOUT_S = 900
-_SETTLING_S = 4.0
+_TIMEOUT_S = 900.0
+_ORIGIN_PORT = 8468
+
+OriginUrl = Annotated[str, typer.Argument(help=f"Such as http://127.0.0.1:{_ORIGIN_PORT}.")]
+Cores = Annotated[str, typer.Option(help="Such as 0-3. Start this command on other cores.")]
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
 
@@ -45,7 +38,7 @@ app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=F
 @app.command("local")
 def run_locally(
     server: Literal["quakemesh", "mosquitto", "nats"],
-    server_cores: Annotated[str, typer.Option(help="Such as 0-3. Start this command on other cores.")],
+    server_cores: Cores,
     count: int = CONNECTIONS_PER_PROCESS,
     tls: bool = False,
     rounds: int = 7,
@@ -53,144 +46,87 @@ def run_locally(
 ) -> None:
     """Time one server on loopback."""
     raise_open_file_limit(CONNECTIONS_PER_PROCESS + 2000)
+    process_count = math.ceil(count / CONNECTIONS_PER_PROCESS)
+    credentials = create_credentials() if tls else None
     with tempfile.TemporaryDirectory() as directory:
-        tls_files = write_certificates(Path(directory)) if tls else (None, None)
-        options = ServerOptions(
-            math.ceil(count / CONNECTIONS_PER_PROCESS), server_cores, Path(directory), *tls_files
-        )
-        _print_results(uvloop.run(_measure_server(server, options, count, rounds, interval_s)))
-
-
-@app.command("certificates")
-def write_certificates(directory: Path) -> tuple[Path, Path]:
-    """Write server.pem (certificate and key) for gateways, and authority.pem for subscribers."""
-    authority = trustme.CA()
-    authority.issue_cert(TLS_HOST_NAME).private_key_and_cert_chain_pem.write_to_path(directory / "server.pem")
-    authority.cert_pem.write_to_path(directory / "authority.pem")
-    return directory / "server.pem", directory / "authority.pem"
+        options = ServerOptions(process_count, server_cores, Path(directory), credentials)
+        uvloop.run(_measure_server(server, options, count, rounds, interval_s))
 
 
 @app.command("origin")
 def run_origin(
-    start_time: Annotated[float, typer.Option(help="The Unix time of the first alert.")],
+    count: Annotated[int, typer.Option(min=1, help="Subscribers on all hosts together.")],
+    gateway_count: Annotated[int, typer.Option(min=1)],
+    subscriber_host_count: Annotated[int, typer.Option(min=1)],
+    streams_per_subscriber: Annotated[int, typer.Option(min=1, max=2, help="The second is a backup.")] = 2,
+    tls: bool = False,
+    rounds: Annotated[int, typer.Option(help="Alerts with every gateway alive.")] = 5,
+    kill: Annotated[
+        list[int] | None, typer.Option(help="Adds an alert that kills this many gateways. Can be repeated.")
+    ] = None,
+    interval_s: float = 6.0,
     host: str = "127.0.0.1",
-    port: int = 8469,
-    rounds: int = 7,
-    interval_s: float = 10.0,
+    port: int = _ORIGIN_PORT,
+    timeout_s: float = _TIMEOUT_S,
 ) -> None:
-    """Sign and publish alerts for chained gateways. /health gives the network key."""
+    """Wait for all hosts, publish the alerts and print the result. Exits 1 if any subscriber missed one."""
+    kill_counts = [0] * rounds + (kill or [])
+    if gateway_count < max(sum(kill_counts) + 1, streams_per_subscriber):
+        raise typer.BadParameter("--gateway-count is too low for --kill or --streams-per-subscriber")
+    options = RunOptions(
+        count, streams_per_subscriber, gateway_count, subscriber_host_count, kill_counts, interval_s, tls
+    )
 
-    async def serve_alerts() -> None:
-        origin = Gateway(Network(), host=host, port=port)
-        await origin.start()
-        await _publish_alerts(origin.network, origin.publish, start_time, rounds, interval_s)
-        await origin.stop()
+    async def serve_hosts() -> None:
+        await Origin(options, host, port).run()
 
-    uvloop.run(serve_alerts())
+    uvloop.run(asyncio.wait_for(serve_hosts(), timeout_s))
+
+
+@app.command("gateway")
+def run_gateway(
+    origin_url: OriginUrl,
+    server_cores: Cores,
+    host: str = "127.0.0.1",
+    port: int = 8470,
+    timeout_s: float = _TIMEOUT_S,
+) -> None:
+    """Run one gateway, chained to the origin."""
+    uvloop.run(asyncio.wait_for(run_gateway_host(origin_url, host, port, server_cores), timeout_s))
 
 
 @app.command("subscribers")
-def run_subscribers(
-    gateways: Annotated[list[str], typer.Argument(metavar="HOST:PORT...")],
-    count: Annotated[int, typer.Option()],
-    end_time: Annotated[float, typer.Option(help="The Unix time at which to stop and write the output.")],
-    output: Annotated[Path, typer.Option()],
-    streams_per_subscriber: int = 1,
-    authority_file: Path | None = None,
-) -> None:
-    """Hold subscribers, spread evenly over the gateways, and record each one's receipts."""
-    addresses = [
-        (socket.gethostbyname(host), int(port)) for host, port in (text.split(":") for text in gateways)
-    ]
-    with _start_clients(
-        Load("quakemesh", addresses, streams_per_subscriber, authority_file), count, end_time
-    ) as pipes:
-        output.write_bytes(msgspec.json.encode([pipe.recv() for pipe in pipes]))
-
-
-@app.command("report")
-def print_report(files: list[Path]) -> None:
-    """Combine the outputs of `subscribers`. Exits 1 if any subscriber missed an alert."""
-    _print_results(
-        [result for path in files for result in msgspec.json.decode(path.read_bytes(), type=list[Result])]
-    )
+def run_subscribers(origin_url: OriginUrl, timeout_s: float = _TIMEOUT_S) -> None:
+    """Hold one host's share of the subscribers, and send each one's receipts to the origin."""
+    uvloop.run(asyncio.wait_for(run_subscriber_host(origin_url, time.time() + timeout_s), timeout_s))
 
 
 async def _measure_server(
     kind: str, options: ServerOptions, count: int, rounds: int, interval_s: float
-) -> list[Result]:
+) -> None:
     network = Network()
     servers = start_gateway(network, options) if kind == "quakemesh" else start_brokers(kind, options)
     async with servers as (addresses, publish), contextlib.AsyncExitStack() as stack:
-        await asyncio.sleep(_SETTLING_S + options.process_count)
+        await asyncio.sleep(SETTLING_S + options.process_count)
         processes = psutil.Process().children(recursive=True)
-        idle_bytes, start_time = _measure_memory_bytes(processes), time.time()
-        clients = _start_clients(
-            Load(kind, addresses, 1, options.authority_file), count, start_time + _LOCAL_TIMEOUT_S
+        idle_bytes, idle_cpu_s = _measure_usage(processes)
+        clients = start_clients(
+            Load(kind, addresses, count, 1, options.credentials), time.time() + _TIMEOUT_S
         )
         pipes = await asyncio.to_thread(stack.enter_context, clients)
-        await _publish_alerts(network, publish, time.time() + _SETTLING_S, rounds, interval_s)
-        connection_kib = (_measure_memory_bytes(processes) - idle_bytes) / count / 1024
-        print(f"{kind}: {connection_kib:.1f} KiB of RSS per subscriber")
-        for pipe in pipes:
-            pipe.send(None)
-        return [pipe.recv() for pipe in pipes]
+        accept_rate = count / (_measure_usage(processes)[1] - idle_cpu_s)
+        payloads = await publish_alerts(network, publish, time.time() + SETTLING_S, rounds, interval_s)
+        connection_kib = (_measure_usage(processes)[0] - idle_bytes) / count / 1024
+        print(f"{kind}: {connection_kib:.1f} KiB of RSS each; {accept_rate:,.0f} accepted per CPU second")
+        print_report(collect_results(pipes), count, payloads, [0] * rounds)
 
 
-def _measure_memory_bytes(processes: list[psutil.Process]) -> int:
-    return sum(process.memory_info().rss for process in processes)
-
-
-async def _publish_alerts(
-    network: Network, publish: Publish, start_time: float, rounds: int, interval_s: float
-) -> None:
-    for index in range(rounds):
-        await asyncio.sleep(start_time + index * interval_s - time.time())
-        publish(network.issue_alert(str(round(time.time() * 1000))))
-    await asyncio.sleep(interval_s)
-
-
-@contextlib.contextmanager
-def _start_clients(load: Load, count: int, deadline: float) -> Iterator[list[Connection]]:
-    """Yield a pipe to each connected process. It sends its result on any message, or at `deadline`."""
-    context = multiprocessing.get_context("spawn")
-    process_count = max(
-        math.ceil(count * load.streams_per_subscriber / CONNECTIONS_PER_PROCESS), len(os.sched_getaffinity(0))
+def _measure_usage(processes: list[psutil.Process]) -> tuple[int, float]:
+    """Return the total RSS in bytes and CPU time in seconds."""
+    return (
+        sum(process.memory_info().rss for process in processes),
+        sum(process.cpu_times().user + process.cpu_times().system for process in processes),
     )
-    pipes = []
-    with contextlib.ExitStack() as stack:
-        for index in range(process_count):
-            pipe, child_pipe = context.Pipe()
-            arguments = (load, len(range(index, count, process_count)), index, deadline, child_pipe)
-            process = context.Process(target=run_client_process, args=arguments)
-            process.start()
-            stack.callback(process.kill)
-            child_pipe.close()
-            pipes.append(pipe)
-        start_times, end_times = zip(*(pipe.recv() for pipe in pipes), strict=True)
-        duration_s = max(end_times) - min(start_times)
-        print(f"connecting took {duration_s:.1f} s: {count / duration_s:,.0f} subscribers/s", flush=True)
-        yield pipes
-
-
-def _print_results(results: list[Result]) -> None:
-    subscriber_count = sum(result.subscriber_count for result in results)
-    histograms: defaultdict[str, Counter[int]] = defaultdict(Counter)
-    for result in results:
-        for payload, latency_counts in result.latency_counts.items():
-            histograms[payload].update(latency_counts)
-    print(
-        f"{subscriber_count:,} subscribers; {sum(result.reconnect_count for result in results):,} reconnected"
-    )
-    print("  received   p50 ms   p99 ms  last ms")
-    last_latencies_ms = []
-    for _, histogram in sorted(histograms.items()):
-        percentiles = np.percentile(list(histogram.elements()), [50, 99, 100])
-        print(f"{histogram.total():10,}" + "".join(f"{value:9.0f}" for value in percentiles))
-        last_latencies_ms.append(percentiles[-1])
-    if not histograms or any(histogram.total() != subscriber_count for histogram in histograms.values()):
-        raise SystemExit("at least one subscriber missed an alert or got a different payload")
-    print(f"median: {1000 * subscriber_count / statistics.median(last_latencies_ms):,.0f} deliveries/s")
 
 
 if __name__ == "__main__":

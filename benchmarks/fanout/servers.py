@@ -3,56 +3,69 @@
 import contextlib
 import getpass
 import socket
-import ssl
 import subprocess
 import sys
-import time
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from benchmarks.fanout.subscribers import MQTT_CONNECT, NATS_CONNECT, TLS_HOST_NAME, Address
+from benchmarks.fanout.rounds import Publish, encode_payload
+from benchmarks.fanout.subscribers import MQTT_CONNECT, NATS_CONNECT, TLS_HOST_NAME, Address, Credentials
 from quakemesh.formats.toml_file import write_toml
 from quakemesh.gateway.config import GatewayConfig, TlsConfig, UpstreamConfig
-from quakemesh.gateway.frames import AlertFrames
 from quakemesh.mesh.effects import Delivery
 from tests.gateway.support import Gateway, Network
 from tests.ports import find_free_port
 from tests.waiting import wait_for_port
 
-Publish = Callable[[Delivery], None]
-
 
 @dataclass(frozen=True)
 class ServerOptions:
-    """`cores` is a list for taskset, such as 0-3. `certificate_file` also holds the key."""
+    """`cores` is a list for taskset, such as 0-3."""
 
     process_count: int
     cores: str
     directory: Path
-    certificate_file: Path | None
-    authority_file: Path | None
+    credentials: Credentials | None
+
+    def write_certificate_file(self) -> Path | None:
+        if self.credentials is None:
+            return None
+        certificate_file = self.directory / "server.pem"
+        certificate_file.write_text(self.credentials.server_pem)
+        return certificate_file
+
+
+@contextlib.asynccontextmanager
+async def start_chained_gateway(
+    upstream_url: str, network_key: str, options: ServerOptions, host: str, port: int
+) -> AsyncIterator[None]:
+    """Run the real command. Its time includes verifying the alert."""
+    certificate_file = options.write_certificate_file()
+    config = GatewayConfig(
+        host=host,
+        port=port,
+        upstream=UpstreamConfig((upstream_url,), network_key),
+        tls=certificate_file and TlsConfig(certificate_file, certificate_file),
+        worker_count=options.process_count,
+    )
+    config_file = options.directory / "gateway.toml"
+    write_toml(config_file, config)
+    with _run_process(options, sys.executable, "-m", "quakemesh", "gateway", "--config", config_file):
+        await wait_for_port(config.port)
+        yield
 
 
 @contextlib.asynccontextmanager
 async def start_gateway(
     network: Network, options: ServerOptions
 ) -> AsyncIterator[tuple[list[Address], Publish]]:
-    """The real command, chained to an origin in this process, so its time includes verifying the alert."""
-    origin = Gateway(network)
+    """A gateway chained to an origin in this process."""
+    origin, port = Gateway(network), find_free_port()
     await origin.start()
-    config = GatewayConfig(
-        port=find_free_port(),
-        upstream=UpstreamConfig((origin.url,), network.network_key),
-        tls=options.certificate_file and TlsConfig(options.certificate_file, options.certificate_file),
-        worker_count=options.process_count,
-    )
-    config_file = options.directory / "gateway.toml"
-    write_toml(config_file, config)
     try:
-        with _run_process(options, sys.executable, "-m", "quakemesh", "gateway", "--config", config_file):
-            await wait_for_port(config.port)
-            yield [("127.0.0.1", config.port)], origin.publish
+        async with start_chained_gateway(origin.url, network.network_key, options, "127.0.0.1", port):
+            yield [("127.0.0.1", port)], origin.publish
     finally:
         await origin.stop()
 
@@ -62,22 +75,23 @@ async def start_brokers(kind: str, options: ServerOptions) -> AsyncIterator[tupl
     """Independent brokers, each with its own publisher connection, so that no cluster hop slows them."""
 
     def publish_alert(delivery: Delivery) -> None:
-        payload = AlertFrames(delivery, str).get_frame("compact", time.time()).partition(b"data: ")[2].strip()
+        payload = encode_payload(delivery)
         for publisher in publishers:
             publisher.sendall(_encode_publication(kind, payload))
 
     with contextlib.ExitStack() as stack:
         addresses, publishers = [], []
+        certificate_file = options.write_certificate_file()
         for _ in range(options.process_count):
             port = find_free_port()
             config_file = options.directory / f"{kind}-{port}.conf"
-            config_file.write_text(_build_broker_config(kind, port, options.certificate_file))
+            config_file.write_text(_build_broker_config(kind, port, certificate_file))
             stack.enter_context(
                 _run_process(options, "nats-server" if kind == "nats" else kind, "-c", config_file)
             )
             await wait_for_port(port)
             addresses.append(("127.0.0.1", port))
-            publishers.append(stack.enter_context(_connect_publisher(kind, port, options.authority_file)))
+            publishers.append(stack.enter_context(_connect_publisher(kind, port, options.credentials)))
         yield addresses, publish_alert
 
 
@@ -92,14 +106,12 @@ def _build_broker_config(kind: str, port: int, certificate_file: Path | None) ->
     return config + tls if certificate_file else config
 
 
-def _connect_publisher(kind: str, port: int, authority_file: Path | None) -> socket.socket:
+def _connect_publisher(kind: str, port: int, credentials: Credentials | None) -> socket.socket:
     publisher = socket.create_connection(("127.0.0.1", port))
     if kind == "nats":
         publisher.recv(4096)
-    if authority_file:
-        publisher = ssl.create_default_context(cafile=authority_file).wrap_socket(
-            publisher, server_hostname=TLS_HOST_NAME
-        )
+    if credentials:
+        publisher = credentials.create_client_context().wrap_socket(publisher, server_hostname=TLS_HOST_NAME)
     publisher.sendall(NATS_CONNECT if kind == "nats" else MQTT_CONNECT)
     return publisher
 

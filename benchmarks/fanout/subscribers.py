@@ -1,8 +1,12 @@
 """The load generator: the same epoll clients for every server. Linux only."""
 
+import contextlib
 import gc
 import heapq
 import itertools
+import math
+import multiprocessing
+import os
 import random
 import re
 import select
@@ -11,12 +15,13 @@ import ssl
 import struct
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Iterator
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
-from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
+import trustme
 
 from quakemesh.gateway.worker import raise_open_file_limit
 from tests.gateway.support import LATITUDE, LONGITUDE
@@ -39,23 +44,46 @@ Address = tuple[str, int]
 class Result(msgspec.Struct):
     """`latency_counts` maps the text of each distinct payload to a histogram of first receipts, in ms."""
 
-    subscriber_count: int
-    reconnect_count: int
+    lost_stream_count: int
     latency_counts: dict[str, dict[int, int]]
 
 
-@dataclass(frozen=True)
-class Load:
+class Credentials(msgspec.Struct):
+    """A throwaway certificate authority, and the servers' certificate with its key."""
+
+    authority_pem: str
+    server_pem: str
+
+    def create_client_context(self) -> ssl.SSLContext:
+        context = ssl.create_default_context(cadata=self.authority_pem)
+        # The client's key share decides the cost of a handshake, and browsers send this one.
+        context.set_ecdh_curve("X25519")
+        return context
+
+
+def create_credentials() -> Credentials:
+    authority = trustme.CA()
+    server_pem = authority.issue_cert(TLS_HOST_NAME).private_key_and_cert_chain_pem
+    return Credentials(authority.cert_pem.bytes().decode(), server_pem.bytes().decode())
+
+
+class Load(msgspec.Struct):
     server_kind: str
     addresses: list[Address]
-    streams_per_subscriber: int = 1
-    authority_file: Path | None = None
+    subscriber_count: int
+    streams_per_subscriber: int
+    credentials: Credentials | None
+
+
+class _Target(NamedTuple):
+    subscriber_index: int
+    address: Address
+    is_backup: bool
 
 
 @dataclass(slots=True)
 class _Stream:
-    subscriber_index: int
-    address: Address
+    target: _Target
     socket: socket.socket
     has_sent_request: bool = False
     is_subscribed: bool = False
@@ -64,42 +92,41 @@ class _Stream:
 class Subscribers:
     """One process's subscribers. One that loses its only stream moves to another server."""
 
-    def __init__(self, load: Load, subscriber_count: int, process_index: int) -> None:
+    def __init__(self, load: Load, process_index: int) -> None:
         raise_open_file_limit(CONNECTIONS_PER_PROCESS + 1000)
         self._load = load
-        self._subscriber_count = subscriber_count
         # connect() takes milliseconds once half of a source address's ports are in use.
         self._loopback_hosts = itertools.cycle(f"127.1.{process_index}.{index}" for index in range(1, 9))
-        self._tls_context = load.authority_file and ssl.create_default_context(cafile=load.authority_file)
+        self._tls_context = load.credentials and load.credentials.create_client_context()
+        self._areas = [
+            f"{random.gauss(LATITUDE, 0.08):.2f},{random.gauss(LONGITUDE, 0.1):.2f}"
+            for _ in range(load.subscriber_count)
+        ]
         self._epoll = select.epoll()
         self._streams: dict[int, _Stream] = {}
         self._chunks: list[tuple[int, bytes, float]] = []
-        self._retries: list[tuple[float, int, Address]] = []
-        self._subscribed_count = self._reconnect_count = 0
+        self._retries: list[tuple[float, _Target]] = []
+        self._subscribed_count = self._lost_stream_count = 0
 
     def connect(self, deadline: float) -> None:
         addresses = self._load.addresses
-        waiting = [
-            (index, addresses[(index + copy) % len(addresses)])
-            for index in range(self._subscriber_count)
-            for copy in range(self._load.streams_per_subscriber)
-        ]
+        waiting = []
+        for index in range(self._load.subscriber_count):
+            address = addresses[index % len(addresses)]
+            waiting.append(_Target(index, address, is_backup=False))
+            if self._load.streams_per_subscriber > 1:
+                waiting.append(_Target(index, self._choose_other_address(address), is_backup=True))
         stream_count = len(waiting)
         while self._subscribed_count < stream_count and time.time() < deadline:
             while waiting and stream_count - len(waiting) - self._subscribed_count < _HANDSHAKE_COUNT_MAX:
-                self._open_stream(*waiting.pop())
-            self._poll_streams()
+                self._open_stream(waiting.pop())
+            self.poll_streams()
 
-    def receive_until(self, is_finished: Callable[[], bool]) -> Result:
-        while not is_finished():
-            self._poll_streams()
-        return self._build_result()
-
-    def _poll_streams(self) -> None:
+    def poll_streams(self) -> None:
         # Sleeping here and not in epoll spares the server the cost of waking a client on its own machine.
         time.sleep(0.001)
         while self._retries and self._retries[0][0] < time.time():
-            self._open_stream(*heapq.heappop(self._retries)[1:])
+            self._open_stream(heapq.heappop(self._retries)[1])
         for descriptor, _ in self._epoll.poll(0, CONNECTIONS_PER_PROCESS):
             stream = self._streams[descriptor]
             try:
@@ -112,15 +139,18 @@ class Subscribers:
             except OSError:
                 self._schedule_reconnect(self._streams.pop(descriptor))
 
-    def _open_stream(self, subscriber_index: int, address: Address) -> None:
+    def _choose_other_address(self, address: Address) -> Address:
+        return random.choice([other for other in self._load.addresses if other != address])
+
+    def _open_stream(self, target: _Target) -> None:
         client = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
         client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        if address[0].startswith("127."):
+        if target.address[0].startswith("127."):
             client.setsockopt(socket.IPPROTO_IP, socket.IP_BIND_ADDRESS_NO_PORT, 1)
             client.bind((next(self._loopback_hosts), 0))
-        client.connect_ex(address)
-        self._streams[client.fileno()] = _Stream(subscriber_index, address, client)
+        client.connect_ex(target.address)
+        self._streams[client.fileno()] = _Stream(target, client)
         self._epoll.register(client, select.EPOLLOUT)
 
     def _continue_handshake(self, stream: _Stream) -> None:
@@ -133,13 +163,14 @@ class Subscribers:
                     stream.socket, server_hostname=TLS_HOST_NAME, do_handshake_on_connect=False
                 )
             stream.socket.do_handshake()
-        stream.socket.send(_build_request(self._load.server_kind))
+        area = self._areas[stream.target.subscriber_index]
+        stream.socket.send(_build_request(self._load.server_kind, area, stream.target.is_backup))
         stream.has_sent_request = True
 
     def _read_stream(self, stream: _Stream) -> None:
         if not (data := stream.socket.recv(16384)):
             raise ConnectionResetError
-        self._chunks.append((stream.subscriber_index, data, time.time()))
+        self._chunks.append((stream.target.subscriber_index, data, time.time()))
         if self._load.server_kind == "nats" and b"PING" in data:
             stream.socket.send(b"PONG\r\n")
         if not stream.is_subscribed and _SUBSCRIBED_MARKERS[self._load.server_kind] in data:
@@ -149,15 +180,14 @@ class Subscribers:
     def _schedule_reconnect(self, stream: _Stream) -> None:
         stream.socket.close()
         self._subscribed_count -= stream.is_subscribed
-        self._reconnect_count += stream.is_subscribed
-        others = [address for address in self._load.addresses if address != stream.address]
-        if others and self._load.streams_per_subscriber == 1:
-            address, delay_s = random.choice(others), random.uniform(*_RETRY_DELAY_S)
-        else:
-            address, delay_s = stream.address, random.uniform(*_SAME_SERVER_RETRY_DELAY_S)
-        heapq.heappush(self._retries, (time.time() + delay_s, stream.subscriber_index, address))
+        self._lost_stream_count += stream.is_subscribed
+        target, delay_range_s = stream.target, _SAME_SERVER_RETRY_DELAY_S
+        if len(self._load.addresses) > 1 and self._load.streams_per_subscriber == 1:
+            target = target._replace(address=self._choose_other_address(target.address))
+            delay_range_s = _RETRY_DELAY_S
+        heapq.heappush(self._retries, (time.time() + random.uniform(*delay_range_s), target))
 
-    def _build_result(self) -> Result:
+    def build_result(self, clock_offset_s: float) -> Result:
         """Parse only after the run, so that parsing does not count as latency."""
         remainders: defaultdict[int, bytes] = defaultdict(bytes)
         receipt_times: defaultdict[bytes, dict[int, float]] = defaultdict(dict)
@@ -170,23 +200,58 @@ class Subscribers:
         for payload, times in receipt_times.items():
             published_ms = int(msgspec.json.decode(payload)["event_id"])
             latency_counts[payload.decode()] = dict(
-                Counter(round(value * 1000) - published_ms for value in times.values())
+                Counter(round((value + clock_offset_s) * 1000) - published_ms for value in times.values())
             )
-        return Result(self._subscriber_count, self._reconnect_count, latency_counts)
+        return Result(self._lost_stream_count, latency_counts)
 
 
-def run_client_process(load: Load, count: int, process_index: int, deadline: float, pipe: Connection) -> None:
+@contextlib.contextmanager
+def start_clients(load: Load, deadline: float) -> Iterator[list[Connection]]:
+    """Yield a pipe to each client process, once all are connected. They stop by themselves at `deadline`."""
+    context = multiprocessing.get_context("spawn")
+    count = load.subscriber_count
+    process_count = max(
+        math.ceil(count * load.streams_per_subscriber / CONNECTIONS_PER_PROCESS), len(os.sched_getaffinity(0))
+    )
+    pipes = []
+    with contextlib.ExitStack() as stack:
+        for index in range(process_count):
+            pipe, child_pipe = context.Pipe()
+            share = msgspec.structs.replace(load, subscriber_count=len(range(index, count, process_count)))
+            process = context.Process(target=_run_client_process, args=(share, index, deadline, child_pipe))
+            process.start()
+            stack.callback(process.kill)
+            child_pipe.close()
+            pipes.append(pipe)
+        start_times, end_times = zip(*(pipe.recv() for pipe in pipes), strict=True)
+        duration_s = max(end_times) - min(start_times)
+        print(f"connecting took {duration_s:.1f} s: {count / duration_s:,.0f} subscribers/s", flush=True)
+        yield pipes
+
+
+def collect_results(pipes: list[Connection], clock_offset_s: float = 0.0) -> list[Result]:
+    """Stop the clients. `clock_offset_s` is the publisher's time minus this host's."""
+    for pipe in pipes:
+        pipe.send(clock_offset_s)
+    return [pipe.recv() for pipe in pipes]
+
+
+def _run_client_process(load: Load, process_index: int, deadline: float, pipe: Connection) -> None:
     gc.disable()  # A collection in a client would count as the server's latency.
-    subscribers, start_time = Subscribers(load, count, process_index), time.time()
+    subscribers, start_time = Subscribers(load, process_index), time.time()
     subscribers.connect(deadline)
     pipe.send((start_time, time.time()))
-    pipe.send(subscribers.receive_until(lambda: pipe.poll() or time.time() > deadline))
+    while not pipe.poll():
+        if time.time() > deadline:
+            return
+        subscribers.poll_streams()
+    pipe.send(subscribers.build_result(pipe.recv()))
 
 
-def _build_request(server_kind: str) -> bytes:
+def _build_request(server_kind: str, area: str, is_backup: bool) -> bytes:
     if server_kind == "mosquitto":
         return MQTT_CONNECT + b"\x82\x0b\x00\x01\x00\x06alerts\x00"
     if server_kind == "nats":
         return NATS_CONNECT + b"SUB alerts 1\r\nPING\r\n"
-    area = f"{random.gauss(LATITUDE, 0.08):.2f},{random.gauss(LONGITUDE, 0.1):.2f}"
-    return f"GET /v1/alerts?format=compact&area={area} HTTP/1.1\r\nHost: {TLS_HOST_NAME}\r\n\r\n".encode()
+    query = f"format=compact&area={area}&backup={str(is_backup).lower()}"
+    return f"GET /v1/alerts?{query} HTTP/1.1\r\nHost: {TLS_HOST_NAME}\r\n\r\n".encode()
