@@ -34,7 +34,7 @@ def map_seeds(function, arguments, first_seed, seed_count, worker_count):
 
 
 def find_decision_time(stations, districts, picks, is_live=None):
-    """Return when the first detector of `districts`, each an array of nodes, confirms a quake, or infinity."""
+    """Return when the first detector of `districts` (arrays of nodes) confirms a quake, or infinity."""
     decision_time = math.inf
     for nodes in districts:
         live_nodes = set((nodes if is_live is None else nodes[is_live[nodes]]).tolist())

@@ -1,7 +1,7 @@
 """The detector alone, with perfect liveness, in small networks and in the fragments that partitions leave.
 
-Each seed is a network whose waveforms go through the picker: one quake, in every third seed with bursts around
-it, and bursts without a quake. The checker's geometry defines the qualifying pick.
+Each seed is a network whose waveforms go through the picker: one quake, in every third seed with a burst
+around it, and bursts without a quake. The checker's geometry defines the qualifying pick.
 """
 
 from collections import defaultdict

@@ -1,6 +1,7 @@
 """The recent picks of one detector, merged by site, and the false-trigger rate learned for each site."""
 
 import math
+from array import array
 from dataclasses import dataclass
 
 import numpy as np
@@ -27,11 +28,16 @@ _SITE, _CLAIM = range(2)
 
 @dataclass(slots=True)
 class _SitePick:
-    """The picks of one site's nodes that coincide, by node. `first` is the earliest of them."""
+    """The picks of one site's nodes that coincide. `first` is the earliest of them.
+
+    `trigger_amplitude` is the peak of `first` before any update, or 0 if that version was not seen.
+    """
 
     row: int
+    site: int
     first: Observation
-    observations: dict[int, Observation]
+    trigger_amplitude: float
+    others: tuple[Observation, ...] = ()
 
 
 class PickBuffer:
@@ -45,43 +51,49 @@ class PickBuffer:
         self._floats = np.zeros((3, self._capacity))
         self._integers = np.zeros((2, self._capacity), dtype=np.int64)
         self._picks: list[_SitePick] = []
-        self._site_picks: dict[int, list[_SitePick]] = {}
+        self._site_picks: list[tuple[_SitePick, ...]] = [()] * sites.site_count
         self._admitted_count = 0
         self._expired_time = -math.inf
         self._start_time = math.inf
-        self._short_counts = np.zeros(sites.site_count)
-        self._long_counts = np.zeros(sites.site_count)
-        self._count_times = np.full(sites.site_count, -math.inf)
+        # The nodes of one building share some of their false triggers.
+        self._prior_counts = array("d", np.sqrt(sites.node_counts).tobytes())
+        self._short_counts = array("d", [0.0]) * sites.site_count
+        self._long_counts = array("d", [0.0]) * sites.site_count
+        self._count_times = array("d", [-math.inf]) * sites.site_count
         self.revision = 0
         self.has_amplitude_updates = False
 
     @property
     def times(self) -> FloatArray:
-        return self._floats[_TIME, : len(self._picks)]
+        return self._floats[_TIME, : self._admitted_count]
 
     @property
     def noise_rates_hz(self) -> FloatArray:
         """The false-trigger rate of each row's site, as learned before that pick."""
-        return self._floats[_NOISE_RATE, : len(self._picks)]
+        return self._floats[_NOISE_RATE, : self._admitted_count]
 
     @property
     def delays_s(self) -> FloatArray:
         """The time from each arrival until the detector saw the pick."""
-        return self._floats[_DELAY, : len(self._picks)]
+        return self._floats[_DELAY, : self._admitted_count]
 
     @property
     def sites(self) -> IndexArray:
-        return self._integers[_SITE, : len(self._picks)]
+        return self._integers[_SITE, : self._admitted_count]
 
     @property
     def claims(self) -> IndexArray:
-        return self._integers[_CLAIM, : len(self._picks)]
+        return self._integers[_CLAIM, : self._admitted_count]
 
     def get_first_observations(self, rows: IndexArray) -> list[Observation]:
         return [self._picks[row].first for row in rows.tolist()]
 
     def get_all_observations(self, rows: IndexArray) -> list[Observation]:
-        return [item for row in rows.tolist() for item in self._picks[row].observations.values()]
+        picks = map(self._picks.__getitem__, rows.tolist())
+        return [item for pick in picks for item in (pick.first, *pick.others)]
+
+    def get_trigger_amplitudes(self, rows: IndexArray) -> list[float]:
+        return [self._picks[row].trigger_amplitude for row in rows.tolist()]
 
     def drop_repeats(self, rows: IndexArray) -> IndexArray:
         """Return only the first of `rows` at each site if repeats are common, since those are S picks."""
@@ -93,62 +105,76 @@ class PickBuffer:
         site = self._site_map.get_site(observation.node_index)
         if site is None or not self._expired_time < observation.arrival_time < math.inf:
             return
-        self.has_amplitude_updates |= observation.duration_s > 0
-        for pick in self._site_picks.get(site, ()):
+        if observation.duration_s or observation.frequency_hz:
+            # Only a node's picker measures the frequency, and it always follows up with updates.
+            self.has_amplitude_updates = True
+        for pick in self._site_picks[site]:
             if abs(pick.first.arrival_time - observation.arrival_time) <= _SITE_COINCIDENCE_S:
                 self._merge_observation(pick, observation)
                 return
         if len(self._picks) == self._capacity:
-            self._keep_rows(np.arange(self._capacity // 4, self._capacity))
-        pick = _SitePick(len(self._picks), observation, {observation.node_index: observation})
+            self._keep_picks(self._picks[self._capacity // 4 :])
+        pick = _SitePick(len(self._picks), site, observation, _get_trigger_amplitude(observation))
         self._picks.append(pick)
-        self._site_picks.setdefault(site, []).append(pick)
-        self._floats[_TIME, pick.row] = observation.arrival_time
-        self._integers[_SITE, pick.row] = site
-        self._integers[_CLAIM, pick.row] = UNCLAIMED
+        self._site_picks[site] += (pick,)
         self.revision += 1
 
     def admit_rows(self, now: float) -> range:
-        """Drop expired rows, complete the rows added since the last call, and return those."""
+        """Drop expired rows, create the rows of the picks added since the last call, and return those."""
         self._start_time = min(self._start_time, now)
         # A pick from the future proves that its node's clock is wrong.
         latest_time = now + _CLOCK_LEAD_S_MAX
-        has_future_pick = max(self.times[self._admitted_count :].tolist(), default=now) > latest_time
-        if has_future_pick or abs(now - RETENTION_S - self._expired_time) > _EXPIRY_INTERVAL_S:
+        if abs(now - RETENTION_S - self._expired_time) > _EXPIRY_INTERVAL_S or any(
+            pick.first.arrival_time > latest_time for pick in self._picks[self._admitted_count :]
+        ):
             self._expired_time = now - RETENTION_S
-            self._keep_rows(np.flatnonzero((self.times > self._expired_time) & (self.times <= latest_time)))
-        rows = range(self._admitted_count, len(self._picks))
-        for row in rows:
-            self._floats[_DELAY, row] = now - self._picks[row].first.arrival_time
-            self._floats[_NOISE_RATE, row] = self._count_trigger(self._integers.item(_SITE, row), now)
-        self._admitted_count = len(self._picks)
-        return rows
+            self._keep_picks(
+                [pick for pick in self._picks if self._expired_time < pick.first.arrival_time <= latest_time]
+            )
+        start, stop = self._admitted_count, len(self._picks)
+        times = [pick.first.arrival_time for pick in self._picks[start:]]
+        sites = [pick.site for pick in self._picks[start:]]
+        self._floats[:, start:stop] = (
+            times,
+            [self._count_trigger(site, now) for site in sites],
+            [now - time for time in times],
+        )
+        self._integers[_SITE, start:stop], self._integers[_CLAIM, start:stop] = sites, UNCLAIMED
+        self._admitted_count = stop
+        return range(start, stop)
 
     def claim_rows(self, rows: IndexArray, track_number: int) -> None:
         """Attribute `rows` to a quake, which also removes them from the long-term false-trigger counts."""
         self.claims[rows] = track_number
-        np.subtract.at(self._long_counts, self.sites[rows], 1)
-        np.maximum(self._long_counts, 0, out=self._long_counts)
+        long_counts = np.frombuffer(self._long_counts)
+        np.subtract.at(long_counts, self.sites[rows], 1)
+        np.maximum(long_counts, 0, out=long_counts)
 
     def _merge_observation(self, pick: _SitePick, observation: Observation) -> None:
-        previous = pick.observations.get(observation.node_index)
-        if previous is not None and _rank_version(observation) <= _rank_version(previous):
-            return
-        pick.observations[observation.node_index] = observation
-        if previous is pick.first or observation.arrival_time < pick.first.arrival_time:
-            pick.first = observation
-            self._floats[_TIME, pick.row] = observation.arrival_time
-        self.revision += 1
+        versions = {item.node_index: item for item in (pick.first, *pick.others)}
+        previous = versions.get(observation.node_index)
+        if previous is None or _rank_version(observation) > _rank_version(previous):
+            versions[observation.node_index] = observation
+            first_node = pick.first.node_index
+            if observation.arrival_time < pick.first.arrival_time:
+                first_node, pick.trigger_amplitude = observation.node_index, 0.0
+                self._floats[_TIME, pick.row] = observation.arrival_time
+            pick.first, pick.others = versions.pop(first_node), tuple(versions.values())
+            self.revision += 1
+        if (observation.node_index, observation.arrival_time) == (
+            pick.first.node_index,
+            pick.first.arrival_time,
+        ):
+            pick.trigger_amplitude = max(pick.trigger_amplitude, _get_trigger_amplitude(observation))
 
     def _count_trigger(self, site: int, now: float) -> float:
         """Count one trigger of `site`, and return its rate in Hz before that trigger."""
-        elapsed_s = max(0.0, now - self._count_times.item(site))
-        short_count: float = self._short_counts.item(site) * math.exp(-elapsed_s / _SHORT_MEMORY_S)
-        long_count: float = self._long_counts.item(site) * math.exp(-elapsed_s / _LONG_MEMORY_S)
+        elapsed_s = max(0.0, now - self._count_times[site])
+        short_count = self._short_counts[site] * math.exp(-elapsed_s / _SHORT_MEMORY_S)
+        long_count = self._long_counts[site] * math.exp(-elapsed_s / _LONG_MEMORY_S)
         self._short_counts[site], self._long_counts[site] = short_count + 1, long_count + 1
         self._count_times[site] = now
-        # The nodes of one building share some of their false triggers.
-        prior_count = math.sqrt(self._site_map.node_counts.item(site))
+        prior_count = self._prior_counts[site]
         exposure_s = 1 / NODE_NOISE_RATE_HZ + min(now - self._start_time, _LONG_MEMORY_S)
         return max(
             prior_count * NODE_NOISE_RATE_HZ,
@@ -156,17 +182,21 @@ class PickBuffer:
             (short_count - _SHORT_COUNT_ALLOWANCE) / _SHORT_MEMORY_S,
         )
 
-    def _keep_rows(self, rows: IndexArray) -> None:
-        if len(rows) == len(self._picks):
+    def _keep_picks(self, picks: list[_SitePick]) -> None:
+        if len(picks) == len(self._picks):
             return
-        self._admitted_count = int(np.searchsorted(rows, self._admitted_count))
+        rows = [pick.row for pick in picks if pick.row < self._admitted_count]
         self._floats[:, : len(rows)] = self._floats[:, rows]
         self._integers[:, : len(rows)] = self._integers[:, rows]
-        self._picks = [self._picks[row] for row in rows.tolist()]
-        self._site_picks = {}
-        for row, (pick, site) in enumerate(zip(self._picks, self.sites.tolist(), strict=True)):
+        self._picks, self._admitted_count = picks, len(rows)
+        self._site_picks = [()] * len(self._site_picks)
+        for row, pick in enumerate(picks):
             pick.row = row
-            self._site_picks.setdefault(site, []).append(pick)
+            self._site_picks[pick.site] += (pick,)
+
+
+def _get_trigger_amplitude(observation: Observation) -> float:
+    return 0.0 if observation.duration_s else observation.peak_amplitude
 
 
 def _rank_version(observation: Observation) -> tuple[float, float, float]:

@@ -10,29 +10,40 @@ from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, Statio
 
 NEIGHBOR_COUNT = 56
 _BLOCK_SIZE_MAX = 12
+_DISTANCE_COUNT_MAX = 16_384  # In memory at once.
 _REGION_BLOCK_COUNT = 7
 _PARTIAL_VIEW_SHARE = 0.7
 _DISTRICT_SITE_COUNT_MIN = 500
 
 
-def _split_blocks(positions: FloatArray, members: IndexArray) -> list[IndexArray]:
-    """Return the leaves of a k-d tree over `members`."""
-    if len(members) <= _BLOCK_SIZE_MAX:
-        return [members]
-    coordinates = positions[:2, members]
-    ordered = members[coordinates[np.ptp(coordinates, axis=1).argmax()].argsort(kind="stable")]
-    middle = len(members) // 2
-    return _split_blocks(positions, ordered[:middle]) + _split_blocks(positions, ordered[middle:])
+def _split_blocks(positions: FloatArray) -> tuple[IndexArray, IndexArray]:
+    """Return the sites in k-d tree order and the size of each leaf. Each pass splits one whole level."""
+    order, sizes = np.arange(positions.shape[1]), np.array([positions.shape[1]])
+    extent_km = np.ptp(positions[:2]) + 1
+    while sizes.max() > _BLOCK_SIZE_MAX:
+        coordinates, starts = positions[:2].take(order, axis=1), sizes.cumsum() - sizes
+        spans = np.maximum.reduceat(coordinates, starts, 1) - np.minimum.reduceat(coordinates, starts, 1)
+        keys = np.where(np.repeat(spans[0] >= spans[1], sizes), *coordinates)
+        order = order[(keys + np.repeat(extent_km * np.arange(len(sizes)), sizes)).argsort(kind="stable")]
+        lower_sizes = np.where(sizes > _BLOCK_SIZE_MAX, sizes // 2, 0)
+        sizes = np.column_stack([lower_sizes, sizes - lower_sizes]).ravel()
+        sizes = sizes[sizes > 0]
+    return order, sizes
 
 
 def _find_nearest(points: FloatArray, targets: FloatArray, count: int) -> tuple[IndexArray, FloatArray]:
     """Return the indexes and distances of the `count` nearest `targets` of each point, nearest first."""
     (east, north), (target_east, target_north) = points[:2].astype(np.float32), targets[:2].astype(np.float32)
-    squares = (east[:, None] - target_east) ** 2 + (north[:, None] - target_north) ** 2
-    rows = np.arange(len(east))[:, None]
-    nearest = np.argpartition(squares, count - 1, axis=1)[:, :count]
-    nearest = nearest[rows, squares[rows, nearest].argsort(axis=1)]
-    return nearest, np.sqrt(squares[rows, nearest], dtype=np.float64)
+    nearest, squares_km2 = np.empty((len(east), count), dtype=np.int64), np.empty((len(east), count))
+    chunk_size = _DISTANCE_COUNT_MAX // len(target_east) + 1
+    for start in range(0, len(east), chunk_size):
+        chunk = slice(start, start + chunk_size)
+        squares = (east[chunk, None] - target_east) ** 2 + (north[chunk, None] - target_north) ** 2
+        rows = np.arange(len(squares))[:, None]
+        columns = np.argpartition(squares, count - 1, axis=1)[:, :count]
+        nearest[chunk] = columns[rows, squares[rows, columns].argsort(axis=1)]
+        squares_km2[chunk] = squares[rows, nearest[chunk]]
+    return nearest, np.sqrt(squares_km2)
 
 
 def mark_first_occurrences(sites: IndexArray, site_count: int) -> BoolArray:
@@ -57,8 +68,7 @@ class SiteMap:
         self.projection = LocalProjection.from_positions(stations.latitude[nodes], stations.longitude[nodes])
         positions = self.projection.locate_nodes(stations, nodes)
         self.site_count = len(nodes)
-        blocks = _split_blocks(positions, np.arange(self.site_count))
-        order = np.concatenate(blocks)
+        order, sizes = _split_blocks(positions)
         self.positions: FloatArray = np.ascontiguousarray(positions[:, order])
         self._node_sites = np.argsort(order)[node_sites]
         self._node_rows = {node: row for row, node in enumerate(node_indexes.tolist())}
@@ -70,17 +80,17 @@ class SiteMap:
         self._is_partial_view = len(node_indexes) < _PARTIAL_VIEW_SHARE * self.network_node_count
         self.aperture_km = float(np.hypot(*np.ptp(self.positions[:2], axis=1)))
 
-        sizes = np.array([len(block) for block in blocks])
-        self.blocks: IndexArray = np.repeat(np.arange(len(blocks)), sizes)
+        self.blocks: IndexArray = np.repeat(np.arange(len(sizes)), sizes)
         centers = np.array([np.bincount(self.blocks, axis) for axis in self.positions[:2]]) / sizes
-        self.regions, distances_km = _find_nearest(centers, centers, min(_REGION_BLOCK_COUNT, len(blocks)))
+        self.regions, distances_km = _find_nearest(centers, centers, min(_REGION_BLOCK_COUNT, len(sizes)))
         block_radii_km = (
             np.bincount(self.blocks, np.hypot(*(self.positions[:2] - centers[:, self.blocks]))) / sizes
         )
         self.region_radii_km: FloatArray = np.maximum(distances_km[:, -1], 2 * block_radii_km)
 
         shape = (self.site_count, min(NEIGHBOR_COUNT, self.site_count))
-        self._neighbors = np.full(shape, -1, dtype=np.int32)
+        self._neighbors = np.zeros(shape, dtype=np.min_scalar_type(self.site_count))
+        self._has_neighbors = np.zeros(self.site_count, dtype=np.bool_)
         self._neighbor_distances_km = np.zeros(shape, dtype=np.float32)
 
     @property
@@ -93,7 +103,7 @@ class SiteMap:
     def get_site(self, node_index: int) -> int | None:
         """Return None for a node that this detector does not cover."""
         row = self._node_rows.get(node_index)
-        return None if row is None else int(self._node_sites.item(row))
+        return None if row is None else self._node_sites.item(row)
 
     def set_live(self, node_indexes: IndexArray, is_live: BoolArray) -> bool:
         """Record the liveness of the covered nodes among `node_indexes`. Return whether any changed."""
@@ -112,8 +122,9 @@ class SiteMap:
     def find_neighbors(self, sites: IndexArray) -> tuple[IndexArray, FloatArray]:
         """Return the nearest sites of each of `sites`, itself included, and their distances in km."""
         # Rows are computed on demand: all of them would take longer than a failover may.
-        missing = sites[self._neighbors[sites, 0] < 0]
+        missing = sites[~self._has_neighbors[sites]]
         if len(missing):
+            self._has_neighbors[missing] = True
             self._neighbors[missing], self._neighbor_distances_km[missing] = _find_nearest(
                 self.positions[:, missing], self.positions, self._neighbors.shape[1]
             )
