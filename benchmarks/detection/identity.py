@@ -49,7 +49,9 @@ def detect_fragment(stations, picks, is_live, end_time):
     detector, tracks = Detector(stations, nodes), {}
     detector.set_live(nodes, is_live)
     pending = list(iterate_picks(picks))[::-1]
-    for now in np.arange(picks.received_times.min(initial=end_time), end_time, EVALUATION_INTERVAL_S).tolist():
+    for now in np.arange(
+        picks.received_times.min(initial=end_time), end_time, EVALUATION_INTERVAL_S
+    ).tolist():
         while pending and pending[-1].received_time <= now:
             detector.add_observation(pending.pop().observation)
         for detection in detector.evaluate(now).detections:
@@ -63,7 +65,9 @@ def collect_solutions(seed):
     stations, case = StationTable.from_stations(city.stations), generate_case("quake", city, seed)
     (quake,), picks = case.quakes, case.picks
     if rng.random() < 0.5:
-        picks = merge_batches([picks, NOISE_SOURCES["burst"](rng, city, quake.first_p_time + rng.uniform(-2, 2))])
+        picks = merge_batches(
+            [picks, NOISE_SOURCES["burst"](rng, city, quake.first_p_time + rng.uniform(-2, 2))]
+        )
     quake_picks = merge_batches([quake.p_picks, quake.later_picks])
     keys = set(zip(quake_picks.node_indexes.tolist(), quake_picks.arrival_times.tolist(), strict=True))
     fragments = [draw_fragment(rng, city, picks, quake.first_p_time) for _ in range(FRAGMENT_COUNT)]

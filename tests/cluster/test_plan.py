@@ -2,7 +2,7 @@ import pytest
 
 from quakemesh.errors import InputError
 from quakemesh.simulation.checker.ground_truth import GroundTruth
-from quakemesh.simulation.cluster import records
+from quakemesh.simulation.cluster import record_files, records
 from quakemesh.simulation.cluster.addresses import assign_addresses
 from quakemesh.simulation.cluster.run_history import RecordedRun
 from quakemesh.simulation.plan import Plan, RunSettings
@@ -82,10 +82,10 @@ def test_every_member_of_several_hosts_has_its_own_address():
 def test_records_continue_after_a_partial_write(tmp_path):
     expected = [records.Saved(0, 1.0, 7), records.Saved(0, 2.0, 8)]
     for record in expected:
-        record_file = records.RecordFile(tmp_path)
+        record_file = record_files.RecordFile(tmp_path)
         record_file.append_records([record])
         record_file.close()
-        with (tmp_path / records.RECORDS_FILE_NAME).open("a") as file:
+        with (tmp_path / record_files.RECORDS_FILE_NAME).open("a") as file:
             file.write('["Saved",0,')
-    records.compress_records(tmp_path)
-    assert records.read_records(tmp_path) == expected
+    record_files.archive_records(tmp_path, record_files.read_records(tmp_path))
+    assert record_files.read_records(tmp_path) == expected

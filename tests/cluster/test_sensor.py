@@ -1,7 +1,7 @@
 import itertools
 
 from quakemesh.seismology.picker import Picker
-from quakemesh.simulation.cluster.sensor import batch_blocks
+from quakemesh.simulation.cluster.sensor import split_at_outputs
 from quakemesh.simulation.scenario import load_scenario
 from quakemesh.simulation.synthetic_world import SyntheticWorld
 
@@ -23,7 +23,8 @@ def test_batching_changes_neither_the_picks_nor_their_emission_times():
     output_count = 0
     for node_index in range(20):
         blocks = list(itertools.islice(world.generate_blocks(node_index, 0.0, 0.02, lambda: ([], [])), 1500))
-        batches = list(batch_blocks(iter(blocks), first_due_s=1.0))
+        long_blocks = itertools.islice(world.generate_blocks(node_index, 0.0, 2.5, lambda: ([], [])), 12)
+        batches = list(split_at_outputs(long_blocks, 0.02))
         assert list_timed_outputs(batches) == list_timed_outputs(blocks)
         assert len(batches) < len(blocks) / 20
         output_count += len(list_timed_outputs(batches)[0])

@@ -82,6 +82,12 @@ def test_partition_across_two_hosts_with_packed_nodes(tmp_path):
     assert report["process_count"] < 24
     assert len(report["quakes"][0]["event_ids"]) == 2
     assert report["latencies_s"]["heal_to_last_merge"]["count"] == 1
+    exit_code, output = run_command(
+        "check", directories[1], "--lost-host=0", "--output", tmp_path / "partial"
+    )
+    assert exit_code == 1
+    assert "lost hosts [0] were not checked" in output
+    assert "First P to first subscriber" in output
 
 
 def test_recorded_quake_is_located(tmp_path):

@@ -1,5 +1,6 @@
 """`quakemesh check`."""
 
+import gc
 from pathlib import Path
 from typing import Annotated, NoReturn
 
@@ -34,6 +35,8 @@ def exit_with_report(report: Report, output_directory: Path) -> NoReturn:
             )
     if saturated_s := report["cpu_saturated_s"]:
         typer.echo(f"Warning: the cores were saturated for {saturated_s:.0f} s, which adds to the latencies.")
+    if lost_hosts := report["lost_hosts"]:
+        typer.echo(f"Warning: the members of the lost hosts {lost_hosts} were not checked.")
     typer.echo(f"{report['process_count']} processes; run files in {output_directory}")
     raise typer.Exit(0 if report["passed"] else 1)
 
@@ -44,9 +47,19 @@ def check_directories(
     faults_file: Annotated[
         Path | None, typer.Option("--faults", help="TOML list of faults applied to whole hosts from outside.")
     ] = None,
+    lost_hosts: Annotated[
+        list[int] | None,
+        typer.Option("--lost-host", min=0, help="Index of a host whose records are lost. Repeatable."),
+    ] = None,
 ) -> None:
     """Combine the records of a simulated run, and check the five promises."""
-    exit_with_report(check_run(directories, output_directory, faults_file), output_directory)
+    # A city's run has tens of millions of objects and no reference cycles, so collections only cost time.
+    gc.disable()
+    try:
+        report = check_run(directories, output_directory, faults_file, lost_hosts or ())
+    finally:
+        gc.enable()
+    exit_with_report(report, output_directory)
 
 
 def register_commands(app: typer.Typer) -> None:

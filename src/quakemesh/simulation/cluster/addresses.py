@@ -16,6 +16,8 @@ from quakemesh.simulation.plan import GATEWAY_COUNT, Plan
 DEFAULT_BASE_PORT = 9000
 
 _PORT_MAX = 65535
+# The uploads of this many hosts need the first host's cores, so it gets no nodes.
+_SERVER_ONLY_HOST_COUNT_MIN = 8
 _FIRST_PRIVATE_LOOPBACK = IPv4Address("127.64.0.0")
 
 
@@ -33,7 +35,8 @@ def format_url(address: Address) -> str:
 def get_host_index(member: int, node_count: int, host_count: int) -> int:
     """Nodes are dealt out in turn. The last host has the second gateway and every second subscriber."""
     if member < node_count:
-        return member % host_count
+        first_index = 1 if host_count >= _SERVER_ONLY_HOST_COUNT_MIN else 0
+        return first_index + member % (host_count - first_index)
     return host_count - 1 if (member - node_count) % 2 else 0
 
 

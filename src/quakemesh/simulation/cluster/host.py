@@ -59,6 +59,7 @@ class Host:
         is_crowded = members_per_core > _SHORT_BLOCK_NODES_PER_CORE_MAX
         self.block_s = options.block_s or (_LONG_BLOCK_S if is_crowded else _SHORT_BLOCK_S)
         self.batches_blocks = members_per_core * _WAKE_UP_CPU_S / self.block_s > _WAKE_UP_CPU_SHARE_MAX
+        self.first_p_times_s = sorted(min(quake.p_arrival_times) for quake in plan.world.true_quakes)
         self.operator_token = secrets.token_urlsafe()
         self.pipe = RecordPipe()
         self.state = SharedState(len(plan.member_ids))
@@ -71,6 +72,7 @@ class Host:
         list_replica_groups(self.roster)
         self.roster.topology.get_covering_districts(0)
         self.niceness = assign_niceness(plan.roles, self.roster.topology, members_per_core)
+        self.niceness_max = max(self.niceness)
 
     def get_member_directory(self, member: int) -> Path:
         return self.data_directory / f"member-{member}"

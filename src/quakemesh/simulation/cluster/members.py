@@ -24,7 +24,9 @@ from quakemesh.simulation.cluster.addresses import format_url
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.instrumentation import Instrumentation
 from quakemesh.simulation.cluster.priorities import apply_niceness
+from quakemesh.simulation.cluster.record_files import LOG_FILE_NAME
 from quakemesh.simulation.cluster.sensor import Sensor
+from quakemesh.simulation.cluster.tracer import Tracer
 from quakemesh.simulation.cluster.warm_up import warm_up_process
 from quakemesh.simulation.scenario import OfflineFault
 
@@ -50,7 +52,7 @@ class _FailureHandler(logging.Handler):
 
 def run_members(host: Host, members: list[int]) -> None:
     plan = host.plan
-    log_handler = logging.FileHandler(host.options.output_directory / records.LOG_FILE_NAME, delay=True)
+    log_handler = logging.FileHandler(host.options.output_directory / LOG_FILE_NAME, delay=True)
     log_format = "%(asctime)s %(member)s %(levelname)s %(name)s %(message)s"
     log_handler.setFormatter(logging.Formatter(log_format, defaults={"member": plan.member_ids[members[0]]}))
     logging.basicConfig(
@@ -101,7 +103,8 @@ async def _run_node(host: Host, member: int) -> None:
                 _write_backlog(host, member, fault.spec, instrumentation)
     sensor = Sensor(host, member)
     await host.state.boot_allowed.wait()
-    await run_node(config, sensor.stream_blocks(), instrumentation.build_environment())
+    environment = Tracer(host, member, sensor).wrap_environment(instrumentation.build_environment())
+    await run_node(config, sensor.stream_blocks(), environment)
 
 
 def _write_backlog(host: Host, member: int, spec: OfflineFault, instrumentation: Instrumentation) -> None:

@@ -1,6 +1,7 @@
 """The processes of one host: which members each holds, and whether it is running."""
 
 import gc
+import math
 import os
 import signal
 import time
@@ -20,6 +21,7 @@ from quakemesh.simulation.scenario import SignalFault
 _FORK_BATCH_S = 0.02
 # Reading the memory map of one process takes milliseconds.
 _MEASURED_COUNT_PER_ROLE = 15
+_AGGREGATOR_LOAD_RATIO = 6
 _MIB = 2**20
 
 
@@ -57,16 +59,23 @@ def pack_members(host: Host) -> list[list[int]]:
     classes = defaultdict(list)
     for member in host.members:
         if member not in dedicated_members and member not in plan.subscribers:
-            classes[tuple(signal_faults[member])].append(member)
-    size = host.options.nodes_per_process
+            classes[_choose_process_size(host, member), tuple(signal_faults[member])].append(member)
     groups = [[member] for member in reversed(host.members) if member in dedicated_members]
     groups += [
         members[start : start + size]
-        for members in classes.values()
+        for (size, _), members in classes.items()
         for start in range(0, len(members), size)
     ]
     subscribers = [member for member in host.members if member in plan.subscribers]
     return [subscribers, *groups] if subscribers else groups
+
+
+def _choose_process_size(host: Host, member: int) -> int:
+    """A process has one priority and one thread, so role holders must not share it with ordinary nodes."""
+    size = host.options.nodes_per_process
+    if host.niceness[member] == host.niceness_max:
+        return size
+    return math.ceil(size / _AGGREGATOR_LOAD_RATIO) if host.niceness[member] else 1
 
 
 class ProcessTable:

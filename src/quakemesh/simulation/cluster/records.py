@@ -1,20 +1,15 @@
 """The records of one host. Children send them through a pipe, and the supervisor writes them to a file."""
 
 import fcntl
-import gzip
 import os
 import select
-import shutil
-from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
-from quakemesh.errors import InputError
 from quakemesh.simulation.checker.history import AlertRecord, PickRecord
 
-RECORDS_FILE_NAME = "records.jsonl"
-LOG_FILE_NAME = "warnings.log"
+HopName = Literal["report_received", "summary_sent", "summary_received"]
 
 _PIPE_BYTES = 1024 * 1024
 
@@ -68,6 +63,20 @@ class Sent(BaseRecord, frozen=True):
     message_type: str
 
 
+class Reported(BaseRecord, frozen=True):
+    """A node sent the packed `observation`, `lag_s` after its sensor completed the sample block."""
+
+    lag_s: float
+    observation: bytes
+
+
+class Hop(BaseRecord, frozen=True):
+    """The pick of `node_index` passed this member. A summary counts as received from its second sender."""
+
+    name: HopName
+    node_index: int
+
+
 class Stopped(BaseRecord, frozen=True):
     """`counters` is the member's own account. The other fields are measured at its link."""
 
@@ -114,6 +123,7 @@ class Load(BaseRecord, frozen=True):
 
     interval_s: float
     cpu_share: float
+    memory_share: float = 0.0
 
 
 class Control(BaseRecord, frozen=True):
@@ -130,6 +140,18 @@ class CatalogRead(BaseRecord, frozen=True):
     event_statuses: dict[str, str]
 
 
+class Columns(msgspec.Struct, frozen=True):
+    row_count: int
+    data: bytes
+
+
+class Compacted(BaseRecord, frozen=True):
+    """The frequent records of a large run; see `compaction`."""
+
+    tables: dict[str, Columns]
+    warnings: list[tuple[AlertRecord, str]]
+
+
 Record = (
     Ready
     | Emitted
@@ -139,6 +161,8 @@ Record = (
     | AlertLine
     | CancelOrdered
     | Sent
+    | Reported
+    | Hop
     | Stopped
     | FaultChange
     | Triggered
@@ -148,11 +172,12 @@ Record = (
     | Load
     | Control
     | CatalogRead
+    | Compacted
 )
 ALL_MEMBERS = -1
 
-_DECODER: msgspec.json.Decoder[Record] = msgspec.json.Decoder(Record)
-_ENCODER = msgspec.json.Encoder()
+DECODER: msgspec.json.Decoder[Record] = msgspec.json.Decoder(Record)
+ENCODER = msgspec.json.Encoder()
 
 
 class RecordPipe:
@@ -164,71 +189,17 @@ class RecordPipe:
         os.set_blocking(self._read_descriptor, False)
 
     def write_record(self, record: Record) -> None:
-        line = _ENCODER.encode_lines([record])
+        line = ENCODER.encode_lines([record])
         if len(line) > select.PIPE_BUF:
             raise ValueError(f"a record of {len(line)} bytes exceeds the atomic write size {select.PIPE_BUF}")
         os.write(self._write_descriptor, line)
 
     def read_records(self) -> list[Record]:
         try:
-            return _DECODER.decode_lines(os.read(self._read_descriptor, _PIPE_BYTES))
+            return DECODER.decode_lines(os.read(self._read_descriptor, _PIPE_BYTES))
         except BlockingIOError:
             return []
 
     def close(self) -> None:
         os.close(self._read_descriptor)
         os.close(self._write_descriptor)
-
-
-class RecordFile:
-    """Appends to the records in `directory`, which a previous boot of this host may have begun."""
-
-    def __init__(self, directory: Path) -> None:
-        self._path = directory / RECORDS_FILE_NAME
-        self._alerts: dict[tuple[str, int], AlertRecord] = {}
-        self._file = self._path.open("ab", buffering=0)
-        self._file.truncate(len(_drop_partial_line(self._path.read_bytes())))
-
-    def append_records(self, records: list[Record]) -> None:
-        self._file.write(_ENCODER.encode_lines(map(self._abbreviate_record, records)))
-
-    def mark_alive(self) -> None:
-        """Update the modification time, from which the next boot learns when this one ended."""
-        os.utime(self._file.fileno())
-
-    def close(self) -> None:
-        self._file.close()
-
-    def _abbreviate_record(self, record: Record) -> Record:
-        if isinstance(record, Delivered):
-            key = (record.alert.event_id, record.alert.version)
-            if self._alerts.get(key) == record.alert:
-                return Redelivered(record.member, record.time, *key, record.warning_id)
-            self._alerts[key] = record.alert
-        return record
-
-
-def compress_records(directory: Path) -> None:
-    path = directory / RECORDS_FILE_NAME
-    with path.open("rb") as source, gzip.open(f"{path}.gz", "wb", compresslevel=6) as target:
-        shutil.copyfileobj(source, target)
-    path.unlink()
-
-
-def delete_records(directory: Path) -> None:
-    for name in (RECORDS_FILE_NAME, f"{RECORDS_FILE_NAME}.gz", LOG_FILE_NAME):
-        (directory / name).unlink(missing_ok=True)
-
-
-def read_records(directory: Path) -> list[Record]:
-    path = directory / RECORDS_FILE_NAME
-    try:
-        data = path.read_bytes() if path.exists() else gzip.decompress(Path(f"{path}.gz").read_bytes())
-        return _DECODER.decode_lines(_drop_partial_line(data))
-    except (OSError, EOFError, msgspec.DecodeError) as error:
-        raise InputError(f"{path}: {error}") from error
-
-
-def _drop_partial_line(data: bytes) -> bytes:
-    """A supervisor that was killed in the middle of a write leaves part of a line."""
-    return data[: data.rfind(b"\n") + 1]

@@ -1,8 +1,11 @@
 """The content of `report.json`."""
 
+import itertools
 import math
 from collections import Counter, defaultdict
 from typing import Any
+
+import numpy as np
 
 from quakemesh.formats.timestamps import format_time
 from quakemesh.simulation.checker.check import CheckResult
@@ -30,7 +33,7 @@ def build_report(run: RecordedRun, result: CheckResult, process_count: int, bloc
     ]
     live_picks = [observed for observed in history.picks if observed.true_arrival_time >= run.start_time]
     return {
-        "passed": not errors and not result.violations,
+        "passed": not errors and not result.violations and history.catalog_picks is not None,
         "verdicts": result.verdicts,
         "error_count": len(errors),
         "errors": errors[:20],
@@ -39,10 +42,13 @@ def build_report(run: RecordedRun, result: CheckResult, process_count: int, bloc
         "node_count": plan.node_count,
         "process_count": process_count,
         "host_count": run.host_count,
+        "lost_hosts": run.lost_hosts,
         "block_s": block_s,
         "cpu_share": summarize_values(load.cpu_share for load in loads),
+        "memory_share": summarize_values(load.memory_share for load in loads),
         "cpu_saturated_s": round(
-            sum(load.interval_s for load in loads if load.cpu_share > _SATURATED_CPU_SHARE), 1
+            sum(load.interval_s for load in loads if load.cpu_share > _SATURATED_CPU_SHARE) / run.host_count,
+            1,
         ),
         "start_time": format_time(run.start_time),
         "duration_s": plan.scenario.duration_s,
@@ -57,6 +63,7 @@ def build_report(run: RecordedRun, result: CheckResult, process_count: int, bloc
         "picks": {
             "saved_count": sum(observed.saved_time is not None for observed in history.picks),
             "catalog_count": len(history.catalog_picks or ()),
+            "peak_per_s": _measure_peak_rate([pick.emitted_time for pick in live_picks]),
             "arrival_to_emission_s": summarize_values(
                 pick.emitted_time - pick.true_arrival_time for pick in live_picks
             ),
@@ -107,11 +114,18 @@ def _trace_stages(run: RecordedRun, quake: QuakeTruth) -> dict[str, float]:
 
 
 def _measure_pick_travel(run: RecordedRun, truth: GroundTruth) -> dict[str, float]:
-    distances_km = []
-    for stopped in run.select_records(records.Stopped):
-        for peer, count in stopped.pick_peer_counts.items():
-            distances_km += [truth.geometry.get_distance_km(stopped.member, peer)] * count
-    return summarize_values(distances_km)
+    links = sorted(
+        (truth.geometry.get_distance_km(stopped.member, peer), count)
+        for stopped in run.select_records(records.Stopped)
+        for peer, count in stopped.pick_peer_counts.items()
+    )
+    return summarize_values(itertools.chain.from_iterable(itertools.starmap(itertools.repeat, links)))
+
+
+def _measure_peak_rate(times: list[float]) -> int:
+    """Return the largest number of `times` within one second."""
+    ordered = np.sort(times)
+    return int((ordered.searchsorted(ordered + 1) - np.arange(len(ordered))).max(initial=0))
 
 
 def _describe_backlog(run: RecordedRun) -> Report | None:

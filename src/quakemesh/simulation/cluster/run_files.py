@@ -16,6 +16,8 @@ from quakemesh.simulation.checker.ground_truth import QuakeTruth
 from quakemesh.simulation.checker.history import PickRecord
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.addresses import list_host_members
+from quakemesh.simulation.cluster.compaction import expand_records
+from quakemesh.simulation.cluster.record_files import read_records
 from quakemesh.simulation.cluster.report import Report, build_report
 from quakemesh.simulation.cluster.run_history import AppliedFault, RecordedRun
 from quakemesh.simulation.faults import Fault
@@ -72,24 +74,34 @@ def read_manifest(directory: Path) -> Manifest:
         raise InputError(f"{path}: {error}") from error
 
 
-def check_run(
-    host_directories: Sequence[Path], output_directory: Path, faults_file: Path | None = None
-) -> Report:
-    """Judge the run whose hosts wrote `host_directories`, and write its files to `output_directory`."""
-    manifests = _read_manifests(host_directories)
+def load_run(
+    host_directories: Sequence[Path], faults_file: Path | None = None, lost_hosts: Sequence[int] = ()
+) -> RecordedRun:
+    """Read the run whose hosts wrote `host_directories`. The records of `lost_hosts` are unavailable."""
+    manifests = _read_manifests(host_directories, lost_hosts)
     first = next(iter(manifests.values()))
     plan = Plan(first.settings)
     external_faults = _read_external_faults(faults_file, plan, first.host_count) if faults_file else []
-    run = RecordedRun(
-        plan, first.start_time, [records.read_records(path) for path in manifests], external_faults
-    )
-    if run.history.catalog_picks is None:
-        raise InputError(f"{next(iter(manifests))}: the run ended before host 0 read the catalog")
+    host_records: list[list[records.Record]] = [[] for _ in range(first.host_count)]
+    for directory, manifest in manifests.items():
+        host_records[manifest.host_index] = expand_records(plan, read_records(directory))
+    return RecordedRun(plan, first.start_time, host_records, external_faults)
+
+
+def check_run(
+    host_directories: Sequence[Path],
+    output_directory: Path,
+    faults_file: Path | None = None,
+    lost_hosts: Sequence[int] = (),
+) -> Report:
+    """Judge the run that `load_run` reads, and write its files to `output_directory`."""
+    run = load_run(host_directories, faults_file, lost_hosts)
+    if run.history.catalog_picks is None and 0 not in lost_hosts:
+        raise InputError("the run ended before host 0 read the catalog; pass it as --lost-host 0")
     result = check_history(run.history)
-    process_count = sum(manifest.process_count for manifest in manifests.values())
-    report = build_report(
-        run, result, process_count, max(manifest.block_s for manifest in manifests.values())
-    )
+    manifests = list(map(read_manifest, host_directories))
+    process_count = sum(manifest.process_count for manifest in manifests)
+    report = build_report(run, result, process_count, max(manifest.block_s for manifest in manifests))
     create_directory(output_directory)
     truth = {
         "quakes": [
@@ -106,7 +118,7 @@ def check_run(
     return report
 
 
-def _read_manifests(host_directories: Sequence[Path]) -> dict[Path, Manifest]:
+def _read_manifests(host_directories: Sequence[Path], lost_hosts: Sequence[int]) -> dict[Path, Manifest]:
     """Return the manifests in the order of the hosts."""
     manifests = {directory: read_manifest(directory) for directory in host_directories}
     first = manifests[host_directories[0]]
@@ -115,10 +127,11 @@ def _read_manifests(host_directories: Sequence[Path]) -> dict[Path, Manifest]:
             raise InputError(
                 f"{directory}: its settings or start time differ from those of {host_directories[0]}"
             )
-    host_indexes = sorted(manifest.host_index for manifest in manifests.values())
+    host_indexes = sorted([*lost_hosts, *(manifest.host_index for manifest in manifests.values())])
     if host_indexes != list(range(first.host_count)):
         raise InputError(
-            f"expected one directory for each of {first.host_count} hosts; got the hosts {host_indexes}"
+            f"expected one directory or --lost-host for each of {first.host_count} hosts; "
+            f"got the hosts {host_indexes}"
         )
     return dict(sorted(manifests.items(), key=lambda item: item[1].host_index))
 
@@ -181,8 +194,8 @@ def _write_observations(run: RecordedRun, directory: Path) -> None:
         build_row(item.pick, item.saved_time) for item in run.history.picks if item.saved_time is not None
     ]
     write_picks(directory / "saved_picks.csv", saved_rows)
-    catalog = run.select_records(records.CatalogRead)[-1]
-    write_picks(directory / "catalog_picks.csv", list(map(build_row, catalog.picks, catalog.received_times)))
+    for catalog in run.select_records(records.CatalogRead):
+        write_picks(directory / "catalog_picks.csv", map(build_row, catalog.picks, catalog.received_times))
     alerts = [
         {
             **line.content,

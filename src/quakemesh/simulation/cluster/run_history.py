@@ -1,5 +1,6 @@
 """Assembles the records of all hosts into the checker's `History`."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable
@@ -9,7 +10,6 @@ from typing import Any, TypeVar
 import msgspec
 
 from quakemesh.simulation.checker.history import (
-    AlertRecord,
     DiskLoss,
     History,
     ObservedPick,
@@ -19,7 +19,7 @@ from quakemesh.simulation.checker.history import (
     ReceiverKind,
 )
 from quakemesh.simulation.cluster import records
-from quakemesh.simulation.cluster.addresses import get_host_index
+from quakemesh.simulation.cluster.addresses import get_host_index, list_host_members
 from quakemesh.simulation.faults import Fault
 from quakemesh.simulation.plan import Plan
 from quakemesh.simulation.scenario import KillFault, OfflineFault, PartitionFault, PauseFault
@@ -48,7 +48,7 @@ def _compute_true_arrival_time(emitted: records.Emitted) -> float:
 
 
 class RecordedRun:
-    """`host_records` has the records of each host, in the order of the hosts."""
+    """`host_records` has the records of each host, in the order of the hosts. A lost host has none."""
 
     def __init__(
         self,
@@ -60,21 +60,20 @@ class RecordedRun:
         self.plan = plan
         self.start_time = start_time
         self.host_count = len(host_records)
+        self.lost_hosts = [index for index, one_host in enumerate(host_records) if not one_host]
         self._records: defaultdict[type, list[Any]] = defaultdict(list)
         self.faults = list(external_faults)
-        receipts = []
         for host_index, one_host in enumerate(host_records):
             for record in one_host:
                 self._records[type(record)].append(record)
             self.faults += self._list_applied_faults(host_index, one_host)
-            receipts += self._list_receipts(one_host)
         self.faults += [
             AppliedFault(Fault(KillFault(at_s=0), [[kill.member]]), kill.time)
             for kill in self.select_records(records.Killed)
         ]
-        self.history = self._build_history(
-            receipts, max(record.time for one in host_records for record in one)
-        )
+        self.history = self._build_history(max(record.time for one in host_records for record in one))
+        if self.lost_hosts:
+            self._exempt_lost_hosts()
 
     def select_records(self, record_type: type[RecordT]) -> list[RecordT]:
         return self._records[record_type]
@@ -103,21 +102,30 @@ class RecordedRun:
         ]
         return Fault(fault.spec, [members], fault.is_dropout)
 
-    def _list_receipts(self, host_records: list[records.Record]) -> list[Receipt]:
-        alerts: dict[tuple[str, int], AlertRecord] = {}
-        receipts = []
-        for record in host_records:
-            if isinstance(record, records.Delivered):
-                alert = alerts[record.alert.event_id, record.alert.version] = record.alert
-            elif isinstance(record, records.Redelivered):
-                alert = alerts[record.event_id, record.version]
-            else:
-                continue
-            kind = _RECEIVER_KINDS.get(self.plan.roles[record.member], "node")
-            receipts.append(
-                Receipt(self.plan.member_ids[record.member], kind, record.time, alert, record.warning_id)
-            )
-        return receipts
+    def _list_receipts(self) -> list[Receipt]:
+        ids, kinds = self.plan.member_ids, [_RECEIVER_KINDS.get(role, "node") for role in self.plan.roles]
+        return [
+            Receipt(ids[item.member], kinds[item.member], item.time, item.alert, item.warning_id)
+            for item in self.select_records(records.Delivered)
+        ]
+
+    def _exempt_lost_hosts(self) -> None:
+        """Nothing is expected of unobserved members, and their catalogued or cited picks are believed."""
+        history, plan = self.history, self.plan
+        lost_ids = {
+            plan.member_ids[member]
+            for host_index in self.lost_hosts
+            for member in list_host_members(plan, host_index, self.host_count)
+        }
+        history.outages += [Outage(member_id, "offline", -math.inf, math.inf) for member_id in lost_ids]
+        for subscriber_id in lost_ids & history.subscriber_gateways.keys():
+            del history.subscriber_gateways[subscriber_id]
+        alerts = {receipt.alert for receipt in history.receipts}
+        picks = itertools.chain(history.catalog_picks or (), *(alert.evidence for alert in alerts))
+        history.picks += [
+            ObservedPick(pick, pick.arrival_time, pick.arrival_time)
+            for pick in dict.fromkeys(pick for pick in picks if pick.node_id in lost_ids)
+        ]
 
     def _list_picks(self) -> list[ObservedPick]:
         saved_times = {
@@ -133,7 +141,7 @@ class RecordedRun:
             for emitted in self.select_records(records.Emitted)
         ]
 
-    def _build_history(self, receipts: list[Receipt], last_record_time: float) -> History:
+    def _build_history(self, last_record_time: float) -> History:
         plan, ids = self.plan, self.plan.member_ids
         history = History(
             stations=plan.world.stations,
@@ -147,7 +155,7 @@ class RecordedRun:
                 for quake in plan.world.true_quakes
             ],
             picks=self._list_picks(),
-            receipts=receipts,
+            receipts=self._list_receipts(),
             cancelled_event_ids=[order.event_id for order in self.select_records(records.CancelOrdered)],
             subscriber_gateways={
                 ids[subscriber]: [ids[gateway] for gateway in plan.list_gateways(subscriber)]

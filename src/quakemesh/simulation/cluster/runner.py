@@ -10,14 +10,22 @@ from quakemesh.simulation.checker.check import check_history
 from quakemesh.simulation.checker.history import PickRecord
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.addresses import format_url
+from quakemesh.simulation.cluster.compaction import compact_records, omit_routine_updates
 from quakemesh.simulation.cluster.host import Host, HostOptions
 from quakemesh.simulation.cluster.progress import ProgressDisplay
+from quakemesh.simulation.cluster.record_files import (
+    RECORDS_FILE_NAME,
+    archive_records,
+    delete_records,
+    read_records,
+)
 from quakemesh.simulation.cluster.run_files import Manifest, create_directory, read_manifest, write_manifest
 from quakemesh.simulation.cluster.run_history import RecordedRun
 from quakemesh.simulation.cluster.supervisor import Supervisor, open_supervisor
 from quakemesh.simulation.plan import Plan
 
 _CONVERGENCE_POLL_INTERVAL_S = 2.0
+_VERBATIM_NODE_COUNT_MAX = 2000
 
 
 def run_host(plan: Plan, options: HostOptions, console: Console) -> list[str]:
@@ -25,7 +33,7 @@ def run_host(plan: Plan, options: HostOptions, console: Console) -> list[str]:
     create_directory(options.output_directory)
     crash_time = _find_crash_time(plan, options)
     if crash_time is None:
-        records.delete_records(options.output_directory)
+        delete_records(options.output_directory)
     with open_supervisor(plan, options) as supervisor, ProgressDisplay(supervisor, console) as display:
         supervisor.on_poll = display.update_progress
         if crash_time is not None:
@@ -43,15 +51,31 @@ def run_host(plan: Plan, options: HostOptions, console: Console) -> list[str]:
         if plan.catalog in supervisor.host.members:
             supervisor.record_file.append_records([_read_catalog(supervisor.host)])
         supervisor.stop_cluster()
-    records.compress_records(options.output_directory)
+    _archive_host_records(supervisor.host)
     return supervisor.failures
+
+
+def _archive_host_records(host: Host) -> None:
+    plan, directory = host.plan, host.options.output_directory
+    host_records = read_records(directory)
+    if plan.node_count > _VERBATIM_NODE_COUNT_MAX:
+        members = set(host.members)
+        relevant = (
+            record
+            for record in host_records
+            if not isinstance(record, records.FaultChange)
+            or not (fault := plan.faults[record.fault_index]).is_dropout
+            or members.issuperset(fault.members)
+        )
+        host_records = compact_records(plan, omit_routine_updates(plan, relevant))
+    archive_records(directory, host_records)
 
 
 def _find_crash_time(plan: Plan, options: HostOptions) -> float | None:
     """Return when this host was last alive if it is rejoining a run, or None if the run is new."""
     if options.start_time is None or time.time() < options.start_time:
         return None
-    if (records_file := options.output_directory / records.RECORDS_FILE_NAME).exists():
+    if (records_file := options.output_directory / RECORDS_FILE_NAME).exists():
         manifest = read_manifest(options.output_directory)
         if (manifest.settings, manifest.start_time) == (plan.settings, options.start_time):
             return records_file.stat().st_mtime
@@ -78,7 +102,7 @@ def _wait_for_convergence(supervisor: Supervisor) -> None:
         lambda: supervisor.get_elapsed_s() >= deadline_s, _CONVERGENCE_POLL_INTERVAL_S
     ):
         if host.options.host_count == 1:
-            host_records = [*records.read_records(host.options.output_directory), _read_catalog(host)]
+            host_records = [*read_records(host.options.output_directory), _read_catalog(host)]
             if check_history(
                 RecordedRun(host.plan, host.state.start_time, [host_records]).history
             ).has_converged:

@@ -14,8 +14,9 @@ from quakemesh.seismology.picker import Picker
 from quakemesh.seismology.types import SampleBlock
 from quakemesh.simulation.cluster.host import Host
 
-BATCH_S_MAX = 2.5
-
+# A node reports a stalled sensor after 5 s without samples.
+_BATCH_S_MIN = 2.0
+_BATCH_SPREAD_S = 1.0
 _PREFETCH_S = 30.0
 _BOOT_SAMPLE_RATE_HZ = 77.0
 _GOLDEN_RATIO = 1.618034
@@ -28,14 +29,18 @@ class Sensor:
     def __init__(self, host: Host, node_index: int) -> None:
         self._state = host.state
         self._node_index = node_index
+        self.due_time = 0.0
+        """When the last sample of the latest block was taken, on the true clock."""
         # Real sensors are not in phase, and nodes in phase would all wake at once.
         phase = node_index * _GOLDEN_RATIO % 1
         first_s = max(0.0, time.time() - host.state.start_time) + phase * host.block_s
-        blocks = host.plan.world.generate_blocks(node_index, first_s, host.block_s, self._get_injected_times)
-        blocks = _end_with_quiet(
-            blocks, math.inf if host.options.is_interactive else host.plan.scenario.duration_s
+        batch_s = _BATCH_S_MIN + phase * _BATCH_SPREAD_S if host.batches_blocks else 0.0
+        length_s = max(1, round(batch_s / host.block_s)) * host.block_s
+        blocks = host.plan.world.generate_blocks(node_index, first_s, length_s, self._get_injected_times)
+        self._blocks = _end_with_quiet(
+            split_at_outputs(blocks, host.block_s) if host.batches_blocks else blocks,
+            math.inf if host.options.is_interactive else host.plan.scenario.duration_s,
         )
-        self._blocks = batch_blocks(blocks, first_s + phase * BATCH_S_MAX) if host.batches_blocks else blocks
         self._prefetch_s = _PREFETCH_S if host.batches_blocks and not host.options.is_interactive else 0.0
         self._buffer: deque[SampleBlock] = deque()
         self._fill_buffer(first_s + (1 + phase) * self._prefetch_s)
@@ -49,8 +54,9 @@ class Sensor:
         start_time = await self._state.wait_for_start_time()
         while self._buffer:
             block = self._buffer.popleft()
-            last_sample_s = block.start_time + (len(block.vertical) - 1) / block.sample_rate_hz
+            last_sample_s = _get_last_sample_s(block)
             await asyncio.sleep(start_time + last_sample_s - time.time())
+            self.due_time = start_time + last_sample_s
             block_time = start_time + block.start_time + self._state.clock_offsets_s.item(self._node_index)
             yield msgspec.structs.replace(block, start_time=block_time)
             if not self._buffer:
@@ -69,43 +75,30 @@ class Sensor:
         )
 
 
-def batch_blocks(blocks: Iterator[SampleBlock], first_due_s: float) -> Iterator[SampleBlock]:
-    """Join each block for which the picker has no output to the following ones, to save wake-ups.
+def split_at_outputs(batches: Iterator[SampleBlock], block_s: float) -> Iterator[SampleBlock]:
+    """Split long `batches` only after each block of `block_s` that causes picker output, to save wake-ups.
 
     A second picker finds those blocks. The node's own picker still processes every sample, and gets each
     block that causes output at the same time as without batching.
     """
-    picker, due_s = Picker(), first_due_s
-    batch: list[SampleBlock] = []
-    for block in blocks:
-        if batch and not _is_contiguous(batch[-1], block):
-            yield _join_blocks(batch)
-            batch = []
-        batch.append(block)
-        if picker.process_block(block) or block.start_time >= due_s:
-            yield _join_blocks(batch)
-            batch, due_s = [], block.start_time + BATCH_S_MAX
-    if batch:
-        yield _join_blocks(batch)
+    picker = Picker()
+    for batch in batches:
+        rate_hz, length = batch.sample_rate_hz, len(batch.vertical)
+        block_length = max(1, round(block_s * rate_hz))
+        ends = {min(count + -count % block_length, length) for count, _ in picker.iterate_outputs(batch)}
+        for start, end in itertools.pairwise(sorted({0, *ends, length})):
+            axes = (array("d", axis[start:end]) for axis in (batch.east, batch.north, batch.vertical))
+            yield SampleBlock(batch.start_time + start / rate_hz, rate_hz, *axes)
 
 
-def _is_contiguous(block: SampleBlock, next_block: SampleBlock) -> bool:
-    return round((next_block.start_time - block.start_time) * next_block.sample_rate_hz) == len(
-        block.vertical
-    )
-
-
-def _join_blocks(blocks: list[SampleBlock]) -> SampleBlock:
-    axes = zip(*((block.east, block.north, block.vertical) for block in blocks), strict=True)
-    return SampleBlock(
-        blocks[0].start_time, blocks[0].sample_rate_hz, *(array("d", itertools.chain(*axis)) for axis in axes)
-    )
+def _get_last_sample_s(block: SampleBlock) -> float:
+    return block.start_time + (len(block.vertical) - 1) / block.sample_rate_hz
 
 
 def _end_with_quiet(blocks: Iterator[SampleBlock], end_s: float) -> Iterator[SampleBlock]:
     """After `end_s` the sensor works but triggers nothing, so that the catalog can catch up."""
     for block in blocks:
-        if block.start_time < end_s:
+        if _get_last_sample_s(block) < end_s:
             yield block
             continue
         east, north, vertical = (

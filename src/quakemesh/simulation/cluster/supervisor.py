@@ -17,6 +17,7 @@ from quakemesh.simulation.cluster.host import Host, HostOptions, count_cores
 from quakemesh.simulation.cluster.injector import FaultInjector
 from quakemesh.simulation.cluster.members import run_members
 from quakemesh.simulation.cluster.process_table import Process, ProcessTable
+from quakemesh.simulation.cluster.record_files import RecordFile
 from quakemesh.simulation.cluster.run_files import create_directory
 from quakemesh.simulation.plan import Plan
 
@@ -36,7 +37,7 @@ class Supervisor:
 
     def __init__(self, host: Host) -> None:
         self.host = host
-        self.record_file = records.RecordFile(host.options.output_directory)
+        self.record_file = RecordFile(host.options.output_directory)
         self.table = ProcessTable(host, run_members)
         self.injector = FaultInjector(host, self.table)
         self.ready_members: set[int] = set()
@@ -125,7 +126,9 @@ class Supervisor:
             sum(percent for core, percent in enumerate(percents) if core in cores) / 100 / len(cores)
         )
         interval_s, self._load_time = now - self._load_time, now
-        return [records.Load(records.ALL_MEMBERS, now, interval_s, self._cpu_share)]
+        memory_share = round(psutil.virtual_memory().percent / 100, 2)
+        values = (round(now, 2), round(interval_s, 2), round(self._cpu_share, 3), memory_share)
+        return [records.Load(records.ALL_MEMBERS, *values)]
 
     def _is_ready(self) -> bool:
         plan = self.host.plan

@@ -1,0 +1,1 @@
+"""The load of each role as the city grows, in virtual time."""

@@ -1,0 +1,108 @@
+"""Records the way of a quake's first picks through the mesh, for the stage trace and the latency floor."""
+
+import bisect
+import contextlib
+import math
+import time
+from collections import Counter
+from dataclasses import replace
+from functools import partial
+
+from quakemesh.errors import VerificationError
+from quakemesh.mesh.effects import Datagram
+from quakemesh.node.environment import Environment, ReceiveDatagram, SendDatagram
+from quakemesh.protocol import wire
+from quakemesh.protocol.messages import Announcement, Message, PickReport, Summary
+from quakemesh.protocol.observations import pack_observation, split_records, unpack_observation
+from quakemesh.protocol.roster import Address
+from quakemesh.seismology.types import Observation
+from quakemesh.simulation.cluster import records
+from quakemesh.simulation.cluster.host import Host
+from quakemesh.simulation.cluster.sensor import Sensor
+
+TRACE_S_MAX = 3.0
+
+_HOP_SAMPLE_NODE_COUNT = 500
+_AGREEMENT_COUNT = 2
+
+
+class Tracer:
+    """Observes one node from each first P arrival until an alert reaches it, for at most `TRACE_S_MAX`."""
+
+    def __init__(self, host: Host, member: int, sensor: Sensor) -> None:
+        self._host = host
+        self._member = member
+        self._sensor = sensor
+        self._sample_stride = max(1, host.plan.node_count // _HOP_SAMPLE_NODE_COUNT)
+        self._quake_count = 0
+        self._end_s = -math.inf
+        self._reports: set[PickReport] = set()
+        self._hops: set[tuple[records.HopName, int, int]] = set()
+        self._sender_counts: Counter[int] = Counter()
+
+    def wrap_environment(self, environment: Environment) -> Environment:
+        return replace(
+            environment,
+            wrap_send=lambda send: partial(self._send_datagram, environment.wrap_send(send)),
+            wrap_receive=lambda receive: partial(self._receive_datagram, environment.wrap_receive(receive)),
+        )
+
+    def _is_traced(self, payload: bytes) -> bool:
+        elapsed_s, first_p_times_s = time.time() - self._host.state.start_time, self._host.first_p_times_s
+        if (quake_count := bisect.bisect(first_p_times_s, elapsed_s)) > self._quake_count:
+            self._quake_count, self._end_s = quake_count, first_p_times_s[quake_count - 1] + TRACE_S_MAX
+            self._reports, self._hops, self._sender_counts = set(), set(), Counter()
+        return elapsed_s < self._end_s and not wire.has_frame(payload)
+
+    def _send_datagram(self, send: SendDatagram, datagram: Datagram) -> None:
+        send(datagram)
+        if datagram.message_type in ("PickReport", "Summary") and self._is_traced(datagram.payload):
+            match wire.decode_message(datagram.payload):
+                case PickReport() as report if report not in self._reports:
+                    self._record_report(report)
+                case Summary() as summary:
+                    self._record_summary("summary_sent", self._member, summary)
+
+    def _receive_datagram(self, receive: ReceiveDatagram, payload: bytes, source: Address) -> None:
+        if self._is_traced(payload):
+            with contextlib.suppress(VerificationError):
+                self._trace_message(wire.decode_header(payload).sender, wire.decode_message(payload))
+        receive(payload, source)
+
+    def _trace_message(self, sender: int, message: Message) -> None:
+        match message:
+            case PickReport():
+                self._record_hop("report_received", sender, sender)
+            case Summary():
+                self._record_summary("summary_received", sender, message)
+            case Announcement():
+                issued_s = message.certificate.alert.issued_time - self._host.state.start_time
+                if issued_s > self._end_s - TRACE_S_MAX:
+                    self._end_s = issued_s
+
+    def _record_report(self, report: PickReport) -> None:
+        self._reports.add(report)
+        pick, amplitudes = report.pick, (report.duration_s, report.recent_amplitude, report.frequency_hz)
+        observation = Observation(
+            pick.node_index, pick.arrival_time, report.peak_amplitude, pick.quality, *amplitudes
+        )
+        now = time.time()
+        self._host.pipe.write_record(
+            records.Reported(self._member, now, now - self._sensor.due_time, pack_observation(observation))
+        )
+
+    def _record_summary(self, name: records.HopName, sender: int, summary: Summary) -> None:
+        for record in split_records(summary.observations):
+            # Decoding every record would slow the associators that are being timed.
+            if int.from_bytes(record[:4], "little") % self._sample_stride == 0:
+                self._record_hop(name, sender, unpack_observation(record, 0).node_index)
+
+    def _record_hop(self, name: records.HopName, sender: int, node_index: int) -> None:
+        if node_index % self._sample_stride or (name, sender, node_index) in self._hops:
+            return
+        self._hops.add((name, sender, node_index))
+        if name == "summary_received":
+            self._sender_counts[node_index] += 1
+            if self._sender_counts[node_index] != _AGREEMENT_COUNT:
+                return
+        self._host.pipe.write_record(records.Hop(self._member, time.time(), name, node_index))
