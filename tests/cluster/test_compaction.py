@@ -33,7 +33,7 @@ def test_compacted_records_expand_to_the_same_values():
         build_delivery(4, 1, version=1),
         build_delivery(3, 2, version=2, warning_id="b"),
         records.CatalogRead(
-            PLAN.catalog, START_TIME + 30, picks, [picks[0].arrival_time + 3] * 3, {"a": "active"}
+            PLAN.catalog, START_TIME + 30, picks[::-1], [picks[0].arrival_time + 3] * 3, {"a": "active"}
         ),
     ]
     stored = records.ENCODER.encode_lines(compact_records(PLAN, expected))

@@ -94,7 +94,7 @@ def compact_records(plan: Plan, records: Iterable[Record]) -> list[Record]:
 
 
 def expand_records(plan: Plan, records: list[Record]) -> list[Record]:
-    """Undo `compact_records`, if it was applied. The records of one type and member keep their order."""
+    """Undo `compact_records`, if it was applied. Rows keep their order only within each member."""
     if not records or not isinstance(compacted := records[0], Compacted):
         return records
     tables = defaultdict(list, {name: _unpack_rows(table) for name, table in compacted.tables.items()})

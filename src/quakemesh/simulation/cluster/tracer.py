@@ -26,6 +26,10 @@ _HOP_SAMPLE_NODE_COUNT = 500
 _AGREEMENT_COUNT = 2
 
 
+def _decode_direct_message(payload: bytes) -> Message | None:
+    return None if wire.has_frame(payload) else wire.decode_message(payload)
+
+
 class Tracer:
     """Observes one node from each first P arrival until an alert reaches it, for at most `TRACE_S_MAX`."""
 
@@ -47,29 +51,29 @@ class Tracer:
             wrap_receive=lambda receive: partial(self._receive_datagram, environment.wrap_receive(receive)),
         )
 
-    def _is_traced(self, payload: bytes) -> bool:
+    def _is_tracing(self) -> bool:
         elapsed_s, first_p_times_s = time.time() - self._host.state.start_time, self._host.first_p_times_s
         if (quake_count := bisect.bisect(first_p_times_s, elapsed_s)) > self._quake_count:
             self._quake_count, self._end_s = quake_count, first_p_times_s[quake_count - 1] + TRACE_S_MAX
             self._reports, self._hops, self._sender_counts = set(), set(), Counter()
-        return elapsed_s < self._end_s and not wire.has_frame(payload)
+        return elapsed_s < self._end_s
 
     def _send_datagram(self, send: SendDatagram, datagram: Datagram) -> None:
         send(datagram)
-        if datagram.message_type in ("PickReport", "Summary") and self._is_traced(datagram.payload):
-            match wire.decode_message(datagram.payload):
+        if datagram.message_type in ("PickReport", "Summary") and self._is_tracing():
+            match _decode_direct_message(datagram.payload):
                 case PickReport() as report if report not in self._reports:
                     self._record_report(report)
                 case Summary() as summary:
                     self._record_summary("summary_sent", self._member, summary)
 
     def _receive_datagram(self, receive: ReceiveDatagram, payload: bytes, source: Address) -> None:
-        if self._is_traced(payload):
+        if self._is_tracing():
             with contextlib.suppress(VerificationError):
-                self._trace_message(wire.decode_header(payload).sender, wire.decode_message(payload))
+                self._trace_message(wire.decode_header(payload).sender, _decode_direct_message(payload))
         receive(payload, source)
 
-    def _trace_message(self, sender: int, message: Message) -> None:
+    def _trace_message(self, sender: int, message: Message | None) -> None:
         match message:
             case PickReport():
                 self._record_hop("report_received", sender, sender)
