@@ -6,7 +6,9 @@ import pytest
 from msgspec.structs import replace
 from nacl.signing import SigningKey
 
+from quakemesh.catalog.roster_file import RosterFile
 from quakemesh.errors import InputError, VerificationError
+from quakemesh.formats.atomic_file import replace_file
 from quakemesh.node.endpoint import MeshConfig
 from quakemesh.node.roster_sync import download_roster, ensure_roster, run_roster_sync
 from quakemesh.protocol.keys import write_signing_key
@@ -20,6 +22,7 @@ from quakemesh.protocol.roster_transfer import (
 )
 from quakemesh.simulation.city import generate_city
 from tests.catalog.network import Network
+from tests.protocol.rotation import sign_rotated_roster
 from tests.waiting import wait_until
 
 
@@ -114,3 +117,22 @@ def test_move_costs_a_few_blocks_even_when_the_header_grows(tmp_path):
 
     assert b"".join(decode_delta(key, network.roster, delta)) == successor.data
     assert len(request) + len(delta) < len(successor.data) / 40
+
+
+async def test_offline_member_follows_two_rotations_and_nobody_follows_a_fork(network, config):
+    keys = [network.signing_key, *(SigningKey.generate() for _ in range(5))]
+    rotated = sign_rotated_roster(network.members, keys[:3])
+    fork = sign_rotated_roster(network.members, [keys[0], *keys[3:]])
+    catalog_file = RosterFile(network.config)
+
+    replace_file(network.config.roster_file, rotated.data, 0o600)
+    assert catalog_file.reload_roster().current_key == rotated.current_key
+    async with network.serve_catalog():
+        roster = await asyncio.to_thread(download_roster, config, network.url, network.roster)
+
+    replace_file(network.config.roster_file, fork.data, 0o600)
+    assert catalog_file.reload_roster().current_key == rotated.current_key
+    async with network.serve_catalog():
+        with pytest.raises(VerificationError, match="appointed by a retired key"):
+            await asyncio.to_thread(download_roster, config, network.url, roster)
+    assert config.roster_file.read_bytes() == rotated.data

@@ -3,7 +3,7 @@
 import logging
 
 from quakemesh.catalog.config import CatalogConfig
-from quakemesh.errors import InputError
+from quakemesh.errors import InputError, VerificationError
 from quakemesh.protocol.roster import Roster, read_roster
 
 logger = logging.getLogger(__name__)
@@ -23,8 +23,9 @@ class RosterFile:
                 self._file_identity = identity
                 roster = read_roster(self._config.roster_file, self._config.network_key)
                 if roster.version > self.roster.version:
+                    self.roster.key_chain.verify_successor(roster.key_chain)
                     self.roster = roster
                     logger.info("loaded roster_version=%d", roster.version)
-        except (OSError, InputError) as error:
+        except (OSError, InputError, VerificationError) as error:
             logger.error("keeping roster_version=%d: %s", self.roster.version, error)
         return self.roster

@@ -7,6 +7,7 @@ from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway.feed import EpochsUpdate, KeysUpdate, PublishUpdate
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.certificates import EpochChain, verify_certificate
+from quakemesh.protocol.key_chain import NetworkKeyError as NetworkKeyError
 from quakemesh.protocol.key_directory import KeyDirectory
 
 _logger = logging.getLogger(__name__)
@@ -14,12 +15,8 @@ _logger = logging.getLogger(__name__)
 _NETWORK_KEY_PATTERN = re.compile(r"\s*[0-9a-fA-F]{64}\s*", re.ASCII)
 
 
-class NetworkKeyError(VerificationError):
-    """A gateway belongs to another network."""
-
-
 class TrustStore:
-    """Without `network_key` (hexadecimal), the key that signed the first directory is pinned."""
+    """`network_key` (hexadecimal) is any key that the network has had. None trusts the first directory."""
 
     def __init__(self, network_key: str | None, on_update: PublishUpdate = lambda _update: None) -> None:
         if network_key is not None and not _NETWORK_KEY_PATTERN.fullmatch(network_key):
@@ -43,26 +40,29 @@ class TrustStore:
         return self._directory.get_node_id(node_index)
 
     def verify_network_key(self, offered_key: bytes) -> None:
-        """`offered_key` is the network key according to a gateway."""
-        if self._network_key not in (None, offered_key):
+        """`offered_key` is a gateway's first network key, which only a directory links to the pinned one."""
+        if self._directory is not None and offered_key != self._directory.key_chain.first_key:
             raise NetworkKeyError(f"the gateway has network key {offered_key.hex()}, not the pinned one")
 
     def load_directory(self, signed_directory: bytes, offered_key: bytes) -> None:
         """Adopt the directory if it is newer."""
         self.verify_network_key(offered_key)
-        directory = KeyDirectory.from_bytes(signed_directory, offered_key)
+        directory = KeyDirectory.from_bytes(signed_directory, self._network_key or offered_key)
+        key_chain = directory.key_chain
         if self._network_key is None:
             self._network_key = offered_key
-            _logger.warning("no network key was given; pinned %s on first use", offered_key.hex())
+            _logger.warning("no network key was given; pinned %s on first use", key_chain.current_key.hex())
         if directory.roster_version <= self.roster_version:
             return
+        if self._directory is not None:
+            self._directory.key_chain.verify_successor(key_chain)
         self._directory = directory
         if self._chain is None or self._chain.keys.initial_epoch != directory.initial_epoch:
             self._chain = EpochChain(directory)
         # Changes that were already verified stay valid even if one of their voters is now revoked.
         self._chain.keys = directory
         self._on_update(
-            KeysUpdate(offered_key, directory.roster_version, directory.node_ids, signed_directory)
+            KeysUpdate(key_chain.first_key, directory.roster_version, directory.node_ids, signed_directory)
         )
 
     def add_epoch_changes(self, changes: list[EpochChange]) -> None:

@@ -94,11 +94,15 @@ def download_roster(config: MeshConfig, catalog_url: str, current: Roster | None
         if current is not None:
             current.release_pages()  # Verification reads all of the successor.
         roster = read_roster(temporary_path, config.network_key)
-        if current is not None and roster.version <= current.version:
-            raise VerificationError(
-                f"received version {roster.version}; expected more than {current.version}"
-            )
+        if current is not None:
+            _verify_successor(current, roster)
     return roster
+
+
+def _verify_successor(current: Roster, successor: Roster) -> None:
+    current.key_chain.verify_successor(successor.key_chain)
+    if successor.version <= current.version:
+        raise VerificationError(f"received version {successor.version}; expected more than {current.version}")
 
 
 def _poll_catalog(config: MeshConfig, catalog_url: str, current: Roster) -> Roster | None:

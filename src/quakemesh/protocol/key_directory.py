@@ -6,7 +6,8 @@ import msgspec
 
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Epoch
-from quakemesh.protocol.keys import Signature, verify_value
+from quakemesh.protocol.key_chain import KeyChain
+from quakemesh.protocol.keys import Signature
 
 
 class KeySource(Protocol):
@@ -29,15 +30,18 @@ class KeyDirectory(msgspec.Struct, frozen=True, array_like=True):
     node_ids: list[str]
     public_keys: list[bytes]
     revoked_indexes: tuple[int, ...] = ()
+    key_chain: KeyChain = KeyChain(b"")
 
     @classmethod
     def from_bytes(cls, data: bytes, network_key: bytes) -> Self:
         """Decode and verify the output of `Roster.export_key_directory`."""
         try:
             directory, signature = msgspec.msgpack.decode(data, type=tuple[KeyDirectory, Signature])
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise VerificationError(f"malformed key directory: {error}") from error
-        verify_value(network_key, "key directory", directory, signature)
+        directory.key_chain.verify_publication(
+            network_key, directory.roster_version, "key directory", directory, signature
+        )
         return cls(*msgspec.structs.astuple(directory))
 
     def get_public_key(self, node_index: int, allow_revoked: bool = False) -> bytes:

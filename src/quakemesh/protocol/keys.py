@@ -10,7 +10,9 @@ from nacl.signing import SigningKey, VerifyKey
 
 from quakemesh.errors import InputError, VerificationError
 
+PUBLIC_KEY_BYTES = 32
 SIGNATURE_BYTES = 64
+PublicKey = Annotated[bytes, msgspec.Meta(min_length=PUBLIC_KEY_BYTES, max_length=PUBLIC_KEY_BYTES)]
 Signature = Annotated[bytes, msgspec.Meta(min_length=SIGNATURE_BYTES, max_length=SIGNATURE_BYTES)]
 
 

@@ -40,10 +40,10 @@ def sign_order(network_signing_key: SigningKey, order: Cancellation | Drill) -> 
     return SignedOrder(order, sign_value(network_signing_key, "order", order))
 
 
-def verify_order(network_key: bytes, signed_order: SignedOrder, now: float) -> None:
-    """Raise VerificationError unless the order is signed by the network's key and is current at `now`."""
+def verify_order(current_key: bytes, signed_order: SignedOrder, now: float) -> None:
+    """Raise VerificationError unless the order is signed by `Roster.current_key` and is valid at `now`."""
     order = signed_order.order
-    verify_value(network_key, "order", order, signed_order.signature)
+    verify_value(current_key, "order", order, signed_order.signature)
     age_s = now - order.issued_time_ms / 1000
     if abs(age_s) > ORDER_AGE_S_MAX:
         raise VerificationError(f"the order's age is {age_s:.0f} s; the limit is {ORDER_AGE_S_MAX:.0f} s")

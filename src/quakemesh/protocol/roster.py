@@ -1,13 +1,15 @@
 """The roster: every member's key, site, position and seed address, signed with the network's key.
 
-File layout: magic, header length (uint32, little-endian), MessagePack header, fixed-size records, and a
-signature of the BLAKE2b digest of everything before it. A member's record number is its `node_index`.
-Later versions only append records or change them in place, so an index always names the same member.
+File layout: the header, fixed-size records, and a signature of the BLAKE2b digest of both. A member's record
+number is its `node_index`. Later versions only append records or change them in place, so an index always
+names the same member.
+
+A later release can add header fields, detector settings, flags and trailing record fields: a reader ignores
+those that it does not know.
 """
 
 import hashlib
 import mmap
-import struct
 from collections import Counter
 from collections.abc import Sequence
 from functools import cached_property
@@ -21,9 +23,12 @@ from numpy.typing import NDArray
 
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.protocol.alerts import COMMITTEE_SIZE, Epoch
+from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.key_directory import KeyDirectory
-from quakemesh.protocol.keys import SIGNATURE_BYTES, sign_value, verify_value
+from quakemesh.protocol.keys import SIGNATURE_BYTES, sign_value
+from quakemesh.protocol.roster_header import RosterHeader, decode_header, encode_header
 from quakemesh.protocol.topology import CELL_SIZE_MAX, DISTRICT_SIZE_MAX, Topology
+from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
 from quakemesh.seismology.types import BoolArray, IndexArray, Station, StationTable
 
 ID_BYTES_MAX = 48
@@ -31,8 +36,6 @@ GATEWAY_COUNT_MAX = 16
 
 Address = tuple[str, int]
 
-_MAGIC = b"QMROSTR1"
-_PREFIX = struct.Struct("<8sI")
 _SENSOR, _GATEWAY, _REVOKED = range(3)
 _QUARANTINED_FLAG, _UNREACHABLE_FLAG = 1, 2
 _RECORD = np.dtype(
@@ -68,30 +71,29 @@ class Member(msgspec.Struct, frozen=True):
     is_reachable: bool = True
 
 
-class _Header(msgspec.Struct, frozen=True):
-    version: int
-    initial_epoch: Epoch
-    cell_size_max: int
-    district_size_max: int
-    key_directory_signature: bytes
-
-
 class Roster:
-    """A verified roster. `network_key` is the network's 32-byte public key."""
+    """A verified roster. `trusted_key` is any public key that the network has had."""
 
-    def __init__(self, data: bytes | mmap.mmap, network_key: bytes) -> None:
-        if data[: len(_MAGIC)] != _MAGIC:
-            raise VerificationError(f"not a roster: expected the first bytes to be {_MAGIC.decode()}")
-        content = memoryview(data)[:-SIGNATURE_BYTES]
-        verify_value(network_key, "roster", hashlib.blake2b(content).digest(), data[-SIGNATURE_BYTES:])
-        records_offset = _PREFIX.size + _PREFIX.unpack_from(content)[1]
-        self._header = msgspec.msgpack.decode(content[_PREFIX.size : records_offset], type=_Header)
-        self._records = np.frombuffer(content[records_offset:], dtype=_RECORD)
+    def __init__(self, data: bytes | mmap.mmap, trusted_key: bytes) -> None:
+        content, signature = memoryview(data)[:-SIGNATURE_BYTES], data[-SIGNATURE_BYTES:]
+        header, records_offset = decode_header(content)
+        digest = hashlib.blake2b(content).digest()
+        header.key_chain.verify_publication(trusted_key, header.version, "roster", digest, signature)
+        self._header = header
+        record_count = (len(content) - records_offset) // header.record_bytes
+        self._records: NDArray[np.void] = np.ndarray(
+            record_count, _RECORD, content, records_offset, strides=(header.record_bytes,)
+        )
         self.data = data
         self.records_offset = records_offset
-        self.network_key = network_key
-        self.version = self._header.version
-        self.initial_epoch = self._header.initial_epoch
+        self.key_chain = header.key_chain
+        self.network_key = header.key_chain.first_key
+        """Identifies the network and seeds its rankings. A rotation does not change it."""
+        self.current_key = header.key_chain.current_key
+        """The only key that may sign orders."""
+        self.version = header.version
+        self.initial_epoch = header.initial_epoch
+        self.detector_settings = header.build_detector_settings()
         self.stations = _view_stations(self._records)
         self.gateway_indexes: list[int] = np.flatnonzero(self._records["kind"] == _GATEWAY).tolist()
 
@@ -166,7 +168,7 @@ class Roster:
 
     def export_key_directory(self) -> bytes:
         """Return the signed public part of the roster, for `KeyDirectory.from_bytes`."""
-        directory = _build_key_directory(self._records, self.version, self.initial_epoch)
+        directory = _build_key_directory(self._records, self.version, self.key_chain, self.initial_epoch)
         return msgspec.msgpack.encode((directory, self._header.key_directory_signature))
 
 
@@ -189,26 +191,39 @@ def build_roster(
     initial_epoch: Epoch | None = None,
     cell_size_max: int = CELL_SIZE_MAX,
     district_size_max: int = DISTRICT_SIZE_MAX,
+    *,
+    key_chain: KeyChain | None = None,
+    detector_settings: DetectorSettings = DEFAULT_SETTINGS,
 ) -> bytes:
     """Return the content of a roster file.
 
     `initial_epoch` anchors the chain of committee epochs. It defaults to the top of the committee ranking,
     which is right for version 1 only: pass the previous roster's value when building a later version.
+    `key_chain` ends with the signing key, and defaults to that key alone.
     """
+    key_chain = key_chain or KeyChain(bytes(network_signing_key.verify_key))
+    if version not in key_chain.roster_versions:
+        raise InputError(f"version is {version}; the signing key is valid for {key_chain.roster_versions}")
     _validate_members(members)
     if not 1 <= cell_size_max <= CELL_SIZE_MAX:
         raise InputError(f"cell_size_max is {cell_size_max}; expected 1 to {CELL_SIZE_MAX}")
     records = _build_records(members)
     if initial_epoch is None:
-        network_key = bytes(network_signing_key.verify_key)
-        topology = _build_topology(records, network_key, cell_size_max, district_size_max)
+        topology = _build_topology(records, key_chain.first_key, cell_size_max, district_size_max)
         initial_epoch = Epoch(0, topology.committee_ranking[:COMMITTEE_SIZE])
-    directory = _build_key_directory(records, version, initial_epoch)
+    directory = _build_key_directory(records, version, key_chain, initial_epoch)
     directory_signature = sign_value(network_signing_key, "key directory", directory)
-    header = msgspec.msgpack.encode(
-        _Header(version, initial_epoch, cell_size_max, district_size_max, directory_signature)
+    header = RosterHeader(
+        version,
+        initial_epoch,
+        cell_size_max,
+        district_size_max,
+        directory_signature,
+        key_chain,
+        records.itemsize,
+        msgspec.structs.asdict(detector_settings),
     )
-    content = _PREFIX.pack(_MAGIC, len(header)) + header + records.tobytes()
+    content = encode_header(header) + records.tobytes()
     return content + sign_value(network_signing_key, "roster", hashlib.blake2b(content).digest())
 
 
@@ -268,11 +283,14 @@ def _build_topology(
     return Topology(stations, sensor_indexes, seed, cell_size_max, district_size_max, is_reachable)
 
 
-def _build_key_directory(records: NDArray[np.void], version: int, initial_epoch: Epoch) -> KeyDirectory:
+def _build_key_directory(
+    records: NDArray[np.void], version: int, key_chain: KeyChain, initial_epoch: Epoch
+) -> KeyDirectory:
     return KeyDirectory(
         version,
         initial_epoch,
         [node_id.decode() for node_id in records["node_id"].tolist()],
         records["public_key"].tolist(),
         tuple(np.flatnonzero(records["kind"] == _REVOKED).tolist()),
+        key_chain,
     )

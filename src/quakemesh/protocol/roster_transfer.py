@@ -17,7 +17,7 @@ from nacl.public import SealedBox
 from nacl.signing import SigningKey, VerifyKey
 
 from quakemesh.errors import VerificationError
-from quakemesh.protocol.keys import Signature, sign_value, verify_value
+from quakemesh.protocol.keys import PublicKey, Signature, sign_value, verify_value
 from quakemesh.protocol.roster import Roster
 
 ROSTER_PATH = "/v1/roster"
@@ -38,17 +38,20 @@ _Delta = Annotated[list[int | bytes], msgspec.Meta(max_length=_BLOCK_COUNT_MAX)]
 class RosterRequest(msgspec.Struct, frozen=True, array_like=True):
     """It names the member by key, because a new member has no roster in which to find its index."""
 
-    public_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+    public_key: PublicKey
     block_hashes: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=_BLOCK_COUNT_MAX)]
 
 
 def _split_blocks(roster: Roster | None) -> list[memoryview]:
-    """The header is a block by itself, so that a change of its length does not shift the records."""
+    """The header has blocks of its own, so that a change of its length does not shift the records."""
     if roster is None:
         return []
     data = memoryview(roster.data)
-    offsets = range(roster.records_offset, len(data), _BLOCK_BYTES)
-    return [data[: roster.records_offset], *(data[offset : offset + _BLOCK_BYTES] for offset in offsets)]
+    return [
+        section[offset : offset + _BLOCK_BYTES]
+        for section in (data[: roster.records_offset], data[roster.records_offset :])
+        for offset in range(0, len(section), _BLOCK_BYTES)
+    ]
 
 
 def _hash_block(block: memoryview) -> bytes:

@@ -1,0 +1,46 @@
+"""The start of a roster file: magic, header length (uint32, little-endian) and a MessagePack map."""
+
+import struct
+from typing import Any
+
+import msgspec
+
+from quakemesh.errors import VerificationError
+from quakemesh.protocol.alerts import Epoch
+from quakemesh.protocol.key_chain import KeyChain
+from quakemesh.seismology.settings import DetectorSettings
+
+_MAGIC = b"QMROSTR1"
+_PREFIX = struct.Struct("<8sI")
+
+
+class RosterHeader(msgspec.Struct, frozen=True):
+    version: int
+    initial_epoch: Epoch
+    cell_size_max: int
+    district_size_max: int
+    key_directory_signature: bytes
+    key_chain: KeyChain
+    record_bytes: int
+    detector_settings: dict[str, Any]
+
+    def build_detector_settings(self) -> DetectorSettings:
+        """Ignore the settings of later releases."""
+        known_names = self.detector_settings.keys() & DetectorSettings.__struct_fields__
+        return DetectorSettings(**{name: self.detector_settings[name] for name in known_names})
+
+
+def encode_header(header: RosterHeader) -> bytes:
+    content = msgspec.msgpack.encode(header)
+    return _PREFIX.pack(_MAGIC, len(content)) + content
+
+
+def decode_header(content: memoryview) -> tuple[RosterHeader, int]:
+    """Return the header, which is not verified yet, and the offset of its end."""
+    if content[: len(_MAGIC)] != _MAGIC:
+        raise VerificationError(f"not a roster: expected the first bytes to be {_MAGIC.decode()}")
+    try:
+        end_offset = _PREFIX.size + _PREFIX.unpack_from(content)[1]
+        return msgspec.msgpack.decode(content[_PREFIX.size : end_offset], type=RosterHeader), end_offset
+    except (struct.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise VerificationError(f"malformed roster header: {error}") from error
