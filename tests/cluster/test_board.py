@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from quakemesh.node.pick_log import PickLog
 from quakemesh.simulation.cluster.board import CpuThrottle, FaultyPickLog
 from quakemesh.simulation.cluster.links import Link
 from quakemesh.simulation.cluster.shared_state import SharedState
@@ -54,7 +55,7 @@ def test_disk_faults_apply_while_they_are_set(tmp_path):
         state.disk_faults["full"][0] = 1
         assert log.read_batch(None).picks == ()
         with pytest.raises(OSError, match=f"Errno {errno.ENOSPC}"):
-            log.append_records([])
+            PickLog.append_records(log, [])
         state.disk_faults["failed"][0] = 1
         with pytest.raises(OSError, match=f"Errno {errno.EIO}"):
             log.read_batch(None)

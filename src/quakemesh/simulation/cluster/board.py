@@ -2,13 +2,14 @@
 
 import errno
 import os
+import sqlite3
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Any, cast
 
-from quakemesh.node.log_frames import Record
-from quakemesh.node.pick_log import Batch, PickLog
-from quakemesh.protocol.upload import Receipt
+from quakemesh.node.pick_log import PickLog
 from quakemesh.simulation.cluster.shared_state import SharedState
 
 # A shorter delay is carried over, because a sleep itself costs CPU time.
@@ -48,32 +49,38 @@ class FaultyPickLog(PickLog):
     """The real log on a disk whose condition the supervisor sets."""
 
     def __init__(self, member: int, state: SharedState, data_directory: Path) -> None:
-        self._member = member
-        self._state = state
-        self._access_disk()
+        _access_disk(member, state)
         super().__init__(data_directory)
+        self._connection = cast(sqlite3.Connection, _FaultyConnection(self._connection, member, state))
 
-    def append_records(self, records: Iterable[Record]) -> None:
-        self._write_disk()
-        super().append_records(records)
 
-    def save_receipt(self, receipt: Receipt, local_time_ms: int) -> None:
-        self._write_disk()
-        super().save_receipt(receipt, local_time_ms)
+@dataclass
+class _FaultyConnection:
+    """Every statement accesses the disk, and every `with` block is one synced write."""
 
-    def read_batch(self, after_entry_id: int | None) -> Batch:
-        self._access_disk()
-        return super().read_batch(after_entry_id)
+    connection: sqlite3.Connection
+    member: int
+    state: SharedState
 
-    def _access_disk(self) -> None:
-        while self._state.disk_faults["hung"].item(self._member):
-            time.sleep(_HUNG_POLL_INTERVAL_S)
-        if self._state.disk_faults["failed"].item(self._member):
-            raise OSError(errno.EIO, os.strerror(errno.EIO))
+    def __getattr__(self, name: str) -> object:
+        if name != "close":
+            _access_disk(self.member, self.state)
+        return getattr(self.connection, name)
 
-    def _write_disk(self) -> None:
-        self._access_disk()
-        if self._state.disk_faults["full"].item(self._member):
+    def __enter__(self) -> sqlite3.Connection:
+        _access_disk(self.member, self.state)
+        if self.state.disk_faults["full"].item(self.member):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        return self.connection.__enter__()
+
+    def __exit__(self, *exception_info: Any) -> None:
         # The delay precedes the commit, so a kill during it loses the write, as a power loss would.
-        time.sleep(self._state.fsync_delays_s.item(self._member))
+        time.sleep(self.state.fsync_delays_s.item(self.member))
+        self.connection.__exit__(*exception_info)
+
+
+def _access_disk(member: int, state: SharedState) -> None:
+    while state.disk_faults["hung"].item(member):
+        time.sleep(_HUNG_POLL_INTERVAL_S)
+    if state.disk_faults["failed"].item(member):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
