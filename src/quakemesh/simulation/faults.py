@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from quakemesh.errors import InputError
 from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.simulation.roles import list_highest_roles, list_replica_groups
@@ -70,7 +71,11 @@ def resolve_fault(
 def _select_members(
     spec: Selection, roster: Roster, center: tuple[float, float], random: np.random.Generator
 ) -> list[int]:
-    if spec.role in ("node", "ordinary"):
+    if spec.node_indexes:
+        if (index := max(spec.node_indexes)) >= (node_count := len(roster.sensor_indexes)):
+            raise InputError(f"the scenario's `node_indexes` has {index}, but there are {node_count} nodes")
+        candidate_groups = [list(dict.fromkeys(spec.node_indexes))]
+    elif spec.role in ("node", "ordinary"):
         candidate_groups = [_order_nodes(spec, roster, center, random)]
     else:
         candidate_groups = list_replica_groups(roster)[spec.role]

@@ -88,6 +88,8 @@ class Selection(_Table, frozen=True, kw_only=True):
     count: Count | None = None
     share: Share | None = None
     site_count: Count | None = None
+    node_indexes: tuple[Annotated[int, msgspec.Meta(ge=0)], ...] = ()
+    """Rows of `stations.csv`, from 0. They replace `role` and `order`."""
 
     def __post_init__(self) -> None:
         if sum(value is not None for value in (self.count, self.share, self.site_count)) > 1:
@@ -104,6 +106,7 @@ class BoardSpec(Selection, frozen=True, kw_only=True):
     cpu_cores: Annotated[float, msgspec.Meta(ge=0.01, le=1)] = 1.0
     fsync_ms: Milliseconds = 0.0
     disk: DiskFault | None = None
+    sensor: Literal["ok", "stalled"] = "ok"
 
     def __post_init__(self) -> None:
         super().__post_init__()

@@ -134,6 +134,7 @@ class FaultInjector:
             specs = [spec for spec, members in active if member in members]
             state.cpu_cores[member] = min((spec.cpu_cores for spec in specs), default=1.0)
             state.fsync_delays_s[member] = max((spec.fsync_ms for spec in specs), default=0.0) / 1000
+            state.is_sensor_stalled[member] = any(spec.sensor == "stalled" for spec in specs)
             for fault, is_active in state.disk_faults.items():
                 is_active[member] = any(spec.disk == fault for spec in specs)
 
