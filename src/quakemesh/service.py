@@ -4,13 +4,26 @@ import asyncio
 import contextlib
 import logging
 import signal
+import time
 from collections.abc import Coroutine
 from typing import Any
 
 import uvloop
+from logfmter.formatter import Logfmter
 
 
-def run_service(service: Coroutine[Any, Any, None], log_level: int = logging.INFO) -> None:
+def configure_logging() -> None:
+    """Log to standard error in logfmt, one record a line. The items of a call's `extra` become fields."""
+    mapping = {"time": "asctime", "level": "levelname", "logger": "name"}
+    formatter = Logfmter(keys=list(mapping), mapping=mapping)
+    formatter.converter = time.gmtime
+    formatter.default_time_format, formatter.default_msec_format = "%Y-%m-%dT%H:%M:%S", "%s.%03dZ"
+    handler = logging.StreamHandler()
+    handler.setFormatter(formatter)
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
+
+
+def run_service(service: Coroutine[Any, Any, None]) -> None:
     """Run `service` on uvloop until it returns. SIGINT and SIGTERM cancel it, so that it can clean up."""
 
     async def run_until_signal() -> None:
@@ -20,5 +33,5 @@ def run_service(service: Coroutine[Any, Any, None], log_level: int = logging.INF
         with contextlib.suppress(asyncio.CancelledError):
             await task
 
-    logging.basicConfig(level=log_level, format="%(asctime)s %(levelname)s %(name)s %(message)s")
+    configure_logging()
     uvloop.run(run_until_signal())
