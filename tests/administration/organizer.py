@@ -12,6 +12,7 @@ from quakemesh.protocol.roster import read_roster
 from tests.ports import find_free_port
 from tests.waiting import wait_until
 
+PASSPHRASE_INPUT = "a long test passphrase\n" * 2
 NODE_IDS = [f"home-{index}" for index in range(8)]
 MEMBERS_CSV = "Our members;;;;\n\nNode ID;Site ID;Latitude;Longitude;Elevation (m)\n" + "".join(
     f"{node_id};site-{index};37,{80 + index // 3 * 2};-122,{20 + index % 3 * 2};{10 * index}\n"
@@ -78,6 +79,14 @@ class Organizer:
     def publish_roster(self, *options):
         self.run_command("publish", *options)
         return self.read_roster()
+
+    def rotate_key(self, backup_name, *options):
+        return self.run_command(
+            "rotate-key", self.root / backup_name, *options, standard_input=PASSPHRASE_INPUT
+        )
+
+    def restore_backup(self, backup_file, roster_file):
+        self.run_command("restore", backup_file, "--roster", roster_file, standard_input=PASSPHRASE_INPUT)
 
     def read_roster(self):
         return read_roster(self.directory / "roster.bin", self.network.settings.network_key)

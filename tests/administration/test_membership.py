@@ -10,10 +10,9 @@ from quakemesh.gateway.config import GatewayConfig
 from quakemesh.node.config import NodeConfig
 from quakemesh.protocol.keys import read_signing_key
 from quakemesh.seismology.types import Station
-from tests.administration.organizer import MEMBERS_CSV, NODE_IDS, run_command
+from tests.administration.organizer import MEMBERS_CSV, NODE_IDS, PASSPHRASE_INPUT, run_command
 
 MOVE_OPTIONS = ("--site", "school", "--latitude", "37.5", "--longitude", "-122.5", "--elevation-m", "3")
-PASSPHRASE_INPUT = "a long test passphrase\n" * 2
 
 
 def test_starter_files_are_valid_and_match_the_roster(organizer):

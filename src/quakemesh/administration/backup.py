@@ -13,10 +13,11 @@ from quakemesh.administration.network import FILE_NAMES, KEY_FILE_NAME, Network,
 from quakemesh.administration.registry import Entry, Registry
 from quakemesh.errors import InputError
 from quakemesh.formats.atomic_file import replace_file
+from quakemesh.protocol.keys import encode_signing_key
 from quakemesh.protocol.roster import Roster, read_roster
 
 _MAGIC = b"QMBACKUP1"
-_PASSPHRASE_LENGTH_MIN = 12
+PASSPHRASE_LENGTH_MIN = 12
 
 
 class _File(msgspec.Struct, frozen=True):
@@ -25,8 +26,8 @@ class _File(msgspec.Struct, frozen=True):
 
 
 def write_backup(network: Network, actor: str, path: Path, passphrase: str) -> None:
-    if len(passphrase) < _PASSPHRASE_LENGTH_MIN:
-        raise InputError(f"the passphrase must have at least {_PASSPHRASE_LENGTH_MIN} characters")
+    if len(passphrase) < PASSPHRASE_LENGTH_MIN:
+        raise InputError(f"the passphrase must have at least {PASSPHRASE_LENGTH_MIN} characters")
     salt = nacl.utils.random(argon2id.SALTBYTES)
     box = _derive_box(passphrase, salt)
     with network.open_registry(actor) as registry:
@@ -40,6 +41,8 @@ def write_backup(network: Network, actor: str, path: Path, passphrase: str) -> N
             for source in (network.directory / name for name in FILE_NAMES)
             if source.exists()
         }
+        # After an interrupted rotation the current key has another file name.
+        files[KEY_FILE_NAME] = _File(encode_signing_key(network.read_signing_key()), 0o600)
         replace_file(path, _MAGIC + salt + box.encrypt(msgspec.msgpack.encode(files)), mode=0o600)
 
 
@@ -51,6 +54,10 @@ def restore_backup(path: Path, passphrase: str, roster_file: Path, directory: Pa
     files = _read_backup(path, passphrase)
     key = SigningKey(bytes.fromhex(files[KEY_FILE_NAME].content.decode("utf-8-sig")))
     roster = read_roster(roster_file, bytes(key.verify_key).hex())
+    if roster.current_key != bytes(key.verify_key):
+        raise InputError(
+            f"{path} holds a retired key; use the backup that the last `rotate-key` wrote, or a later one"
+        )
     prepare_directory(directory)
     for name in files.keys() & FILE_NAMES:
         replace_file(directory / name, files[name].content, files[name].mode)
@@ -84,5 +91,10 @@ def _derive_box(passphrase: str, salt: bytes) -> SecretBox:
 def _adopt_roster(registry: Registry, roster: Roster) -> None:
     for node_index in range(len(roster)):
         member = roster.get_member(node_index)
-        registry.save_entry(Entry(**msgspec.structs.asdict(member), node_index=node_index))
+        entry = msgspec.convert(member, Entry, from_attributes=True)
+        registry.save_entry(msgspec.structs.replace(entry, node_index=node_index))
+    registry.save_quarantined_sites(
+        {roster.get_member(node_index).station.site_id for node_index in roster.quarantined_indexes}
+    )
+    registry.save_detector_settings(roster.detector_settings)
     registry.record_publication(roster.version)

@@ -39,6 +39,15 @@ def issue_codes(registry: Registry, node_ids: Sequence[str], expiry_time: float)
     return codes
 
 
+def cancel_unused_codes(registry: Registry) -> int:
+    """Return their count. Whoever copied the signing key could also copy the secrets of these codes."""
+    entries = [entry for entry in registry.list_entries() if entry.state == "invited"]
+    for entry in entries:
+        registry.save_entry(replace(entry, invitation=None))
+    registry.log_action(f"cancel {len(entries)} unused codes")
+    return len(entries)
+
+
 def redeem_code(registry: Registry, settings: NetworkSettings, body: bytes, source_host: str | None) -> bytes:
     """Register the key in the request `body` and return the response, or raise VerificationError.
 

@@ -13,7 +13,8 @@ from quakemesh.administration.starter_files import write_starter_file
 from quakemesh.errors import InputError
 from quakemesh.formats.atomic_file import replace_file
 from quakemesh.formats.toml_file import read_toml
-from quakemesh.protocol.keys import read_signing_key, write_signing_key
+from quakemesh.protocol.keys import encode_signing_key, read_signing_key, write_signing_key
+from quakemesh.protocol.roster import Roster, read_roster
 
 SETTINGS_FILE_NAME = "network.toml"
 KEY_FILE_NAME = "network.key"
@@ -21,6 +22,8 @@ REGISTRY_FILE_NAME = "members.sqlite"
 ROSTER_FILE_NAME = "roster.bin"
 CATALOG_FILE_NAME = "catalog.toml"
 FILE_NAMES = (SETTINGS_FILE_NAME, KEY_FILE_NAME, REGISTRY_FILE_NAME, ROSTER_FILE_NAME, CATALOG_FILE_NAME)
+
+_NEXT_KEY_FILE_NAME = "network.next.key"
 
 
 class RegistrarConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -58,12 +61,34 @@ class Network:
         # The catalog may run as another user of the same group.
         replace_file(self.roster_file, content, mode=0o640)
 
+    def read_roster(self) -> Roster:
+        if not self.roster_file.exists():
+            raise InputError(f"{self.roster_file} does not exist: no roster has been published yet")
+        return read_roster(self.roster_file, self.settings.network_key)
+
     def read_signing_key(self) -> SigningKey:
-        path = self.directory / KEY_FILE_NAME
-        key = read_signing_key(path)
-        if bytes(key.verify_key).hex() != self.settings.network_key.lower():
-            raise InputError(f"{path} is not the private key of network_key {self.settings.network_key}")
-        return key
+        return read_signing_key(self._find_key_file())
+
+    def replace_signing_key(self, new_key: SigningKey, roster_content: bytes) -> None:
+        """Writing the roster commits the rotation. Both keys exist then, so a power cut loses neither."""
+        key_file, next_key_file = self.directory / KEY_FILE_NAME, self.directory / _NEXT_KEY_FILE_NAME
+        self._find_key_file().replace(key_file)  # Completes an interrupted rotation.
+        replace_file(next_key_file, encode_signing_key(new_key), mode=0o600)
+        self.write_roster(roster_content)
+        next_key_file.replace(key_file)
+
+    def _find_key_file(self) -> Path:
+        """Return the file that holds the roster's current key."""
+        has_roster = self.roster_file.exists()
+        public_key = self.read_roster().current_key.hex() if has_roster else self.settings.network_key.lower()
+        key_file, next_key_file = self.directory / KEY_FILE_NAME, self.directory / _NEXT_KEY_FILE_NAME
+        for path in (next_key_file, key_file) if next_key_file.exists() else (key_file,):
+            if bytes(read_signing_key(path).verify_key).hex() == public_key:
+                return path
+        raise InputError(
+            f"{key_file} is not the private key of network key {public_key}; "
+            f"if the key was rotated, it or {self.roster_file} is out of date"
+        )
 
 
 def create_network(directory: Path, server: str, catalog_port: int, registrar_port: int) -> Network:

@@ -2,47 +2,70 @@
 
 from functools import partial
 
+from nacl.signing import SigningKey
+
 from quakemesh.administration.committee import select_initial_epoch, select_new_committee
 from quakemesh.administration.network import Network
 from quakemesh.administration.registry import Registry
 from quakemesh.errors import InputError
-from quakemesh.protocol.roster import Member, Roster, build_roster, read_roster
+from quakemesh.protocol.key_chain import KeyChain
+from quakemesh.protocol.roster import Member, Roster, build_roster
 
 
 def publish_roster(network: Network, registry: Registry, reset_committee: bool = False) -> int | None:
-    """Replace the roster file and return its version, or return None if no member has changed.
+    """Replace the roster file and return its version, or return None if nothing has changed.
 
-    `registry` must have no uncommitted changes: a rollback would free indexes that are already published.
+    `registry` must have no uncommitted enrollment: a rollback would free indexes that are already published.
     """
     previous = _read_previous_roster(network, registry)
     if previous is not None and not (reset_committee or registry.has_unpublished_changes()):
         return None
-    members = registry.list_roster_members()
-    if previous is None:
-        version, content = 1, build_roster(network.read_signing_key(), members)
-    else:
-        _validate_successor(network, previous, members)
-        version, content = previous.version + 1, _build_successor(network, previous, members, reset_committee)
+    key = network.read_signing_key()
+    key_chain = KeyChain(bytes(key.verify_key)) if previous is None else previous.key_chain
+    version, content = _build_next_roster(network, registry, previous, key, key_chain, reset_committee)
     network.write_roster(content)
     registry.record_publication(version)
-    registry.log_action(f"publish roster version {version}")
+    registry.log_action(
+        f"publish roster version {version}" + (" with a new committee" if reset_committee else "")
+    )
     return version
 
 
-def _build_successor(
-    network: Network, previous: Roster, members: list[Member], reset_committee: bool
-) -> bytes:
-    build = partial(build_roster, network.read_signing_key(), members, previous.version + 1)
+def publish_new_key(network: Network, registry: Registry) -> None:
+    """Replace the signing key, and publish the roster version that announces its successor."""
+    previous, key = _read_previous_roster(network, registry), SigningKey.generate()
+    key_chain = network.read_roster().key_chain.append_key(network.read_signing_key(), bytes(key.verify_key))
+    version, content = _build_next_roster(network, registry, previous, key, key_chain)
+    network.replace_signing_key(key, content)
+    registry.record_publication(version)
+    registry.log_action(f"rotate the key to {key_chain.current_key.hex()} in roster version {version}")
+
+
+def _build_next_roster(
+    network: Network,
+    registry: Registry,
+    previous: Roster | None,
+    key: SigningKey,
+    key_chain: KeyChain,
+    reset_committee: bool = False,
+) -> tuple[int, bytes]:
+    members, settings = registry.list_roster_members(), registry.get_detector_settings()
+    version = max(key_chain.roster_versions.start, 0 if previous is None else previous.version + 1)
+    build = partial(build_roster, key, members, version, key_chain=key_chain, detector_settings=settings)
+    if previous is None:
+        return version, build()
+    _validate_successor(network, previous, members)
     catalog_url = network.settings.catalog_url
     if reset_committee:
-        return build(select_new_committee(catalog_url, previous, Roster(build(), previous.network_key)))
-    return build(select_initial_epoch(catalog_url, previous, members))
+        candidate = Roster(build(), previous.network_key)
+        return version, build(select_new_committee(catalog_url, previous, candidate))
+    return version, build(select_initial_epoch(catalog_url, previous, members))
 
 
 def _read_previous_roster(network: Network, registry: Registry) -> Roster | None:
     """The file is one version ahead of the registry if a publication was interrupted before its commit."""
     path, published_version = network.roster_file, registry.get_published_version()
-    roster = read_roster(path, network.settings.network_key) if path.exists() else None
+    roster = network.read_roster() if path.exists() else None
     if (0 if roster is None else roster.version) < published_version:
         raise InputError(f"{path} is missing or older than version {published_version}; copy it from a node")
     return roster

@@ -6,13 +6,14 @@ Unlike the roster, it also holds members that have no key yet, their enrollment 
 import contextlib
 import sqlite3
 import time
-from collections.abc import Iterator
+from collections.abc import Container, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
 
 from quakemesh.errors import InputError
 from quakemesh.protocol.roster import Address, Member
+from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
 from quakemesh.seismology.types import Station
 
 _LOCK_TIMEOUT_S = 30.0
@@ -25,8 +26,10 @@ CREATE TABLE members (
     entry TEXT NOT NULL
 );
 CREATE TABLE actions (time REAL NOT NULL, actor TEXT NOT NULL, description TEXT NOT NULL);
-CREATE TABLE publication (roster_version INTEGER NOT NULL, has_changes INTEGER NOT NULL);
-INSERT INTO publication VALUES (0, FALSE);
+CREATE TABLE quarantined_sites (site_id TEXT PRIMARY KEY);
+CREATE TABLE detector_settings (name TEXT PRIMARY KEY, value NOT NULL);
+CREATE TABLE publication (roster_version INTEGER NOT NULL, first_change_time REAL);
+INSERT INTO publication VALUES (0, NULL);
 PRAGMA user_version = 1;
 """
 
@@ -46,7 +49,6 @@ class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
     address: Address | None = None
     is_gateway: bool = False
     is_revoked: bool = False
-    is_quarantined: bool = False
     is_reachable: bool = True
     public_key: bytes | None = None
     node_index: int | None = None
@@ -63,6 +65,9 @@ class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
         if self.public_key is not None:
             return "enrolled"
         return "invited" if self.invitation and time.time() < self.invitation.expiry_time else "new"
+
+    def is_active_node_at(self, site_ids: Container[str]) -> bool:
+        return self.station.site_id in site_ids and not (self.is_gateway or self.is_revoked)
 
 
 class Action(msgspec.Struct, frozen=True):
@@ -86,8 +91,12 @@ class Registry:
 
     def list_roster_members(self) -> list[Member]:
         """Return the members that have a key, in the order of their indexes."""
+        site_ids = self.get_quarantined_sites()
         return [
-            msgspec.convert(entry, Member, from_attributes=True)
+            msgspec.structs.replace(
+                msgspec.convert(entry, Member, from_attributes=True),
+                is_quarantined=entry.is_active_node_at(site_ids),
+            )
             for entry in self._select_entries("ORDER BY node_index")
             if entry.public_key is not None
         ]
@@ -101,6 +110,9 @@ class Registry:
     def find_by_code(self, code_id: bytes) -> Entry | None:
         return next(iter(self._select_entries("WHERE code_id = ?", code_id)), None)
 
+    def count_entries(self) -> int:
+        return self._select_integer("SELECT count(*) FROM members")
+
     def get_next_index(self) -> int:
         return self._select_integer("SELECT coalesce(max(node_index) + 1, 0) FROM members")
 
@@ -113,18 +125,41 @@ class Registry:
             (entry.node_id, entry.node_index, entry.public_key, code_id, msgspec.json.encode(entry).decode()),
         )
         if entry.public_key is not None:
-            self._connection.execute("UPDATE publication SET has_changes = TRUE")
+            self._record_change()
+
+    def get_quarantined_sites(self) -> set[str]:
+        return {site_id for (site_id,) in self._connection.execute("SELECT site_id FROM quarantined_sites")}
+
+    def save_quarantined_sites(self, site_ids: Iterable[str]) -> None:
+        self._connection.execute("DELETE FROM quarantined_sites")
+        self._connection.executemany("INSERT INTO quarantined_sites VALUES (?)", zip(site_ids))
+        self._record_change()
+
+    def get_detector_settings(self) -> DetectorSettings:
+        return DetectorSettings(**dict(self._connection.execute("SELECT name, value FROM detector_settings")))
+
+    def save_detector_settings(self, settings: DetectorSettings) -> None:
+        """Defaults are not stored, so they follow later releases."""
+        rows = msgspec.structs.asdict(settings).items() - msgspec.structs.asdict(DEFAULT_SETTINGS).items()
+        self._connection.execute("DELETE FROM detector_settings")
+        self._connection.executemany("INSERT INTO detector_settings VALUES (?, ?)", rows)
+        self._record_change()
 
     def get_published_version(self) -> int:
         """Return 0 before the first publication."""
         return self._select_integer("SELECT roster_version FROM publication")
 
     def has_unpublished_changes(self) -> bool:
-        return bool(self._select_integer("SELECT has_changes FROM publication"))
+        return self.get_first_change_time() is not None
+
+    def get_first_change_time(self) -> float | None:
+        """Return the time of the oldest unpublished change."""
+        (change_time,) = self._connection.execute("SELECT first_change_time FROM publication").fetchone()
+        return None if change_time is None else float(change_time)
 
     def record_publication(self, roster_version: int) -> None:
         self._connection.execute(
-            "UPDATE publication SET roster_version = ?, has_changes = FALSE", (roster_version,)
+            "UPDATE publication SET roster_version = ?, first_change_time = NULL", (roster_version,)
         )
 
     def log_action(self, description: str) -> None:
@@ -137,6 +172,11 @@ class Registry:
 
     def serialize(self) -> bytes:
         return self._connection.serialize()
+
+    def _record_change(self) -> None:
+        self._connection.execute(
+            "UPDATE publication SET first_change_time = ? WHERE first_change_time IS NULL", (time.time(),)
+        )
 
     def _select_entries(self, clause: str, *parameters: str | bytes) -> list[Entry]:
         rows = self._connection.execute(f"SELECT entry FROM members {clause}", parameters)

@@ -16,10 +16,14 @@ PublicKey = Annotated[bytes, msgspec.Meta(min_length=PUBLIC_KEY_BYTES, max_lengt
 Signature = Annotated[bytes, msgspec.Meta(min_length=SIGNATURE_BYTES, max_length=SIGNATURE_BYTES)]
 
 
+def encode_signing_key(key: SigningKey) -> bytes:
+    return f"{bytes(key).hex()}\n".encode()
+
+
 def write_signing_key(path: Path, key: SigningKey) -> None:
     """Create `path`, readable by its owner only. An existing key is never overwritten."""
-    with open(path, "x", opener=lambda name, flags: os.open(name, flags, 0o600)) as key_file:
-        key_file.write(bytes(key).hex() + "\n")
+    with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as key_file:
+        key_file.write(encode_signing_key(key))
         key_file.flush()
         os.fsync(key_file)
 

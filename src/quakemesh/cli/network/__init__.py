@@ -5,7 +5,7 @@ from collections.abc import Callable
 import typer
 
 from quakemesh.cli.file_errors import report_file_errors
-from quakemesh.cli.network import coverage, members, orders, setup
+from quakemesh.cli.network import coverage, detection, keys, members, orders, setup
 
 _PANELS: dict[str, dict[str, Callable[..., None]]] = {
     "Set-up": {
@@ -14,8 +14,9 @@ _PANELS: dict[str, dict[str, Callable[..., None]]] = {
         "serve": setup.start_registrar,
         "publish": setup.publish_changes,
         "history": setup.print_history,
-        "backup": setup.back_up_directory,
-        "restore": setup.restore_directory,
+        "backup": keys.back_up_directory,
+        "restore": keys.restore_directory,
+        "rotate-key": keys.rotate_key,
     },
     "Members": {
         "import": members.import_members,
@@ -27,6 +28,12 @@ _PANELS: dict[str, dict[str, Callable[..., None]]] = {
         "set-address": members.set_address,
         "replace": members.replace_member,
         "revoke": members.revoke_members,
+    },
+    "Detection": {
+        "quarantine": detection.quarantine_sites,
+        "release": detection.release_sites,
+        "settings": detection.print_settings,
+        "apply-settings": detection.apply_settings,
     },
     "Alerts": {"drill": orders.start_drill, "cancel": orders.cancel_event},
 }

@@ -2,6 +2,7 @@
 
 import time
 from collections import Counter
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -14,6 +15,7 @@ from quakemesh.administration.invitations import build_response, issue_codes
 from quakemesh.administration.network import Network
 from quakemesh.administration.registry import Entry
 from quakemesh.cli.network.options import (
+    PUBLICATION_NOTICE,
     Directory,
     MembersFile,
     NodeId,
@@ -28,10 +30,8 @@ from quakemesh.formats.timestamps import format_time
 from quakemesh.seismology.types import Station
 
 _SECONDS_PER_DAY = 86_400
+_DESCRIPTION_COLUMNS = ("kind", "state", "address")
 _ADDRESS_HELP = "The public HOST:PORT at which the member receives UDP."
-_PUBLICATION_NOTICE = (
-    "It takes effect with the next roster version; `quakemesh network publish` signs one now."
-)
 
 
 def import_members(members_file: MembersFile, directory: Directory = Path()) -> None:
@@ -109,7 +109,7 @@ def register_key(
         refuse_existing_file(path)
         output_directory.mkdir(parents=True, exist_ok=True)
         write_member_config(path, enrollment)
-    print(f"Registered {node_id}. {_PUBLICATION_NOTICE}")
+    print(f"Registered {node_id}. {PUBLICATION_NOTICE}")
     print(f"Copy {path} into the directory that holds the member's key.")
 
 
@@ -117,21 +117,22 @@ def list_members(
     output_file: Annotated[Path | None, typer.Option("--output", help="Write a CSV, with positions.")] = None,
     directory: Directory = Path(),
 ) -> None:
-    """List the members and whether each is new, invited, enrolled or revoked."""
+    """List the members and whether each is new, invited, enrolled, quarantined or revoked."""
     with Network(directory).open_registry(get_actor()) as registry:
         entries = registry.list_entries()
+        describe_entry = partial(_describe_entry, registry.get_quarantined_sites())
         version, has_changes = registry.get_published_version(), registry.has_unpublished_changes()
     if output_file is None:
-        id_width = max((len(entry.node_id) for entry in entries), default=0)
-        for entry in entries:
-            kind, state, address = _describe_entry(entry)
-            print(f"{entry.node_id:{id_width}}  {kind:7}  {state:8}  {address}".rstrip())
+        header = ("node_id", "site_id", *_DESCRIPTION_COLUMNS)
+        _print_table(
+            [header, *((entry.node_id, entry.station.site_id, *describe_entry(entry)) for entry in entries)]
+        )
     else:
         refuse_existing_file(output_file)
         with stage_replacement(output_file, mode=0o600) as temporary_path:
-            rows = ((*msgspec.structs.astuple(entry.station), *_describe_entry(entry)) for entry in entries)
-            write_table(temporary_path, (*STATION_COLUMNS, "kind", "state", "address"), rows)
-    state_counts = Counter(entry.state for entry in entries)
+            rows = ((*msgspec.structs.astuple(entry.station), *describe_entry(entry)) for entry in entries)
+            write_table(temporary_path, (*STATION_COLUMNS, *_DESCRIPTION_COLUMNS), rows)
+    state_counts = Counter(state for _, state, _ in map(describe_entry, entries))
     print("Members:", ", ".join(f"{count} {state}" for state, count in state_counts.items()) or "none")
     print(f"Roster version: {version or 'none'}" + (", with changes to publish" if has_changes else ""))
 
@@ -147,7 +148,7 @@ def move_member(
     """Change a node's site and position. It keeps its key."""
     with Network(directory).open_registry(get_actor()) as registry:
         membership.move_member(registry, Station(node_id, site_id, latitude, longitude, elevation_m))
-    print(f"Moved {node_id}. {_PUBLICATION_NOTICE}")
+    print(f"Moved {node_id}. {PUBLICATION_NOTICE}")
 
 
 def set_address(
@@ -159,7 +160,7 @@ def set_address(
     parsed_address = membership.parse_address(address)
     with Network(directory).open_registry(get_actor()) as registry:
         membership.set_address(registry, node_id, parsed_address)
-    print(f"Changed the address of {node_id}. {_PUBLICATION_NOTICE}")
+    print(f"Changed the address of {node_id}. {PUBLICATION_NOTICE}")
 
 
 def replace_member(
@@ -178,9 +179,16 @@ def revoke_members(node_ids: list[str], directory: Directory = Path()) -> None:
     with Network(directory).open_registry(get_actor()) as registry:
         for node_id in node_ids:
             membership.revoke_member(registry, node_id)
-    print(f"Revoked {', '.join(node_ids)}. {_PUBLICATION_NOTICE}")
+    print(f"Revoked {', '.join(node_ids)}. {PUBLICATION_NOTICE}")
 
 
-def _describe_entry(entry: Entry) -> tuple[str, str, str]:
+def _print_table(rows: list[tuple[str, ...]]) -> None:
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    for row in rows:
+        print("  ".join(map(str.ljust, row, widths)).rstrip())
+
+
+def _describe_entry(quarantined_site_ids: set[str], entry: Entry) -> tuple[str, str, str]:
     address = "{}:{}".format(*entry.address) if entry.address else ""
-    return "gateway" if entry.is_gateway else "node", entry.state, address
+    state = "quarantined" if entry.is_active_node_at(quarantined_site_ids) else entry.state
+    return "gateway" if entry.is_gateway else "node", state, address

@@ -13,6 +13,11 @@ from quakemesh.formats.stations_csv import STATION_COLUMNS
 Directory = Annotated[Path, typer.Option(envvar="QUAKEMESH_NETWORK", help="The network's directory.")]
 NodeId = Annotated[str, typer.Argument(help="The member's node_id.")]
 MembersFile = Annotated[Path, typer.Argument(help=f"CSV with the columns {', '.join(STATION_COLUMNS)}.")]
+IsConfirmed = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
+
+PUBLICATION_NOTICE = (
+    "It takes effect with the next roster version; `quakemesh network publish` signs one now."
+)
 
 _LISTED_ID_COUNT_MAX = 50
 

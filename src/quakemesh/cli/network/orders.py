@@ -14,7 +14,7 @@ from quakemesh.administration.orders import (
     build_drill,
     execute_order,
 )
-from quakemesh.cli.network.options import Directory, get_actor
+from quakemesh.cli.network.options import Directory, IsConfirmed, get_actor
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.orders import ORDER_AGE_S_MAX, Cancellation, Drill
 
@@ -25,7 +25,6 @@ GatewayUrls = Annotated[
 Timeout = Annotated[
     float, typer.Option("--timeout", min=1, max=ORDER_AGE_S_MAX, help="Seconds to wait for the alert.")
 ]
-IsConfirmed = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
 
 _DEFAULT_TIMEOUT_S = 15.0
 

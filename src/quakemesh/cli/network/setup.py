@@ -5,11 +5,10 @@ from typing import Annotated
 
 import typer
 
-from quakemesh.administration.backup import restore_backup, write_backup
 from quakemesh.administration.network import Network, create_network
 from quakemesh.administration.publication import publish_roster
 from quakemesh.administration.registrar import run_registrar
-from quakemesh.cli.network.options import Directory, get_actor, refuse_existing_file
+from quakemesh.cli.network.options import Directory, get_actor
 from quakemesh.formats.timestamps import format_time
 from quakemesh.service import run_service
 
@@ -25,7 +24,7 @@ def create_directory(
     """Create a network and its signing key."""
     network = create_network(directory, server, catalog_port, registrar_port)
     print(f"Created network {network.settings.network_key} in {directory.resolve()}")
-    print("Next: `quakemesh network backup FILE`, then `quakemesh network import MEMBERS.csv`.")
+    print("Next: `quakemesh network import members.csv`, and `quakemesh network backup network.backup`.")
 
 
 def start_registrar(directory: Directory = Path()) -> None:
@@ -55,28 +54,3 @@ def print_history(directory: Directory = Path()) -> None:
         actions = registry.list_actions()
     for action in actions:
         print(format_time(action.time), action.actor, action.description, sep="  ")
-
-
-def back_up_directory(
-    backup_file: Path,
-    directory: Directory = Path(),
-) -> None:
-    """Write the signing key, settings and members to one file, encrypted with a passphrase."""
-    network = Network(directory)
-    refuse_existing_file(backup_file)
-    passphrase = typer.prompt("Passphrase", hide_input=True, confirmation_prompt=True)
-    write_backup(network, get_actor(), backup_file, passphrase)
-    print(f"Wrote {backup_file}. Keep it and the passphrase away from this machine.")
-
-
-def restore_directory(
-    backup_file: Path,
-    roster_file: Annotated[
-        Path, typer.Option("--roster", help="The newest roster.bin, from any running node.")
-    ],
-    directory: Directory = Path(),
-) -> None:
-    """Recreate the network's directory from a backup."""
-    passphrase = typer.prompt("Passphrase", hide_input=True)
-    network = restore_backup(backup_file, passphrase, roster_file, directory, get_actor())
-    print(f"Restored network {network.settings.network_key} in {directory.resolve()}")

@@ -1,0 +1,49 @@
+"""Excludes sites from detection until they are released.
+
+A quarantine belongs to the building: it also covers a replacement device, and ends for a node that moves.
+"""
+
+from collections.abc import Sequence
+
+from quakemesh.administration.registry import Registry
+from quakemesh.errors import InputError
+from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, QUORUM_SITE_COUNT
+
+
+def quarantine_sites(registry: Registry, site_ids: Sequence[str], reason: str) -> list[str]:
+    """Return the IDs of the nodes at `site_ids`."""
+    node_sites = {
+        entry.node_id: entry.station.site_id
+        for entry in registry.list_entries()
+        if not (entry.is_gateway or entry.is_revoked)
+    }
+    if unknown_ids := set(site_ids).difference(node_sites.values()):
+        site_id = min(unknown_ids)
+        hint = (
+            f"that is a node at site {node_sites[site_id]!r}"
+            if site_id in node_sites
+            else "`quakemesh network list` shows the sites"
+        )
+        raise InputError(f"no node has site_id {site_id!r}; {hint}")
+    registry.save_quarantined_sites(registry.get_quarantined_sites().union(site_ids))
+    registry.log_action(f"quarantine {', '.join(site_ids)}" + (f": {reason!r}" if reason else ""))
+    return [node_id for node_id, site_id in node_sites.items() if site_id in site_ids]
+
+
+def release_sites(registry: Registry, site_ids: Sequence[str]) -> None:
+    quarantined_ids = registry.get_quarantined_sites()
+    if unknown_ids := set(site_ids) - quarantined_ids:
+        raise InputError(f"site {min(unknown_ids)!r} is not quarantined; see `quakemesh network list`")
+    registry.save_quarantined_sites(quarantined_ids.difference(site_ids))
+    registry.log_action(f"release {', '.join(site_ids)}")
+
+
+def can_form_quorum(registry: Registry, excluded_site_ids: Sequence[str] = ()) -> bool:
+    """Return whether the enrolled nodes outside quarantine are enough for an alert, whatever their layout."""
+    site_ids = [
+        member.station.site_id
+        for member in registry.list_roster_members()
+        if not (member.is_gateway or member.is_revoked or member.is_quarantined)
+        and member.station.site_id not in excluded_site_ids
+    ]
+    return len(site_ids) >= QUORUM_NODE_COUNT and len(set(site_ids)) >= QUORUM_SITE_COUNT

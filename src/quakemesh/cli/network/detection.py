@@ -1,0 +1,70 @@
+"""The commands that change what the network detects, for use after a false alert."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from quakemesh.administration import quarantine
+from quakemesh.administration.network import Network
+from quakemesh.cli.network.options import PUBLICATION_NOTICE, Directory, IsConfirmed, format_ids, get_actor
+from quakemesh.formats.toml_file import read_toml
+from quakemesh.seismology.settings import DEFAULT_SETTINGS, SETTING_RANGES, DetectorSettings
+
+SiteIds = Annotated[list[str], typer.Argument(help="The site_id of each building.")]
+
+
+def quarantine_sites(
+    site_ids: SiteIds,
+    reason: Annotated[str, typer.Option(help="A note for `quakemesh network history`.")] = "",
+    is_confirmed: IsConfirmed = False,
+    directory: Directory = Path(),
+) -> None:
+    """Stop counting the picks of these sites. Their nodes still log, relay and sound alerts."""
+    network = Network(directory)
+    with network.open_registry(get_actor()) as registry:
+        had_quorum = quarantine.can_form_quorum(registry)
+        is_quorum_lost = had_quorum and not quarantine.can_form_quorum(registry, site_ids)
+    # Outside the transaction, which would block the registrar until the answer.
+    if is_quorum_lost and not is_confirmed:
+        typer.confirm("Too few nodes would remain to confirm any quake. Quarantine anyway?", abort=True)
+    with network.open_registry(get_actor()) as registry:
+        node_ids = quarantine.quarantine_sites(registry, site_ids, reason)
+    print(f"Quarantined nodes: {format_ids(node_ids)}. {PUBLICATION_NOTICE}")
+
+
+def release_sites(site_ids: SiteIds, directory: Directory = Path()) -> None:
+    """End the quarantine of these sites."""
+    with Network(directory).open_registry(get_actor()) as registry:
+        quarantine.release_sites(registry, site_ids)
+    print(f"Released {format_ids(site_ids)}. {PUBLICATION_NOTICE}")
+
+
+def print_settings(directory: Directory = Path()) -> None:
+    """Print the detector settings as TOML, for `quakemesh replay --settings` and `apply-settings`."""
+    with Network(directory).open_registry(get_actor()) as registry:
+        settings = registry.get_detector_settings()
+    for name, value in msgspec.structs.asdict(settings).items():
+        minimum, maximum = SETTING_RANGES[name]
+        print(f"{name} = {value}  # {minimum:g} to {maximum:g}, default {getattr(DEFAULT_SETTINGS, name):g}")
+
+
+def apply_settings(
+    settings_file: Annotated[Path, typer.Argument(help="TOML. An omitted setting gets its default.")],
+    directory: Directory = Path(),
+) -> None:
+    """Give every node these detector settings, signed as part of the roster."""
+    settings = read_toml(settings_file, DetectorSettings)
+    with Network(directory).open_registry(get_actor()) as registry:
+        changes = ", ".join(
+            f"{name} from {old_value:g} to {getattr(settings, name):g}"
+            for name, old_value in msgspec.structs.asdict(registry.get_detector_settings()).items()
+            if old_value != getattr(settings, name)
+        )
+        if changes:
+            registry.save_detector_settings(settings)
+            registry.log_action(f"change {changes}")
+    print(
+        f"Changed {changes}. {PUBLICATION_NOTICE}" if changes else "The network has these settings already."
+    )

@@ -1,0 +1,65 @@
+"""The commands that back up, restore and rotate the network's key."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from quakemesh.administration.backup import PASSPHRASE_LENGTH_MIN, restore_backup, write_backup
+from quakemesh.administration.invitations import cancel_unused_codes
+from quakemesh.administration.network import Network
+from quakemesh.administration.publication import publish_new_key
+from quakemesh.cli.network.options import Directory, get_actor, refuse_existing_file
+
+
+def back_up_directory(backup_file: Path, directory: Directory = Path()) -> None:
+    """Write the signing key, settings and members to one file, encrypted with a passphrase."""
+    network = Network(directory)
+    refuse_existing_file(backup_file)
+    write_backup(network, get_actor(), backup_file, _prompt_new_passphrase())
+    print(f"Wrote {backup_file}. Keep it and the passphrase away from this machine.")
+
+
+def restore_directory(
+    backup_file: Path,
+    roster_file: Annotated[
+        Path, typer.Option("--roster", help="The newest roster.bin, from any running node.")
+    ],
+    directory: Directory = Path(),
+) -> None:
+    """Recreate the network's directory from a backup."""
+    passphrase = typer.prompt("Passphrase", hide_input=True)
+    network = restore_backup(backup_file, passphrase, roster_file, directory, get_actor())
+    print(f"Restored network {network.settings.network_key} in {directory.resolve()}")
+    print("Next: check `quakemesh network list`, and repeat the imports and invitations since the backup.")
+
+
+def rotate_key(
+    backup_file: Annotated[Path, typer.Argument(help="Where to write a backup with the new key.")],
+    keeps_codes: Annotated[
+        bool, typer.Option("--keep-codes", help="Keep unused enrollment codes. Only if nothing was stolen.")
+    ] = False,
+    directory: Directory = Path(),
+) -> None:
+    """Replace the signing key. Members and subscribers follow by themselves, and keep alerting."""
+    network, actor = Network(directory), get_actor()
+    refuse_existing_file(backup_file)
+    network.read_roster()
+    passphrase = _prompt_new_passphrase()
+    # An invalid path or passphrase must fail while the earlier backups still hold the current key.
+    write_backup(network, actor, backup_file, passphrase)
+    with network.open_registry(actor) as registry:
+        code_count = 0 if keeps_codes else cancel_unused_codes(registry)
+        publish_new_key(network, registry)
+    write_backup(network, actor, backup_file, passphrase)
+    roster = network.read_roster()
+    print(f"Published roster version {roster.version} with the new key {roster.current_key.hex()}")
+    print("Members follow within 5 minutes. Drills and cancellations can fail until then.")
+    print(f"Wrote {backup_file}. Keep it away from this machine. Earlier backups can no longer be restored.")
+    if code_count:
+        print(f"Unused codes cancelled: {code_count}. Next: `quakemesh network invite --output codes.csv`.")
+
+
+def _prompt_new_passphrase() -> str:
+    text = f"Passphrase for the backup ({PASSPHRASE_LENGTH_MIN} characters or more)"
+    return str(typer.prompt(text, hide_input=True, confirmation_prompt=True))

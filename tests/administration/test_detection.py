@@ -1,0 +1,87 @@
+"""Quarantine and detector settings, from the command to the signed roster."""
+
+import shutil
+
+import pytest
+
+from quakemesh.errors import InputError
+from quakemesh.seismology.settings import DEFAULT_SETTINGS, SETTING_RANGES
+from tests.administration.organizer import NODE_IDS, PASSPHRASE_INPUT
+
+SETTING_NAME, (_, SETTING_MAX) = next(iter(SETTING_RANGES.items()))
+
+
+def apply_settings(organizer, text):
+    (organizer.root / "settings.toml").write_text(text)
+    return organizer.run_command("apply-settings", organizer.root / "settings.toml")
+
+
+def test_quarantine_covers_later_nodes_of_the_site_and_is_reversible(organizer):
+    organizer.register_members(*NODE_IDS)
+    first = organizer.publish_roster()
+    organizer.run_command("quarantine", "site-1", "site-3", "--reason", "road works")
+    organizer.import_members("node_id,site_id,latitude,longitude,elevation_m\nattic,site-3,37.82,-122.2,9\n")
+    organizer.register_members("attic")
+    assert organizer.publish_roster().quarantined_indexes.tolist() == [1, 3, 8]
+    assert "6 enrolled, 3 quarantined" in organizer.run_command("list")
+
+    organizer.run_command("release", "site-3", "site-1")
+
+    roster = organizer.publish_roster()
+    assert all(roster.get_member(index) == first.get_member(index) for index in range(len(first)))
+    history = organizer.run_command("history")
+    assert "quarantine site-1, site-3: 'road works'" in history
+    assert "release site-3, site-1" in history
+
+
+def test_quarantine_that_leaves_no_quorum_needs_confirmation(organizer):
+    organizer.register_members(*NODE_IDS[:5])
+    assert "Too few nodes" not in organizer.run_command("quarantine", "site-0")
+    assert "Too few nodes" in organizer.run_command("quarantine", "site-1", standard_input="y\n")
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        (("quarantine", "site-0", "nowhere"), "no node has site_id 'nowhere'"),
+        (("quarantine", "home-2"), "that is a node at site 'site-2'"),
+        (("release", "site-0"), "'site-0' is not quarantined"),
+    ],
+)
+def test_unknown_site_is_refused(organizer, arguments, expected_message):
+    with pytest.raises(InputError, match=expected_message):
+        organizer.run_command(*arguments)
+    assert "Members: 8 new" in organizer.run_command("list")
+
+
+def test_settings_are_published_printed_and_reset(organizer):
+    organizer.register_members("home-0")
+    apply_settings(organizer, f"{SETTING_NAME} = {SETTING_MAX}")
+    assert getattr(organizer.publish_roster().detector_settings, SETTING_NAME) == SETTING_MAX
+    assert f"change {SETTING_NAME} from" in organizer.run_command("history")
+    assert "already" in apply_settings(organizer, organizer.run_command("settings"))
+    apply_settings(organizer, "")
+    assert organizer.publish_roster().detector_settings == DEFAULT_SETTINGS
+
+
+@pytest.mark.parametrize("suffix", [f" = {SETTING_MAX + 1}", " = nan", ' = "high"', "_typo = 1"])
+def test_invalid_setting_is_refused(organizer, suffix):
+    with pytest.raises(InputError, match=rf"settings\.toml: .*{SETTING_NAME}"):
+        apply_settings(organizer, SETTING_NAME + suffix)
+
+
+def test_restore_keeps_the_quarantine_and_settings_published_since_the_backup(organizer):
+    backup_file, roster_copy = organizer.root / "network.backup", organizer.root / "roster.bin"
+    organizer.run_command("backup", backup_file, standard_input=PASSPHRASE_INPUT)
+    organizer.register_members(*NODE_IDS[:2])
+    organizer.run_command("quarantine", "site-1")
+    apply_settings(organizer, f"{SETTING_NAME} = {SETTING_MAX}")
+    roster_copy.write_bytes(organizer.publish_roster().data)
+    shutil.rmtree(organizer.directory)
+
+    organizer.restore_backup(backup_file, roster_copy)
+    organizer.register_members("home-2")
+
+    roster = organizer.publish_roster()
+    assert roster.quarantined_indexes.tolist() == [1]
+    assert getattr(roster.detector_settings, SETTING_NAME) == SETTING_MAX
