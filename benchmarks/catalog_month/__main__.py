@@ -2,10 +2,12 @@
 
 The first run fills the database, in `directory` or at `database_url`, and later runs reuse it. With
 65 million picks it takes 9 GB in SQLite or 15 GB in PostgreSQL, and the backup step 18 GB more.
+`--postgresql` starts a temporary server instead. The catalog, its review and that server share one core.
 """
 
 import asyncio
 import contextlib
+import os
 import resource
 import subprocess
 import sys
@@ -22,12 +24,13 @@ from msgspec.structs import replace
 from benchmarks.catalog_month.history import store_history, store_statuses
 from benchmarks.catalog_month.quakes import measure_quakes
 from benchmarks.catalog_month.queries import measure_queries
-from benchmarks.catalog_storm import start_catalog
+from benchmarks.catalog_storm import CATALOG_CORE, NODE_CORES, start_catalog
 from quakemesh.catalog.database import open_database
 from quakemesh.catalog.pick_store import select_last_pick_id
 from quakemesh.formats.toml_file import write_toml
 from quakemesh.simulation.city import generate_city
 from tests.catalog.network import Network
+from tests.catalog.postgresql import start_server
 from tests.waiting import wait_until
 
 Step = StrEnum("Step", ["queries", "quakes", "backup", "archive"])
@@ -55,24 +58,30 @@ def main(
     node_count: int = 38_000,
     pick_count: int = 65_000_000,
     quake_count: int = 5,
+    slots: bool = True,
+    postgresql: bool = False,
     database_url: str | None = None,
     seed: int = 1,
 ):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     directory.mkdir(exist_ok=True)
+    os.sched_setaffinity(0, {CATALOG_CORE})
     city = generate_city(node_count, "citywide", seed)
-    network = Network(directory.resolve(), city.stations, database_url=database_url)
-    with open_database(network.config) as database:
-        if not database.read(select_last_pick_id):
-            store_history(database, network, city, pick_count, seed)
-        database.write(store_statuses, node_count)
     with contextlib.ExitStack() as stack:
+        if postgresql:
+            database_url = stack.enter_context(start_server()).create_database()
+        network = Network(directory.resolve(), city.stations, database_url=database_url)
+        with open_database(network.config) as database:
+            if not database.read(select_last_pick_id):
+                store_history(database, network, city, pick_count, seed)
+            database.write(store_statuses, node_count)
         catalog_process = psutil.Process(start_catalog(stack, network).pid)
+        os.sched_setaffinity(0, NODE_CORES or {CATALOG_CORE})
         asyncio.run(wait_until(network.is_healthy))
         if Step.queries in steps:
             uvloop.run(measure_queries(network))
         if Step.quakes in steps:
-            uvloop.run(measure_quakes(network, city, catalog_process, quake_count, seed))
+            uvloop.run(measure_quakes(network, city, catalog_process, quake_count, slots, seed))
         if Step.backup in steps:
             measure_backup(network)
         if Step.archive in steps:

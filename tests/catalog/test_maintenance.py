@@ -9,27 +9,16 @@ import sqlalchemy as sa
 from alembic.autogenerate import compare_metadata
 from alembic.migration import MigrationContext
 from msgspec.structs import asdict, replace
-from typer.testing import CliRunner
 
 from quakemesh.catalog import archive, schema
 from quakemesh.catalog.database import Database, create_sqlite_engine, open_database, upgrade_schema
 from quakemesh.catalog.pick_store import PickQuery, select_picks
-from quakemesh.cli.main import build_app
 from quakemesh.errors import InputError
 from quakemesh.formats.picks_csv import read_picks
-from quakemesh.formats.toml_file import write_toml
+from tests.catalog.commands import run_catalog_command
 from tests.catalog.network import ORIGIN_TIME, Network
 from tests.catalog.nodes import deliver_picks, start_node
 from tests.waiting import wait_until
-
-
-def run_command(network, *arguments):
-    config_path = network.directory / "catalog.toml"
-    write_toml(config_path, network.config)
-    arguments = ["catalog", *map(str, arguments), "--config", str(config_path)]
-    result = CliRunner().invoke(build_app(("catalog",)), arguments, catch_exceptions=False)
-    assert result.exit_code == 0, result.output
-    return result.stdout.strip()
 
 
 def test_migrations_produce_the_declared_schema(tmp_path, database_url):
@@ -47,7 +36,7 @@ def test_database_of_a_later_release_is_refused(tmp_path):
     with open_database(network.config) as database:
         database.write(sa.Connection.exec_driver_sql, "UPDATE alembic_version SET version_num = '9999'")
     with pytest.raises(InputError, match=r"unknown schema version.*9999"):
-        run_command(network, "list-operators")
+        run_catalog_command(network.config, "list-operators")
 
 
 def test_backup_of_the_first_schema_is_restored_and_migrated(tmp_path, database_url):
@@ -56,7 +45,7 @@ def test_backup_of_the_first_schema_is_restored_and_migrated(tmp_path, database_
     with contextlib.closing(Database(create_sqlite_engine(tmp_path / "old #1", "DELETE"))) as backup:
         backup.write(upgrade_schema, "0001")
         backup.write(sa.Connection.execute, schema.picks.insert().values(**asdict(pick), received_time_ms=0))
-    run_command(network, "restore", tmp_path / "old #1")
+    run_catalog_command(network.config, "restore", tmp_path / "old #1")
     network.ingest_records([pick])
     with open_database(network.config) as database:
         assert [item.pick for item in database.read(select_picks, PickQuery())] == [pick]
@@ -69,17 +58,17 @@ async def test_restored_catalog_is_refilled_by_an_idle_node(tmp_path, database_u
     async with network.serve_catalog():
         await deliver_picks(*node, picks[:100])
         await network.upload_records(1, certificates=[network.build_certificate("e1")])
-        assert "100 picks and 1 events" in run_command(network, "backup", tmp_path / "backup")
+        assert "100 picks and 1 events" in run_catalog_command(network.config, "backup", tmp_path / "backup")
         await deliver_picks(*node, picks[100:])
     for command, message in (("backup", "the file exists"), ("restore", "is not empty")):
         with pytest.raises(InputError, match=message):
-            run_command(network, command, tmp_path / "backup")
+            run_catalog_command(network.config, command, tmp_path / "backup")
     new_url = database_url and request.getfixturevalue("postgresql_server").create_database()
     network.config = replace(network.config, data_directory=tmp_path / "new", database_url=new_url)
     (tmp_path / "truncated").write_bytes((tmp_path / "backup").read_bytes()[:-5000])
     with pytest.raises(InputError, match="nothing was restored"):
-        run_command(network, "restore", tmp_path / "truncated")
-    run_command(network, "restore", tmp_path / "backup")
+        run_catalog_command(network.config, "restore", tmp_path / "truncated")
+    run_catalog_command(network.config, "restore", tmp_path / "backup")
 
     async def is_refilled():
         return await network.fetch_pick_keys() == network.get_pick_keys(picks)
@@ -102,8 +91,8 @@ async def test_archive_keeps_each_pick_exactly_once_even_if_interrupted(network,
     monkeypatch.setattr(archive, "_FILE_PICK_COUNT_MAX", 3)
     with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
         patch.setattr(archive, "_delete_picks", lambda *_: 1 / 0)
-        run_command(network, "archive", tmp_path / "archive")
-    assert run_command(network, "archive", tmp_path / "archive").endswith("Archived 7 picks")
+        run_catalog_command(network.config, "archive", tmp_path / "archive")
+    assert run_catalog_command(network.config, "archive", tmp_path / "archive").endswith("Archived 7 picks")
     archived_keys = []
     for path in (tmp_path / "archive").iterdir():
         (tmp_path / "picks.csv").write_bytes(gzip.decompress(path.read_bytes()))
@@ -116,10 +105,36 @@ async def test_archive_keeps_each_pick_exactly_once_even_if_interrupted(network,
 
 
 async def test_revoked_token_stops_working_at_once(network):
-    token = run_command(network, "add-operator", "night shift")
-    assert run_command(network, "list-operators") == "night shift"
+    token = run_catalog_command(network.config, "add-operator", "night shift")
+    assert run_catalog_command(network.config, "list-operators") == "night shift"
     assert (await network.send_request("/v1/picks", token=token))[0] == 200
-    run_command(network, "revoke-operator", "night shift")
+    run_catalog_command(network.config, "revoke-operator", "night shift")
     assert (await network.send_request("/v1/picks", token=token))[0] == 401
     with pytest.raises(InputError, match="no operator"):
-        run_command(network, "revoke-operator", "night shift")
+        run_catalog_command(network.config, "revoke-operator", "night shift")
+
+
+async def test_history_names_who_read_picks_and_who_changed_the_operators(network, monkeypatch):
+    monkeypatch.setenv("SUDO_USER", "organizer")
+    token = run_catalog_command(network.config, "add-operator", "night shift")
+    for path in ("/v1/picks?node_id=node-1", "/v1/picks?node_id=node-1&after=5", "/console/nodes"):
+        await network.fetch_json(path, token)
+    run_catalog_command(network.config, "revoke-operator", "night shift")
+    assert [line.split("\t")[1:] for line in run_catalog_command(network.config, "history").splitlines()] == [
+        ["(login organizer)", "add-operator night shift"],
+        ["night shift", "GET /v1/picks?node_id=node-1"],
+        ["night shift", "GET /console/nodes"],
+        ["(login organizer)", "revoke-operator night shift"],
+    ]
+
+
+def test_damaged_or_foreign_file_is_not_restored(tmp_path):
+    network = Network(tmp_path)
+    network.ingest_records([network.build_pick(0) for _ in range(600)])
+    run_catalog_command(network.config, "backup", tmp_path / "backup")
+    config = replace(network.config, data_directory=tmp_path / "new")
+    for content in ((tmp_path / "backup").read_bytes()[:-4096] + bytes(4096), b"", b"node_id,sequence"):
+        (tmp_path / "invalid").write_bytes(content)
+        with pytest.raises(InputError, match="nothing was restored"):
+            run_catalog_command(config, "restore", tmp_path / "invalid")
+    assert "600 picks" in run_catalog_command(config, "restore", tmp_path / "backup")

@@ -1,6 +1,9 @@
 from msgspec.structs import replace
 
 from quakemesh.catalog import client
+from quakemesh.catalog.database import open_database
+from quakemesh.catalog.pick_blocks import BLOCK_PICK_COUNT
+from quakemesh.catalog.pick_store import insert_picks
 from quakemesh.formats.picks_csv import read_picks
 from quakemesh.formats.timestamps import format_time
 from tests.catalog.network import GRID_STATIONS, OPERATOR_TOKEN, ORIGIN_TIME, Network
@@ -53,3 +56,15 @@ async def test_invalid_parameters_are_named(network):
     ):
         status, body = await network.send_request(path, token=OPERATOR_TOKEN)
         assert status == expected_status and expected_text in body, path
+
+
+async def test_time_filter_finds_backlog_that_was_stored_many_blocks_later(network, monkeypatch):
+    monkeypatch.setattr(client, "_PAGE_SIZE", 2)
+    early_picks = [network.build_pick(0, ORIGIN_TIME + 100 * index) for index in range(5)]
+    later_pick = network.build_pick(1, ORIGIN_TIME + 3600)
+    later_picks = [replace(later_pick, sequence=index) for index in range(3 * BLOCK_PICK_COUNT)]
+    with open_database(network.config) as database:
+        for picks in (early_picks[::2], later_picks, early_picks[1::2]):
+            database.write(insert_picks, picks, 0)
+    keys = await network.fetch_pick_keys(end_time=format_time(ORIGIN_TIME + 3600))
+    assert keys == network.get_pick_keys(early_picks)

@@ -8,7 +8,9 @@ from quakemesh.catalog.database import open_database
 from quakemesh.catalog.event_store import EventQuery, find_event, select_events
 from quakemesh.catalog.pick_store import PickQuery, select_picks
 from quakemesh.catalog.review.reconciliation import reconcile_events
+from quakemesh.catalog.review.rejected_clusters import select_rejected_clusters
 from quakemesh.catalog.review.windows import WINDOW_S, Window
+from quakemesh.replay.rejections import VERDICT_EXPLANATIONS
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.quorum import select_quorum
 from quakemesh.simulation.city import generate_city
@@ -129,3 +131,39 @@ async def test_running_catalog_reviews_its_backlog(tmp_path):
 
     async with network.serve_catalog():
         assert [event["source"] for event in await wait_until(fetch_events)] == ["backlog"]
+
+
+def build_bus_picks(network, start_time):
+    """Return one pick from each of the 30 nodes nearest to the first, at random times within 2 s."""
+    stations = network.roster.stations
+    distances_km = compute_distance_km(
+        stations.latitude[0], stations.longitude[0], stations.latitude, stations.longitude
+    )
+    delays_s = np.random.default_rng(1).uniform(0, 2, 30).tolist()
+    return [
+        network.build_pick(index, start_time + delay_s, peak_amplitude=0.03)
+        for index, delay_s in zip(distances_km.argsort().tolist(), delays_s, strict=False)
+    ]
+
+
+def test_bus_is_listed_once_as_a_rejected_cluster_before_its_window_ends(tmp_path, database_url):
+    network = Network(tmp_path, generate_city(300, "district", seed=1).stations, database_url=database_url)
+    network.ingest_records(build_bus_picks(network, ORIGIN_TIME))
+    station = network.members[0].station
+    with open_database(network.config) as database:
+        for age_s in (15, 300):
+            network.review_picks(ORIGIN_TIME + age_s)
+            (cluster,) = database.read(select_rejected_clusters, 10)
+            assert (
+                compute_distance_km(cluster.latitude, cluster.longitude, station.latitude, station.longitude)
+                < 1
+            )
+            assert cluster.reason in VERDICT_EXPLANATIONS.values()
+
+
+def test_picks_of_quarantined_nodes_make_no_backlog_event(network, database):
+    network.members[3:] = [replace(member, is_quarantined=True) for member in network.members[3:]]
+    network.write_roster()
+    network.ingest_records(build_picks(network, compute_p_arrival_times(CITY, QUAKE)))
+    network.review_picks()
+    assert database.read(select_events, EventQuery()) == []

@@ -8,7 +8,7 @@ from msgspec.structs import astuple
 
 from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.schema import nodes
-from quakemesh.protocol.upload import Cursor, Health
+from quakemesh.protocol.upload import HEALTH_INTERVAL_S, Cursor, Health
 
 _COLUMN_NAMES = ("node_index", "contact_time_ms", "health", "upload_count", "entry_id")
 _HEALTH_DECODER = msgspec.msgpack.Decoder(Health | None)
@@ -40,3 +40,11 @@ def upsert_node_statuses(connection: sa.Connection, statuses: Collection[NodeSta
         for item in statuses
     ]
     insert_rows(connection, nodes, _COLUMN_NAMES, rows, replace=True)
+
+
+def select_absent_nodes(connection: sa.Connection, start_time: float) -> list[int]:
+    """Return the nodes that have been offline since before `start_time`. Their silence means nothing."""
+    latest_time_ms = round((start_time - HEALTH_INTERVAL_S) * 1000)
+    return list(
+        connection.scalars(sa.select(nodes.c.node_index).where(nodes.c.contact_time_ms < latest_time_ms))
+    )

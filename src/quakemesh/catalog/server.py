@@ -7,7 +7,16 @@ from collections.abc import Sequence
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from quakemesh.catalog.api import events, fdsn, geojson, monitoring, picks, push_subscriptions, rosters
+from quakemesh.catalog.api import (
+    events,
+    exports,
+    fdsn,
+    geojson,
+    monitoring,
+    picks,
+    push_subscriptions,
+    rosters,
+)
 from quakemesh.catalog.api.uploads import UploadService
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.console.routes import add_console_routes
@@ -54,6 +63,7 @@ def build_app(catalog: Catalog, extra_routes: Sequence[web.RouteDef] = ()) -> we
             *extra_routes,
             *monitoring.routes,
             *events.routes,
+            *exports.routes,
             *picks.routes,
             *fdsn.routes,
             *geojson.routes,

@@ -12,7 +12,9 @@ from quakemesh.catalog.audit_log import insert_action, select_actions
 from quakemesh.catalog.backup import restore_backup, write_backup
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.database import Database, open_database
+from quakemesh.catalog.event_export import select_event_records, write_event_files
 from quakemesh.catalog.server import run_catalog
+from quakemesh.cli.file_errors import report_file_errors
 from quakemesh.cli.network.options import get_actor
 from quakemesh.formats.timestamps import format_time
 from quakemesh.formats.toml_file import read_toml
@@ -74,6 +76,21 @@ def print_history(
     with open_database(_read_config(context, config_file)) as database:
         for item in database.read(select_actions, time.time() - days * _DAY_S):
             print(format_time(item.time), item.operator, item.action, sep="\t")
+
+
+@_commands.command()
+def export_event(
+    context: typer.Context, event_id: str, output_directory: Path, config_file: _ConfigOption = None
+) -> None:
+    """Write an event's stations, picks, liveness and settings to a new directory, for `quakemesh replay`."""
+    config = _read_config(context, config_file)
+    roster = read_roster(config.roster_file, config.network_key)
+    with open_database(config) as database, report_file_errors():
+        records = database.read(select_event_records, roster, event_id)
+        output_directory.mkdir(mode=0o700, parents=True)
+        summary = write_event_files(records, output_directory)
+        _record_command(database, f"export-event {event_id} {output_directory}")
+    print(f"Wrote {output_directory}\n{summary}", end="")
 
 
 @_commands.command("backup")

@@ -69,8 +69,9 @@ async def run_forwarder(
     wrap_post: Callable[[PostRequest], PostRequest] = lambda post: post,
     get_health: Callable[[], Health] = Health,
     schedule: UploadSchedule = _DEFAULT_SCHEDULE,
+    get_slot_delay_s: Callable[[], float] = lambda: 0.0,
 ) -> None:
-    """Upload new entries, backlog and health reports until cancelled."""
+    """Upload new entries, backlog and health reports until cancelled. Backlog does not wait for a slot."""
     if not catalog_url.startswith(("http://", "https://")):
         raise InputError(f"catalog_url is {catalog_url!r}; expected it to start with http:// or https://")
     url = catalog_url.rstrip("/") + UPLOAD_PATH
@@ -80,10 +81,14 @@ async def run_forwarder(
         recorder.entry_saved.set()
     await _wait_for_entry(recorder, random.uniform(0, schedule.health_interval_s / 10))
     outage_start: float | None = None
+    was_idle = False
     while True:
         if recorder.entry_saved.is_set():
             await asyncio.sleep(schedule.draw_pick_delay())
-            recorder.entry_saved.clear()
+        if was_idle:
+            await asyncio.sleep(get_slot_delay_s())
+        was_idle = False
+        recorder.entry_saved.clear()
         batch = await recorder.read_batch(receipt.cursor.entry_id)
         upload = _build_upload(recorder, receipt, batch, health := get_health())
         try:
@@ -100,6 +105,7 @@ async def run_forwarder(
         await recorder.save_receipt(receipt)
         if receipt.cursor.entry_id == batch.last_entry_id and not batch.remaining_count:
             await _wait_for_next_report(recorder, schedule, health, get_health)
+            was_idle = True
 
 
 def _build_upload(recorder: Recorder, receipt: Receipt, batch: Batch, health: Health) -> Upload:

@@ -15,6 +15,7 @@ from quakemesh.node.forwarder import UploadSchedule, run_forwarder
 from quakemesh.node.recorder import Recorder, open_recorder
 from quakemesh.node.siren import Siren
 from quakemesh.node.siren_history import SirenHistory
+from quakemesh.node.upload_slot import UploadSlot
 from quakemesh.protocol.upload import UPSTREAM_PEER_COUNT_MAX, Health
 from quakemesh.seismology.picker import Picker
 from quakemesh.seismology.types import SampleBlock, Trigger
@@ -35,6 +36,7 @@ class NodeRuntime:
         self._siren: Siren | None = None
         self._sensor_state: Literal["ok", "stalled", "absent"] = "absent"
         self._has_new_signal = False
+        self._upload_slot = UploadSlot()
 
     def attach_endpoint(self, endpoint: MeshEndpoint, siren_history: SirenHistory) -> None:
         self.endpoint = endpoint
@@ -60,6 +62,9 @@ class NodeRuntime:
             roster_version=node.roster.version,
         )
 
+    def get_slot_delay_s(self) -> float:
+        return self._upload_slot.get_delay_s(len(self.endpoint.node.roster))
+
     def handle_effects(self, effects: Effects) -> None:
         for delivery in effects.deliveries:
             if self._siren is not None:
@@ -78,6 +83,7 @@ class NodeRuntime:
             self.recorder.save_certificate(certificate)
         for snapshot in effects.liveness_snapshots:
             self.recorder.save_snapshot(snapshot)
+        self._upload_slot.handle_effects(effects)
 
     async def process_samples(self, blocks: AsyncIterator[SampleBlock]) -> None:
         picker, endpoint = Picker(), self.endpoint
@@ -159,6 +165,7 @@ async def run_node(
                     environment.wrap_post,
                     runtime.get_health,
                     schedule,
+                    runtime.get_slot_delay_s,
                 )
             )
         try:

@@ -68,6 +68,8 @@ async def test_each_problem_is_attributed_to_its_node(sqlite_network):
         "roster": [6],
         "noisy": [7],
         "offline": [9, 10, 11],
+        "partitioned": [],
+        "quarantined": [],
     }
     assert survey.working_indexes.tolist() == [0, 4, 5, 6, 7, 8]
     assert survey_network(network, now + 600).problems["offline"] == list(range(12))

@@ -31,7 +31,7 @@ class _ListParameters(Parameters, frozen=True):
     limit: Annotated[int, msgspec.Meta(ge=1, le=EVENT_PAGE_SIZE_MAX)] = 100
 
 
-class _EventParameters(Parameters, frozen=True):
+class EventParameters(Parameters, frozen=True):
     event_id: EventId
 
 
@@ -54,7 +54,7 @@ async def list_events(request: web.Request) -> web.Response:
 @routes.get("/v1/events/{event_id}")
 async def get_event(request: web.Request) -> web.Response:
     catalog = request.app[CATALOG]
-    event = await require_event(catalog, parse_parameters(request, _EventParameters).event_id)
+    event = await require_event(catalog, parse_parameters(request, EventParameters).event_id)
     certificates = await catalog.read(select_certificates, event)
     record = build_event_record(event, catalog.get_node_id)
     record["versions"] = [build_version_record(item, catalog.get_node_id) for item in certificates]

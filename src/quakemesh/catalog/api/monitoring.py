@@ -8,6 +8,7 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, generate_latest
 
 from quakemesh.catalog import schema
+from quakemesh.catalog.console.snapshot import SNAPSHOTS, Snapshot
 from quakemesh.catalog.context import CATALOG
 from quakemesh.catalog.database import DATABASE_ERRORS
 from quakemesh.catalog.event_store import select_last_epoch_number
@@ -30,6 +31,7 @@ async def get_metrics(request: web.Request) -> web.Response:
     body = generate_latest(catalog.registry)
     with contextlib.suppress(*DATABASE_ERRORS):
         body += generate_latest(await catalog.read(_collect_database_metrics))
+        body += generate_latest(_collect_network_metrics(await request.app[SNAPSHOTS].get_snapshot()))
     return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
 
@@ -42,4 +44,22 @@ def _collect_database_metrics(connection: sa.Connection) -> CollectorRegistry:
     ):
         gauge = Gauge(f"quakemesh_catalog_{name}", description, registry=registry)
         gauge.set(connection.execute(statement).scalar_one())
+    return registry
+
+
+def _collect_network_metrics(snapshot: Snapshot) -> CollectorRegistry:
+    registry, survey = CollectorRegistry(), snapshot.survey
+    for name, description, value in (
+        ("working_nodes", "Nodes that can contribute to a quorum.", len(survey.working_indexes)),
+        (
+            "lost_areas",
+            "Areas that would have better coverage if every node worked.",
+            snapshot.lost_area_count,
+        ),
+        ("partitions", "Groups of reporting nodes that cannot reach the committee.", len(survey.partitions)),
+    ):
+        Gauge(f"quakemesh_catalog_{name}", description, registry=registry).set(value)
+    gauge = Gauge("quakemesh_catalog_problem_nodes", "Nodes by problem.", ["problem"], registry=registry)
+    for problem, node_indexes in survey.problems.items():
+        gauge.labels(problem).set(len(node_indexes))
     return registry

@@ -9,21 +9,21 @@ from aiohttp import web
 from quakemesh.catalog.api.events import require_event
 from quakemesh.catalog.api.parameters import Parameters, parse_parameters
 from quakemesh.catalog.console.event_analysis import compute_warnings, find_first_alert, select_arrivals
-from quakemesh.catalog.console.snapshot import Grid, SnapshotCache
+from quakemesh.catalog.console.snapshot import SNAPSHOTS, Grid
 from quakemesh.catalog.context import CATALOG
 from quakemesh.catalog.event_store import EventQuery, select_events
 from quakemesh.catalog.events import build_event_record
 from quakemesh.catalog.operators import require_operator
 from quakemesh.catalog.pick_store import PickQuery, select_picks
+from quakemesh.catalog.review.rejected_clusters import select_rejected_clusters
 from quakemesh.protocol.alerts import EventId
 from quakemesh.protocol.picks import NodeIndex, SafeInteger
 from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S, S_VELOCITY_KM_S
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 
-SNAPSHOTS = web.AppKey("console snapshots", SnapshotCache)
-
 _RECENT_EVENT_COUNT = 20
+_RECENT_CLUSTER_COUNT = 20
 
 routes = web.RouteTableDef()
 
@@ -103,7 +103,20 @@ async def list_nodes(request: web.Request) -> web.Response:
 @routes.get("/console/problems")
 async def list_problems(request: web.Request) -> web.Response:
     await require_operator(request)
-    return _build_response(problems=(await request.app[SNAPSHOTS].get_snapshot()).survey.problems)
+    snapshot = await request.app[SNAPSHOTS].get_snapshot()
+    return _build_response(
+        problems=snapshot.survey.problems,
+        partitions=snapshot.partitions,
+        lost_area_count=snapshot.lost_area_count,
+    )
+
+
+@routes.get("/console/rejected-clusters")
+async def list_rejected_clusters(request: web.Request) -> web.Response:
+    await require_operator(request)
+    return _build_response(
+        clusters=await request.app[CATALOG].read(select_rejected_clusters, _RECENT_CLUSTER_COUNT)
+    )
 
 
 @routes.get("/console/nodes/{node_index}")

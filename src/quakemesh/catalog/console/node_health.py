@@ -8,13 +8,25 @@ import msgspec
 import numpy as np
 import sqlalchemy as sa
 
+from quakemesh.catalog.console.partitions import find_partitions
 from quakemesh.catalog.node_store import NodeStatus, select_node_statuses
 from quakemesh.catalog.pick_store import count_picks_by_node
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.upload import Health
 from quakemesh.seismology.types import IndexArray
 
-Problem = Literal["offline", "sensor", "isolated", "clock", "disk", "noisy", "backlog", "roster"]
+Problem = Literal[
+    "offline",
+    "sensor",
+    "isolated",
+    "partitioned",
+    "clock",
+    "quarantined",
+    "disk",
+    "noisy",
+    "backlog",
+    "roster",
+]
 
 CLOCK_OFFSET_S_MAX = 0.25
 BACKLOG_COUNT_MAX = 20
@@ -23,7 +35,7 @@ PICK_COUNT_WINDOW_S = 3600.0
 # A node is noisy above both limits. The second keeps an aftershock sequence from flagging every node.
 _NOISY_PICK_COUNT = 20
 _NOISY_MEDIAN_RATIO = 4
-_DISABLING_PROBLEMS: tuple[Problem, ...] = ("offline", "sensor", "isolated", "clock")
+_DISABLING_PROBLEMS: tuple[Problem, ...] = ("offline", "sensor", "isolated", "clock", "quarantined")
 _UNKNOWN_HEALTH = Health()
 
 
@@ -36,6 +48,7 @@ class HealthSurvey(msgspec.Struct, frozen=True):
     problems: dict[Problem, list[int]]
     working_indexes: IndexArray
     """The nodes that can contribute to a quorum."""
+    partitions: list[list[int]]
 
 
 def survey_health(
@@ -47,6 +60,8 @@ def survey_health(
     median_pick_count = statistics.median(pick_counts.get(node_index, 0) for node_index in node_indexes)
     pick_count_max = max(_NOISY_PICK_COUNT, _NOISY_MEDIAN_RATIO * median_pick_count)
     problems: dict[Problem, list[int]] = {problem: [] for problem in get_args(Problem)}
+    problems["quarantined"] = np.intersect1d(roster.quarantined_indexes, roster.sensor_indexes).tolist()
+    reports = {}
     for node_index in node_indexes:
         status = statuses.get(node_index)
         if status is None or now - status.contact_time_ms / 1000 > offline_timeout_s:
@@ -54,17 +69,20 @@ def survey_health(
             continue
         if pick_counts.get(node_index, 0) > pick_count_max:
             problems["noisy"].append(node_index)
-        for problem in _find_reported_problems(status.health or _UNKNOWN_HEALTH, roster.version):
+        reports[node_index] = status.health or _UNKNOWN_HEALTH
+        for problem in _find_reported_problems(reports[node_index], roster.version):
             problems[problem].append(node_index)
+    partitions = find_partitions(reports)
+    problems["partitioned"] = [node_index for partition in partitions for node_index in partition]
     disabled_indexes = [index for problem in _DISABLING_PROBLEMS for index in problems[problem]]
     working_indexes = roster.sensor_indexes[~np.isin(roster.sensor_indexes, disabled_indexes)]
-    return HealthSurvey(roster, statuses, pick_counts, problems, working_indexes)
+    return HealthSurvey(roster, statuses, pick_counts, problems, working_indexes, partitions)
 
 
 def _find_reported_problems(health: Health, roster_version: int) -> Iterator[Problem]:
     if health.sensor_state not in (None, "ok"):
         yield "sensor"
-    if health.reachable_peer_count == 0 or health.is_committee_reachable is False:
+    if health.reachable_peer_count == 0:
         yield "isolated"
     if abs(health.clock_offset_s or 0) > CLOCK_OFFSET_S_MAX:
         yield "clock"

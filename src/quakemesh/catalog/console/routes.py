@@ -6,7 +6,7 @@ from aiohttp import web
 
 import quakemesh.web
 from quakemesh.catalog.console import api
-from quakemesh.catalog.console.snapshot import SnapshotCache
+from quakemesh.catalog.console.snapshot import SNAPSHOTS, SnapshotCache
 from quakemesh.catalog.context import CATALOG
 
 _ASSET_DIRECTORY = Path(quakemesh.web.__file__).with_name("console")
@@ -20,7 +20,7 @@ _PAGE_HEADERS = {
 
 
 def add_console_routes(app: web.Application) -> None:
-    app[api.SNAPSHOTS] = SnapshotCache(app[CATALOG])
+    app[SNAPSHOTS] = SnapshotCache(app[CATALOG])
     app.add_routes([web.get("/", _get_page), web.static(_ASSET_PREFIX, _ASSET_DIRECTORY), *api.routes])
     app.on_response_prepare.append(_add_page_headers)
 

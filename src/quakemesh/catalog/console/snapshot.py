@@ -2,16 +2,27 @@
 
 import asyncio
 import time
+from functools import lru_cache
 
 import msgspec
+import numpy as np
 import sqlalchemy as sa
+from aiohttp import web
 
 from quakemesh.catalog.console.node_health import HealthSurvey, survey_health
 from quakemesh.catalog.context import Catalog
-from quakemesh.seismology.coverage import DETAILED_AREA_DEGREES, PUBLIC_AREA_DEGREES, Area, compute_coverage
+from quakemesh.protocol.roster import Roster
+from quakemesh.seismology.coverage import (
+    DETAILED_AREA_DEGREES,
+    PUBLIC_AREA_DEGREES,
+    Area,
+    CoverageModel,
+    compute_coverage,
+)
 
 _LIFETIME_S_MIN = 1.0
 _CPU_SHARE_MAX = 0.05
+_PARTITION_COUNT_MAX = 10
 
 
 class Grid(msgspec.Struct, frozen=True):
@@ -19,10 +30,18 @@ class Grid(msgspec.Struct, frozen=True):
     areas: list[Area]
 
 
+class Partition(msgspec.Struct, frozen=True):
+    node_count: int
+    has_quorum: bool
+
+
 class Snapshot(msgspec.Struct, frozen=True):
     survey: HealthSurvey
     public_grid: Grid
     detailed_grid: Grid
+    lost_area_count: int
+    """The areas of `detailed_grid` that would have better coverage if every node worked."""
+    partitions: list[Partition]
     cpu_time_s: float
     """The cost of building it. Elapsed time would overstate that, and freeze the page, during a quake."""
 
@@ -52,9 +71,36 @@ class SnapshotCache:
         roster, start_cpu_time = self._catalog.roster, time.thread_time()
         survey = survey_health(connection, roster, time.time(), self._catalog.config.offline_timeout_s)
         nodes = (roster.stations, roster.sensor_indexes, survey.working_indexes)
+        areas = compute_coverage(*nodes, DETAILED_AREA_DEGREES)
         return Snapshot(
             survey,
             Grid(PUBLIC_AREA_DEGREES, compute_coverage(*nodes, PUBLIC_AREA_DEGREES)),
-            Grid(DETAILED_AREA_DEGREES, compute_coverage(*nodes, DETAILED_AREA_DEGREES)),
+            Grid(DETAILED_AREA_DEGREES, areas),
+            sum(area not in _compute_best_areas(roster) for area in areas),
+            [
+                _describe_partition(survey, node_indexes)
+                for node_indexes in survey.partitions[:_PARTITION_COUNT_MAX]
+            ],
             time.thread_time() - start_cpu_time,
         )
+
+
+SNAPSHOTS = web.AppKey("console snapshots", SnapshotCache)
+
+
+@lru_cache(maxsize=1)
+def _compute_best_areas(roster: Roster) -> frozenset[Area]:
+    """A quarantine is the operator's own decision, so it does not count as a loss."""
+    working_indexes = np.setdiff1d(roster.sensor_indexes, roster.quarantined_indexes)
+    return frozenset(
+        compute_coverage(roster.stations, roster.sensor_indexes, working_indexes, DETAILED_AREA_DEGREES)
+    )
+
+
+def _describe_partition(survey: HealthSurvey, node_indexes: list[int]) -> Partition:
+    stations, working_indexes = survey.roster.stations, np.intersect1d(node_indexes, survey.working_indexes)
+    model = CoverageModel(stations, working_indexes)
+    levels = map(
+        model.classify_position, stations.latitude[working_indexes], stations.longitude[working_indexes]
+    )
+    return Partition(len(node_indexes), any(level != "none" for level in levels))

@@ -3,30 +3,39 @@
 The catalog has no key and no connection to the mesh, so nothing found here can become an alert.
 """
 
-import itertools
 import logging
-from collections.abc import Iterator, Sequence
+import math
+import time
+from collections.abc import Sequence
 
 import numpy as np
 import sqlalchemy as sa
 from msgspec.structs import replace
 
-from quakemesh.catalog import schema
 from quakemesh.catalog.database import DATABASE_ERRORS, Database
+from quakemesh.catalog.node_store import select_absent_nodes
+from quakemesh.catalog.pick_blocks import estimate_pick_count
 from quakemesh.catalog.pick_store import PickQuery, StoredPick, replace_event_picks, select_picks
 from quakemesh.catalog.review.association import select_p_picks
 from quakemesh.catalog.review.reconciliation import reconcile_events
-from quakemesh.catalog.review.windows import Window, dequeue_window, select_due_windows
+from quakemesh.catalog.review.rejected_clusters import replace_rejected_clusters
+from quakemesh.catalog.review.windows import (
+    REPLAY_LEAD_S,
+    REPLAY_PICK_COUNT_MAX,
+    REPLAY_TAIL_S,
+    Window,
+    dequeue_window,
+    select_due_windows,
+)
 from quakemesh.protocol.roster import Roster
-from quakemesh.protocol.upload import HEALTH_INTERVAL_S
-from quakemesh.replay.engine import ReceivedPick, replay_picks
+from quakemesh.replay.engine import ReceivedPick, Replay
+from quakemesh.seismology.detector import Rejection
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
-from quakemesh.seismology.types import PICK_AGE_S_MAX, IndexArray, Solution, StationTable
+from quakemesh.seismology.types import IndexArray, Solution, StationTable
 
 _PASS_WINDOW_COUNT_MAX = 15
-# The detector needs to see an earlier quake in order to recognize its coda.
-_LEAD_S = 75.0
-_TAIL_S = PICK_AGE_S_MAX + 5.0
+# Windows that are not settled are reviewed again and again for the console, within this share of a core.
+_PREVIEW_CPU_SHARE_MAX = 0.1
 
 logger = logging.getLogger(__name__)
 
@@ -34,62 +43,71 @@ logger = logging.getLogger(__name__)
 class Reviewer:
     def __init__(self, database: Database) -> None:
         self._database = database
-        self._reviewed_windows: set[Window] = set()
+        self._preview_time = -math.inf
+        self._preview_interval_s = 0.0
 
     def review_due_windows(self, roster: Roster, now: float) -> int:
-        """Review the newest due windows, and return their number. Repeating a review changes nothing."""
-        due_windows = self._database.read(select_due_windows, now, _PASS_WINDOW_COUNT_MAX)
-        # A window stays queued until it is settled. Before that, it is reviewed only when it has changed.
-        windows = [item for item in due_windows if item.is_settled(now) or item not in self._reviewed_windows]
-        for consecutive_windows in _split_consecutive(windows):
+        """Review the newest due windows, and return how many were settled. A repetition changes nothing."""
+        windows = self._database.read(select_due_windows, now, _PASS_WINDOW_COUNT_MAX)
+        if abs(now - self._preview_time) > self._preview_interval_s:
+            start_cpu_time = time.thread_time()
+            self._review_groups(roster, [window for window in windows if not window.is_settled(now)], now)
+            self._preview_time = now
+            self._preview_interval_s = (time.thread_time() - start_cpu_time) / _PREVIEW_CPU_SHARE_MAX
+        settled_windows = [window for window in windows if window.is_settled(now)]
+        self._review_groups(roster, settled_windows, now)
+        return len(settled_windows)
+
+    def _review_groups(self, roster: Roster, descending_windows: Sequence[Window], now: float) -> None:
+        for windows in self._database.read(_group_windows, descending_windows):
             try:
-                self._review_windows(roster, consecutive_windows, now)
+                self._review_windows(roster, windows, now)
             except DATABASE_ERRORS:
                 raise
             except Exception:
                 # A retry would fail again, and block the review of all older windows.
-                logger.exception("skipping the review of %s", consecutive_windows)
-            for window in consecutive_windows:
+                logger.exception("skipping the review of %s", windows)
+            for window in windows:
                 if window.is_settled(now):
                     self._database.write(dequeue_window, window)
-        self._reviewed_windows = set(due_windows)
-        return len(windows)
 
     def _review_windows(self, roster: Roster, windows: Sequence[Window], now: float) -> None:
         database = self._database
-        start_time, end_time = windows[0].start_time - _LEAD_S, windows[-1].end_time + _TAIL_S
+        start_time, end_time = windows[0].start_time - REPLAY_LEAD_S, windows[-1].end_time + REPLAY_TAIL_S
         picks = database.read(
             select_picks, PickQuery(0, round(start_time * 1000), round(end_time * 1000), limit=None)
         )
-        node_indexes = np.setdiff1d(roster.sensor_indexes, database.read(_select_offline_nodes, start_time))
-        solutions = _detect_quakes(roster.stations, node_indexes, picks)
+        excluded_indexes = [*roster.quarantined_indexes, *database.read(select_absent_nodes, start_time)]
+        node_indexes = np.setdiff1d(roster.sensor_indexes, excluded_indexes)
+        solutions, rejections = _replay_picks(roster, node_indexes, picks)
         for window in windows:
             for event in database.write(reconcile_events, window, solutions, now):
                 associated = select_p_picks(roster.stations, node_indexes, event.solution, picks)
                 associated += [item for item in picks if item.pick in event.alert.evidence]
                 database.write(replace_event_picks, event.event_id, {item.pick_id for item in associated})
+            database.write(replace_rejected_clusters, window, rejections, now)
 
 
-def _split_consecutive(descending_windows: Sequence[Window]) -> Iterator[list[Window]]:
-    for _, group in itertools.groupby(
-        enumerate(descending_windows), lambda item: item[0] + item[1].window_index
-    ):
-        yield sorted(window for _, window in group)
+def _group_windows(connection: sa.Connection, descending_windows: Sequence[Window]) -> list[list[Window]]:
+    """Return groups of consecutive windows that can share one replay, each in ascending order."""
+    groups: list[list[Window]] = []
+    for window in descending_windows:
+        if (
+            groups
+            and groups[-1][0].start_time == window.end_time
+            and estimate_pick_count(connection, window.start_time, groups[-1][-1].end_time)
+            <= REPLAY_PICK_COUNT_MAX
+        ):
+            groups[-1].insert(0, window)
+        else:
+            groups.append([window])
+    return groups
 
 
-def _select_offline_nodes(connection: sa.Connection, start_time: float) -> list[int]:
-    """Return the nodes that have been offline since before `start_time`. Their silence means nothing."""
-    latest_time_ms = round((start_time - HEALTH_INTERVAL_S) * 1000)
-    columns = schema.nodes.c
-    return list(
-        connection.scalars(sa.select(columns.node_index).where(columns.contact_time_ms < latest_time_ms))
-    )
-
-
-def _detect_quakes(
-    stations: StationTable, node_indexes: IndexArray, picks: Sequence[StoredPick]
-) -> list[Solution]:
-    """Return the final solution of each quake that a network of `node_indexes` would have alerted."""
+def _replay_picks(
+    roster: Roster, node_indexes: IndexArray, picks: Sequence[StoredPick]
+) -> tuple[list[Solution], list[Rejection]]:
+    """Return the final solution of each quake that `node_indexes` would have alerted, and the rejections."""
     node_rows = {node_index: row for row, node_index in enumerate(node_indexes.tolist())}
     received_picks = [
         ReceivedPick(
@@ -101,9 +119,10 @@ def _detect_quakes(
         if pick.node_index in node_rows
     ]
     if len(received_picks) < QUORUM_NODE_COUNT:
-        return []
+        return [], []
     received_picks.sort(key=lambda item: (item.received_time, item.observation.node_index))
-    columns = {name: column[node_indexes] for name, column in vars(stations).items()}
-    alerts = replay_picks(StationTable(**columns), received_picks)
-    latest_alerts = {alert.event_id: alert for alert in alerts}
-    return [alert.solution for alert in latest_alerts.values() if alert.status == "active"]
+    columns = {name: column[node_indexes] for name, column in vars(roster.stations).items()}
+    replay = Replay(StationTable(**columns), roster.detector_settings)
+    latest_alerts = {alert.event_id: alert for alert in replay.process_picks(received_picks)}
+    solutions = [alert.solution for alert in latest_alerts.values() if alert.status == "active"]
+    return solutions, replay.list_rejections()

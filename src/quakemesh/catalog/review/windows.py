@@ -6,12 +6,18 @@ from typing import NamedTuple
 import sqlalchemy as sa
 
 from quakemesh.catalog.database import insert_rows
-from quakemesh.catalog.schema import events, review_windows
+from quakemesh.catalog.schema import review_windows
 from quakemesh.seismology.solutions import get_onset
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Solution
 
 WINDOW_S = 120
 """Stored window indexes depend on this value, so changing it needs a migration."""
+
+REPLAY_LEAD_S = 75.0
+"""The detector needs to see an earlier quake in order to recognize its coda."""
+REPLAY_TAIL_S = PICK_AGE_S_MAX + 5.0
+REPLAY_PICK_COUNT_MAX = 300_000
+"""Above this, a replay takes the shortest possible interval. It holds about 0.7 kB per pick."""
 
 _SETTLING_S = PICK_AGE_S_MAX + 15.0
 _DEBOUNCE_S = 2.0
@@ -47,14 +53,11 @@ def queue_windows(connection: sa.Connection, arrival_times: Iterable[float], now
 
 
 def select_due_windows(connection: sa.Connection, now: float, limit: int) -> list[Window]:
-    """Return, newest first, the windows that have a known event or are settled and no longer changing."""
+    """Return, newest first, the windows that have begun, except settled ones that backlog is changing."""
     start_time = review_windows.c.window_index * WINDOW_S
-    has_event = sa.exists().where(
-        events.c.origin_time.between(start_time - PICK_AGE_S_MAX, start_time + WINDOW_S), ~events.c.drill
-    )
-    is_settled = start_time + WINDOW_S <= int(now - _SETTLING_S)
+    is_recent = start_time + WINDOW_S > int(now - _SETTLING_S)
     is_quiet = sa.func.abs(review_windows.c.changed_time - now) >= _DEBOUNCE_S
-    statement = sa.select(review_windows).where(has_event | (is_settled & is_quiet))
+    statement = sa.select(review_windows).where(start_time <= int(now), is_recent | is_quiet)
     rows = connection.execute(statement.order_by(review_windows.c.window_index.desc()).limit(limit))
     return [Window(row.window_index, row.changed_time) for row in rows]
 

@@ -1,9 +1,10 @@
 // Requests to the catalog, with the operator's token if there is one.
 
-import { getElement } from "./dom.js";
+import { createElement, getElement } from "./dom.js";
 
 const TOKEN_KEY = "quakemesh-operator-token";
 const REQUEST_TIMEOUT_MS = 15_000;
+const DOWNLOAD_TIMEOUT_MS = 120_000;
 
 const failingTasks = new Set();
 
@@ -24,17 +25,29 @@ export function setToken(token) {
   sessionStorage.setItem(TOKEN_KEY, token);
 }
 
-export async function fetchJson(path, { signal, method = "GET" } = {}) {
+export async function fetchJson(path, options) {
+  return (await fetchResponse(path, options)).json();
+}
+
+/** A plain link would not carry the token. */
+export async function downloadFile(path, fileName) {
+  const response = await fetchResponse(path, { timeoutMs: DOWNLOAD_TIMEOUT_MS });
+  const href = URL.createObjectURL(await response.blob());
+  createElement("a", { href, download: fileName }).click();
+  URL.revokeObjectURL(href);
+}
+
+async function fetchResponse(path, { signal, method = "GET", timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
   const headers = getToken() ? { Authorization: `Bearer ${getToken()}` } : {};
   if (method === "POST") headers["Content-Type"] = "application/json";
-  const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const timeout = AbortSignal.timeout(timeoutMs);
   const response = await fetch(path, {
     method,
     headers,
     signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
   });
   if (!response.ok) throw new HttpError(response.status, await response.text());
-  return response.json();
+  return response;
 }
 
 /** Run `task` every `intervalMs` until `signal` aborts. The page says that it is stale while any task fails. */

@@ -1,6 +1,6 @@
 // The page of one event: its solution, versions, map and arrival times.
 
-import { fetchJson, pollTask } from "./api.js";
+import { downloadFile, fetchJson, pollTask } from "./api.js";
 import { drawArrivalChart, ROLE_STYLES } from "./arrival-chart.js";
 import {
   createDescriptionList,
@@ -52,7 +52,9 @@ export function showEventView(view, eventId) {
     ]);
     renderedContent = content;
     getElement("event-details").hidden = false;
-    renderSummary(event);
+    getElement("export").hidden = !arrivals;
+    const evidence = (arrivals ?? []).filter((arrival) => arrival.role === "evidence");
+    renderSummary(event, network.getNodes(evidence.map((arrival) => arrival.node_index)));
     renderVersions(event);
     eventMap.setEvent(event, warnings, arrivals);
     redrawChart = () => renderArrivals(event, arrivals, network.velocitiesKmS);
@@ -63,11 +65,24 @@ export function showEventView(view, eventId) {
   renderChildren("event-summary", createNote("Loading…"));
   renderChildren("legend");
   renderChildren("map-modes");
+  renderChildren("export-error");
+  getElement("export-button").onclick = () => downloadReplayFiles(`v1/${path}/replay.zip`, eventId);
   addEventListener("resize", () => redrawChart(), { signal });
   pollTask(refreshEvent, EVENT_INTERVAL_MS, signal);
 }
 
-function renderSummary(event) {
+async function downloadReplayFiles(path, eventId) {
+  getElement("export-button").disabled = true;
+  renderChildren("export-error");
+  try {
+    await downloadFile(path, `${eventId}-replay.zip`);
+  } catch (error) {
+    renderChildren("export-error", `The download failed: ${error.message}`);
+  }
+  getElement("export-button").disabled = false;
+}
+
+function renderSummary(event, evidenceNodes) {
   const firstIssuedTime = Math.min(...event.versions.map((version) => parseTime(version.issued_time)));
   const descriptions = {
     "Origin time": formatTime(parseTime(event.origin_time)),
@@ -80,6 +95,8 @@ function renderSummary(event) {
     "Event ID": event.event_id,
   };
   if (event.linked_event_ids.length) descriptions["Merged IDs"] = event.linked_event_ids.join(", ");
+  if (evidenceNodes.length)
+    descriptions["Quorum sites"] = [...new Set(evidenceNodes.map((node) => node.site_id))].join(", ");
   const title = createElement("h2", {}, formatMagnitude(event), createBadge(event));
   renderChildren("event-summary", title, createDescriptionList(descriptions));
 }

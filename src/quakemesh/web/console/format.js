@@ -12,6 +12,10 @@ export function formatCount(count) {
   return count.toLocaleString("en-US");
 }
 
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
 export function formatPosition(latitude, longitude) {
   const north = `${Math.abs(latitude).toFixed(3)}° ${latitude < 0 ? "S" : "N"}`;
   return `${north}, ${Math.abs(longitude).toFixed(3)}° ${longitude < 0 ? "W" : "E"}`;

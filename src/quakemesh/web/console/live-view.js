@@ -5,6 +5,7 @@ import { createLegendItems, getElement, renderChildren } from "./dom.js";
 import { AreaLayer } from "./map.js";
 import { NODE_STYLE, NodePanel } from "./node-panel.js";
 import { PointLayer } from "./point-layer.js";
+import { showRejectedClusters } from "./rejected-clusters.js";
 import { PHASE_STYLES, WavefrontLayer } from "./wavefronts.js";
 
 const COVERAGE_STYLES = {
@@ -39,6 +40,7 @@ export function showLiveView(view) {
   if (network.isOperator) {
     new NodePanel(view).start();
     showPicks(view);
+    showRejectedClusters(view);
   }
 }
 

@@ -11,6 +11,7 @@ import {
 } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { PointLayer } from "./point-layer.js";
+import { renderReadiness } from "./readiness.js";
 
 export const NODE_STYLE = { label: "Node", color: "#6f93b3" };
 
@@ -31,10 +32,20 @@ const PROBLEM_STYLES = {
     color: "#f783ac",
     advice: "It reaches the catalog but not the mesh. Check that the router allows UDP.",
   },
+  partitioned: {
+    label: "Partitioned",
+    color: "#e64dff",
+    advice: "It reaches the catalog but not the committee. Its group alerts only if it has a quorum of its own.",
+  },
   clock: {
     label: "Bad clock",
     color: "#b197fc",
     advice: "Its clock differs from its peers' clocks. Check that NTP is running.",
+  },
+  quarantined: {
+    label: "Quarantined",
+    color: "#4263eb",
+    advice: "An operator has quarantined its site. It logs and sounds, but its picks are no evidence.",
   },
   disk: {
     label: "Disk failed",
@@ -89,7 +100,9 @@ export class NodePanel {
 
   async #refreshProblems() {
     const { network, signal } = this.#view;
-    const { problems } = await fetchJson("console/problems", { signal });
+    const report = await fetchJson("console/problems", { signal });
+    const { problems } = report;
+    renderReadiness(report, network);
     if (this.#drawnNodes === network.nodes && JSON.stringify(problems) === JSON.stringify(this.#problems))
       return;
     this.#problems = problems;

@@ -1,0 +1,161 @@
+"""Writes the files with which `quakemesh replay` repeats the decision behind an event.
+
+The associators' snapshots give the detector's own input around the decision: what arrived when, with
+amplitude updates, and who was offline. Stored picks supply the time before and after.
+"""
+
+import json
+import math
+import statistics
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import sqlalchemy as sa
+
+from quakemesh.catalog.decision_store import select_event_roster, select_snapshots
+from quakemesh.catalog.event_store import find_event, select_certificates
+from quakemesh.catalog.events import build_version_record
+from quakemesh.catalog.node_store import select_absent_nodes
+from quakemesh.catalog.pick_blocks import estimate_pick_count
+from quakemesh.catalog.pick_store import PickQuery, select_picks
+from quakemesh.catalog.review.windows import REPLAY_LEAD_S, REPLAY_PICK_COUNT_MAX, REPLAY_TAIL_S
+from quakemesh.errors import InputError
+from quakemesh.formats.liveness_csv import LivenessRow, write_liveness
+from quakemesh.formats.picks_csv import PickRow, write_picks_with_updates
+from quakemesh.formats.stations_csv import write_stations
+from quakemesh.formats.toml_file import write_toml
+from quakemesh.protocol.picks import Pick
+from quakemesh.protocol.roster import Roster
+from quakemesh.protocol.upload import LivenessSnapshot
+from quakemesh.seismology.solutions import get_onset
+from quakemesh.seismology.types import Observation
+
+REPLAY_COMMAND = (
+    "quakemesh replay --stations stations.csv --picks picks.csv --liveness liveness.csv"
+    " --settings settings.toml --output replayed.jsonl"
+)
+
+# The detector learns each site's false-trigger rate from the picks before the event.
+_NOISE_HISTORY_S = 600.0
+_SNAPSHOT_MARGIN_S = 2.0
+# A pick from this interval before the decision that no snapshot holds was lost or cut off in the mesh.
+_DECISION_INTERVAL_S = 5.0
+_LOST_PICK_DELAY_S = 1.0
+
+
+@dataclass(frozen=True)
+class EventRecords:
+    roster: Roster
+    start_time: float
+    versions: list[dict[str, Any]]
+    picks: list[Pick]
+    snapshots: list[LivenessSnapshot]
+    offline_nodes: set[int]
+
+
+def select_event_records(connection: sa.Connection, current_roster: Roster, event_id: str) -> EventRecords:
+    """Raise InputError if `event_id` is unknown or a drill."""
+    event = find_event(connection, event_id)
+    if event is None or event.alert.drill:
+        cause = "is not in the catalog" if event is None else "is a drill, which has no picks"
+        raise InputError(f"event_id {event_id!r} {cause}")
+    roster_data = select_event_roster(connection, (event.event_id, *event.linked_event_ids))
+    roster = current_roster if roster_data is None else Roster(roster_data, current_roster.network_key)
+    certificates = sorted(select_certificates(connection, event), key=lambda item: item.alert.issued_time_ms)
+    onset_time = get_onset(certificates[0].alert.solution if certificates else event.solution).time
+    start_time, end_time = onset_time - _NOISE_HISTORY_S, onset_time + REPLAY_TAIL_S
+    if estimate_pick_count(connection, start_time, end_time) > REPLAY_PICK_COUNT_MAX:
+        start_time = onset_time - REPLAY_LEAD_S
+    query = PickQuery(0, round(start_time * 1000), round(end_time * 1000), limit=None)
+    picks = [item.pick for item in select_picks(connection, query)]
+    snapshots = []
+    if certificates:
+        picks += certificates[0].alert.evidence
+        issued_time = certificates[0].alert.issued_time
+        snapshots = select_snapshots(
+            connection, onset_time - _SNAPSHOT_MARGIN_S, issued_time + _SNAPSHOT_MARGIN_S
+        )
+    offline_nodes = _merge_liveness(roster, snapshots, set(select_absent_nodes(connection, onset_time)))
+    versions = [build_version_record(item, current_roster.get_node_id) for item in certificates]
+    return EventRecords(roster, start_time, versions, picks, [item for _, item in snapshots], offline_nodes)
+
+
+def write_event_files(records: EventRecords, output_directory: Path) -> str:
+    """Return the text of README.txt, which says how complete the export is and how to replay it."""
+    roster = records.roster
+    node_indexes = np.setdiff1d(roster.sensor_indexes, roster.quarantined_indexes).tolist()
+    stations = {node_index: roster.get_member(node_index).station for node_index in node_indexes}
+    node_ids = {node_index: station.node_id for node_index, station in stations.items()}
+    pick_rows = _build_pick_rows(records, node_ids)
+    offline_ids = [node_id for node_index, node_id in node_ids.items() if node_index in records.offline_nodes]
+    write_stations(output_directory / "stations.csv", stations.values())
+    write_picks_with_updates(output_directory / "picks.csv", pick_rows)
+    write_liveness(
+        output_directory / "liveness.csv",
+        [LivenessRow(item, records.start_time, False) for item in offline_ids],
+    )
+    write_toml(output_directory / "settings.toml", roster.detector_settings)
+    (output_directory / "issued.jsonl").write_text(
+        "".join(f"{json.dumps(item)}\n" for item in records.versions)
+    )
+    summary = (
+        f"Nodes: {len(stations)}, of which offline: {len(offline_ids)}. Picks and amplitude updates: "
+        f"{len(pick_rows)}. Associator snapshots: {len(records.snapshots)}.\n"
+    )
+    if not records.snapshots:
+        summary += "Without a snapshot, liveness is estimated and the replay may decide differently.\n"
+    summary += (
+        "These files hold the members' positions: do not publish them.\n"
+        f"To repeat the decision, run in their directory:\n\n  {REPLAY_COMMAND}\n\n"
+        "Compare replayed.jsonl with issued.jsonl. Edit settings.toml to try other settings.\n"
+    )
+    (output_directory / "README.txt").write_text(summary)
+    return summary
+
+
+def _merge_liveness(
+    roster: Roster, snapshots: Sequence[tuple[int, LivenessSnapshot]], absent_nodes: set[int]
+) -> set[int]:
+    """Return the offline nodes, each according to the earliest snapshot that covers it, if any does."""
+    offline_nodes = absent_nodes
+    for associator_index, snapshot in reversed(snapshots):
+        if (
+            associator_index < len(roster)
+            and (district := roster.topology.get_district(associator_index)) is not None
+        ):
+            covered_nodes = set(roster.topology.get_covered_nodes(district).tolist())
+            offline_nodes = offline_nodes - covered_nodes | covered_nodes.intersection(snapshot.offline_nodes)
+    return offline_nodes
+
+
+def _build_pick_rows(records: EventRecords, node_ids: dict[int, str]) -> list[PickRow]:
+    picks = {(pick.node_index, pick.arrival_time): pick for pick in records.picks}
+    inputs: dict[tuple[int, float, float], tuple[float, Observation]] = {}
+    for snapshot in records.snapshots:
+        for received_time, item in snapshot.unpack_inputs():
+            if abs(received_time - snapshot.time_ms / 1000) < REPLAY_TAIL_S:
+                inputs.setdefault(
+                    (item.node_index, item.arrival_time, item.duration_s), (received_time, item)
+                )
+    recorded_keys = {key[:2] for key in inputs}
+    delays_s = [time - item.arrival_time for time, item in inputs.values() if not item.duration_s]
+    delay_s = statistics.median(delays_s or [0.0])
+    decision_time = records.snapshots[0].time_ms / 1000 if records.snapshots else math.inf
+    for key in picks.keys() - recorded_keys:
+        received_time = picks[key].arrival_time + delay_s
+        if 0 <= decision_time - received_time < _DECISION_INTERVAL_S:
+            received_time = decision_time + _LOST_PICK_DELAY_S
+        inputs[*key, 0.0] = received_time, picks[key].to_observation()
+    rows = []
+    for received_time, item in inputs.values():
+        if item.node_index in node_ids:
+            # A snapshot has no sequence numbers, so a pick that is not uploaded yet is named by its time.
+            pick = picks.get((item.node_index, item.arrival_time))
+            sequence = round(item.arrival_time * 1000) if pick is None else pick.sequence
+            onset = (item.arrival_time, item.peak_amplitude, item.quality)
+            update = (item.duration_s, item.recent_amplitude, item.frequency_hz)
+            rows.append(PickRow(node_ids[item.node_index], sequence, *onset, received_time, *update))
+    return sorted(rows, key=lambda row: (row.received_time, row.node_id))

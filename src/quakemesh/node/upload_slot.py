@@ -1,0 +1,34 @@
+"""Spreads the uploads that follow a quake, when every node of the network has picks at once."""
+
+import math
+import random
+import time
+
+from quakemesh.mesh.effects import Effects
+
+NETWORK_UPLOADS_PER_S = 1000
+"""About half of what one core of the catalog can take, which leaves time for the console and for backlog."""
+
+_QUAKE_DURATION_S = 60.0
+
+
+class UploadSlot:
+    """For a minute after an alert, a node uploads only at its own random phase of a common period."""
+
+    def __init__(self) -> None:
+        self._phase = random.random()
+        self._alert_time = self._certificate_time = -math.inf
+
+    def handle_effects(self, effects: Effects) -> None:
+        for delivery in effects.deliveries:
+            if not delivery.certificate.alert.drill:
+                self._alert_time = time.monotonic()
+        if effects.certificates_to_upload:
+            self._certificate_time = time.monotonic()
+
+    def get_delay_s(self, node_count: int) -> float:
+        """A committee member does not wait, because the catalog learns of the event from its certificates."""
+        now, period_s = time.monotonic(), node_count / NETWORK_UPLOADS_PER_S
+        if now - self._alert_time > _QUAKE_DURATION_S or now - self._certificate_time < _QUAKE_DURATION_S:
+            return 0.0
+        return (self._phase * period_s - now) % period_s

@@ -1,0 +1,113 @@
+"""`quakemesh replay` repeats, from an export, a decision that the real mesh made."""
+
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.catalog.database import open_database
+from quakemesh.catalog.decision_store import select_snapshots
+from quakemesh.errors import InputError
+from quakemesh.formats.liveness_csv import read_liveness, write_liveness
+from quakemesh.formats.picks_csv import read_picks, write_picks
+from quakemesh.formats.timestamps import parse_time
+from quakemesh.protocol.upload import (
+    DETECTOR_INPUT_COUNT_MAX,
+    OFFLINE_NODE_COUNT_MAX,
+    LivenessSnapshot,
+    pack_detector_input,
+)
+from quakemesh.seismology.types import Observation
+from quakemesh.simulation.scenario import KillFault, QuakeSpec
+from tests.catalog.commands import replay_export, run_catalog_command
+from tests.catalog.network import ORIGIN_TIME, Network
+from tests.catalog.nodes import start_node
+from tests.catalog.recorded_run import record_uploads, store_uploads
+from tests.mesh.harness import FIRST_P_S, ScriptedCluster
+from tests.waiting import wait_until
+
+
+@pytest.fixture
+def export_run(tmp_path, monkeypatch):
+    uploads = record_uploads(monkeypatch)
+
+    def export_run(cluster):
+        """Run `cluster`, quarantine every node as an operator might, and then export its event."""
+        event_id = cluster.run_until_warned(cluster.gateways[0])
+        cluster.run_for(5)
+        config = store_uploads(tmp_path, cluster.roster, uploads)
+        members = [
+            replace(cluster.roster.get_member(index), is_quarantined=True) for index in cluster.members
+        ]
+        config.roster_file.write_bytes(cluster.build_roster(members, version=2).data)
+        run_catalog_command(config, "export-event", event_id, tmp_path / "export")
+        return tmp_path / "export"
+
+    return export_run
+
+
+def assert_same_decision(issued, replayed):
+    assert len({alert["event_id"] for alert in replayed}) == 1
+    # The mesh needs time to agree after its detectors have decided.
+    assert -0.1 < parse_time(issued[0]["issued_time"]) - parse_time(replayed[0]["issued_time"]) < 1
+    assert {pick["node_id"] for pick in issued[0]["evidence"]} & {
+        pick["node_id"] for pick in replayed[0]["evidence"]
+    }
+
+
+def test_decision_that_needed_amplitude_updates_is_repeated_and_stricter_settings_change_it(export_run):
+    cluster = ScriptedCluster(quakes=[QuakeSpec(FIRST_P_S, magnitude=4.5)], node_count=20, layout="district")
+    cluster.start_sensors()
+    directory = export_run(cluster)
+    issued, replayed = replay_export(directory)
+    assert_same_decision(issued, replayed)
+
+    settings = (directory / "settings.toml").read_text()
+    (directory / "settings.toml").write_text("strong_shaking_m_s2 = 0.3")
+    assert all(alert["issued_time"] > replayed[0]["issued_time"] for alert in replay_export(directory)[1])
+
+    (directory / "settings.toml").write_text(settings)
+    write_picks(
+        directory / "picks.csv", [row for row in read_picks(directory / "picks.csv") if not row.duration_s]
+    )
+    assert replay_export(directory)[1] == []
+
+
+def test_decision_of_a_few_surviving_nodes_is_repeated_only_with_their_liveness(export_run):
+    cluster = ScriptedCluster(node_count=60)
+    survivors = cluster.select_neighbors(8)[::2]
+    cluster.add_fault(KillFault(at_s=5), set(cluster.nodes) - set(survivors))
+    cluster.start_sensors(survivors)
+    directory = export_run(cluster)
+    assert len(read_liveness(directory / "liveness.csv")) == 56
+    assert_same_decision(*replay_export(directory))
+
+    write_liveness(directory / "liveness.csv", [])
+    assert replay_export(directory)[1] == []
+
+
+def test_export_refuses_invalid_input_and_says_when_it_has_no_snapshot(tmp_path, database_url):
+    network = Network(tmp_path, database_url=database_url)
+    certificates = [network.build_certificate("e1"), network.build_certificate("d1", drill=True, evidence=())]
+    network.ingest_records(certificates=certificates)
+    assert "Without a snapshot" in run_catalog_command(
+        network.config, "export-event", "e1", tmp_path / "export"
+    )
+    for event_id, message in (("e1", "File exists"), ("d1", "is a drill"), ("absent", "not in the catalog")):
+        with pytest.raises(InputError, match=message):
+            run_catalog_command(network.config, "export-event", event_id, tmp_path / "export")
+
+
+async def test_backlog_of_the_largest_snapshots_reaches_the_catalog(network, tmp_path):
+    time_ms = round(ORIGIN_TIME * 1000)
+    inputs = pack_detector_input(time_ms, Observation(1, ORIGIN_TIME, 0.1, 0.9)) * DETECTOR_INPUT_COUNT_MAX
+    offline_nodes = tuple(range(2**31, 2**31 + OFFLINE_NODE_COUNT_MAX))
+    snapshots = [LivenessSnapshot(time_ms + index, offline_nodes, inputs) for index in range(11)]
+    pick = network.build_pick(0)
+    async with start_node(network.url, network.keys[0], 0, tmp_path / "node") as recorder:
+        for snapshot in snapshots:
+            recorder.save_snapshot(snapshot)
+        recorder.save_pick(pick)
+        assert await wait_until(network.fetch_pick_keys) == network.get_pick_keys([pick])
+    with open_database(network.config) as database:
+        assert database.read(select_snapshots, ORIGIN_TIME, ORIGIN_TIME + 1) == [
+            (0, item) for item in snapshots
+        ]

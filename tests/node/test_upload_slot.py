@@ -1,0 +1,30 @@
+import numpy as np
+
+from quakemesh.mesh.effects import Delivery, Effects
+from quakemesh.node.upload_slot import NETWORK_UPLOADS_PER_S, UploadSlot
+from tests.catalog.network import Network
+
+NODE_COUNT = 38_000
+
+
+def draw_delay_s(effects):
+    slot = UploadSlot()
+    slot.handle_effects(effects)
+    return slot.get_delay_s(NODE_COUNT)
+
+
+def test_uploads_after_an_alert_arrive_at_a_constant_rate(tmp_path):
+    effects = Effects(deliveries=[Delivery(Network(tmp_path).build_certificate("e1"), "e1")])
+    counts_by_second = np.bincount([int(draw_delay_s(effects)) for _ in range(NODE_COUNT)])
+    assert np.allclose(counts_by_second, NETWORK_UPLOADS_PER_S, rtol=0.25)
+
+
+def test_nobody_waits_without_a_quake_and_a_committee_member_never_does(tmp_path):
+    network = Network(tmp_path)
+    certificate, drill = network.build_certificate("e1"), network.build_certificate("d1", drill=True)
+    assert draw_delay_s(Effects()) == 0
+    assert draw_delay_s(Effects(deliveries=[Delivery(drill, "d1")])) == 0
+    assert (
+        draw_delay_s(Effects(deliveries=[Delivery(certificate, "e1")], certificates_to_upload=[certificate]))
+        == 0
+    )
