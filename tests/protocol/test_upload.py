@@ -10,6 +10,7 @@ from nacl.signing import SigningKey
 
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Epoch
+from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.key_directory import KeyDirectory
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.upload import (
@@ -25,7 +26,7 @@ from quakemesh.protocol.upload import (
 
 KEY = SigningKey(bytes(32))
 # Both members have the same key, so only the signed node index tells them apart.
-KEYS = KeyDirectory(1, Epoch(0, (0,)), ["a", "b"], [bytes(KEY.verify_key)] * 2)
+KEYS = KeyDirectory(1, Epoch(0, (0,)), ["a", "b"], [bytes(KEY.verify_key)] * 2, (), KeyChain(bytes(32)))
 
 integers = st.integers(0, 2**32 - 1)
 cursors = st.builds(Cursor, integers, st.none() | integers)

@@ -29,8 +29,8 @@ class KeyDirectory(msgspec.Struct, frozen=True, array_like=True):
     initial_epoch: Epoch
     node_ids: list[str]
     public_keys: list[bytes]
-    revoked_indexes: tuple[int, ...] = ()
-    key_chain: KeyChain = KeyChain(b"")
+    revoked_indexes: tuple[int, ...]
+    key_chain: KeyChain
 
     @classmethod
     def from_bytes(cls, data: bytes, network_key: bytes) -> Self:
