@@ -21,11 +21,12 @@ from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway import api
 from quakemesh.gateway.frames import build_delivery_record
 from quakemesh.gateway.network_clock import NetworkClock
-from quakemesh.gateway.trust import NetworkKeyError, TrustStore
+from quakemesh.gateway.trust import TrustStore
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.certificates import UnknownEpochError
 from quakemesh.protocol.delivery import DeliveryFilter
+from quakemesh.protocol.key_chain import NetworkKeyError
 
 _logger = logging.getLogger(__name__)
 
@@ -166,6 +167,7 @@ class Subscription:
                 reason = "the gateway closed the stream"
             except NetworkKeyError as error:
                 self._foreign_urls.add(url)
+                self.clock.clear_samples(url)
                 if len(self._foreign_urls) == len(self._base_urls) and self._trust.roster_version < 0:
                     raise InputError(f"{url}: {error}") from error
                 reason = str(error)

@@ -24,6 +24,8 @@ class KeysUpdate(msgspec.Struct, frozen=True):
     roster_version: int
     node_ids: list[str]
     signed_directory: bytes
+    current_key: bytes
+    """Signs orders. It differs from `network_key` after a rotation."""
 
 
 class EpochsUpdate(msgspec.Struct, frozen=True):

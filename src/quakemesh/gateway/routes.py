@@ -116,7 +116,7 @@ class _Handlers:
             raise web.HTTPConflict(text="this gateway is not a mesh member; send the order to its upstream")
         try:
             order = msgspec.msgpack.decode(await request.read(), type=SignedOrder)
-            verify_order(self._require_keys().network_key, order, time.time())
+            verify_order(self._require_keys().current_key, order, time.time())
         except (msgspec.DecodeError, ValueError) as error:
             raise web.HTTPBadRequest(text=f"invalid order: {error}") from error
         # Anyone can repeat an order while it is valid. Repeats must not load the committee.

@@ -23,7 +23,9 @@ _logger = logging.getLogger(__name__)
 
 def build_keys_update(roster: Roster) -> KeysUpdate:
     node_ids = [roster.get_node_id(node_index) for node_index in range(len(roster))]
-    return KeysUpdate(roster.network_key, roster.version, node_ids, roster.export_key_directory())
+    return KeysUpdate(
+        roster.network_key, roster.version, node_ids, roster.export_key_directory(), roster.current_key
+    )
 
 
 class Source(ABC):

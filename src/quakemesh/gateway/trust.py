@@ -7,7 +7,7 @@ from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway.feed import EpochsUpdate, KeysUpdate, PublishUpdate
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.certificates import EpochChain, verify_certificate
-from quakemesh.protocol.key_chain import NetworkKeyError as NetworkKeyError
+from quakemesh.protocol.key_chain import NetworkKeyError
 from quakemesh.protocol.key_directory import KeyDirectory
 
 _logger = logging.getLogger(__name__)
@@ -62,7 +62,13 @@ class TrustStore:
         # Changes that were already verified stay valid even if one of their voters is now revoked.
         self._chain.keys = directory
         self._on_update(
-            KeysUpdate(key_chain.first_key, directory.roster_version, directory.node_ids, signed_directory)
+            KeysUpdate(
+                key_chain.first_key,
+                directory.roster_version,
+                directory.node_ids,
+                signed_directory,
+                key_chain.current_key,
+            )
         )
 
     def add_epoch_changes(self, changes: list[EpochChange]) -> None:
