@@ -5,6 +5,7 @@ import contextlib
 import math
 import tempfile
 import time
+from collections.abc import Awaitable
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -80,7 +81,7 @@ def run_origin(
     async def serve_hosts() -> None:
         await Origin(options, host, port).run()
 
-    uvloop.run(asyncio.wait_for(serve_hosts(), timeout_s))
+    _run_with_timeout(serve_hosts(), timeout_s)
 
 
 @app.command("gateway")
@@ -89,16 +90,24 @@ def run_gateway(
     server_cores: Cores,
     host: str = "127.0.0.1",
     port: int = 8470,
+    writes_per_s_max: float = math.inf,
     timeout_s: float = _TIMEOUT_S,
 ) -> None:
     """Run one gateway, chained to the origin."""
-    uvloop.run(asyncio.wait_for(run_gateway_host(origin_url, host, port, server_cores), timeout_s))
+    _run_with_timeout(run_gateway_host(origin_url, host, port, server_cores, writes_per_s_max), timeout_s)
 
 
 @app.command("subscribers")
 def run_subscribers(origin_url: OriginUrl, timeout_s: float = _TIMEOUT_S) -> None:
     """Hold one host's share of the subscribers, and send each one's receipts to the origin."""
-    uvloop.run(asyncio.wait_for(run_subscriber_host(origin_url, time.time() + timeout_s), timeout_s))
+    _run_with_timeout(run_subscriber_host(origin_url, time.time() + timeout_s), timeout_s)
+
+
+def _run_with_timeout(job: Awaitable[None], timeout_s: float) -> None:
+    try:
+        uvloop.run(asyncio.wait_for(job, timeout_s))
+    except TimeoutError:
+        raise SystemExit(f"the run did not finish within --timeout-s {timeout_s:g}") from None
 
 
 async def _measure_server(

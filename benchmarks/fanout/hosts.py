@@ -21,12 +21,16 @@ _CLOCK_SAMPLE_COUNT = 20
 _RETRY_DELAY_S = 0.5
 
 
-async def run_gateway_host(origin_url: str, host: str, port: int, cores: str) -> None:
+async def run_gateway_host(
+    origin_url: str, host: str, port: int, cores: str, writes_per_s_max: float
+) -> None:
     async with _connect_origin(origin_url) as session:
         plan = await _call_origin(session, "/gateway-plan", GatewayPlan)
         upstream_url = str(URL(origin_url).with_port(plan.upstream_port))
         with tempfile.TemporaryDirectory() as directory:
-            options = ServerOptions(plan.process_count, cores, Path(directory), plan.credentials)
+            options = ServerOptions(
+                plan.process_count, cores, Path(directory), plan.credentials, writes_per_s_max
+            )
             async with start_chained_gateway(upstream_url, plan.network_key, options, host, port):
                 clock_offset_s = await _measure_clock_offset(session)
                 kill_time = await _call_origin(session, "/gateway-ready", float, port)

@@ -2,6 +2,7 @@
 
 import contextlib
 import getpass
+import math
 import socket
 import subprocess
 import sys
@@ -27,6 +28,7 @@ class ServerOptions:
     cores: str
     directory: Path
     credentials: Credentials | None
+    writes_per_s_max: float = math.inf
 
     def write_certificate_file(self) -> Path | None:
         if self.credentials is None:
@@ -48,6 +50,7 @@ async def start_chained_gateway(
         upstream=UpstreamConfig((upstream_url,), network_key),
         tls=certificate_file and TlsConfig(certificate_file, certificate_file),
         worker_count=options.process_count,
+        writes_per_s_max=options.writes_per_s_max,
     )
     config_file = options.directory / "gateway.toml"
     write_toml(config_file, config)

@@ -1,5 +1,6 @@
 """The gateway's TOML file."""
 
+import math
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -124,6 +125,10 @@ class GatewayConfig(Table, frozen=True):
     tls: TlsConfig | None = None
     worker_count: Annotated[int, msgspec.Meta(ge=1, le=1024)] | None = None
     worker_connection_count_max: Annotated[int, msgspec.Meta(ge=1)] = 100_000
+    writes_per_s_max: Annotated[float, msgspec.Meta(ge=1000)] = math.inf
+    """For all workers together. Unlimited by default, because only the operator knows the link. Set it just
+    under the link's packet rate if that is lower than the gateway's: a dropped packet costs its subscriber
+    200 ms or more (journal/gateway-fanout.md)."""
     page: PageConfig = PageConfig()
     webhook: tuple[WebhookConfig, ...] = ()
     ntfy: tuple[NtfyConfig, ...] = ()

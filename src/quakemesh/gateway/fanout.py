@@ -6,7 +6,9 @@ version when its turn comes. So updates cannot starve distant areas, and nothing
 """
 
 import asyncio
+import math
 import os
+import time
 from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -98,7 +100,13 @@ class _Event:
 
 
 class Fanout:
-    def __init__(self, get_wall_time: Callable[[], float], encode_heartbeat: Callable[[], bytes]) -> None:
+    def __init__(
+        self,
+        get_wall_time: Callable[[], float],
+        encode_heartbeat: Callable[[], bytes],
+        writes_per_s_max: float = math.inf,
+    ) -> None:
+        self._writes_per_s_max = writes_per_s_max
         self._get_wall_time = get_wall_time
         self._encode_heartbeat = encode_heartbeat
         self._batches: dict[_Audience, list[_Batch]] = {}
@@ -155,10 +163,10 @@ class Fanout:
 
     async def run(self) -> None:
         while await self._has_work.wait():
-            write_count = 0
+            write_count, start_time = 0, time.monotonic()
             while write_count < BATCH_SIZE and self.has_work:
                 write_count += self.write_next_batch()
-            await asyncio.sleep(0)
+            await asyncio.sleep(start_time + write_count / self._writes_per_s_max - time.monotonic())
 
     def write_next_batch(self) -> int:
         """Write the most urgent batch: first warnings, then updates, then heartbeats. Return its size."""

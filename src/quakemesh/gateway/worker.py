@@ -46,7 +46,8 @@ class Worker:
         self._server_socket = server_socket
         self._submit_order = submit_order
         self._state = FeedState(get_wall_time)
-        self._fanout = Fanout(self._state.get_time, self._encode_heartbeat)
+        writes_per_s_max = config.writes_per_s_max / (config.worker_count or 1)
+        self._fanout = Fanout(self._state.get_time, self._encode_heartbeat, writes_per_s_max)
         self._announced_status = self._get_status()
         overhead_count = REQUEST_RESERVE_COUNT + _RESERVED_FILE_COUNT
         file_count = raise_open_file_limit(config.worker_connection_count_max + overhead_count)
