@@ -58,7 +58,8 @@ class Sensor:
             await asyncio.sleep(start_time + last_sample_s - time.time())
             self.due_time = start_time + last_sample_s
             block_time = start_time + block.start_time + self._state.clock_offsets_s.item(self._node_index)
-            yield msgspec.structs.replace(block, start_time=block_time)
+            if not self._state.is_sensor_stalled.item(self._node_index):
+                yield msgspec.structs.replace(block, start_time=block_time)
             if not self._buffer:
                 self._fill_buffer(last_sample_s + self._prefetch_s)
 
