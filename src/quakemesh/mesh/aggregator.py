@@ -8,7 +8,7 @@ from quakemesh.mesh.congestion import TIMEOUT_S_MIN
 from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, Context, ExpiringFlag
 from quakemesh.mesh.role import IDLE_TIMEOUT_S, RoleMachine
 from quakemesh.mesh.routing import Routes
-from quakemesh.protocol.messages import Heartbeat, PickReport, Summary
+from quakemesh.protocol.messages import Heartbeat, PickReport, Poll, Summary
 from quakemesh.protocol.observations import pack_observation
 from quakemesh.protocol.picks import Pick
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Observation
@@ -20,7 +20,8 @@ _PICK_INTERVAL_S = 0.03
 _AMPLITUDE_INTERVAL_S = 0.08
 _INTERVAL_RATIO_AFTER_WARNING = 4
 # A change is repeated in every summary for this long, so only the latest summary needs retransmission.
-_REPETITION_S = 0.4
+_REPETITION_S = 3.0
+_REPETITION_AFTER_WARNING_S = 0.4
 _MEMBER_PICK_COUNT_MAX = 3
 _POLL_SILENCE_S_MIN = 0.3
 _POLL_SAMPLE_SIZE = 6
@@ -96,12 +97,16 @@ class Aggregator(RoleMachine):
             interval_s * (_INTERVAL_RATIO_AFTER_WARNING if context.has_warned else 1)
         )
 
-    def handle_poll(self) -> None:
-        if not self._is_polled:
+    def handle_poll(self, poll: Poll) -> None:
+        if poll.is_degraded:
+            self._probe_members(self._members, TIMEOUT_S_MIN / 2)
+        elif not self._is_polled:
             self._probe_sample()
         self._is_polled.set()
         if self._sent_offline_nodes or self._list_recent_picks():
             self._summary_timer.start_throttled(_PICK_INTERVAL_S)
+        for route in self._district_routes if self._context.is_urgent else ():
+            route.start_monitoring()
 
     def handle_suspects_changed(self) -> None:
         if (
@@ -159,7 +164,8 @@ class Aggregator(RoleMachine):
     def _list_recent_picks(self) -> list[_CellPick]:
         picks = [pick for member_picks in self._picks.values() for pick in member_picks.values()]
         now = self._context.clock.monotonic
-        cutoff = -math.inf if self._is_polled else min(self._summary_time, now - _REPETITION_S)
+        repetition_s = _REPETITION_AFTER_WARNING_S if self._context.has_warned else _REPETITION_S
+        cutoff = -math.inf if self._is_polled else min(self._summary_time, now - repetition_s)
         recent = [pick for pick in picks if pick.updated_time >= cutoff and pick.expiry_time > now]
         # In the datagram, two offline nodes take no more space than one observation.
         count_max = OBSERVATION_COUNT_MAX - math.ceil(len(self._list_offline_nodes()) / 2)

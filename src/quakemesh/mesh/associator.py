@@ -68,6 +68,7 @@ class Associator(RoleMachine):
         self._evaluation_timer = self._create_timer(self._evaluate)
         self._poll_timer = self._create_timer(self._poll_cells)
         self._poll_time = -math.inf
+        self._has_polled_degraded = ExpiringFlag(context.clock, _POLL_INTERVAL_S)
         self._heartbeat_timer = self._create_timer(self._send_heartbeat)
         self._heartbeat_timer.start()
         self.handle_events_changed()
@@ -128,6 +129,8 @@ class Associator(RoleMachine):
             # Earlier picks of this quake may have gone to the previous holders only.
             self._needs_summaries = True
             self._poll_timer.start()
+        elif evaluation.needs_poll and self._context.is_degraded and not self._has_polled_degraded:
+            self._poll_timer.start()
         elif evaluation.needs_poll:
             # Most quakes are confirmed within the delay, and then need no poll at the peak of the storm.
             slowdown = self._context.congestion.slowdown * (2 if self._context.has_warned else 1)
@@ -142,9 +145,13 @@ class Associator(RoleMachine):
             return
         self._poll_time = self._context.clock.monotonic
         self._routes.get_committee_route().send_heartbeat(is_urgent=True)
+        self._routes.get_committee_route().start_monitoring()
         self._needs_summaries = False
+        poll = Poll(bool(self._context.is_degraded))
+        if poll.is_degraded:
+            self._has_polled_degraded.set()
         for view in self._cells.values():
-            view.route.publish(Poll, Poll())
+            view.route.publish(Poll, poll)
             view.route.probe_suspects()
 
     def _update_track(self, detection: Detection, unmatched_tracks: list[_Track]) -> _Track:
@@ -190,6 +197,7 @@ class Associator(RoleMachine):
             _PROPOSAL_INTERVAL_S, context.clock.get_remaining_life_s(track.evidence[0].arrival_time)
         )
         self._routes.get_committee_route().publish(track.track_id, proposal, lifetime_s)
+        self._routes.get_committee_route().start_monitoring()
 
     def _select_evidence(self, detection: Detection) -> tuple[Pick, ...]:
         """Return verified picks of `detection` that form a quorum, or nothing if too few have arrived."""

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from quakemesh.protocol.alerts import Alert, Certificate
-from quakemesh.protocol.messages import InventoryEntry, Role
+from quakemesh.protocol.messages import Accept, InventoryEntry, Role
 
 _RETENTION_S = 24 * 3600.0
 # Keyed by `Epoch.emergency`. Together, the entries fit one Inventory datagram.
@@ -39,7 +39,7 @@ class TableEntry:
         return self.certificate.epoch.emergency
 
 
-def is_superseded(certificate: Certificate, versions: dict[tuple[str, bool], int]) -> bool:
+def is_superseded(certificate: Certificate | Accept, versions: dict[tuple[str, bool], int]) -> bool:
     """Return whether `versions`, keyed by event ID and emergency flag, makes `certificate` obsolete."""
     alert = certificate.alert
     return alert.version <= max(

@@ -217,7 +217,7 @@ class MeshNode:
                 case messages.Heartbeat():
                     self._handle_heartbeat(sender, message)
                 case messages.Poll():
-                    self._request_role(Aggregator).handle_poll()
+                    self._request_role(Aggregator).handle_poll(message)
                 case messages.Ping() | messages.Ack():
                     pass
                 case _:

@@ -7,7 +7,7 @@ suspicion, so a link that works in one direction counts as failed. A peer never 
 import heapq
 import math
 from collections import deque
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field
 
 from quakemesh.mesh.congestion import ATTEMPT_COUNT, TIMEOUT_S_MIN, CongestionEstimator
@@ -17,10 +17,11 @@ from quakemesh.protocol.messages import Ack, Heartbeat, Message, Ping
 from quakemesh.protocol.roster import Address
 
 _SCAN_INTERVAL_S = 0.02
+_OVERDUE_TIMEOUT_SHARE = 0.45
 _ATTEMPT_COUNT_MAX = 12
 _TRANSMISSION_COUNT_MAX = 16
 _LAG_S_MIN = 0.01
-_PAUSE_S_MIN = 1.0
+_PAUSE_INTERVAL_S_MIN = 5.0
 _OUTAGE_S_MIN = 1.0
 _RECOVERY_PROBE_COUNT = 4
 _ISOLATION_PEER_COUNT = 48
@@ -67,6 +68,7 @@ class Peers:
         self._congestion = congestion
         self._unanswered_count, self._isolation_time = 0, math.inf
         self._timeout_count = 0
+        self._resume_time = -math.inf
         self._last_ack_time = self._outage_start_time = self._outage_end_time = -math.inf
         self._scan_timer = Timer(scheduler, self._scan_pending)
         self.suspects: set[int] = set()
@@ -78,6 +80,11 @@ class Peers:
         return (
             self._clock.monotonic - self._isolation_time >= self._congestion.answer_delay_s - _SCAN_INTERVAL_S
         )
+
+    @property
+    def has_just_resumed(self) -> bool:
+        """True while the datagrams being read may have arrived during a pause of this process."""
+        return self._clock.monotonic - self._resume_time < _SCAN_INTERVAL_S
 
     def send(self, peer: int, message: Message) -> None:
         """Send `message` once, without acknowledgement."""
@@ -105,6 +112,11 @@ class Peers:
         else:
             self._transmit(peer, state, key, message)
 
+    def broadcast(self, peers: Iterable[int], key: Hashable, message: Message) -> None:
+        """Send reliably to all `peers`. Those that answer come first, in case this process is about to fail."""
+        for peer in sorted(peers, key=self.is_overdue):
+            self.send_reliably(peer, key, message)
+
     def probe(self, peer: int, age_s_max: float = 0.0) -> None:
         """Ping `peer`, unless an acknowledgement is awaited or a result is at most `age_s_max` old."""
         if peer != self._node_index:
@@ -126,6 +138,11 @@ class Peers:
         """Return how long an acknowledgement from `peer` has been awaited, or -inf if none is."""
         state = self._waiting_peers.get(peer)
         return -math.inf if state is None else self._clock.monotonic - state.waiting_since
+
+    def is_overdue(self, peer: int) -> bool:
+        """Return whether `peer` is suspected, or has left two transmissions unanswered."""
+        wait_s_max = _OVERDUE_TIMEOUT_SHARE * self._congestion.timeout_s
+        return peer in self.suspects or self.get_wait_s(peer) >= wait_s_max
 
     def get_silence_s(self, peer: int) -> float:
         state = self._peers.get(peer)
@@ -159,11 +176,14 @@ class Peers:
         """Account for this process having run `lag_s` late: its peers' answers may be waiting unread."""
         if lag_s < _LAG_S_MIN:
             return
-        is_pause = lag_s >= max(_PAUSE_S_MIN, 2 * self._congestion.timeout_s)
-        self._congestion.add_lag(lag_s)
+        is_pause = lag_s >= 2 * self._congestion.timeout_s
+        # One pause says nothing about the peers' speed, but repeated ones mean overload.
+        if not is_pause or self._clock.monotonic - lag_s - self._resume_time < _PAUSE_INTERVAL_S_MIN:
+            self._congestion.add_lag(lag_s)
         for state in self._waiting_peers.values():
             state.waiting_since += lag_s
         if is_pause:
+            self._resume_time = self._clock.monotonic
             self.suspects.clear()
             self._on_change()
 

@@ -39,12 +39,11 @@ class Relay:
         self, peers: Iterable[int], role: Role, entry: TableEntry, needs_ack: bool = True
     ) -> None:
         announcement = self._build_announcement(role, entry)
-        for peer in peers:
-            if needs_ack:
-                self._context.peers.send_reliably(
-                    peer, (role, entry.alert.event_id, entry.is_emergency), announcement
-                )
-            else:
+        if needs_ack:
+            key = (role, entry.alert.event_id, entry.is_emergency)
+            self._context.peers.broadcast(peers, key, announcement)
+        else:
+            for peer in peers:
                 self._context.peers.send(peer, announcement)
 
     def _build_announcement(self, role: Role, entry: TableEntry) -> Announcement:

@@ -10,7 +10,7 @@ from quakemesh.protocol.picks import Pick, sign_pick
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 
 _OPEN_PICK_COUNT_MAX = 4
-_WARNING_DELAY_S = 0.45
+_WARNING_DELAY_S = 1.5
 
 
 class Reporter:
@@ -27,6 +27,8 @@ class Reporter:
         pick = sign_pick(context.key, context.node_index, sequence, corrected)
         self._open_picks[trigger.arrival_time] = pick
         self._send_report(PickReport(pick, pick.peak_amplitude, trigger.frequency_hz), needs_ack=True)
+        if context.cell is not None and context.clock.is_fresh(arrival_time):
+            self._routes.get_cell_route(context.cell).start_monitoring()
         return pick
 
     def report_amplitude(self, update: AmplitudeUpdate) -> None:

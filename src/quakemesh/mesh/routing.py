@@ -11,15 +11,16 @@ from dataclasses import dataclass, field
 from itertools import filterfalse, islice, takewhile
 
 from quakemesh.mesh.congestion import TIMEOUT_S_MIN
-from quakemesh.mesh.context import Context
+from quakemesh.mesh.context import Context, ExpiringFlag
 from quakemesh.protocol.alerts import COMMITTEE_SIZE
 from quakemesh.protocol.messages import Heartbeat, Message, Role
 from quakemesh.protocol.topology import COMMITTEE_CANDIDATE_COUNT, REPLICA_COUNT, Ranking
 
-_OVERDUE_TIMEOUT_SHARE = 0.45
 _RESULT_AGE_S_MAX = 0.2
 _SEARCH_GROWTH = 4
 _ISOLATED_BATCH_SIZE = 32
+_MONITOR_INTERVAL_S = 0.15
+_MONITOR_DURATION_S = 1.5
 _PUBLICATION_COUNT_MAX = 32
 _PUBLICATION_LIFETIME_S = 3.0
 
@@ -50,6 +51,8 @@ class Route:
         self._publications: dict[Hashable, _Publication] = {}
         self._search: _Search | None = None
         self._watch_timer = context.create_timer(self._watch_holders)
+        self._is_monitored = ExpiringFlag(context.clock, _MONITOR_DURATION_S)
+        self._monitor_timer = context.create_timer(self._monitor_holders)
 
     @property
     def default_holders(self) -> Ranking:
@@ -77,12 +80,10 @@ class Route:
                 break
         return False
 
-    def verify_claim(self, peer: int) -> bool:
-        """Return `is_holder(peer)`. If that is False, find out whether those who outrank it have failed."""
-        if self.is_holder(peer):
-            return True
-        self.probe_holders(is_failure_likely=self.is_distant_candidate(peer))
-        return False
+    def verify_claim(self, peer: int) -> None:
+        """If `peer` is not a holder, find out whether those who outrank it have failed."""
+        if not self.is_holder(peer):
+            self.probe_holders(is_failure_likely=self.is_distant_candidate(peer))
 
     def is_distant_candidate(self, peer: int) -> bool:
         """Return whether `peer` would hold the role only after more failures than there are holders."""
@@ -101,6 +102,28 @@ class Route:
     def are_holders_confirmed(self, age_s_max: float) -> bool:
         start_time = self._get_cutoff_time(age_s_max)
         return all(self._peers.has_answered_since(holder, start_time) for holder in self.get_holders())
+
+    def find_responders(self, age_s_max: float) -> list[int] | None:
+        """Return the best candidates that answered within `age_s_max`, or None while a better one may yet."""
+        peers, start_time = self._peers, self._get_cutoff_time(age_s_max)
+        responders: list[int] = []
+        probe_count = silent_count = 0
+        for candidate in filterfalse(peers.suspects.__contains__, self.ranking):
+            if peers.has_answered_since(candidate, start_time) and not peers.is_overdue(candidate):
+                responders.append(candidate)
+            elif peers.get_wait_s(candidate) >= self._context.congestion.answer_delay_s:
+                silent_count += 1
+            else:
+                peers.probe(candidate)
+                probe_count += 1
+            if self._holder_count in (len(responders), len(responders) + probe_count - 2 * silent_count):
+                break
+        return None if probe_count else responders
+
+    def start_monitoring(self) -> None:
+        """Keep probing the holders while a warning is awaited, since they can fail after acknowledging."""
+        self._is_monitored.set()
+        self._monitor_timer.start(_MONITOR_INTERVAL_S * self._context.congestion.slowdown)
 
     def send(self, message: Message) -> None:
         """Send `message` once to each holder, without acknowledgement."""
@@ -153,6 +176,12 @@ class Route:
                     self._peers.send_reliably(target, (self.role, key), publication.message)
                     self._watch_timer.start(self._context.congestion.answer_delay_s)
 
+    def _monitor_holders(self) -> None:
+        context = self._context
+        if self._is_monitored and not context.has_warned and not context.congestion.is_congested:
+            self.probe_holders(_MONITOR_INTERVAL_S / 2)
+            self._monitor_timer.start(_MONITOR_INTERVAL_S * context.congestion.slowdown)
+
     def _is_alone(self) -> bool:
         return self._peers.is_isolated and self._context.node_index not in self.default_holders
 
@@ -196,10 +225,10 @@ class Route:
 
     def _watch_holders(self) -> None:
         congestion = self._context.congestion
-        holders, overdue_s = self.get_holders(), congestion.timeout_s * _OVERDUE_TIMEOUT_SHARE
+        holders = self.get_holders()
         if self._search is not None:
             self._continue_search(self._search)
-        elif 2 * sum(self._peers.get_wait_s(holder) >= overdue_s for holder in holders) >= len(holders):
+        elif 2 * sum(map(self._peers.is_overdue, holders)) >= len(holders):
             # While most holders answer, the role works, and a failed one can wait for its timeout.
             self._widen_search(_SEARCH_GROWTH * self._holder_count)
         self.deliver_publications()
@@ -214,6 +243,11 @@ class Route:
         if self._peers.is_isolated:
             return
         probed = self._get_candidates(search.width)
+        if any(map(self._peers.is_overdue, self._get_responders())):
+            # More peers have failed since the search began, so its answers are stale.
+            search.cutoff_time = self._get_cutoff_time(context.congestion.answer_delay_s)
+            self._widen_search(search.width)
+            return
         answered_count = sum(map(self._has_answered_search, probed))
         if 2 * answered_count <= len(probed):
             context.is_degraded.set()

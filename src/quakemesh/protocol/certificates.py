@@ -24,6 +24,8 @@ _TRAVEL_TIME_S_MAX = 600.0
 
 # Every version of an event repeats the same evidence. Only successful verifications are cached.
 _verify_evidence_pick = lru_cache(maxsize=64)(verify_pick)
+# A committee member checks each vote when it arrives, and again in the certificate.
+_verify_signed_value = lru_cache(maxsize=16)(verify_value)
 
 
 class UnknownEpochError(VerificationError):
@@ -38,7 +40,7 @@ def verify_vote(keys: KeySource, vote: Vote, epoch: Epoch, ballot: Ballot, value
     if vote.node_index not in epoch.members:
         raise VerificationError(f"voter {vote.node_index} is not a member of epoch {epoch.number}")
     public_key = keys.get_public_key(vote.node_index, allow_revoked=True)
-    verify_value(public_key, "vote", (epoch, ballot, value), vote.signature)
+    _verify_signed_value(public_key, "vote", (epoch, ballot, value), vote.signature)
 
 
 def verify_majority(

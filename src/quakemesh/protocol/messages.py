@@ -86,7 +86,14 @@ class Summary(_Record, frozen=True, tag=4):
 
 
 class Poll(_Record, frozen=True, tag=5):
-    """From an associator to aggregators: probe the cell's members, and report all recent picks."""
+    """From an associator to aggregators: probe the cell's members, and report all recent picks.
+
+    `is_degraded`: many peers have just failed, so a sample of the members is not enough.
+    `is_fragment`: the district may have too few live nodes for a quorum, so report to its neighbors too.
+    """
+
+    is_degraded: bool = False
+    is_fragment: bool = False
 
 
 class Proposal(_Record, frozen=True, tag=6):
@@ -158,12 +165,15 @@ class AcceptSuccession(_Record, frozen=True, tag=11):
 
 
 class Accepted(_Record, frozen=True, tag=12):
-    """A vote for version `version` of `event_id`, or for the succession if `event_id` is None."""
+    """From a voter to the other members: the request, in case they missed it, and its votes so far."""
 
+    request: Accept
+    votes: Votes
+
+
+class SuccessionAccepted(_Record, frozen=True, tag=19):
     ballot: Ballot
     vote: Vote
-    event_id: EventId | None = None
-    version: SafeInteger = 0
 
 
 class Reject(_Record, frozen=True, tag=13):
@@ -211,6 +221,7 @@ class OrderRequest(_Record, frozen=True, tag=18):
 
 
 LeaderRequest = Prepare | Lead | Accept | AcceptSuccession
-CommitteeMessage = LeaderRequest | Proposal | Promise | Accepted | Reject | Endorsement | OrderRequest
+LeaderReply = Promise | SuccessionAccepted | Reject | Endorsement
+CommitteeMessage = LeaderRequest | LeaderReply | Proposal | Accepted | OrderRequest
 GossipMessage = Announcement | Inventory | EpochUpdate
 Message = Ping | Ack | Heartbeat | PickReport | Summary | Poll | CommitteeMessage | GossipMessage

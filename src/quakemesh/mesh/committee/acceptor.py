@@ -3,13 +3,13 @@
 import math
 from collections.abc import Iterable
 
+from quakemesh.mesh.committee.tally import Tally
 from quakemesh.mesh.context import Context
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.certificates import NULL_BALLOT, sign_vote, verify_majority, verify_solution
 from quakemesh.protocol.messages import (
     EVENT_RECORD_COUNT_MAX,
     Accept,
-    Accepted,
     AcceptSuccession,
     EventRecord,
     Lead,
@@ -18,6 +18,7 @@ from quakemesh.protocol.messages import (
     Promise,
     Reject,
     Succession,
+    SuccessionAccepted,
 )
 
 PREPARE_DURATION_S_MAX = 2.0
@@ -27,8 +28,9 @@ _RECORD_RETENTION_S = 120.0
 
 
 class Acceptor:
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, tally: Tally) -> None:
         self._context = context
+        self._tally = tally
         self._start_time = context.clock.monotonic
         self._records: dict[str, EventRecord] = {}
         self._accepted_ballot = NULL_BALLOT
@@ -75,9 +77,9 @@ class Acceptor:
             case Lead() if not self.is_voter and self._is_admissible() and not self._has_just_promised():
                 peers.send_reliably(leader, Reject, Reject(request.ballot))
             case Accept() if self.is_voter:
-                peers.send_reliably(leader, (Accepted, request.alert.event_id), self._vote_for_alert(request))
+                self._vote_for_alert(request)
             case AcceptSuccession() if self.is_voter:
-                peers.send_reliably(leader, Accepted, self._vote_for_succession(request))
+                peers.send_reliably(leader, SuccessionAccepted, self._vote_for_succession(request))
 
     def _is_admissible(self) -> bool:
         """Return whether any ballot now in preparation began after all those of the previous boot ended."""
@@ -99,22 +101,22 @@ class Acceptor:
             self._succession,
         )
 
-    def _vote_for_alert(self, request: Accept) -> Accepted:
+    def _vote_for_alert(self, request: Accept) -> None:
         context, alert = self._context, request.alert
         if not request.epoch.emergency:
             self._accepted_ballot, self._succession = request.ballot, None
         self.add_records(build_records(request))
         vote = sign_vote(context.key, context.node_index, request.epoch, request.ballot, alert)
-        return Accepted(request.ballot, vote, alert.event_id, alert.version)
+        self._tally.add_own_vote(request, vote)
 
-    def _vote_for_succession(self, request: AcceptSuccession) -> Accepted:
+    def _vote_for_succession(self, request: AcceptSuccession) -> SuccessionAccepted:
         context, succession = self._context, request.succession
         verify_majority(
             context.roster, succession.endorsements, request.epoch, NULL_BALLOT, succession.successor
         )
         self._accepted_ballot, self._succession = request.ballot, succession
         vote = sign_vote(context.key, context.node_index, request.epoch, request.ballot, succession.successor)
-        return Accepted(request.ballot, vote)
+        return SuccessionAccepted(request.ballot, vote)
 
 
 def build_records(request: Accept) -> list[EventRecord]:

@@ -10,9 +10,11 @@ from quakemesh.mesh.committee.leader import Leader
 from quakemesh.mesh.context import Context
 from quakemesh.mesh.routing import Routes
 from quakemesh.protocol.alerts import Ballot, Epoch
+from quakemesh.protocol.messages import LeaderRequest
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 
 _LEADER_TIMEOUT_S = 3.0
+_URGENT_ANSWER_AGE_S_MAX = 0.25
 _BALLOT_TICK_MS = 50
 
 
@@ -27,45 +29,70 @@ class Election:
         self._ballot_counter = 0
         self._ballot_times: list[float] = []
         self._waiting_since = math.inf
-        self._rejected_time = -math.inf
+        self._had_leader = False
+        self._rival, self._rejected_time = context.node_index, -math.inf
+        # When each regular member last led an emergency ballot, which shows that it cannot lead a regular one.
+        self._emergency_times: dict[int, float] = {}
+
+    def record_request(self, request: LeaderRequest) -> None:
+        leader = request.ballot.leader
+        self._emergency_times.pop(leader, None)
+        if request.epoch.emergency and leader in self._context.chain.current.members:
+            self._emergency_times[leader] = self._context.clock.monotonic
 
     def step_down(self, higher_ballot: Ballot) -> None:
         self._ballot_counter = max(self._ballot_counter, higher_ballot.counter)
-        if higher_ballot.leader not in self._context.peers.suspects:
-            self._rejected_time = self._context.clock.monotonic
+        self._rival, self._rejected_time = higher_ballot.leader, self._context.clock.monotonic
         self.leader = None
 
-    def _select_epoch(self) -> Epoch | None:
-        """Return the epoch that should issue alerts, or None until enough members for one are found."""
-        regular = self._context.chain.current
-        if not self._context.is_majority_missing():
-            return regular
-        route = self._routes.get_committee_route()
-        if len(route.get_holders()) < QUORUM_NODE_COUNT or not route.are_holders_confirmed(_LEADER_TIMEOUT_S):
-            return None
-        return Epoch(regular.number, tuple(route.get_holders()), emergency=True)
-
     def update_leadership(self, is_quake_waiting: bool) -> None:
-        epoch = self._select_epoch()
+        epoch = self._select_epoch(is_quake_waiting)
         context, acceptor, leader = self._context, self._acceptor, self.leader
         if leader is not None and (leader.epoch != epoch or leader.ballot < acceptor.promised_ballot):
             leader = self.leader = None
         has_leader = epoch is not None and self._has_other_leader(epoch)
+        if has_leader != self._had_leader:
+            self._had_leader, self._waiting_since = has_leader, math.inf
         if epoch is None or context.node_index not in epoch.members or (has_leader and not is_quake_waiting):
             self._waiting_since = math.inf
         elif leader is None:
-            now, timeout_s = context.clock.monotonic, context.congestion.timeout_s
-            self._waiting_since = min(self._waiting_since, now)
-            # Members take over in order, one timeout apart. A live leader that leaves a quake waiting,
-            # or one known only from a rejection, is first given time to finish.
-            reachable = [member for member in epoch.members if member not in context.peers.suspects]
-            start_time = max(self._waiting_since, self._rejected_time + timeout_s)
-            if has_leader:
-                start_time = max(start_time, acceptor.promised_time) + 1.5 * timeout_s
-            if now >= start_time + reachable.index(context.node_index) * timeout_s:
+            self._waiting_since = min(self._waiting_since, context.clock.monotonic)
+            if context.clock.monotonic >= self._compute_takeover_time(epoch, has_leader):
                 self.start_ballot(epoch)
         elif leader.is_stalled():
             self.start_ballot(epoch)
+
+    def _select_epoch(self, is_quake_waiting: bool) -> Epoch | None:
+        """Return the epoch that should issue alerts, or None until enough members for one are found."""
+        regular = self._context.chain.current
+        if not self._context.is_majority_missing():
+            return regular
+        current = self.leader.epoch if self.leader is not None and self.leader.epoch.emergency else None
+        age_s_max = _URGENT_ANSWER_AGE_S_MAX if is_quake_waiting else _LEADER_TIMEOUT_S
+        members = self._routes.get_committee_route().find_responders(age_s_max)
+        if members is None or (
+            is_quake_waiting and current and len(set(members) & set(current.members)) > current.majority
+        ):
+            return current
+        return Epoch(regular.number, tuple(members), True) if len(members) >= QUORUM_NODE_COUNT else None
+
+    def _compute_takeover_time(self, epoch: Epoch, has_leader: bool) -> float:
+        """Members take over in order. A leader that answers is first given time to finish."""
+        context, timeout_s = self._context, self._context.congestion.timeout_s
+        start_time = self._waiting_since
+        if self._can_lead(self._rival, epoch):
+            start_time = max(start_time, self._rejected_time + timeout_s)
+        if has_leader:
+            start_time = max(start_time, self._acceptor.promised_time) + timeout_s
+        predecessors = epoch.members[: epoch.members.index(context.node_index)]
+        return start_time + sum(self._can_lead(member, epoch) for member in predecessors) * timeout_s / 2
+
+    def _can_lead(self, member: int, epoch: Epoch) -> bool:
+        context = self._context
+        emergency_age_s = context.clock.monotonic - self._emergency_times.get(member, -math.inf)
+        if not epoch.emergency and emergency_age_s < _LEADER_TIMEOUT_S:
+            return False
+        return not (context.peers.is_overdue(member) if context.is_urgent else member in context.peers.suspects)
 
     def _has_other_leader(self, epoch: Epoch) -> bool:
         context, acceptor = self._context, self._acceptor
@@ -77,7 +104,7 @@ class Election:
             promised is not None
             and (epoch.emergency or promised == epoch)
             and leader != context.node_index
-            and leader not in context.peers.suspects
+            and self._can_lead(leader, epoch)
             and context.clock.monotonic - acceptor.leader_message_time
             < _LEADER_TIMEOUT_S * context.congestion.slowdown
         )

@@ -1,36 +1,33 @@
-"""The Paxos proposer for one ballot: collects promises, then turns alerts into certificates."""
+"""The Paxos proposer for one ballot: collects promises, then asks for votes on alerts and successions."""
 
-from dataclasses import dataclass, field
+import math
+from typing import NamedTuple
 
 from quakemesh.mesh.committee.acceptor import PREPARE_DURATION_S_MAX, Acceptor, build_records
 from quakemesh.mesh.context import Context
 from quakemesh.mesh.event_planner import EventPlanner
-from quakemesh.protocol.alerts import Alert, Ballot, Certificate, Epoch, EpochChange, Vote
+from quakemesh.mesh.event_table import is_superseded
+from quakemesh.protocol.alerts import Ballot, Epoch, EpochChange, Vote
 from quakemesh.protocol.certificates import verify_vote
 from quakemesh.protocol.messages import (
     Accept,
-    Accepted,
     AcceptSuccession,
-    Announcement,
     EpochUpdate,
     Lead,
     LeaderRequest,
     Prepare,
     Promise,
-    Role,
     Succession,
+    SuccessionAccepted,
 )
 from quakemesh.protocol.versions import compute_issuer_id
 
 _ROUND_TIMEOUT_RATIO = 1.5
 
 
-@dataclass(slots=True)
-class _Round:
-    value: Alert | Epoch
-    version: int
+class _Round(NamedTuple):
+    request: Accept
     start_time: float
-    votes: dict[int, Vote] = field(default_factory=dict)
 
 
 class Leader:
@@ -43,9 +40,10 @@ class Leader:
         self._start_time = context.clock.monotonic
         self._promises: dict[int, Promise] = {}
         self._has_lost_state = False
-        self._is_closing = False
-        # Keyed by event ID; the succession has the key None.
-        self._rounds: dict[str | None, _Round] = {}
+        self._rounds: dict[str, _Round] = {}
+        self._successor: Epoch | None = None
+        self._succession_time = math.inf
+        self._succession_votes: dict[int, Vote] = {}
         self._broadcast(Prepare(epoch, ballot))
 
     def is_stalled(self) -> bool:
@@ -54,7 +52,15 @@ class Leader:
         timeout_s = _ROUND_TIMEOUT_RATIO * self._context.congestion.timeout_s
         if not self.is_prepared:
             return now - self._start_time > min(2 * timeout_s, PREPARE_DURATION_S_MAX)
-        return any(now - pending.start_time > timeout_s for pending in self._rounds.values())
+        start_times = [self._succession_time, *(pending.start_time for pending in self._rounds.values())]
+        return now - min(start_times) > timeout_s
+
+    def remove_finished_rounds(self) -> None:
+        self._rounds = {
+            event_id: pending
+            for event_id, pending in self._rounds.items()
+            if not is_superseded(pending.request, self._context.events.versions)
+        }
 
     def send_lead(self) -> None:
         if self.is_prepared:
@@ -83,8 +89,8 @@ class Leader:
         has_voter_majority = sum(promise.is_voter for promise in promises.values()) >= self.epoch.majority
         if self.epoch.emergency or not has_voter_majority:
             # No quorum is sure to hold every record, so read every member that answers.
-            suspects = self._context.peers.suspects
-            is_complete = all(member in promises or member in suspects for member in self.epoch.members)
+            is_overdue = self._context.peers.is_overdue
+            is_complete = all(member in promises or is_overdue(member) for member in self.epoch.members)
             elapsed_s = self._context.clock.monotonic - self._start_time
             if not is_complete and elapsed_s < self._context.congestion.timeout_s:
                 return
@@ -98,7 +104,7 @@ class Leader:
             self.propose_succession(latest.succession)
 
     def propose_alerts(self, planner: EventPlanner) -> None:
-        if not self.is_prepared or self._is_closing:
+        if not self.is_prepared or self._successor is not None:
             return
         clock = self._context.clock
         alerts = planner.plan_alerts(
@@ -106,43 +112,30 @@ class Leader:
             compute_issuer_id(self.epoch, self.ballot),
             self.epoch.emergency,
             self._acceptor.get_records(),
-            [event_id for event_id in self._rounds if event_id is not None],
+            list(self._rounds),
         )
         for alert in alerts:
             request = Accept(self.epoch, self.ballot, alert)
             self._acceptor.add_records(build_records(request))
-            self._rounds[alert.event_id] = _Round(alert, alert.version, clock.monotonic)
+            self._rounds[alert.event_id] = _Round(request, clock.monotonic)
             self._broadcast(request, alert.event_id)
 
     def propose_succession(self, succession: Succession) -> None:
         """Propose the last decision of this epoch. No alert follows it under this ballot."""
-        if self.is_prepared and not (self.epoch.emergency or self._rounds or self._is_closing):
-            self._is_closing = True
-            self._rounds[None] = _Round(succession.successor, 0, self._context.clock.monotonic)
+        if self.is_prepared and not (self.epoch.emergency or self._rounds or self._successor):
+            self._successor, self._succession_time = succession.successor, self._context.clock.monotonic
             self._broadcast(AcceptSuccession(self.epoch, self.ballot, succession))
 
-    def handle_accepted(self, accepted: Accepted) -> None:
-        context = self._context
-        pending = self._rounds.get(accepted.event_id)
-        if pending is None or (accepted.ballot, accepted.version) != (self.ballot, pending.version):
+    def handle_succession_vote(self, accepted: SuccessionAccepted) -> None:
+        context, successor, votes = self._context, self._successor, self._succession_votes
+        if successor is None or accepted.ballot != self.ballot or len(votes) == self.epoch.majority:
             return
-        verify_vote(context.roster, accepted.vote, self.epoch, self.ballot, pending.value)
-        pending.votes[accepted.vote.node_index] = accepted.vote
-        # Votes read after a pause are not used: the planner decides again, at the current time.
-        if len(pending.votes) < self.epoch.majority or self.is_stalled():
-            return
-        del self._rounds[accepted.event_id]
-        votes = tuple(pending.votes.values())
-        if isinstance(pending.value, Alert):
-            certificate = Certificate(pending.value, self.epoch, self.ballot, votes)
-            context.peers.send(context.node_index, Announcement(Role.COMMITTEE, certificate))
-        else:
-            update = EpochUpdate((EpochChange(pending.value, self.ballot, votes),))
-            for peer in dict.fromkeys(
-                (*self.epoch.members, *pending.value.members, *context.roster.gateway_indexes)
-            ):
-                context.peers.send_reliably(peer, EpochUpdate, update)
+        verify_vote(context.roster, accepted.vote, self.epoch, self.ballot, successor)
+        votes[accepted.vote.node_index] = accepted.vote
+        if len(votes) == self.epoch.majority:
+            update = EpochUpdate((EpochChange(successor, self.ballot, tuple(votes.values())),))
+            peers = dict.fromkeys((*self.epoch.members, *successor.members, *context.roster.gateway_indexes))
+            context.peers.broadcast(peers, EpochUpdate, update)
 
     def _broadcast(self, request: LeaderRequest, event_id: str | None = None) -> None:
-        for member in self.epoch.members:
-            self._context.peers.send_reliably(member, (type(request), event_id), request)
+        self._context.peers.broadcast(self.epoch.members, (type(request), event_id), request)

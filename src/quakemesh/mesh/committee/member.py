@@ -1,33 +1,34 @@
-"""The committee role of one node: dispatches its messages, and admits requests to the acceptor."""
-
-from collections.abc import Hashable
+"""The committee role of one node: dispatches its messages and runs its timers."""
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.committee.acceptor import Acceptor
+from quakemesh.mesh.committee.admission import Admission
 from quakemesh.mesh.committee.election import Election
 from quakemesh.mesh.committee.leader import Leader
 from quakemesh.mesh.committee.membership import Membership
 from quakemesh.mesh.committee.proposals import ProposalTable
+from quakemesh.mesh.committee.tally import Tally
 from quakemesh.mesh.context import Context, ExpiringFlag
 from quakemesh.mesh.event_merging import KnownEvent
 from quakemesh.mesh.event_planner import EventPlanner
+from quakemesh.mesh.event_table import is_superseded
 from quakemesh.mesh.role import RoleMachine
 from quakemesh.mesh.routing import Routes
-from quakemesh.protocol.certificates import verify_alert
+from quakemesh.protocol.alerts import Ballot
 from quakemesh.protocol.messages import (
     Accept,
     Accepted,
-    AcceptSuccession,
     CommitteeMessage,
     Endorsement,
     Heartbeat,
+    LeaderReply,
     LeaderRequest,
     OrderRequest,
-    Prepare,
     Promise,
     Proposal,
     Reject,
     Role,
+    SuccessionAccepted,
 )
 from quakemesh.protocol.orders import verify_order
 
@@ -36,8 +37,6 @@ _BUSY_INTERVAL_S = 0.04
 _URGENT_PROBE_AGE_S_MAX = 0.1
 _EMERGENCY_DELAY_S = 0.08
 _BALLOT_COUNTER_MARGIN = 2**42
-_DEFERRAL_S_MAX = 2.0
-_DEFERRED_COUNT_MAX = 32
 
 
 class CommitteeMember(RoleMachine):
@@ -49,9 +48,10 @@ class CommitteeMember(RoleMachine):
         self._planner = EventPlanner(context.roster.stations)
         self._proposals = ProposalTable(context, routes, self._planner)
         self._membership = Membership(context, routes)
-        self._acceptor = Acceptor(context)
+        self._tally = Tally(context)
+        self._acceptor = Acceptor(context, self._tally)
         self._election = Election(context, routes, self._acceptor)
-        self._deferred: dict[Hashable, tuple[float, LeaderRequest]] = {}
+        self._admission = Admission(context, self._acceptor, self._planner)
         self._has_recent_proposal = ExpiringFlag(context.clock, _HEARTBEAT_INTERVAL_S)
         self._is_rechecking_majority = ExpiringFlag(context.clock, _EMERGENCY_DELAY_S)
         self._has_alerted_candidates = ExpiringFlag(context.clock, 2 * _HEARTBEAT_INTERVAL_S)
@@ -67,23 +67,22 @@ class CommitteeMember(RoleMachine):
             self._routes.get_district_route(district).verify_claim(sender)
 
     def handle_message(self, sender: int, message: CommitteeMessage) -> None:
-        # The limit grows faster than any honest counter, so no peer can exhaust the counters.
-        if (
-            isinstance(message, LeaderRequest | Reject)
-            and message.ballot.counter > _BALLOT_COUNTER_MARGIN + self._context.clock.wall_ms
-        ):
-            raise VerificationError(f"ballot counter {message.ballot.counter} is implausibly high")
         match message:
             case Proposal():
                 self._handle_proposal(sender, message)
             case OrderRequest():
                 verify_order(self._context.roster.network_key, message.signed_order, self._context.clock.wall)
                 self._planner.add_order(message.signed_order.order)
-            case Promise() | Accepted() | Reject() | Endorsement():
+            case Accepted():
+                self._handle_votes(sender, message)
+            case Promise() | SuccessionAccepted() | Reject() | Endorsement():
                 if self._election.leader is not None and sender in self._election.leader.epoch.members:
                     self._handle_reply(self._election.leader, sender, message)
             case _:
-                self._handle_request(sender, message)
+                if sender != message.ballot.leader:
+                    raise VerificationError(f"node {sender} sent a ballot of node {message.ballot.leader}")
+                self._verify_request(sender, message)
+                self._handle_request(message)
         self._step_timer.start()
 
     def handle_suspects_changed(self) -> None:
@@ -97,6 +96,8 @@ class CommitteeMember(RoleMachine):
         )
         if any(entry.is_emergency for entry in self._context.events):
             self._proposals.review_proposals()
+        if self._election.leader is not None:
+            self._election.leader.remove_finished_rounds()
         self._step_timer.start()
 
     def handle_roster_changed(self) -> None:
@@ -121,16 +122,43 @@ class CommitteeMember(RoleMachine):
             self._has_alerted_candidates.set()
             route.send_heartbeat(is_urgent=True)
         route.probe_holders(_URGENT_PROBE_AGE_S_MAX)
+        route.start_monitoring()
 
-    def _handle_reply(
-        self, leader: Leader, sender: int, reply: Promise | Accepted | Reject | Endorsement
-    ) -> None:
+    def _verify_ballot(self, ballot: Ballot) -> None:
+        # The limit grows faster than any honest counter, so no peer can exhaust the counters.
+        if ballot.counter > _BALLOT_COUNTER_MARGIN + self._context.clock.wall_ms:
+            raise VerificationError(f"ballot counter {ballot.counter} is implausibly high")
+
+    def _verify_request(self, sender: int, request: LeaderRequest) -> None:
+        self._verify_ballot(request.ballot)
+        participants = {sender, request.ballot.leader, self._context.node_index}
+        if not participants.issubset(request.epoch.members):
+            raise VerificationError(f"the nodes {participants} are not all in {request.epoch}")
+
+    def _handle_request(self, request: LeaderRequest) -> None:
+        self._election.record_request(request)
+        # After a pause, the others have probably decided without this node.
+        if not isinstance(request, Accept) or not (
+            self._tally.has_own_vote(request) or self._context.peers.has_just_resumed
+        ):
+            self._admission.handle_request(request)
+
+    def _handle_votes(self, sender: int, accepted: Accepted) -> None:
+        context, request = self._context, accepted.request
+        self._verify_request(sender, request)
+        if is_superseded(request, context.events.versions) or context.peers.has_just_resumed:
+            return
+        if not self._tally.add_votes(accepted):
+            self._handle_request(request)
+
+    def _handle_reply(self, leader: Leader, sender: int, reply: LeaderReply) -> None:
         match reply:
             case Promise():
                 leader.handle_promise(sender, reply)
-            case Accepted():
-                leader.handle_accepted(reply)
+            case SuccessionAccepted():
+                leader.handle_succession_vote(reply)
             case Reject() if reply.ballot > leader.ballot:
+                self._verify_ballot(reply.ballot)
                 self._election.step_down(reply.ballot)
             case Reject() if reply.ballot == leader.ballot and not self._has_recent_proposal:
                 self._election.start_ballot(leader.epoch)
@@ -139,50 +167,6 @@ class CommitteeMember(RoleMachine):
                 is_idle = self._planner.is_idle(self._context.clock.wall) and not self._acceptor.get_records()
                 if succession is not None and is_idle:
                     leader.propose_succession(succession)
-
-    def _handle_request(self, sender: int, request: LeaderRequest) -> None:
-        context, epoch = self._context, request.epoch
-        if sender != request.ballot.leader or not {sender, context.node_index} <= set(epoch.members):
-            raise VerificationError(f"node {sender} cannot lead this node in an epoch of {epoch.members}")
-        if epoch.emergency:
-            if isinstance(request, AcceptSuccession):
-                raise VerificationError("an emergency epoch cannot change the membership")
-            context.probe_committee(
-                _HEARTBEAT_INTERVAL_S if context.is_majority_missing() else _URGENT_PROBE_AGE_S_MAX
-            )
-        elif epoch != context.chain.current:
-            # The epoch number in a heartbeat makes whichever node is behind catch up.
-            context.peers.send(sender, context.build_heartbeat(Role.MEMBER))
-        if isinstance(request, Accept):
-            verify_alert(context.roster, request.alert, epoch, context.roster.stations)
-        key = (sender, type(request), request.alert.event_id if isinstance(request, Accept) else None)
-        self._deferred.pop(key, None)
-        if self._can_answer(request):
-            self._acceptor.handle_request(request)
-        elif sum(other.epoch == epoch for _, other in self._deferred.values()) < _DEFERRED_COUNT_MAX and (
-            epoch == context.chain.current or len(self._deferred) < _DEFERRED_COUNT_MAX
-        ):
-            self._deferred[key] = (context.clock.monotonic + _DEFERRAL_S_MAX, request)
-
-    def _can_answer(self, request: LeaderRequest) -> bool:
-        """A request is deferred while this node's own probes and proposals do not yet support it."""
-        context = self._context
-        if not (
-            context.is_majority_missing()
-            if request.epoch.emergency
-            else request.epoch == context.chain.current
-        ):
-            return False
-        if isinstance(request, Prepare) and request.ballot.leader != self._acceptor.promised_ballot.leader:
-            # The leader that has just prepared gets time for one round before another preempts it.
-            return context.clock.monotonic - self._acceptor.promised_time >= context.congestion.timeout_s / 3
-        if not isinstance(request, Accept) or request.ballot < self._acceptor.promised_ballot:
-            return True
-        return (
-            self._acceptor.is_voter
-            and context.clock.is_fresh(request.alert.issued_time)
-            and self._planner.is_justified(request.alert, context.clock.wall)
-        )
 
     def _send_heartbeats(self) -> None:
         context, route = self._context, self._routes.get_committee_route()
@@ -201,13 +185,7 @@ class CommitteeMember(RoleMachine):
         self._step_timer.start()
 
     def _run_step(self) -> None:
-        now = self._context.clock.monotonic
-        for key, (deadline, request) in list(self._deferred.items()):
-            if now > deadline:
-                del self._deferred[key]
-            elif self._can_answer(request):
-                del self._deferred[key]
-                self._acceptor.handle_request(request)
+        self._admission.retry_requests()
         is_emergency = self._context.is_majority_missing()
         is_quake_waiting = self._planner.has_unpublished_quake(self._context.clock.wall, is_emergency)
         if is_quake_waiting:
@@ -219,7 +197,7 @@ class CommitteeMember(RoleMachine):
                 leader.propose_alerts(self._planner)
         if (
             is_quake_waiting
-            or self._deferred
+            or self._admission.has_deferred_requests
             or (leader and (not leader.is_prepared or self._planner.has_pending_updates()))
         ):
             self._step_timer.start(_BUSY_INTERVAL_S)
