@@ -2,12 +2,13 @@
 
 import math
 from dataclasses import dataclass
+from typing import Self
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.congestion import TIMEOUT_S_MIN
 from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, Context, ExpiringFlag
 from quakemesh.mesh.role import IDLE_TIMEOUT_S, RoleMachine
-from quakemesh.mesh.routing import Routes
+from quakemesh.mesh.routing import Route, Routes
 from quakemesh.protocol.messages import Heartbeat, PickReport, Poll, Summary
 from quakemesh.protocol.observations import pack_observation
 from quakemesh.protocol.picks import Pick
@@ -45,15 +46,14 @@ class Aggregator(RoleMachine):
         self._own_route = routes.get_cell_route(cell)
         topology = context.roster.topology
         self._members: list[int] = topology.cell_members[cell].tolist()
-        self._district_routes = [
-            routes.get_district_route(district) for district in topology.get_covering_districts(cell)
-        ]
+        self._districts = topology.get_covering_districts(cell)
         self._picks: dict[int, dict[int, _CellPick]] = {member: {} for member in self._members}
         self._members_without_sensor: set[int] = set()
         self._sent_offline_nodes: tuple[int, ...] = ()
         self._summary_time = -math.inf
         self._start_time = context.clock.monotonic
         self._is_polled = ExpiringFlag(context.clock, TIMEOUT_S_MIN)
+        self._is_in_fragment = ExpiringFlag(context.clock, PICK_AGE_S_MAX)
         self._has_checked_failures = ExpiringFlag(context.clock, 4 * TIMEOUT_S_MIN)
         self._summary_timer = self._create_timer(self._send_summary)
         self._sample_timer = self._create_timer(self._check_sample)
@@ -98,6 +98,8 @@ class Aggregator(RoleMachine):
         )
 
     def handle_poll(self, poll: Poll) -> None:
+        if poll.is_fragment:
+            self._is_in_fragment.set()
         if poll.is_degraded:
             self._probe_members(self._members, TIMEOUT_S_MIN / 2)
         elif not self._is_polled:
@@ -105,7 +107,7 @@ class Aggregator(RoleMachine):
         self._is_polled.set()
         if self._sent_offline_nodes or self._list_recent_picks():
             self._summary_timer.start_throttled(_PICK_INTERVAL_S)
-        for route in self._district_routes if self._context.is_urgent else ():
+        for route in self._list_district_routes() if self._context.is_urgent else ():
             route.start_monitoring()
 
     def handle_suspects_changed(self) -> None:
@@ -119,6 +121,22 @@ class Aggregator(RoleMachine):
             self._has_checked_failures.set()
             self._probe_sample()
         self._report_liveness()
+
+    def discard_picks(self, cutoff_time: float) -> None:
+        for picks in self._picks.values():
+            for pick in picks.values():
+                if pick.updated_time < cutoff_time:
+                    pick.expiry_time = -math.inf
+
+    def inherit_state(self, previous: Self) -> None:
+        self._picks |= {member: previous._picks[member] for member in previous._picks.keys() & self._members}
+        self._members_without_sensor = previous._members_without_sensor
+
+    def _list_district_routes(self) -> list[Route]:
+        districts = set(self._districts)
+        if self._is_in_fragment:
+            districts.update(*map(self._context.roster.topology.get_adjacent_districts, self._districts))
+        return [self._routes.get_district_route(district) for district in sorted(districts)]
 
     def _report_liveness(self) -> None:
         if self._list_offline_nodes() != self._sent_offline_nodes:
@@ -150,7 +168,7 @@ class Aggregator(RoleMachine):
             self._probe_sample()
         else:
             self._probe_members(self._members, IDLE_TIMEOUT_S)
-        for route in self._district_routes:
+        for route in self._list_district_routes():
             route.send_heartbeat()
         if self._sent_offline_nodes:
             self._summary_timer.start()
@@ -183,7 +201,7 @@ class Aggregator(RoleMachine):
             self._sent_offline_nodes,
         )
         lifetime_s = min((pick.expiry_time - clock.monotonic for pick in recent), default=PICK_AGE_S_MAX)
-        for route in self._district_routes:
+        for route in self._list_district_routes():
             route.publish(Summary, summary, lifetime_s)
             route.probe_suspects()
 

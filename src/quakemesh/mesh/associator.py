@@ -4,27 +4,23 @@ import math
 from dataclasses import dataclass
 
 from quakemesh.errors import VerificationError
-from quakemesh.mesh.cell_view import CellView
-from quakemesh.mesh.context import Context, ExpiringFlag
-from quakemesh.mesh.detector_log import DetectorLog
+from quakemesh.mesh.context import Context
+from quakemesh.mesh.district_view import DistrictView
 from quakemesh.mesh.event_merging import KnownEvent, match_event
+from quakemesh.mesh.poller import Poller
 from quakemesh.mesh.role import RoleMachine
 from quakemesh.mesh.routing import Routes
-from quakemesh.protocol.messages import Poll, Proposal, Summary
+from quakemesh.protocol.messages import Proposal, Summary
 from quakemesh.protocol.observations import pack_observation
 from quakemesh.protocol.picks import Pick, verify_pick
-from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.events import find_same_quake, sample_observations
 from quakemesh.seismology.quorum import select_quorum
-from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Observation, Solution
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution
 
 PROPOSAL_OBSERVATION_COUNT = 40
 
 _EVALUATION_INTERVAL_S = 0.02
 _EVALUATION_INTERVAL_AFTER_WARNING_S = 0.08
-_POLL_DELAY_S = 0.2
-_POLL_INTERVAL_S = 0.8
-_EVIDENCE_POLL_INTERVAL_S = 0.1
 _PROPOSAL_INTERVAL_S = 0.2
 _COMMITTEE_HEARTBEAT_INTERVAL_S_MIN = 2.0
 # The interval grows with the number of districts, so that the committee's load does not.
@@ -52,36 +48,21 @@ class Associator(RoleMachine):
         topology = context.roster.topology
         self._district_count = len(topology.district_cells)
         self._is_refining = district % math.ceil(self._district_count / _REFINING_DISTRICT_COUNT) == 0
-        self._detector = Detector(context.roster.stations, topology.get_covered_nodes(district))
-        self._detector_log = DetectorLog(context)
-        self._cells = {
-            cell: CellView(context, routes.get_cell_route(cell), cell)
-            for cell in topology.get_covered_cells(district)
-        }
-        self._changed_cells = set(self._cells)
+        self._view = DistrictView(context, routes, district)
+        self._poller = Poller(context, routes, self._view, self._create_timer)
         self._tracks: list[_Track] = []
         self._known_events: list[KnownEvent] = []
-        self._needs_poll = False
-        self._needs_summaries = False
-        self._is_new = ExpiringFlag(context.clock, PICK_AGE_S_MAX)
-        self._is_new.set()
         self._evaluation_timer = self._create_timer(self._evaluate)
-        self._poll_timer = self._create_timer(self._poll_cells)
-        self._poll_time = -math.inf
-        self._has_polled_degraded = ExpiringFlag(context.clock, _POLL_INTERVAL_S)
         self._heartbeat_timer = self._create_timer(self._send_heartbeat)
         self._heartbeat_timer.start()
         self.handle_events_changed()
 
     def handle_summary(self, sender: int, summary: Summary) -> None:
-        cell = self._context.roster.topology.get_cell(sender)
-        if cell is not None and cell in self._cells:
-            self._cells[cell].add_summary(sender, summary)
-            self._changed_cells.add(cell)
-            self._schedule_evaluation()
+        self._view.add_summary(sender, summary)
+        self._schedule_evaluation()
 
     def handle_suspects_changed(self) -> None:
-        self._changed_cells.update(self._cells)
+        self._view.handle_suspects_changed()
         self._schedule_evaluation()
 
     def handle_events_changed(self) -> None:
@@ -91,8 +72,15 @@ class Associator(RoleMachine):
         known_events = [KnownEvent(alert) for alert in alerts.values() if alert.status != "merged"]
         if known_events != self._known_events:
             self._known_events = known_events
-            self._detector.set_known_events([event.alert.solution for event in known_events])
+            self._view.set_known_events([event.alert.solution for event in known_events])
             self._schedule_evaluation()
+
+    def discard_picks(self, cutoff_time: float) -> None:
+        # Without signed picks nothing is proposed, and a poll returns only those that are still current.
+        self._view.discard_signed_picks()
+        for track in self._tracks:
+            if track.event_id is None:
+                track.evidence = ()
 
     def _send_heartbeat(self) -> None:
         interval_s = max(
@@ -109,50 +97,16 @@ class Associator(RoleMachine):
 
     def _evaluate(self) -> None:
         clock = self._context.clock
-        for cell in sorted(self._changed_cells):
-            observations, is_live = self._cells[cell].collect_changes()
-            if is_live is not None:
-                self._detector.set_live(self._cells[cell].members, is_live)
-            for observation in observations:
-                self._detector.add_observation(observation)
-            self._detector_log.add_observations(observations)
-        self._changed_cells.clear()
-        evaluation = self._detector.evaluate(clock.wall)
+        evaluation = self._view.evaluate(is_tracking=bool(self._tracks))
         self._tracks = [
             track for track in self._tracks if clock.monotonic - track.detected_time < PICK_AGE_S_MAX
         ]
         unmatched_tracks = list(self._tracks)
         for detection in evaluation.detections:
             self._propose_track(self._update_track(detection, unmatched_tracks))
-        self._needs_poll = evaluation.needs_poll
-        if self._is_new and self._context.is_urgent and self._poll_time == -math.inf:
-            # Earlier picks of this quake may have gone to the previous holders only.
-            self._needs_summaries = True
-            self._poll_timer.start()
-        elif evaluation.needs_poll and self._context.is_degraded and not self._has_polled_degraded:
-            self._poll_timer.start()
-        elif evaluation.needs_poll:
-            # Most quakes are confirmed within the delay, and then need no poll at the peak of the storm.
-            slowdown = self._context.congestion.slowdown * (2 if self._context.has_warned else 1)
-            due_in_s = self._poll_time + _POLL_INTERVAL_S * slowdown - clock.monotonic
-            self._poll_timer.start(max(_POLL_DELAY_S * slowdown, due_in_s))
+        self._poller.handle_evaluation(evaluation.needs_poll)
         if evaluation.next_time is not None:
             self._evaluation_timer.start(max(_EVALUATION_INTERVAL_S, evaluation.next_time - clock.wall))
-
-    def _poll_cells(self) -> None:
-        """Find out which silent nodes are unreachable, and let the committee check its leader meanwhile."""
-        if not (self._needs_poll or self._needs_summaries):
-            return
-        self._poll_time = self._context.clock.monotonic
-        self._routes.get_committee_route().send_heartbeat(is_urgent=True)
-        self._routes.get_committee_route().start_monitoring()
-        self._needs_summaries = False
-        poll = Poll(bool(self._context.is_degraded))
-        if poll.is_degraded:
-            self._has_polled_degraded.set()
-        for view in self._cells.values():
-            view.route.publish(Poll, poll)
-            view.route.probe_suspects()
 
     def _update_track(self, detection: Detection, unmatched_tracks: list[_Track]) -> _Track:
         now, solution = self._context.clock.monotonic, detection.solution
@@ -180,8 +134,7 @@ class Associator(RoleMachine):
         track.evidence = track.evidence or self._select_evidence(detection)
         if not track.evidence:
             if track.event_id is None and context.is_urgent:
-                self._needs_summaries = True
-                self._poll_timer.start_throttled(_EVIDENCE_POLL_INTERVAL_S)
+                self._poller.request_summaries()
             return
         sample = sample_observations(context.roster.stations, detection, PROPOSAL_OBSERVATION_COUNT)
         records = b"".join(map(pack_observation, sample))
@@ -189,9 +142,7 @@ class Associator(RoleMachine):
             track.track_id, context.clock.wall_ms, detection.solution, records, track.evidence, track.event_id
         )
         if track.event_id is None and track.proposed_solution is None:
-            self._detector_log.start_snapshot(
-                node for view in self._cells.values() for node in view.offline_nodes
-            )
+            self._view.start_snapshot()
         track.proposed_solution, track.proposed_time = detection.solution, context.clock.monotonic
         lifetime_s = max(
             _PROPOSAL_INTERVAL_S, context.clock.get_remaining_life_s(track.evidence[0].arrival_time)
@@ -204,7 +155,7 @@ class Associator(RoleMachine):
         candidates = {
             observation: picks
             for observation in detection.observations
-            if (picks := self._get_signed_picks(observation))
+            if (picks := self._view.get_signed_picks(observation))
             and self._context.clock.is_fresh(observation.arrival_time)
         }
         while quorum := select_quorum(self._context.roster.stations, list(candidates)):
@@ -217,13 +168,6 @@ class Associator(RoleMachine):
             if len(evidence) == len(quorum):
                 return tuple(evidence)
         return ()
-
-    def _get_signed_picks(self, observation: Observation) -> list[Pick]:
-        cell = self._context.roster.topology.get_cell(observation.node_index)
-        key = (observation.node_index, round(observation.arrival_time * 1000) / 1000)
-        if cell is None or self._context.is_new_member(observation.node_index):
-            return []
-        return self._cells[cell].get_signed_picks(key)
 
     def _is_signature_valid(self, pick: Pick) -> bool:
         try:

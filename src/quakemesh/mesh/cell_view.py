@@ -35,7 +35,8 @@ class CellView:
         self._context = context
         self.route = route
         self.members = context.roster.topology.cell_members[cell]
-        self._member_set: frozenset[int] = frozenset(self.members.tolist())
+        self._quarantined_nodes = frozenset(filter(context.roster.is_quarantined, self.members.tolist()))
+        self._member_set: frozenset[int] = frozenset(self.members.tolist()) - self._quarantined_nodes
         self._replicas: dict[int, _Replica] = {}
         self._holders: list[int] = []
         self._required_agreement = 2
@@ -78,6 +79,10 @@ class CellView:
             self._changed_keys, self._holders = {}, []
         self.route.verify_claim(sender)
 
+    def reset_changes(self) -> None:
+        """Make the next `collect_changes` return everything, for a new detector."""
+        self._holders, self.offline_nodes = [], frozenset()
+
     def collect_changes(self) -> tuple[list[Observation], BoolArray | None]:
         """Return the newly agreed observations, and the members' liveness if that has changed."""
         cutoff = self._context.clock.monotonic - IDLE_TIMEOUT_S
@@ -105,12 +110,16 @@ class CellView:
             replica.signed_picks[key] for replica in self._replicas.values() if key in replica.signed_picks
         ]
 
+    def discard_signed_picks(self) -> None:
+        for replica in self._replicas.values():
+            replica.signed_picks.clear()
+
     def _update_liveness(self) -> BoolArray | None:
         """A member is offline if all reachable holders say so, or, without any, if it is suspected here."""
         suspects = self._context.peers.suspects
         reports = [self._replicas[holder].offline_nodes for holder in self._holders if holder not in suspects]
         own_report = [suspects] if len(reports) < self._required_agreement else []
-        offline_nodes = self._member_set.intersection(*reports, *own_report)
+        offline_nodes = self._member_set.intersection(*reports, *own_report) | self._quarantined_nodes
         if offline_nodes == self.offline_nodes:
             return None
         self.offline_nodes = offline_nodes

@@ -1,5 +1,6 @@
 """The time as the state machines see it: a monotonic clock, and a wall clock checked against peers."""
 
+import math
 from typing import NamedTuple
 
 from quakemesh.seismology.types import PICK_AGE_S_MAX
@@ -8,6 +9,7 @@ CLOCK_TOLERANCE_S = 0.25
 """A smaller error is left to NTP, which measures it better than the mesh can."""
 
 _FUTURE_TOLERANCE_S = 1.0
+_STEP_S_MIN = 0.5
 _SAMPLE_COUNT_MAX = 15
 _SAMPLE_AGE_S_MAX = 120.0
 
@@ -34,28 +36,27 @@ class Clock:
     def __init__(self) -> None:
         self.monotonic = 0.0
         self.host_wall = 0.0
+        self.correction_s = 0.0
+        self.wall = 0.0
         self._samples: dict[int, _Sample] = {}
         self._consensus: float | None = None
-        self._is_consensus_stale = False
+        self._host_offset_s = self._offset_s = -math.inf
 
-    def advance(self, now: Instant) -> None:
+    def advance(self, now: Instant) -> bool:
+        """Set the time, and return whether the host's or the corrected wall clock has stepped back."""
         self.monotonic, self.host_wall = now
+        error_s = self.measured_offset_s or 0.0
+        self.correction_s = error_s if abs(error_s) > CLOCK_TOLERANCE_S else 0.0
+        self.wall = now.wall + self.correction_s
+        host_offset_s, offset_s = now.wall - now.monotonic, self.wall - now.monotonic
+        step_s = min(host_offset_s - self._host_offset_s, offset_s - self._offset_s)
+        self._host_offset_s, self._offset_s = host_offset_s, offset_s
+        return step_s < -_STEP_S_MIN
 
     @property
     def measured_offset_s(self) -> float | None:
         """The peers' time minus the host's, or None if too few peers agree."""
-        if self._is_consensus_stale:
-            self._update_consensus()
         return None if self._consensus is None else self.monotonic + self._consensus - self.host_wall
-
-    @property
-    def correction_s(self) -> float:
-        offset_s = self.measured_offset_s or 0.0
-        return offset_s if abs(offset_s) > CLOCK_TOLERANCE_S else 0.0
-
-    @property
-    def wall(self) -> float:
-        return self.host_wall + self.correction_s
 
     @property
     def wall_ms(self) -> int:
@@ -82,11 +83,10 @@ class Clock:
         self._samples[peer] = _Sample(self.monotonic, peer_wall + round_trip_s / 2 - self.monotonic)
         if len(self._samples) > _SAMPLE_COUNT_MAX:
             del self._samples[next(iter(self._samples))]
-        self._is_consensus_stale = True
+        self._update_consensus()
 
     def _update_consensus(self) -> None:
-        self._is_consensus_stale = False
-        cutoff = max(sample.received_time for sample in self._samples.values()) - _SAMPLE_AGE_S_MAX
+        cutoff = self.monotonic - _SAMPLE_AGE_S_MAX
         self._samples = {
             peer: sample for peer, sample in self._samples.items() if sample.received_time > cutoff
         }

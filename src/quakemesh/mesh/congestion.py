@@ -30,8 +30,16 @@ class CongestionEstimator:
         self._limit_time = -math.inf
 
     @property
+    def penalty_s(self) -> float:
+        """The part of the timeout that is due to recent congestion."""
+        half_life_s = 0.5 + self._penalty_s
+        return self._penalty_s and self._penalty_s * math.exp2(
+            (self._penalty_time - self._clock.monotonic) / half_life_s
+        )
+
+    @property
     def timeout_s(self) -> float:
-        return TIMEOUT_S_MIN + self._get_penalty_s()
+        return TIMEOUT_S_MIN + self.penalty_s
 
     @property
     def answer_delay_s(self) -> float:
@@ -61,12 +69,6 @@ class CongestionEstimator:
         """This process ran `lag_s` late, so its peers probably do too."""
         self._raise_penalty(_LAG_RATIO * lag_s)
 
-    def _get_penalty_s(self) -> float:
-        half_life_s = 0.5 + self._penalty_s
-        return self._penalty_s and self._penalty_s * math.exp2(
-            (self._penalty_time - self._clock.monotonic) / half_life_s
-        )
-
     def _raise_penalty(self, penalty_s: float) -> None:
         # Growth is limited for each interval, so that one pause does not slow a node for long,
         # while sustained overload still compounds.
@@ -74,5 +76,5 @@ class CongestionEstimator:
         if now - self._limit_time >= TIMEOUT_S_MIN:
             self._penalty_s_max, self._limit_time = min(_TIMEOUT_S_MAX, _GROWTH_RATIO * self.timeout_s), now
         penalty_s = min(penalty_s, self._penalty_s_max)
-        if penalty_s > self._get_penalty_s():
+        if penalty_s > self.penalty_s:
             self._penalty_s, self._penalty_time = penalty_s, now

@@ -67,6 +67,7 @@ class Context:
         """A fresh pick is involved, so a search for role holders may cover a whole ranking."""
         self.is_degraded = ExpiringFlag(self.clock, 1.0)
         """Most holders of some role have just failed, so every route searches without waiting."""
+        self._reachable_share = 0.0
         self.has_warned = ExpiringFlag(self.clock, 10.0)
         """A warning has just started. The picks that follow mostly refine it, and can be batched."""
 
@@ -77,6 +78,15 @@ class Context:
     @property
     def district(self) -> int | None:
         return self.roster.topology.get_district(self.node_index)
+
+    @property
+    def reachable_share(self) -> float:
+        """The estimated share of candidates that answer while `is_degraded`, or 0 if it is unknown."""
+        return self._reachable_share if self.is_degraded else 0.0
+
+    def mark_degraded(self, reachable_share: float) -> None:
+        self._reachable_share = reachable_share
+        self.is_degraded.set()
 
     def replace_roster(self, roster: Roster) -> None:
         cutoff = self.clock.monotonic - _ROSTER_SPREAD_S

@@ -89,6 +89,9 @@ class EventPlanner:
             self._reports[index] = report
         self._assign_event(report)
 
+    def remove_detections(self) -> None:
+        self._reports = []
+
     def add_order(self, order: Cancellation | Drill) -> None:
         if order not in self._orders:
             self._orders = [*self._orders[1 - _ORDER_COUNT_MAX :], order]

@@ -24,7 +24,9 @@ class TableEntry:
     certificate: Certificate
     is_trusted: bool
     warning_id: str | None = None
+    received_time: float = 0.0
     announced_time: float = 0.0
+    predates_clock_step: bool = False
     is_expired: bool = False
     is_first_delivery: bool = False
     requested_roles: set[Role] = field(default_factory=set)

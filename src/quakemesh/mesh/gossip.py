@@ -107,10 +107,15 @@ class Gossip:
             return
         if not self._verify_certificate(sender, certificate):
             return
+        # A later version of an alert is as old as the evidence that they share.
+        predates_clock_step = any(
+            other.predates_clock_step and set(other.alert.evidence) & set(certificate.alert.evidence)
+            for other in context.events
+        )
         if (entry := context.events.add_certificate(certificate, context.clock.wall)) is None:
             return
-        entry.is_expired = announcement.is_expired
-        entry.announced_time = self._context.clock.monotonic
+        entry.is_expired, entry.predates_clock_step = announcement.is_expired, predates_clock_step
+        entry.received_time = entry.announced_time = context.clock.monotonic
         entry.requested_roles.add(announcement.role)
         if context.clock.is_fresh(certificate.alert.issued_time):
             # However it arrived, those who depend on this node's roles may not have it yet.
@@ -175,7 +180,8 @@ class Gossip:
         context, alert = self._context, entry.alert
         entry.is_trusted = True
         entry.is_first_delivery = self._delivery_filter.get_warning_id(alert.event_id) is None
-        warning_id = self._delivery_filter.admit(alert, math.inf if entry.is_expired else context.clock.wall)
+        is_expired = entry.is_expired or entry.predates_clock_step
+        warning_id = self._delivery_filter.admit(alert, math.inf if is_expired else context.clock.wall)
         if warning_id is not None:
             context.effects.deliveries.append(Delivery(entry.certificate, warning_id))
             if entry.is_first_delivery and warning_id == alert.event_id and not alert.drill:

@@ -35,6 +35,7 @@ _GATEWAY_HEARTBEAT_INTERVAL_S = 0.5
 _FIRST_HEARTBEAT_DELAY_S_MAX = 2.0
 _SUSPECTS_INTERVAL_S = 0.02
 _CLOCK_PROBE_COUNT = 8
+_PICK_LIFE_AFTER_STEP_S = 3.0
 
 RoleT = TypeVar("RoleT", bound=RoleMachine)
 
@@ -62,6 +63,7 @@ class MeshNode:
         self._roles: dict[type[RoleMachine], RoleMachine] = {}
         self._suspects_timer: Timer = context.create_timer(self._handle_suspects_changed)
         self._heartbeat_timer = context.create_timer(self._send_heartbeat)
+        self._discard_timer = context.create_timer(self._discard_old_picks)
         self._restore_chain(epoch_changes)
 
     @property
@@ -175,6 +177,9 @@ class MeshNode:
                     role.handle_roster_changed()
                 else:
                     self._roles.pop(type(role)).stop()
+                    if self._context.cell is not None:
+                        self._request_role(type(role)).inherit_state(role)
+            self._reporter.resend_reports()
             self._handle_epoch_changed()
             self._heartbeat_timer.start()
         return self._finish_input()
@@ -189,8 +194,22 @@ class MeshNode:
     def _begin_input(self, now: Instant) -> None:
         context = self._context
         lag_s = now.monotonic - max(context.scheduler.get_next_deadline(), context.clock.monotonic)
-        context.clock.advance(now)
+        if context.clock.advance(now):
+            self._discard_old_picks()
+            self._discard_timer.cancel()
+            self._discard_timer.start(_PICK_LIFE_AFTER_STEP_S)
         context.peers.record_lag(lag_s)
+
+    def _discard_old_picks(self) -> None:
+        """If the peers' clocks stepped back with this one, they would take old picks for fresh ones."""
+        cutoff_time = self._context.clock.monotonic - _PICK_LIFE_AFTER_STEP_S
+        self._routes.discard_publications(cutoff_time)
+        self._reporter.discard_picks(cutoff_time)
+        for entry in self._context.events:
+            if entry.received_time < cutoff_time:
+                entry.predates_clock_step = True
+        for role in self._roles.values():
+            role.discard_picks(cutoff_time)
 
     def _finish_input(self) -> Effects:
         context = self._context

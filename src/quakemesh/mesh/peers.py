@@ -113,7 +113,7 @@ class Peers:
             self._transmit(peer, state, key, message)
 
     def broadcast(self, peers: Iterable[int], key: Hashable, message: Message) -> None:
-        """Send reliably to all `peers`. Those that answer come first, in case this process is about to fail."""
+        """Send reliably to all `peers`. Those that answer come first, in case this process fails midway."""
         for peer in sorted(peers, key=self.is_overdue):
             self.send_reliably(peer, key, message)
 
@@ -122,7 +122,7 @@ class Peers:
         if peer != self._node_index:
             state = self._get_state(peer)
             result_age_s = self._clock.monotonic - max(state.ack_time, state.timeout_time)
-            if not state.pending and result_age_s >= age_s_max + self._congestion.timeout_s - TIMEOUT_S_MIN:
+            if not state.pending and result_age_s >= age_s_max + self._congestion.penalty_s:
                 self.send_reliably(peer, Ping, _PING)
 
     def has_answered_since(self, peer: int, start_time: float) -> bool:

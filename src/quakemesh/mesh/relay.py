@@ -48,7 +48,7 @@ class Relay:
 
     def _build_announcement(self, role: Role, entry: TableEntry) -> Announcement:
         is_expired = entry.is_expired or self._context.clock.wall > entry.alert.expiry_time
-        return Announcement(role, entry.certificate, is_expired)
+        return Announcement(role, entry.certificate, is_expired or entry.predates_clock_step)
 
     def _relay_from_committee(self, entry: TableEntry, own_district: int) -> None:
         roster = self._context.roster

@@ -1,5 +1,7 @@
 """The part that every sensor node runs: it signs picks and sends them to the cell's aggregators."""
 
+from typing import NamedTuple
+
 import msgspec
 from cachetools import FIFOCache
 
@@ -10,7 +12,12 @@ from quakemesh.protocol.picks import Pick, sign_pick
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 
 _OPEN_PICK_COUNT_MAX = 4
-_WARNING_DELAY_S = 1.5
+_WARNING_DELAY_S = 0.45
+
+
+class _OpenPick(NamedTuple):
+    report: PickReport
+    created_time: float
 
 
 class Reporter:
@@ -18,27 +25,39 @@ class Reporter:
         self._context = context
         self._routes = routes
         # Keyed by the picker's arrival time, which lacks the clock correction.
-        self._open_picks: FIFOCache[float, Pick] = FIFOCache(_OPEN_PICK_COUNT_MAX)
+        self._open_picks: FIFOCache[float, _OpenPick] = FIFOCache(_OPEN_PICK_COUNT_MAX)
 
     def report_trigger(self, trigger: Trigger, sequence: int) -> Pick:
         context = self._context
         arrival_time = trigger.arrival_time + context.clock.correction_s
         corrected = msgspec.structs.replace(trigger, arrival_time=arrival_time)
         pick = sign_pick(context.key, context.node_index, sequence, corrected)
-        self._open_picks[trigger.arrival_time] = pick
-        self._send_report(PickReport(pick, pick.peak_amplitude, trigger.frequency_hz), needs_ack=True)
-        if context.cell is not None and context.clock.is_fresh(arrival_time):
-            self._routes.get_cell_route(context.cell).start_monitoring()
+        report = PickReport(pick, pick.peak_amplitude, trigger.frequency_hz)
+        self._open_picks[trigger.arrival_time] = _OpenPick(report, context.clock.monotonic)
+        self._send_report(report, needs_ack=True)
         return pick
 
     def report_amplitude(self, update: AmplitudeUpdate) -> None:
-        if (pick := self._open_picks.get(update.arrival_time)) is not None:
-            report = PickReport(
-                pick, update.peak_amplitude, update.frequency_hz, update.duration_s, update.recent_amplitude
+        if (open_pick := self._open_picks.get(update.arrival_time)) is not None:
+            measurements = (
+                update.peak_amplitude,
+                update.frequency_hz,
+                update.duration_s,
+                update.recent_amplitude,
             )
             # If no warning has come, a later update detects aggregators that failed after the pick.
             is_overdue = update.duration_s >= _WARNING_DELAY_S and not self._context.has_warned
-            self._send_report(report, needs_ack=is_overdue)
+            self._send_report(PickReport(open_pick.report.pick, *measurements), needs_ack=is_overdue)
+
+    def resend_reports(self) -> None:
+        """Send the fresh picks to the aggregators of a new roster version."""
+        for open_pick in self._open_picks.values():
+            self._send_report(open_pick.report, needs_ack=True)
+
+    def discard_picks(self, cutoff_time: float) -> None:
+        for key, open_pick in list(self._open_picks.items()):
+            if open_pick.created_time < cutoff_time:
+                del self._open_picks[key]
 
     def _send_report(self, report: PickReport, needs_ack: bool) -> None:
         context, pick = self._context, report.pick
@@ -51,3 +70,5 @@ class Reporter:
             route.probe_suspects()
         else:
             route.send(report)
+        if not report.duration_s:
+            route.start_monitoring()

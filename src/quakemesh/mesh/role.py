@@ -6,6 +6,7 @@ failed, so that one peer with a wrong view cannot make it poll a whole district.
 """
 
 from collections.abc import Callable
+from typing import Self
 
 from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, Context, ExpiringFlag
 from quakemesh.mesh.routing import Route, Routes
@@ -50,6 +51,12 @@ class RoleMachine:
     def handle_events_changed(self) -> None:
         """Called after the event table has changed."""
 
+    def discard_picks(self, cutoff_time: float) -> None:
+        """Stop acting on the picks and proposals that arrived before the monotonic `cutoff_time`."""
+
+    def inherit_state(self, previous: Self) -> None:
+        """Take over what is still valid from the machine that this one replaces."""
+
     def _create_timer(self, callback: Callable[[], None]) -> Timer:
         def run_if_active() -> None:
             if self._is_active:
@@ -74,7 +81,9 @@ class RoleMachine:
             self._recheck_timer.start(_RECHECK_INTERVAL_S)
             if not self._is_active:
                 # So many failures at once suggest that the other tiers are unreachable too.
-                self._context.is_degraded.set()
+                route = self._own_route
+                rank = [*route.ranking, self._context.node_index].index(self._context.node_index)
+                self._context.mark_degraded(len(route.default_holders) / 2 / max(1, rank))
         self._set_active(not is_outranked)
 
     def _set_active(self, is_active: bool) -> None:

@@ -10,7 +10,6 @@ from collections.abc import Hashable
 from dataclasses import dataclass, field
 from itertools import filterfalse, islice, takewhile
 
-from quakemesh.mesh.congestion import TIMEOUT_S_MIN
 from quakemesh.mesh.context import Context, ExpiringFlag
 from quakemesh.protocol.alerts import COMMITTEE_SIZE
 from quakemesh.protocol.messages import Heartbeat, Message, Role
@@ -28,6 +27,7 @@ _PUBLICATION_LIFETIME_S = 3.0
 @dataclass(slots=True)
 class _Publication:
     message: Message
+    created_time: float
     expiry_time: float
     recipients: set[int] = field(default_factory=set)
 
@@ -133,11 +133,17 @@ class Route:
     def publish(self, key: Hashable, message: Message, lifetime_s: float = _PUBLICATION_LIFETIME_S) -> None:
         """Deliver the latest `message` for `key` to whoever holds the role during the next `lifetime_s`."""
         self._publications.pop(key, None)
-        self._publications[key] = _Publication(message, self._context.clock.monotonic + lifetime_s)
+        now = self._context.clock.monotonic
+        self._publications[key] = _Publication(message, now, now + lifetime_s)
         if len(self._publications) > _PUBLICATION_COUNT_MAX:
             del self._publications[next(iter(self._publications))]
         self.deliver_publications()
         self._start_watching(bool(self._context.is_degraded))
+
+    def discard_publications(self, cutoff_time: float) -> None:
+        self._publications = {
+            key: item for key, item in self._publications.items() if item.created_time >= cutoff_time
+        }
 
     def probe_holders(self, age_s_max: float = _RESULT_AGE_S_MAX, is_failure_likely: bool = False) -> None:
         for holder in self.get_holders():
@@ -205,7 +211,8 @@ class Route:
             and self._search is None
             and not self.are_holders_confirmed(_RESULT_AGE_S_MAX)
         ):
-            self._widen_search(_SEARCH_GROWTH**2 * self._holder_count)
+            share = max(self._context.reachable_share / 2, _SEARCH_GROWTH**-2)
+            self._widen_search(round(self._holder_count / share))
             self._watch_timer.cancel()
         self._watch_timer.start(self._context.congestion.answer_delay_s)
 
@@ -250,17 +257,13 @@ class Route:
             return
         answered_count = sum(map(self._has_answered_search, probed))
         if 2 * answered_count <= len(probed):
-            context.is_degraded.set()
+            context.mark_degraded(answered_count / max(1, len(probed)))
         width_max = len(self.ranking) if context.is_urgent else COMMITTEE_CANDIDATE_COUNT
         if answered_count < self._holder_count and search.width < width_max:
             self._widen_search(min(width_max, _SEARCH_GROWTH * search.width))
 
     def _get_cutoff_time(self, age_s_max: float) -> float:
-        return (
-            self._context.clock.monotonic
-            - age_s_max
-            - 2 * (self._context.congestion.timeout_s - TIMEOUT_S_MIN)
-        )
+        return self._context.clock.monotonic - age_s_max - 2 * self._context.congestion.penalty_s
 
 
 class Routes:
@@ -283,6 +286,10 @@ class Routes:
     def handle_suspects_changed(self) -> None:
         for route in self._routes.values():
             route.deliver_publications()
+
+    def discard_publications(self, cutoff_time: float) -> None:
+        for route in self._routes.values():
+            route.discard_publications(cutoff_time)
 
     def handle_epoch_changed(self) -> None:
         if route := self._routes.get((Role.COMMITTEE, 0)):

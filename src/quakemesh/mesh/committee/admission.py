@@ -58,13 +58,12 @@ class Admission:
 
     def _can_answer(self, request: LeaderRequest) -> bool:
         context, regular = self._context, self._context.chain.current
-        if not request.epoch.emergency:
-            if request.epoch != regular:
-                return False
-        elif not context.is_majority_missing():
-            # A promise can only disturb the regular epoch, so other nodes need not wait for their probe.
-            if not isinstance(request, Prepare) or context.node_index in regular.members:
-                return False
+        # An emergency promise can only disturb the regular epoch, so other nodes need not await their probe.
+        is_harmless = isinstance(request, Prepare) and context.node_index not in regular.members
+        if request.epoch != regular and not (
+            request.epoch.emergency and (is_harmless or context.is_majority_missing())
+        ):
+            return False
         if isinstance(request, Prepare) and request.ballot.leader != self._acceptor.promised_ballot.leader:
             # The leader that has just prepared gets time for one round before another preempts it.
             return context.clock.monotonic - self._acceptor.promised_time >= context.congestion.timeout_s / 3

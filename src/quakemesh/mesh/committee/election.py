@@ -31,7 +31,7 @@ class Election:
         self._waiting_since = math.inf
         self._had_leader = False
         self._rival, self._rejected_time = context.node_index, -math.inf
-        # When each regular member last led an emergency ballot, which shows that it cannot lead a regular one.
+        # When each regular member last led an emergency ballot, so that it could not lead a regular one.
         self._emergency_times: dict[int, float] = {}
 
     def record_request(self, request: LeaderRequest) -> None:
@@ -92,7 +92,9 @@ class Election:
         emergency_age_s = context.clock.monotonic - self._emergency_times.get(member, -math.inf)
         if not epoch.emergency and emergency_age_s < _LEADER_TIMEOUT_S:
             return False
-        return not (context.peers.is_overdue(member) if context.is_urgent else member in context.peers.suspects)
+        return not (
+            context.peers.is_overdue(member) if context.is_urgent else member in context.peers.suspects
+        )
 
     def _has_other_leader(self, epoch: Epoch) -> bool:
         context, acceptor = self._context, self._acceptor

@@ -104,10 +104,18 @@ class CommitteeMember(RoleMachine):
         self._planner.stations = self._context.roster.stations
         self._proposals = ProposalTable(self._context, self._routes, self._planner)
 
+    def discard_picks(self, cutoff_time: float) -> None:
+        self._planner.remove_detections()
+        self._proposals.review_proposals(cutoff_time)
+
     def _handle_proposal(self, sender: int, proposal: Proposal) -> None:
         if proposal.event_id is None:
             self._probe_urgently()
-            if not self._has_recent_proposal:
+            peers, members = self._context.peers, self._context.chain.current.members
+            if (
+                not self._has_recent_proposal
+                and max(map(peers.get_outage_s, members)) > _HEARTBEAT_INTERVAL_S
+            ):
                 # If the partition has just healed, the probe's answers prevent a second event ID.
                 self._is_rechecking_majority.set()
             self._has_recent_proposal.set()

@@ -1,5 +1,6 @@
 """Decides which proposals a committee member believes: those on which two associators of a district agree."""
 
+import math
 from dataclasses import dataclass
 
 from cachetools import LRUCache
@@ -65,9 +66,9 @@ class ProposalTable:
             # The other holders may have failed, which would make this one sufficient.
             route.probe_holders()
 
-    def review_proposals(self) -> None:
-        """Apply a change of suspects or certificates to everything that is still current."""
-        cutoff = self._context.clock.monotonic - PICK_AGE_S_MAX
+    def review_proposals(self, cutoff_time: float = -math.inf) -> None:
+        """Apply a change of suspects or certificates to what is current and arrived after `cutoff_time`."""
+        cutoff = max(cutoff_time, self._context.clock.monotonic - PICK_AGE_S_MAX)
         for district, entries in list(self._districts.items()):
             entries[:] = [entry for entry in entries if entry.received_time > cutoff]
             if not entries:
@@ -75,7 +76,8 @@ class ProposalTable:
             for entry in entries:
                 self._submit_agreed(district, entry)
         for table_entry in self._context.events:
-            if table_entry.is_emergency and table_entry.alert.is_live(self._context.clock.wall):
+            is_live = table_entry.alert.is_live(self._context.clock.wall)
+            if table_entry.is_emergency and is_live and not table_entry.predates_clock_step:
                 self._review_emergency_alert(table_entry.alert, table_entry.is_trusted)
 
     def _decode_detection(self, proposal: Proposal) -> Detection:

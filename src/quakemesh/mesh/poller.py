@@ -1,0 +1,73 @@
+"""Decides when an associator polls its cells, to find out which silent nodes are unreachable."""
+
+import math
+from collections.abc import Callable
+
+from quakemesh.mesh.context import Context, ExpiringFlag
+from quakemesh.mesh.district_view import DistrictView
+from quakemesh.mesh.routing import Routes
+from quakemesh.mesh.timers import Timer
+from quakemesh.protocol.messages import Poll
+from quakemesh.seismology.types import PICK_AGE_S_MAX
+
+_DELAY_S = 0.2
+_INTERVAL_S = 0.8
+_REQUEST_INTERVAL_S = 0.1
+_FRAGMENT_INTERVAL_S = 5.0
+
+
+class Poller:
+    def __init__(
+        self,
+        context: Context,
+        routes: Routes,
+        view: DistrictView,
+        create_timer: Callable[[Callable[[], None]], Timer],
+    ) -> None:
+        self._context = context
+        self._routes = routes
+        self._view = view
+        self._timer = create_timer(self._poll_cells)
+        self._poll_time = -math.inf
+        self._needs_liveness = False
+        self._needs_summaries = False
+        self._has_polled_degraded = ExpiringFlag(context.clock, _INTERVAL_S)
+        self._has_polled_fragment = ExpiringFlag(context.clock, _FRAGMENT_INTERVAL_S)
+        self._is_new = ExpiringFlag(context.clock, PICK_AGE_S_MAX)
+        self._is_new.set()
+
+    def request_summaries(self) -> None:
+        self._needs_summaries = True
+        self._timer.start_throttled(_REQUEST_INTERVAL_S * self._context.congestion.slowdown)
+
+    def handle_evaluation(self, needs_liveness: bool) -> None:
+        context = self._context
+        self._needs_liveness = needs_liveness
+        # Earlier picks of this quake may have gone to the previous holders only.
+        lacks_picks = self._is_new and self._poll_time == -math.inf
+        if context.is_urgent and (lacks_picks or (self._view.is_fragment and not self._has_polled_fragment)):
+            self.request_summaries()
+        elif needs_liveness and context.is_degraded and not self._has_polled_degraded:
+            self._timer.start()
+        elif needs_liveness:
+            # Most quakes are confirmed within the delay, and then need no poll at the peak of the storm.
+            slowdown = context.congestion.slowdown * (2 if context.has_warned else 1)
+            due_in_s = self._poll_time + _INTERVAL_S * slowdown - context.clock.monotonic
+            self._timer.start(max(_DELAY_S * slowdown, due_in_s))
+
+    def _poll_cells(self) -> None:
+        if not (self._needs_liveness or self._needs_summaries):
+            return
+        self._poll_time, self._needs_summaries = self._context.clock.monotonic, False
+        # Meanwhile, the committee checks its leader.
+        committee_route = self._routes.get_committee_route()
+        committee_route.send_heartbeat(is_urgent=True)
+        committee_route.start_monitoring()
+        poll = Poll(bool(self._context.is_degraded), self._view.is_fragment)
+        if poll.is_degraded:
+            self._has_polled_degraded.set()
+        if poll.is_fragment:
+            self._has_polled_fragment.set()
+        for route in self._view.list_cell_routes():
+            route.publish(Poll, poll)
+            route.probe_suspects()
