@@ -15,7 +15,6 @@ import numpy as np
 
 from quakemesh.simulation.checker.uniqueness import measure_merge_delays
 from quakemesh.simulation.virtual.random_faults import build_random_cluster
-from quakemesh.simulation.virtual.serial_failures import list_unexcused_violations
 
 
 @dataclass
@@ -36,7 +35,7 @@ def run_seed(seed: int) -> Outcome:
     outcome = Outcome(
         seed,
         trial.names,
-        [f"{item.kind}: {item.message}" for item in list_unexcused_violations(cluster, result)],
+        [f"{item.kind}: {item.message}" for item in result.violations],
     )
     for quake in result.truth.quakes:
         for qualification in quake.qualifications:

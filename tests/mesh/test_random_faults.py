@@ -3,7 +3,6 @@
 import pytest
 
 from quakemesh.simulation.virtual.random_faults import build_random_cluster
-from quakemesh.simulation.virtual.serial_failures import list_unexcused_violations
 
 REGRESSION_SEEDS = [5, 683, 808, 1546, 2018, 4052, 4934, 5061, 5137, 22590, 23826, 29673]
 
@@ -14,5 +13,5 @@ def test_promises_hold_under_random_faults(seed):
 
     result = cluster.run_scenario()
 
-    assert list_unexcused_violations(cluster, result) == [], trial.faults
+    assert result.violations == [], trial.faults
     assert result.verdicts["timely"].checked_count > 0

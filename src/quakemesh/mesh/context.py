@@ -4,6 +4,7 @@ import math
 import random
 from collections import Counter
 from collections.abc import Callable
+from itertools import filterfalse, islice
 
 from nacl.signing import SigningKey
 
@@ -21,6 +22,8 @@ from quakemesh.protocol.roster import Roster
 HEARTBEAT_INTERVAL_S = 15.0
 
 _ROSTER_SPREAD_S = 600.0
+_RELAY_CANDIDATE_COUNT = 16
+_RELAY_COUNT = 3
 
 
 class ExpiringFlag:
@@ -56,7 +59,9 @@ class Context:
         self.scheduler = Scheduler(self.clock)
         self.links = Links(roster, node_index, key, self.clock, self.rng, self.counters)
         self.congestion = CongestionEstimator(self.clock)
-        self.peers = Peers(node_index, self.links, self.scheduler, self.congestion, on_suspects_changed)
+        self.peers = Peers(
+            node_index, self.links, self.scheduler, self.congestion, on_suspects_changed, self._select_relays
+        )
         self.chain = EpochChain(roster)
         self.events = EventTable()
         self.effects = Effects()
@@ -118,3 +123,17 @@ class Context:
         epoch, start_time = self.chain.current, self.clock.monotonic - age_s_max * self.congestion.slowdown
         failed_count = sum(self.peers.has_failed_since(member, start_time) for member in epoch.members)
         return len(epoch.members) - failed_count < epoch.majority
+
+    def _select_relays(self, peer: int) -> list[int]:
+        """Return the nodes through which to look for a path to `peer`, which has not answered directly.
+
+        Links need not be transitive. Committee members that could not reach each other would issue nothing,
+        while receivers that reach them all would refuse an emergency epoch.
+        """
+        if peer not in self.chain.current.members or self.active_roles <= {Role.AGGREGATOR}:
+            return []
+        candidates = filterfalse(self.peers.is_overdue, self.roster.topology.committee_ranking)
+        relays = [
+            node for node in islice(candidates, _RELAY_CANDIDATE_COUNT) if node not in (peer, self.node_index)
+        ]
+        return self.rng.sample(relays, min(len(relays), _RELAY_COUNT))

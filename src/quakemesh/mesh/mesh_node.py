@@ -57,6 +57,7 @@ class MeshNode:
         self.node_index = node_index
         self.key = key
         self.counters = context.counters
+        self.paths = context.links.paths
         self._routes = Routes(context)
         self._gossip = Gossip(context, self._routes, self._handle_events_changed, self._handle_epoch_changed)
         self._reporter = Reporter(context, self._routes)
@@ -64,6 +65,7 @@ class MeshNode:
         self._suspects_timer: Timer = context.create_timer(self._handle_suspects_changed)
         self._heartbeat_timer = context.create_timer(self._send_heartbeat)
         self._discard_timer = context.create_timer(self._discard_old_picks)
+        self._path_timer: Timer = context.create_timer(lambda: self._path_timer.start(self.paths.run_round()))
         self._restore_chain(epoch_changes)
 
     @property
@@ -115,6 +117,7 @@ class MeshNode:
 
     def start(self, now: Instant) -> Effects:
         self._begin_input(now)
+        self._path_timer.start()
         is_gateway = self._context.cell is None
         self._heartbeat_timer.start(
             0 if is_gateway else self._context.rng.uniform(0, _FIRST_HEARTBEAT_DELAY_S_MAX)
@@ -160,7 +163,7 @@ class MeshNode:
     def submit_order(self, signed_order: SignedOrder, now: Instant) -> Effects:
         """Send an operator's order to the committee. Raises VerificationError if it is invalid or old."""
         self._begin_input(now)
-        verify_order(self.roster.network_key, signed_order, self._context.clock.wall)
+        verify_order(self.roster.current_key, signed_order, self._context.clock.wall)
         request = messages.OrderRequest(signed_order)
         self._routes.get_committee_route().publish(signed_order.signature, request, ORDER_AGE_S_MAX / 2)
         return self._finish_input()
@@ -170,6 +173,7 @@ class MeshNode:
         self._begin_input(now)
         if roster.version > self.roster.version:
             self._context.replace_roster(roster)
+            self._path_timer.start()
             self._restore_chain(self.chain.changes)
             self._routes.handle_roster_changed()
             for role in list(self._roles.values()):

@@ -19,7 +19,7 @@ from quakemesh.protocol.roster import Address
 _SCAN_INTERVAL_S = 0.02
 _OVERDUE_TIMEOUT_SHARE = 0.45
 _ATTEMPT_COUNT_MAX = 12
-_TRANSMISSION_COUNT_MAX = 16
+_TRANSMISSION_COUNT_MAX = 32
 _LAG_S_MIN = 0.01
 _PAUSE_INTERVAL_S_MIN = 5.0
 _OUTAGE_S_MIN = 1.0
@@ -44,12 +44,17 @@ class _Peer:
     timeout_time: float = -math.inf
     suspected_since: float = math.inf
     waiting_since: float = math.inf
+    relay: int | None = None
     pending: dict[Hashable, _Transmission] = field(default_factory=dict)
     transmissions: dict[int, _Transmission] = field(default_factory=dict)
 
 
 class Peers:
-    """Messages to the node itself go to `loopback`. `on_change` is called when `suspects` has changed."""
+    """Messages to the node itself go to `loopback`. `on_change` is called when `suspects` has changed.
+
+    A peer that misses a transmission is also pinged through the nodes that `select_relays` returns. If only
+    such a ping is answered, messages take that relay too, until a direct one is acknowledged again.
+    """
 
     def __init__(
         self,
@@ -58,11 +63,13 @@ class Peers:
         scheduler: Scheduler,
         congestion: CongestionEstimator,
         on_change: Callable[[], None],
+        select_relays: Callable[[int], list[int]],
     ) -> None:
         self._node_index = node_index
         self._links = links
         self._clock = scheduler.clock
         self._on_change = on_change
+        self._select_relays = select_relays
         self._peers: dict[int, _Peer] = {}
         self._waiting_peers: dict[int, _Peer] = {}
         self._congestion = congestion
@@ -167,7 +174,8 @@ class Peers:
             self._handle_ack(peer, state, message, source)
             return None
         if needs_ack:
-            self.send(peer, Ack(counter, round(self._clock.host_wall * 1000)))
+            ack = Ack(counter, round(self._clock.host_wall * 1000))
+            self._links.send_message(peer, ack, needs_ack=False, via=self._links.received_via)
         if peer in self.suspects:
             self.probe(peer)
         return None if isinstance(message, Ping) else (peer, message)
@@ -207,7 +215,17 @@ class Peers:
 
     def _transmit(self, peer: int, state: _Peer, key: Hashable, message: Message, attempt: int = 1) -> None:
         transmission = state.pending[key] = _Transmission(key, message, self._clock.monotonic, attempt)
-        counter = self._links.send_message(peer, message, needs_ack=True)
+        self._send_datagram(peer, state, transmission)
+        if state.relay is not None:
+            self._send_datagram(peer, state, transmission, state.relay)
+        if attempt > 1 + (state.relay is not None) and key == next(iter(state.pending)):
+            for relay in self._select_relays(peer):
+                self._send_datagram(peer, state, _Transmission(Ping, _PING, transmission.sent_time), relay)
+
+    def _send_datagram(
+        self, peer: int, state: _Peer, transmission: _Transmission, relay: int | None = None
+    ) -> None:
+        counter = self._links.send_message(peer, transmission.message, needs_ack=True, via=relay)
         if counter is not None:
             state.transmissions[counter] = transmission
             if len(state.transmissions) > _TRANSMISSION_COUNT_MAX:
@@ -223,12 +241,15 @@ class Peers:
         if transmission is None:
             return
         now = self._clock.monotonic
-        round_trip_s = now - transmission.sent_time
-        self._links.confirm_address(peer, source)
-        if isinstance(transmission.message, Heartbeat):
-            # This node chooses who gets heartbeats, so no group of peers can volunteer to set its clock.
-            self._clock.add_sample(peer, ack.wall_time_ms / 1000, round_trip_s)
-        self._congestion.add_round_trip(peer, round_trip_s)
+        if self._links.received_via is None:
+            state.relay, round_trip_s = None, now - transmission.sent_time
+            self._links.confirm_address(peer, source)
+            self._congestion.add_round_trip(peer, round_trip_s)
+            if isinstance(transmission.message, Heartbeat):
+                # This node chooses who gets heartbeats, so no group of peers can volunteer to set its clock.
+                self._clock.add_sample(peer, ack.wall_time_ms / 1000, round_trip_s)
+        elif state.ack_time <= transmission.sent_time:
+            state.relay = self._links.received_via
         if self._timeout_count >= _OWN_OUTAGE_TIMEOUT_COUNT:
             self._outage_start_time, self._outage_end_time = self._last_ack_time, now
         self._timeout_count = 0

@@ -57,12 +57,8 @@ class Admission:
                 self._acceptor.handle_request(request)
 
     def _can_answer(self, request: LeaderRequest) -> bool:
-        context, regular = self._context, self._context.chain.current
-        # An emergency promise can only disturb the regular epoch, so other nodes need not await their probe.
-        is_harmless = isinstance(request, Prepare) and context.node_index not in regular.members
-        if request.epoch != regular and not (
-            request.epoch.emergency and (is_harmless or context.is_majority_missing())
-        ):
+        context, epoch = self._context, request.epoch
+        if not (context.is_majority_missing() if epoch.emergency else epoch == context.chain.current):
             return False
         if isinstance(request, Prepare) and request.ballot.leader != self._acceptor.promised_ballot.leader:
             # The leader that has just prepared gets time for one round before another preempts it.

@@ -71,7 +71,7 @@ class CommitteeMember(RoleMachine):
             case Proposal():
                 self._handle_proposal(sender, message)
             case OrderRequest():
-                verify_order(self._context.roster.network_key, message.signed_order, self._context.clock.wall)
+                verify_order(self._context.roster.current_key, message.signed_order, self._context.clock.wall)
                 self._planner.add_order(message.signed_order.order)
             case Accepted():
                 self._handle_votes(sender, message)
