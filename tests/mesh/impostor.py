@@ -41,6 +41,8 @@ class Impostor:
             self._cluster.network.transmit_datagram(self.member, build_address(self.member), datagram)
 
     def _receive_datagram(self, payload, _source):
+        if wire.has_frame(payload):
+            return
         header, message = wire.decode_header(payload), wire.decode_message(payload)
         self.received_messages.append(message)
         if header.needs_ack and not isinstance(message, self.unacknowledged_types):
