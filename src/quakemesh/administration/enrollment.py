@@ -18,6 +18,7 @@ from quakemesh.administration.enrollment_protocol import (
 from quakemesh.administration.starter_files import write_starter_file
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.node.http_request import send_request
+from quakemesh.node.port_probe import is_unused_port_open
 from quakemesh.protocol.keys import read_signing_key, write_signing_key
 
 MEMBER_KEY_FILE_NAME = "member.key"
@@ -43,8 +44,10 @@ def enroll_member(directory: Path, registrar_url: str, code: str, port: int) -> 
     if not registrar_url.startswith(("http://", "https://")):
         raise InputError(f"the URL is {registrar_url!r}; expected it to start with http:// or https://")
     code_id, secret = derive_code_keys(code)
-    body = code_id + encrypt_message(secret, EnrollmentRequest(ensure_member_key(directory), port))
+    public_key = ensure_member_key(directory)
     try:
+        request = EnrollmentRequest(public_key, port, is_unused_port_open(registrar_url, port))
+        body = code_id + encrypt_message(secret, request)
         response = send_request(registrar_url.rstrip("/") + ENROLLMENT_PATH, body, MESSAGE_BYTES_MAX)
         return decrypt_message(secret, response, EnrollmentResponse)
     except urllib.error.HTTPError as error:
@@ -59,5 +62,9 @@ def get_config_path(directory: Path, enrollment: EnrollmentResponse) -> Path:
 
 def write_member_config(path: Path, enrollment: EnrollmentResponse) -> None:
     write_starter_file(
-        path, network_key=enrollment.network_key, catalog_url=enrollment.catalog_url, port=enrollment.port
+        path,
+        network_key=enrollment.network_key,
+        catalog_url=enrollment.catalog_url,
+        registrar_url=enrollment.registrar_url,
+        port=enrollment.port,
     )

@@ -30,6 +30,7 @@ _CODE_LENGTH = _GROUP_COUNT * _GROUP_LENGTH
 class EnrollmentRequest(msgspec.Struct, frozen=True, tag=True):
     public_key: bytes
     port: Annotated[int, msgspec.Meta(ge=1, le=65535)]
+    is_reachable: bool
 
 
 class EnrollmentResponse(msgspec.Struct, frozen=True, tag=True):
@@ -39,6 +40,7 @@ class EnrollmentResponse(msgspec.Struct, frozen=True, tag=True):
     is_gateway: bool
     network_key: str
     catalog_url: str
+    registrar_url: str
     port: int
 
 

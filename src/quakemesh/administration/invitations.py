@@ -60,11 +60,13 @@ def redeem_code(registry: Registry, settings: NetworkSettings, body: bytes, sour
     secret = entry.invitation.secret
     request = decrypt_message(secret, body[CODE_ID_BYTES:], EnrollmentRequest)
     address = entry.address or ((source_host, request.port) if source_host else None)
+    # An address that the organizer assigned has another port than the one that the member probed.
+    is_reachable = entry.address is not None or request.is_reachable
     if entry.public_key is None:
         if time.time() >= entry.invitation.expiry_time:
             raise VerificationError("the code has expired: ask the organizer for a new one")
         try:
-            entry = register_key(registry, entry.node_id, request.public_key, address)
+            entry = register_key(registry, entry.node_id, request.public_key, address, is_reachable)
         except InputError as error:
             raise VerificationError(str(error)) from error
     elif entry.public_key != request.public_key:
@@ -75,5 +77,10 @@ def redeem_code(registry: Registry, settings: NetworkSettings, body: bytes, sour
 def build_response(settings: NetworkSettings, entry: Entry, default_port: int) -> EnrollmentResponse:
     port = entry.address[1] if entry.address else default_port
     return EnrollmentResponse(
-        entry.node_id, entry.is_gateway, settings.network_key, settings.catalog_url, port
+        entry.node_id,
+        entry.is_gateway,
+        settings.network_key,
+        settings.catalog_url,
+        settings.registrar.url,
+        port,
     )

@@ -68,7 +68,9 @@ def add_gateway(registry: Registry, node_id: str, address: Address) -> None:
     registry.log_action(f"add gateway {node_id}")
 
 
-def register_key(registry: Registry, node_id: str, public_key: bytes, address: Address | None) -> Entry:
+def register_key(
+    registry: Registry, node_id: str, public_key: bytes, address: Address | None, is_reachable: bool = True
+) -> Entry:
     """Give a member its key and the next index. Without `address` it keeps the address it has."""
     entry = get_active_entry(registry, node_id)
     _validate_public_key(public_key)
@@ -78,6 +80,7 @@ def register_key(registry: Registry, node_id: str, public_key: bytes, address: A
         raise InputError(f"public key {public_key.hex()} belongs to another member; generate a new key")
     node_index = registry.get_next_index()
     entry = replace(entry, public_key=public_key, node_index=node_index, address=address or entry.address)
+    entry = replace(entry, is_reachable=is_reachable and entry.address is not None)
     registry.save_entry(entry)
     registry.log_action(f"register key {public_key.hex()} for {node_id}")
     return entry

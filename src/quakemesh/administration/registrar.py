@@ -1,23 +1,29 @@
-"""The enrollment service: redeems codes and publishes the roster while the organizer is away.
+"""The enrollment service: redeems codes, probes members' ports and publishes the roster, unattended.
 
 It is the only server that reads the network's signing key, which is why it is not part of the catalog.
 """
 
 import asyncio
 import logging
-from ipaddress import ip_address
+import socket
+from urllib.parse import urlsplit
 
 from aiohttp import web
+from aiohttp.typedefs import Handler
+from cachetools.func import ttl_cache
 
 from quakemesh.administration.enrollment_protocol import ENROLLMENT_PATH, MESSAGE_BYTES_MAX
 from quakemesh.administration.invitations import redeem_code
 from quakemesh.administration.network import Network
 from quakemesh.administration.publication import publish_roster
+from quakemesh.administration.reachability import apply_address_report, select_public_host, send_port_probes
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.protocol.alerts import COMMITTEE_SIZE
+from quakemesh.protocol.reachability import ADDRESS_REPORT_PATH, PORT_PROBE_PATH, decode_address_report
 
 _ACTOR = "registrar"
 _POLL_INTERVAL_S = 2.0
+_DNS_CACHE_S = 300.0
 _NETWORK = web.AppKey("network", Network)
 
 logger = logging.getLogger(__name__)
@@ -27,10 +33,17 @@ async def run_registrar(network: Network) -> None:
     """Serve until cancelled."""
     config = network.settings.registrar
     network.read_signing_key()  # Fail at start-up, not at the first publication.
-    app = web.Application(client_max_size=MESSAGE_BYTES_MAX)
+    app = web.Application(client_max_size=MESSAGE_BYTES_MAX, middlewares=[_refuse_invalid_request])
     app[_NETWORK] = network
-    app.add_routes([web.post(ENROLLMENT_PATH, _handle_enrollment), web.get("/health", _handle_health)])
-    runner = web.AppRunner(app)
+    app.add_routes(
+        [
+            web.post(ENROLLMENT_PATH, _handle_enrollment),
+            web.post(PORT_PROBE_PATH, _handle_port_probe),
+            web.post(ADDRESS_REPORT_PATH, _handle_address_report),
+            web.get("/health", _handle_health),
+        ]
+    )
+    runner = web.AppRunner(app, access_log=None)
     await runner.setup()
     try:
         try:
@@ -49,14 +62,48 @@ async def _handle_health(_request: web.Request) -> web.Response:
 
 async def _handle_enrollment(request: web.Request) -> web.Response:
     network, body = request.app[_NETWORK], await request.read()
-    source_host = request.remote if request.remote and ip_address(request.remote).version == 4 else None
+    source_host = await _get_public_host(request)
 
     def redeem_request() -> bytes:
         with network.open_registry(_ACTOR) as registry:
             return redeem_code(registry, network.settings, body, source_host)
 
+    return web.Response(body=await asyncio.to_thread(redeem_request))
+
+
+async def _handle_port_probe(request: web.Request) -> web.Response:
+    return web.Response(body=send_port_probes(await request.read(), await _get_public_host(request)))
+
+
+async def _handle_address_report(request: web.Request) -> web.Response:
+    report, public_host = decode_address_report(await request.read()), await _get_public_host(request)
+
+    def apply_report() -> None:
+        with request.app[_NETWORK].open_registry(_ACTOR) as registry:
+            apply_address_report(registry, report, public_host)
+
+    await asyncio.to_thread(apply_report)
+    return web.Response()
+
+
+async def _get_public_host(request: web.Request) -> str | None:
+    server_hosts = await asyncio.to_thread(_resolve_hosts, request.app[_NETWORK].settings.registrar.url)
+    return select_public_host(request.remote, server_hosts)
+
+
+@ttl_cache(maxsize=1, ttl=_DNS_CACHE_S)
+def _resolve_hosts(url: str) -> list[str]:
     try:
-        return web.Response(body=await asyncio.to_thread(redeem_request))
+        return socket.gethostbyname_ex(urlsplit(url).hostname or "")[2]
+    except OSError as error:
+        logger.warning("cannot resolve the registrar's URL %s: %s", url, error)
+        return []
+
+
+@web.middleware
+async def _refuse_invalid_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
     except VerificationError as error:
         raise web.HTTPForbidden(text=str(error)) from error
 

@@ -15,9 +15,12 @@ from quakemesh.errors import InputError
 from quakemesh.mesh.clock import Instant
 from quakemesh.mesh.effects import Datagram, Effects
 from quakemesh.mesh.mesh_node import MeshNode
+from quakemesh.node.address_store import maintain_addresses, read_peer_addresses
 from quakemesh.node.environment import Environment
+from quakemesh.node.reachability_monitor import ReachabilityMonitor
 from quakemesh.protocol.alerts import EpochChange
 from quakemesh.protocol.keys import read_signing_key
+from quakemesh.protocol.reachability import PROBE_PREFIX
 from quakemesh.protocol.roster import Address, Roster
 
 _RECEIVE_BUFFER_BYTES = 2 * 1024 * 1024
@@ -25,13 +28,21 @@ _TIMER_RESOLUTION_S = 0.001
 
 
 class MeshConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """The `[mesh]` table of a node or gateway. `port` defaults to the member's port in the roster."""
+    """The `[mesh]` table of a node or gateway. `port` defaults to the member's port in the roster.
+
+    With `registrar_url`, a node keeps its address and reachability in the roster current.
+    """
 
     network_key: str
     roster_file: Path
     key_file: Path
     host: str = "0.0.0.0"
     port: Annotated[int, msgspec.Meta(ge=0, le=65535)] | None = None
+    registrar_url: str | None = None
+
+    @property
+    def peers_file(self) -> Path:
+        return self.key_file.with_suffix(".peers.json")
 
 
 class MeshEndpoint(asyncio.DatagramProtocol):
@@ -41,6 +52,7 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         self, node: MeshNode, environment: Environment, handle_effects: Callable[[Effects], None]
     ) -> None:
         self.node = node
+        self.reachability_monitor = ReachabilityMonitor(node)
         self._environment = environment
         self._handle_effects = handle_effects
         self._loop = asyncio.get_running_loop()
@@ -61,7 +73,10 @@ class MeshEndpoint(asyncio.DatagramProtocol):
             self._timer.cancel()
 
     def datagram_received(self, data: bytes, addr: tuple[str | Any, int]) -> None:
-        self._receive(data, addr)
+        if data.startswith(PROBE_PREFIX):
+            self.reachability_monitor.handle_probe(data)
+        else:
+            self._receive(data, addr)
 
     def replace_roster(self, roster: Roster) -> None:
         self.execute_effects(self.node.replace_roster(roster, self.read_clock()))
@@ -116,6 +131,7 @@ async def open_endpoint(
     _, roster_port = roster.get_address(node_index) or ("", 0)
     address = (config.host, roster_port if config.port is None else config.port)
     node = MeshNode(roster, node_index, key, secrets.randbits(64), epoch_changes)
+    node.paths.restore_addresses(read_peer_addresses(config.peers_file))
     del roster  # This frame would keep the first version mapped after its replacement.
     try:
         transport, endpoint = await asyncio.get_running_loop().create_datagram_endpoint(
@@ -124,8 +140,15 @@ async def open_endpoint(
     except OSError as error:
         raise InputError(f"cannot bind UDP {address[0]}:{address[1]}: {error.strerror}") from error
     transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES)
+    bound_address = transport.get_extra_info("sockname")
+    coroutines = [maintain_addresses(node, config.peers_file, bound_address)]
+    if config.registrar_url is not None:
+        coroutines.append(endpoint.reachability_monitor.run_checks(config.registrar_url, bound_address[1]))
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
     try:
         yield endpoint
     finally:
+        for task in tasks:
+            task.cancel()
         transport.close()
         environment.observer.on_stopped(node.counters)

@@ -1,0 +1,56 @@
+"""How a node finds out whether it accepts unsolicited UDP, and has its roster record corrected.
+
+The node asks the registrar over HTTP to send a datagram to some of its ports. The registrar sends only to
+the source address of that TCP connection, so the request needs no authentication. A report is signed.
+"""
+
+from typing import Annotated
+
+import msgspec
+from nacl.signing import SigningKey
+
+from quakemesh.errors import VerificationError
+from quakemesh.protocol.frames import Ipv4Address, Ipv4Host, Port
+from quakemesh.protocol.keys import Signature, sign_value, verify_value
+
+PORT_PROBE_PATH = "/v1/port-probes"
+ADDRESS_REPORT_PATH = "/v1/address-reports"
+PROBE_TOKEN_BYTES = 8
+PROBE_PREFIX = b"QMPROBE1"
+
+_SIGNATURE_DOMAIN = "address report"
+
+
+class PortProbeRequest(msgspec.Struct, frozen=True):
+    token: Annotated[bytes, msgspec.Meta(min_length=PROBE_TOKEN_BYTES, max_length=PROBE_TOKEN_BYTES)]
+    ports: Annotated[tuple[Port, ...], msgspec.Meta(max_length=2)]
+
+    def encode_probe(self, port: int) -> bytes:
+        return PROBE_PREFIX + self.token + port.to_bytes(2)
+
+
+class PortProbeResponse(msgspec.Struct, frozen=True):
+    """`host` is the source of the request, or None if other members could not use that address."""
+
+    host: Ipv4Host | None
+
+
+class AddressReport(msgspec.Struct, frozen=True, array_like=True):
+    public_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+    address: Ipv4Address
+    is_reachable: bool
+
+
+def encode_address_report(key: SigningKey, address: Ipv4Address, is_reachable: bool) -> bytes:
+    report = AddressReport(bytes(key.verify_key), address, is_reachable)
+    return msgspec.msgpack.encode((report, sign_value(key, _SIGNATURE_DOMAIN, report)))
+
+
+def decode_address_report(body: bytes) -> AddressReport:
+    """Raise VerificationError unless the holder of the report's `public_key` signed it."""
+    try:
+        report, signature = msgspec.msgpack.decode(body, type=tuple[AddressReport, Signature])
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise VerificationError(f"malformed address report: {error}") from error
+    verify_value(report.public_key, _SIGNATURE_DOMAIN, report, signature)
+    return report
