@@ -14,6 +14,7 @@ from cachetools.func import ttl_cache
 
 from quakemesh.administration.enrollment_protocol import ENROLLMENT_PATH, MESSAGE_BYTES_MAX
 from quakemesh.administration.invitations import redeem_code
+from quakemesh.administration.monitoring import add_monitoring
 from quakemesh.administration.network import Network
 from quakemesh.administration.publication import publish_roster
 from quakemesh.administration.reachability import apply_address_report, select_public_host, send_port_probes
@@ -40,9 +41,9 @@ async def run_registrar(network: Network) -> None:
             web.post(ENROLLMENT_PATH, _handle_enrollment),
             web.post(PORT_PROBE_PATH, _handle_port_probe),
             web.post(ADDRESS_REPORT_PATH, _handle_address_report),
-            web.get("/health", _handle_health),
         ]
     )
+    add_monitoring(app, network)
     runner = web.AppRunner(app, access_log=None)
     await runner.setup()
     try:
@@ -54,10 +55,6 @@ async def run_registrar(network: Network) -> None:
         await _publish_periodically(network)
     finally:
         await runner.cleanup()
-
-
-async def _handle_health(_request: web.Request) -> web.Response:
-    return web.json_response({"status": "ok"})
 
 
 async def _handle_enrollment(request: web.Request) -> web.Response:

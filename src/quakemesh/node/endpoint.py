@@ -39,6 +39,7 @@ class MeshConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     host: str = "0.0.0.0"
     port: Annotated[int, msgspec.Meta(ge=0, le=65535)] | None = None
     registrar_url: str | None = None
+    roster_poll_interval_s: Annotated[float, msgspec.Meta(ge=1, le=3600)] = 300.0
 
     @property
     def peers_file(self) -> Path:
