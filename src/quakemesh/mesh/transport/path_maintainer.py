@@ -13,11 +13,12 @@ from quakemesh.protocol.roster import Address
 MAINTENANCE_INTERVAL_S = 4.0
 REMEMBERED_PEER_COUNT_MAX = 256
 
-# A keepalive is due in the fifth round, which leaves two retries before the path expires.
-_KEEPALIVE_AGE_S = 4.5 * MAINTENANCE_INTERVAL_S
+# This leaves two rounds for retries before the path expires.
+_ROUNDS_PER_KEEPALIVE = 5
+_KEEPALIVE_AGE_S = (_ROUNDS_PER_KEEPALIVE - 0.5) * MAINTENANCE_INTERVAL_S
 _RESPONSE_TIMEOUT_S = 1.0
 _LOOKUP_COUNT_MAX = 6
-_REMEMBERED_AGE_S_MAX = 600.0
+_REMEMBERED_AGE_S_MAX = 86_400.0
 _ROSTER_SPREAD_S = 600.0
 
 
@@ -39,6 +40,7 @@ class PathMaintainer:
         self._relay_expiry_times: dict[int, float] = {}
         self._restored_addresses: dict[int, Address] = {}
         self._start_time = math.inf
+        self._round_count = 0
 
     def set_local_address(self, address: Address | None) -> None:
         self._validator.local_address = address
@@ -72,16 +74,17 @@ class PathMaintainer:
     def run_round(self) -> float:
         """Return the delay until the next round, which is infinite while every node is reachable."""
         table, assignment = self._table, self._table.relay_assignment
-        is_first_round = self._start_time == math.inf
-        if is_first_round:
-            self._start_time = table.clock.monotonic
+        self._start_time = min(self._start_time, table.clock.monotonic)
         targets = self._open_relay_links()
         has_no_relay = assignment.needs_relays(table.node_index) and all(map(self._is_unanswered, targets))
         if has_no_relay:
             targets += filter(None, map(table.open_link, assignment.select_fallback_relays(table.node_index)))
-        if has_no_relay or is_first_round:
+        if has_no_relay or self._round_count == 0:
             # Without a relay, an expired path reopens only if both of its ends keep sending.
-            targets += self._list_recent_links()
+            is_full_round = self._round_count % _ROUNDS_PER_KEEPALIVE == 0
+            cutoff_time = -math.inf if is_full_round else table.clock.monotonic - PATH_LIFETIME_S
+            targets += [link for link in self._list_recent_links() if link.direct_time >= cutoff_time]
+        self._round_count += 1
         for link in {link.peer: link for link in targets}.values():
             self._send_keepalive(link)
         if not assignment.is_needed:
