@@ -23,6 +23,7 @@ import psutil
 import typer
 from msgspec.structs import replace
 
+from benchmarks.counting_proxy import CountingProxy
 from benchmarks.scripted_peers import ScriptedPeers, get_peer_host
 from quakemesh.catalog.client import fetch_picks
 from quakemesh.catalog.config import CatalogConfig
@@ -49,11 +50,12 @@ HOST = "127.0.0.1"
 COUNTS_PER_M_S2 = 400_000
 BLOCK_SAMPLE_COUNTS = {"raspberry-shake": 25, "stdin": 2}
 START_UP_S = 45
-QUAKE_S = 30
+QUAKE_S = 40
+UPLOAD_S = 10
 
 
 class NodeProcess:
-    def __init__(self, directory, index, role, sensor_kind, catalog_url):
+    def __init__(self, directory, index, role, sensor_kind, catalog_port):
         self.index, self.role = index, role
         self.directory = directory / str(index)
         self.directory.mkdir()
@@ -66,7 +68,9 @@ class NodeProcess:
         shutil.copy(directory / "roster", mesh.roster_file)
         write_signing_key(mesh.key_file, derive_key(index))
         siren = SirenConfig(("touch", "sounded"), alarm_intensity=1)
-        config = NodeConfig(mesh, self.directory, catalog_url, sensor=self._sensor, siren=siren)
+        config = NodeConfig(
+            mesh, self.directory, f"http://{HOST}:{catalog_port}", sensor=self._sensor, siren=siren
+        )
         write_toml(self.directory / "node.toml", config)
 
     def start(self, stack):
@@ -78,8 +82,9 @@ class NodeProcess:
         assert self.process.poll() is None, log
         return text in log
 
-    def read_cpu_time_s(self):
-        return sum(self.process.cpu_times()[:2])
+    def read_usage(self):
+        """Return the CPU seconds and the bytes written to storage, which include those of the text log."""
+        return np.array([sum(self.process.cpu_times()[:2]), self.process.io_counters().write_bytes])
 
     def read_memory_mib(self):
         """Return the RSS, its peak since start-up, and its private part, which no file backs."""
@@ -139,28 +144,32 @@ def build_rosters(city, peer_port):
 
 
 @contextlib.contextmanager
-def measure_phase(phase, nodes, peers):
+def measure_phase(phase, nodes, peers, proxy):
     """Print the highest figures among the nodes of each role. Traffic between real nodes is not visible."""
-    start_time, cpu_times_s = time.time(), {node: node.read_cpu_time_s() for node in nodes}
+    start_time, initial_usages = time.time(), {node: node.read_usage() for node in nodes}
     peers.traffic_bytes.clear()
+    proxy.traffic_bytes = 0
     yield
     duration_s = time.time() - start_time
-    print(f"{f'{phase}, {duration_s:.0f} s':14} RSS MiB  peak MiB  private MiB  % of a core")
+    print(f"{f'{phase}, {duration_s:.0f} s':16} RSS MiB  peak MiB  private MiB  % of a core  written kB")
     for role, group in itertools.groupby(nodes, lambda node: node.role):
-        rows = [(*node.read_memory_mib(), node.read_cpu_time_s() - cpu_times_s[node]) for node in group]
-        rss_mib, peak_mib, private_mib, cpu_time_s = np.max(rows, axis=0)
-        cpu_percent = 100 * cpu_time_s / duration_s
-        print(f"{role:14} {rss_mib:7.1f} {peak_mib:9.1f} {private_mib:12.1f} {cpu_percent:12.2f}")
-    rate = peers.traffic_bytes[nodes[0].index] / duration_s
-    print(f"mesh traffic of the ordinary node: {rate:.0f} bytes/s\n")
+        rows = [(*node.read_memory_mib(), *(node.read_usage() - initial_usages[node])) for node in group]
+        rss_mib, peak_mib, private_mib, cpu_time_s, written_bytes = np.max(rows, axis=0)
+        print(
+            f"{role:16} {rss_mib:7.1f} {peak_mib:9.1f} {private_mib:12.2f} "
+            f"{100 * cpu_time_s / duration_s:12.2f} {written_bytes / 1000:11.0f}"
+        )
+    mesh_bytes, http_bytes = peers.traffic_bytes[nodes[0].index], proxy.traffic_bytes
+    print(f"traffic of the ordinary node: {mesh_bytes} bytes of mesh, {http_bytes} of HTTP\n", flush=True)
 
 
-async def run_benchmark(directory, city, sensor_kind, idle_s, seed):
-    peer_port, catalog_port = find_free_port(), find_free_port()
+async def run_benchmark(directory, city, sensor_kind, idle_s, quake_count, seed):
+    peer_port, catalog_port, proxy_port = (find_free_port() for _ in range(3))
     (old_roster, roster), roles = build_rosters(city, peer_port)
     (directory / "roster").write_bytes(old_roster.data)
     nodes = [
-        NodeProcess(directory, *item, sensor_kind, f"http://{HOST}:{catalog_port}") for item in roles.items()
+        NodeProcess(directory, index, role, sensor_kind, proxy_port if role == "ordinary" else catalog_port)
+        for index, role in roles.items()
     ]
     replace_file(directory / "roster", roster.data, mode=0o600)
     catalog_config = CatalogConfig(
@@ -172,29 +181,34 @@ async def run_benchmark(directory, city, sensor_kind, idle_s, seed):
     )
     write_toml(directory / "catalog.toml", catalog_config)
     epicenter = city.stations[nodes[0].index]
-    quake = Quake(
-        START_UP_S + idle_s + 1, epicenter.latitude, epicenter.longitude, depth_km=8.0, magnitude=6.0
-    )
-    peers = ScriptedPeers(roster, roles, peer_port)
+    quakes = [
+        Quake(START_UP_S + idle_s + 1 + index * QUAKE_S, epicenter.latitude, epicenter.longitude, 8.0, 6.0)
+        for index in range(quake_count)
+    ]
+    peers, proxy = ScriptedPeers(roster, roles, peer_port), CountingProxy(HOST, catalog_port)
     async with asyncio.TaskGroup() as tasks, contextlib.AsyncExitStack() as stack:
         start_command(stack, directory, "catalog", stderr=subprocess.DEVNULL)
         await wait_for_port(catalog_port)
+        stack.callback((await asyncio.start_server(proxy.handle_connection, HOST, proxy_port)).close)
         stack.push_async_callback(cancel_task, tasks.create_task(peers.run()))
         start_time = time.time()
         for node in nodes:
             node.start(stack)
-            generator = WaveformGenerator(city, node.index, [quake], [], seed)
+            generator = WaveformGenerator(city, node.index, quakes, [], seed)
             stack.push_async_callback(cancel_task, tasks.create_task(node.feed_sensor(generator, start_time)))
         await asyncio.sleep(start_time + START_UP_S - time.time())
         assert all(node.has_logged("updated to roster version 2") for node in nodes)
-        with measure_phase("idle", nodes, peers):
+        with measure_phase("idle", nodes, peers, proxy):
             await asyncio.sleep(idle_s)
-        quake = replace(quake, origin_time=start_time + quake.origin_time)
-        picks = generate_quake_picks(np.random.default_rng(seed), city, quake, Crust())
-        with measure_phase("quake", nodes, peers):
-            received_picks = iterate_picks(merge_batches([picks.p_picks, picks.later_picks]))
-            stack.push_async_callback(cancel_task, tasks.create_task(peers.report_picks(received_picks)))
-            await asyncio.sleep(QUAKE_S)
+        for number, quake in enumerate(quakes, start=1):
+            timed_quake = replace(quake, origin_time=start_time + quake.origin_time)
+            picks = generate_quake_picks(np.random.default_rng([seed, number]), city, timed_quake, Crust())
+            with measure_phase(f"quake {number}", nodes, peers, proxy):
+                received_picks = iterate_picks(merge_batches([picks.p_picks, picks.later_picks]))
+                reporting = tasks.create_task(peers.report_picks(received_picks))
+                await asyncio.sleep(timed_quake.origin_time + QUAKE_S - 1 - time.time())
+                await cancel_task(reporting)
+        await asyncio.sleep(UPLOAD_S)
         verify_results(nodes, catalog_config, roster)
 
 
@@ -209,6 +223,7 @@ def main(
     nodes: int = 38_000,
     sensor: Literal["raspberry-shake", "stdin"] = "raspberry-shake",
     idle_s: int = 60,
+    quakes: int = 1,
     seed: int = 1,
 ):
     with tempfile.TemporaryDirectory() as directory:
@@ -220,7 +235,9 @@ def main(
             check=True,
         )
         asyncio.run(
-            run_benchmark(Path(directory), generate_city(nodes, "citywide", seed), sensor, idle_s, seed)
+            run_benchmark(
+                Path(directory), generate_city(nodes, "citywide", seed), sensor, idle_s, quakes, seed
+            )
         )
 
 

@@ -100,8 +100,11 @@ class ScriptedPeers:
             wire.DATAGRAM_BYTES_MAX, socket.CMSG_SPACE(_PKTINFO.size), socket.MSG_DONTWAIT
         )
         receiver = int.from_bytes(_PKTINFO.unpack(pktinfo)[2]) - int(_FIRST_HOST)
-        header, message = wire.decode_header(payload), wire.decode_message(payload)
+        header = wire.decode_header(payload)
         self.traffic_bytes[header.sender] += len(payload) + _IP_AND_UDP_HEADER_BYTES
+        if wire.has_frame(payload):
+            return
+        message = wire.decode_message(payload)
         if header.needs_ack:
             self._send_message(receiver, header.sender, Ack(header.counter, round(time.time() * 1000)))
         if isinstance(message, Announcement) and message.role is Role.AGGREGATOR:
