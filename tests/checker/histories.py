@@ -71,7 +71,12 @@ def build_partitioned_history(merge_time=None):
     return history
 
 
-def list_violations(history):
-    """Return the violations as `promise: kind`."""
+def list_violations(history, ignored_kinds=("unwarned_node",)):
+    """Return the violations as `promise: kind`. These histories have the receipts of only a few nodes."""
     verdicts = check_history(history).verdicts
-    return {f"{name}: {kind}" for name, verdict in verdicts.items() for kind in verdict.violation_counts}
+    return {
+        f"{name}: {kind}"
+        for name, verdict in verdicts.items()
+        for kind in verdict.violation_counts
+        if kind not in ignored_kinds
+    }

@@ -24,6 +24,13 @@ def test_unreachable_nodes_do_not_qualify():
     assert list_qualifying_nodes(history) == [4]
 
 
+@pytest.mark.parametrize(("kind", "expected"), [("offline", [3]), ("kill", [4])])
+def test_pick_counts_after_a_reconnection_but_not_after_a_restart(kind, expected):
+    history = build_silent_history()
+    history.outages.append(Outage("n1", kind, 100.15, 100.25))
+    assert list_qualifying_nodes(history) == expected
+
+
 def test_each_side_has_its_own_qualifying_pick():
     history = build_silent_history()
     history.partitions.append(Partition([EAST], 50.0, 120.0))

@@ -28,10 +28,12 @@ class TestDurable:
         assert list_violations(history) == {"durable: missing_pick"}
         assert not check_history(history).has_converged
 
-    def test_unacknowledged_pick_may_be_missing(self):
+    def test_unacknowledged_pick_may_be_missing_only_after_a_kill(self):
         history = build_alerted_history()
         history.catalog_picks.pop()
         history.picks[-1].saved_time = None
+        assert list_violations(history) == {"durable: unsaved_pick"}
+        history.outages.append(Outage("n11", "kill", 110.0, 111.0))
         assert list_violations(history) == set()
 
     @pytest.mark.parametrize(("loss_time", "expected"), [(110.0, set()), (90.0, {"durable: missing_pick"})])
@@ -83,9 +85,8 @@ class TestQuorum:
     def test_arrivals_of_no_single_wave(self):
         history = build_silent_history()
         early_pick = replace(history.picks[3].pick, sequence=2, arrival_time=97.0)
-        history.picks.append(
-            replace(history.picks[3], pick=early_pick, true_arrival_time=97.0, saved_time=None)
-        )
+        history.picks.append(replace(history.picks[3], pick=early_pick, true_arrival_time=97.0))
+        history.catalog_picks.append(early_pick)
         deliver_alert(history, build_alert(history, nodes=(0, 1, 2, 12)), 100.8)
         assert list_violations(history) == {"quorum: no_quorum"}
 
@@ -126,6 +127,21 @@ class TestTimely:
         history.partitions.append(Partition([EAST], 50.0, 120.0))
         assert list_violations(history) == {"timely: no_alert"}
 
+    @pytest.mark.parametrize(("heal_time", "expected"), [(101.2, set()), (101.6, {"timely: late_alert"})])
+    def test_alert_that_leaves_after_healing_leaves_for_both_sides(self, heal_time, expected):
+        history = build_silent_history()
+        history.partitions.append(Partition([EAST], 50.0, heal_time))
+        deliver_alert(history, build_alert(history), 101.5)
+        deliver_alert(history, build_alert(history), 102.5, "n11")
+        assert list_violations(history) == expected
+
+    def test_side_that_is_cut_off_before_the_alert_reaches_it_must_alert_too(self):
+        history = build_alerted_history()
+        history.partitions.append(Partition([EAST], 101.0, 120.0))
+        assert list_violations(history) == {"timely: no_alert"}
+        deliver_alert(history, build_alert(history), 121.0, "n11")
+        assert list_violations(history) == {"timely: late_alert"}
+
 
 class TestOneEvent:
     @pytest.mark.parametrize(
@@ -165,6 +181,18 @@ class TestOneEvent:
     def test_late_merge(self):
         assert list_violations(build_partitioned_history(merge_time=181.0)) == {"one_event: late_merge"}
 
+    def test_later_outage_of_one_issuer_does_not_postpone_the_merge(self):
+        history = build_partitioned_history(merge_time=181.0)
+        history.outages.append(Outage("n0", "offline", 150.0, 170.0))
+        assert list_violations(history) == {"one_event: late_merge"}
+
+    def test_catalog_adds_an_event_only_for_a_quake_without_an_alert(self):
+        history = build_alerted_history()
+        history.catalog_statuses = {"a": "active", "backlog": "active"}
+        assert list_violations(history) == {"one_event: surplus_catalog_event"}
+        history = replace(build_silent_history([0, 5, 10]), catalog_statuses={"backlog": "active"})
+        assert list_violations(history) == set()
+
     def test_merge_cycle(self):
         history = build_partitioned_history(merge_time=125.0)
         deliver_alert(history, build_alert(history, "a", 3, "merged", merged_into="b"), 126.0)
@@ -196,7 +224,7 @@ class TestRefusal:
         history = build_alerted_history()
         history.partitions.append(Partition([EAST[3:]], 50.0, 120.0))
         history.picks[-1].saved_time = None
-        assert list_violations(history) == {"refusal: unsaved_pick"}
+        assert list_violations(history) == {"refusal: unsaved_pick", "durable: unsaved_pick"}
 
 
 class TestDetection:
@@ -210,6 +238,14 @@ class TestDetection:
         assert list_violations(history) == {"no_missed_quake: unwarned_subscriber"}
         history.outages.append(Outage("gateway", "kill", 0.0, 200.0))
         assert list_violations(history) == set()
+
+    def test_unwarned_node(self):
+        history = build_silent_history()
+        for station in history.stations[:-1]:
+            deliver_alert(history, build_alert(history), 100.8, station.node_id)
+        assert list_violations(history, ignored_kinds=()) == {"no_missed_quake: unwarned_node"}
+        history.outages.append(Outage("n11", "offline", 100.0, 200.0))
+        assert list_violations(history, ignored_kinds=()) == set()
 
     def test_false_alert(self):
         assert list_violations(replace(build_alerted_history(), quakes=[])) == {"no_false_alert: false_alert"}

@@ -21,7 +21,14 @@ _CHECKS = {
     "no_false_alert": check_false_alerts,
 }
 _TRANSIENT_KINDS = frozenset(
-    {"missing_pick", "unsaved_pick", "unmerged_id", "uncancelled_id", "catalog_mismatch"}
+    {
+        "missing_pick",
+        "unsaved_pick",
+        "unmerged_id",
+        "uncancelled_id",
+        "catalog_mismatch",
+        "surplus_catalog_event",
+    }
 )
 
 

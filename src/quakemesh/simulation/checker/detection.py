@@ -32,6 +32,10 @@ def check_missed_quakes(truth: GroundTruth) -> Verdict:
                 could_receive_alert(truth, quake, gateway_id) for gateway_id in gateway_ids
             ):
                 verdict.add_violation("unwarned_subscriber", f"{subscriber_id} received no alert for {name}")
+        if warned_ids and quake.receipts[0].received_time + _DELIVERY_WINDOW_S <= truth.history.end_time:
+            for node_id in truth.geometry.node_ids:
+                if node_id not in warned_ids and could_receive_alert(truth, quake, node_id):
+                    verdict.add_violation("unwarned_node", f"{node_id} received no alert for {name}")
     return verdict
 
 

@@ -3,8 +3,10 @@
 from collections import Counter, defaultdict
 
 from quakemesh.simulation.checker.ground_truth import GroundTruth
-from quakemesh.simulation.checker.history import PickRecord
+from quakemesh.simulation.checker.history import ObservedPick, PickRecord
 from quakemesh.simulation.checker.verdict import Verdict
+
+SAVE_TIMEOUT_S = 5.0
 
 _TIME_RESOLUTION_S = 0.0005
 _AMPLITUDE_RESOLUTION_M_S2 = 1e-6
@@ -43,6 +45,8 @@ def check_durability(truth: GroundTruth) -> Verdict:
         disk_losses[loss.node_id].append(loss)
     for observed in history.picks:
         if observed.saved_time is None:
+            if _is_save_overdue(truth, observed):
+                verdict.add_violation("unsaved_pick", f"pick {observed.pick.key} was never saved")
             continue
         verdict.checked_count += 1
         if observed.pick.key not in catalog_counts and not any(
@@ -51,3 +55,10 @@ def check_durability(truth: GroundTruth) -> Verdict:
         ):
             verdict.add_violation("missing_pick", f"saved pick {observed.pick.key} is not in the catalog")
     return verdict
+
+
+def _is_save_overdue(truth: GroundTruth, observed: ObservedPick) -> bool:
+    """Disk faults end with the scenario, so only a kill can lose a pick that waits in memory."""
+    end_time = truth.history.end_time
+    kills = truth.reachability.get_outages(observed.pick.node_id, observed.emitted_time, end_time, ("kill",))
+    return not kills and observed.emitted_time + SAVE_TIMEOUT_S < end_time

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from functools import cache
 from itertools import combinations
 
-from quakemesh.simulation.checker.durability import is_genuine_pick
+from quakemesh.simulation.checker.durability import SAVE_TIMEOUT_S, is_genuine_pick
 from quakemesh.simulation.checker.geometry import QUORUM_NODE_COUNT, Geometry
 from quakemesh.simulation.checker.ground_truth import GroundTruth
 from quakemesh.simulation.checker.history import PickRecord
@@ -14,7 +14,6 @@ from quakemesh.simulation.checker.verdict import Verdict
 _P_VELOCITY_KM_S = 6.0
 # Real arrivals scatter by up to 0.5 s either way about a uniform crust.
 _ARRIVAL_DIFFERENCE_TOLERANCE_S = 1.0
-_SAVE_TIMEOUT_S = 5.0
 
 
 def contains_quorum(geometry: Geometry, evidence: Sequence[PickRecord]) -> bool:
@@ -75,7 +74,7 @@ def check_refusal(truth: GroundTruth) -> Verdict:
         if has_quorum(reachability.get_side(node_id, time, time)):
             continue
         verdict.checked_count += 1
-        is_interrupted = reachability.get_outages(node_id, time, time + _SAVE_TIMEOUT_S, ("kill", "pause"))
+        is_interrupted = reachability.get_outages(node_id, time, time + SAVE_TIMEOUT_S, ("kill", "pause"))
         if observed.saved_time is None and not is_interrupted:
             verdict.add_violation(
                 "unsaved_pick", f"pick {observed.pick.key} of an isolated node was not saved"

@@ -1,9 +1,10 @@
 """The terms that follow from ground truth: true P picks, qualifying picks, expected alerts."""
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 from quakemesh.simulation.checker.geometry import Geometry, compute_distances_km, compute_positions_km
 from quakemesh.simulation.checker.history import History, ObservedPick, PickRecord, Receipt, TrueQuake
@@ -79,6 +80,24 @@ class GroundTruth:
         return next((pick.time for pick in self._qualify_sides(pick_times, stable_s=0.0)), None)
 
     def find_leaving_receipt(self, truth: QuakeTruth, side: Side) -> Receipt | None:
+        """Return the receipt at which the first alert for `side` left, or None if none ever reached it.
+
+        Before a partition begins and after it heals, an alert can leave through a member of another side.
+        """
+        local = self._find_side_receipt(truth, side)
+        if local is None or local.receiver_id in local.alert.committee:
+            return local
+        first = next(
+            receipt
+            for receipt in truth.receipts
+            if receipt.alert.event_id == local.alert.event_id
+            and receipt.receiver_kind != "subscriber"
+            and receipt.receiver_id not in receipt.alert.committee
+        )
+        first_side = self.reachability.get_side(first.receiver_id, first.received_time, local.received_time)
+        return first if self.reachability.is_on_side(local.receiver_id, first_side) else local
+
+    def _find_side_receipt(self, truth: QuakeTruth, side: Side) -> Receipt | None:
         """Return the first receipt on `side` outside the committee, or inside if there is no other node."""
         receipts = (
             receipt
@@ -130,19 +149,21 @@ class GroundTruth:
                 continue
             if side not in side_nodes:
                 side_nodes |= self._group_by_side(nodes, time, deadline)
-            reachable = [
-                other
-                for other in side_nodes[side]
-                if not self.reachability.get_outages(
-                    node_ids[other], min(arrival_times[other], time), deadline
-                )
-            ]
-            quorum = self.geometry.find_quorum(
-                node, [other for other in reachable if arrival_times[other] <= time]
-            )
-            if quorum is not None and self.geometry.exceeds_noise_footprint(quorum, reachable):
+            is_reachable = partial(self._stays_reachable, arrival_times, time, deadline)
+            arrived = side_nodes[side][: bisect_right(side_nodes[side], time, key=arrival_times.__getitem__)]
+            quorum = self.geometry.find_quorum(node, list(filter(is_reachable, arrived)))
+            if quorum is not None and self.geometry.exceeds_noise_footprint(
+                quorum, list(filter(is_reachable, side_nodes[side]))
+            ):
                 qualified_sides.add(side)
                 yield Qualification(side, node, time)
+
+    def _stays_reachable(
+        self, arrival_times: Mapping[int, float], time: float, deadline: float, node: int
+    ) -> bool:
+        """A node that has reconnected before `time` still holds its pick. One that has restarted does not."""
+        get_outages = partial(self.reachability.get_outages, self.geometry.node_ids[node])
+        return not get_outages(time, deadline) and not get_outages(arrival_times[node], time, ("kill",))
 
     def _group_by_side(
         self, nodes: Sequence[int], start_time: float, end_time: float

@@ -17,6 +17,7 @@ MERGE_DELAY_S_MAX = 60.0
 def check_uniqueness(truth: GroundTruth) -> Verdict:
     verdict = Verdict(checked_count=len(truth.receipts))
     _check_versions(truth, verdict)
+    _check_catalog_only_events(truth, verdict)
     for quake in truth.quakes:
         _check_warnings(truth, quake, verdict)
         for first, second in combinations(
@@ -40,8 +41,13 @@ def measure_merge_delays(truth: GroundTruth, quake: QuakeTruth) -> dict[str, flo
         member for event_id in quake.event_ids for member in truth.first_receipts[event_id].alert.committee
     }
     last_issue_time = truth.first_receipts[quake.event_ids[-1]].received_time
-    # An issuer that never returns cannot postpone the deadline.
-    issuer_ids = {member for member in issuer_ids if not _is_down_at_end(truth, member)}
+    # An issuer postpones the deadline only if its outage can have caused the second ID, and it returns.
+    issuer_ids = {
+        member
+        for member in issuer_ids
+        if reachability.get_outages(member, quake.first_p_time, last_issue_time)
+        and not _is_down_at_end(truth, member)
+    }
     active_times: dict[tuple[str, str], float] = {}
     merged_times: dict[tuple[str, str], float] = {}
     for receipt in quake.receipts:
@@ -100,6 +106,19 @@ def _check_versions(truth: GroundTruth, verdict: Verdict) -> None:
                 f"after version {versions[key]}",
             )
         versions[key] = alert.version
+
+
+def _check_catalog_only_events(truth: GroundTruth, verdict: Verdict) -> None:
+    """The catalog may add one event for each quake that had no alert."""
+    delivered_ids = {receipt.alert.event_id for receipt in truth.history.receipts}
+    event_ids = [
+        event_id
+        for event_id, status in (truth.history.catalog_statuses or {}).items()
+        if status == "active" and event_id not in delivered_ids
+    ]
+    if len(event_ids) > (quake_count := sum(not quake.event_ids for quake in truth.quakes)):
+        message = f"only the catalog has the events {event_ids}, and {quake_count} quakes had no alert"
+        verdict.add_violation("surplus_catalog_event", message)
 
 
 def _check_warnings(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict) -> None:
