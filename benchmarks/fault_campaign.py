@@ -10,15 +10,20 @@ from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, get_args
 
 import typer
+from msgspec.structs import replace
 
 from quakemesh.formats.toml_file import write_toml
+from quakemesh.simulation.checker.geometry import Geometry
 from quakemesh.simulation.checker.measurements import summarize_values
-from quakemesh.simulation.city import CITY_PROJECTION
+from quakemesh.simulation.city import CITY_PROJECTION, Layout
+from quakemesh.simulation.plan import Plan, RunSettings
 from quakemesh.simulation.scenario import (
+    BoardSpec,
     ClockFault,
+    DiskFault,
     FaultSpec,
     KillFault,
     LinkSpec,
@@ -35,6 +40,17 @@ FIRST_P_S = 14.0
 
 Cases = Iterator[tuple[str, Scenario]]
 Report = dict[str, Any]
+
+# What a case must report beyond the checker's verdicts, by the start of its name.
+EXPECTED_FIELDS = {
+    "backlog/": {"event_count": 0, "catalog_only_event_count": 1},
+    "oldest-pick/stale": {"event_count": 0},
+    "oldest-pick/fresh": {"event_count": 1},
+}
+
+
+def derive_seed(case_name: str, campaign_seed: int) -> int:
+    return zlib.crc32(case_name.encode(), campaign_seed)
 
 
 def build_scenario(*faults: FaultSpec, first_p_s: float = FIRST_P_S) -> Scenario:
@@ -100,6 +116,66 @@ def list_age_cases() -> Cases:
             yield f"clock/{role}{offset_s:+}", build_scenario(fault)
 
 
+def build_oldest_pick_scenario(age_s: float, offset_s: float, node_count: int, seed: int) -> Scenario:
+    """Only four sensors work. One picks at once, and three later picks are held until it is `age_s` old."""
+    # From M4 the checker would expect an alert from the reachable nodes whose sensors are stalled.
+    quake = QuakeSpec(FIRST_P_S, 3.9, CITY_PROJECTION.latitude, CITY_PROJECTION.longitude, depth_km=2)
+    plan = Plan(RunSettings(Scenario(60, quakes=(quake,)), node_count, "citywide", seed))
+    geometry, times_s = Geometry(plan.world.stations), plan.world.true_quakes[0].p_arrival_times
+    nodes = sorted(range(node_count), key=times_s.__getitem__)
+    quorums = (
+        geometry.find_quorum(
+            node,
+            [
+                other
+                for other in nodes
+                if times_s[other] > times_s[node] + 1.2 and plan.roles[other] == "ordinary"
+            ],
+        )
+        for node in nodes
+    )
+    first, *later = next(filter(None, quorums))
+    pause_s = times_s[first] + age_s - FIRST_P_S
+    faults = (
+        PauseFault(at_s=FIRST_P_S, duration_s=pause_s, node_indexes=tuple(later)),
+        ClockFault(at_s=0, offset_s=offset_s, node_indexes=(first,)),
+    )
+    stalled = BoardSpec(sensor="stalled", node_indexes=tuple(set(nodes) - {first, *later}))
+    return Scenario(60, LinkSpec(dropouts_per_hour=0), (quake,), faults=faults, boards=(stalled,))
+
+
+def list_oldest_pick_cases(node_count: int, seed: int) -> Cases:
+    # The fresh case shows that only the age of the first pick keeps the others from alerting.
+    for name, age_s, offset_s in (("fresh", 29, 0), ("stale", 30.3, 0), ("stale-fast-clock", 30.3, 20)):
+        case_name = f"oldest-pick/{name}"
+        yield case_name, build_oldest_pick_scenario(age_s, offset_s, node_count, derive_seed(case_name, seed))
+
+
+def list_board_cases() -> Cases:
+    quakes = (QuakeSpec(FIRST_P_S), QuakeSpec(50))
+    power_cut = KillFault(at_s=FIRST_P_S + 5, duration_s=3, share=0.5)
+    conditions = {"slow": {"fsync_ms": 5000}, **{disk: {"disk": disk} for disk in get_args(DiskFault)}}
+    for name, condition in conditions.items():
+        # Every disk is affected, so the first alert is made, relayed and received without one.
+        boards = (BoardSpec(at_s=5, duration_s=35, **condition),)
+        yield f"failing-disk/{name}", Scenario(60, quakes=quakes, boards=boards)
+        yield f"failing-disk/{name}-restart", Scenario(60, quakes=quakes, faults=(power_cut,), boards=boards)
+    for share, delay_s in ((0.5, 3), (1.0, 16)):
+        boards = (BoardSpec(at_s=FIRST_P_S + delay_s, share=share, sensor="stalled"),)
+        yield f"sensor/stall-after-{delay_s}s", Scenario(55, quakes=quakes[:1], boards=boards)
+    # The successors of failed role holders are weak too.
+    weak = replace(
+        load_scenario("weak-boards"), quakes=quakes[:1], boards=(BoardSpec(cpu_cores=0.1, fsync_ms=200),)
+    )
+    yield "weak-boards/all", weak
+    faults = {
+        "leader-killed": KillFault(at_s=FIRST_P_S, role="committee", count=1, after_sending=("Accept",)),
+        "partition": PartitionFault(at_s=FIRST_P_S, duration_s=10, share=0.35, gateway_count=1),
+    }
+    for name, fault in faults.items():
+        yield f"weak-boards/{name}", replace(weak, faults=(fault,))
+
+
 def list_storage_cases() -> Cases:
     no_catalog = KillFault(role="catalog", at_s=0, duration_s=30)
     quakes = (QuakeSpec(8), QuakeSpec(45))
@@ -126,6 +202,9 @@ def list_storm_cases(node_count: int) -> Cases:
         "storm/catalog-killed",
         build_scenario(backlog, KillFault(role="catalog", at_s=FIRST_P_S, duration_s=5)),
     )
+    # The catalog reviews a quake without an alert up to 165 s after it.
+    outage = OfflineFault(at_s=6, duration_s=70)
+    yield "backlog/quake", Scenario(FIRST_P_S + 185, quakes=(QuakeSpec(FIRST_P_S),), faults=(outage,))
     power_cut = KillFault(at_s=FIRST_P_S + 1.5, order="nearest", share=1 / 3)
     for delay_s in (12, 30):
         quakes = (QuakeSpec(FIRST_P_S, magnitude=5.0), QuakeSpec(FIRST_P_S + delay_s, magnitude=5.0))
@@ -145,34 +224,53 @@ def list_cancellation_cases() -> Cases:
         yield f"cancellation/{name}", Scenario(60, quakes=quakes, faults=(partition,), cancel_at_s=at_s)
 
 
-def list_cases(node_count: int) -> Cases:
+def list_cases(node_count: int, layout: Layout, seed: int) -> Cases:
     yield from ((f"built-in/{name}", load_scenario(name)) for name in list_built_in_scenarios())
     yield from itertools.chain(
         list_role_cases(),
         list_partition_cases(),
         list_age_cases(),
+        # A district is too small for picks of one wave to be a second apart.
+        list_oldest_pick_cases(node_count, seed) if layout == "citywide" else (),
+        list_board_cases(),
         list_storage_cases(),
         list_storm_cases(node_count),
         list_cancellation_cases(),
     )
 
 
-def run_case(name: str, scenario: Scenario, directory: Path, options: list[str]) -> Report:
+def run_case(name: str, scenario: Scenario, output_directory: Path, options: list[str]) -> None:
+    directory = output_directory / name
     directory.mkdir(parents=True, exist_ok=True)
-    scenario_file, report_file = directory / "scenario.toml", directory / "report.json"
+    scenario_file = directory / "scenario.toml"
     write_toml(scenario_file, scenario)
-    report_file.unlink(missing_ok=True)
+    (directory / "report.json").unlink(missing_ok=True)
     command = [sys.executable, "-m", "quakemesh", "simulate", scenario_file, "--output", directory, *options]
     with (directory / "output.txt").open("w") as output:
         subprocess.run(command, stdout=output, stderr=output, check=False)
-    report = (
-        json.loads(report_file.read_text())
-        if report_file.exists()
-        else {"passed": False, "verdicts": {}, "quakes": []}
-    )
-    kinds = [kind for verdict in report["verdicts"].values() for kind in verdict["violation_counts"]]
-    print("pass" if report["passed"] else "FAIL", name, *kinds, file=sys.stderr)
-    return report
+    print(format_result(name, read_report(name, [output_directory])), file=sys.stderr)
+
+
+def read_report(name: str, directories: list[Path]) -> Report:
+    """Add `failures` to the case's report. A case without exactly one report has failed."""
+    paths = [path for directory in directories if (path := directory / name / "report.json").exists()]
+    if len(paths) != 1:
+        return {"passed": False, "verdicts": {}, "quakes": [], "failures": [f"report_count={len(paths)}"]}
+    report = json.loads(paths[0].read_text())
+    expected = next((fields for prefix, fields in EXPECTED_FIELDS.items() if name.startswith(prefix)), {})
+    failures = [kind for verdict in report["verdicts"].values() for kind in verdict["violation_counts"]]
+    failures += [
+        f"{key}={report[key]}"
+        for key, value in {"error_count": 0, **expected}.items()
+        if report[key] != value
+    ]
+    return {**report, "passed": report["passed"] and not failures, "failures": failures}
+
+
+def format_result(name: str, report: Report) -> str:
+    if report["passed"]:
+        return f"pass {name}"
+    return f"FAIL {name} {' '.join(report['failures'])} cpu_saturated_s={report.get('cpu_saturated_s')}"
 
 
 def format_latency(reports: list[Report], name: str) -> str:
@@ -200,32 +298,51 @@ def print_tables(family_reports: dict[str, list[Report]]) -> None:
         print(f"| {name} | {sum(map(bool, counts))} | {sum(counts):,} | {failed_count} |")
 
 
+def print_summary(names: list[str], directories: list[Path]) -> bool:
+    """Print the tables and the failed cases, and return whether all passed."""
+    family_reports, failures = defaultdict(list), []
+    for name in names:
+        report = read_report(name, directories)
+        family_reports[name.partition("/")[0]].append(report)
+        if not report["passed"]:
+            failures.append(format_result(name, report))
+    print_tables(family_reports)
+    print("", *failures, sep="\n")
+    return not failures
+
+
 def run_campaign(
     output_directory: Annotated[Path, typer.Option("--output")] = Path("runs/campaign"),
     node_count: Annotated[int, typer.Option("--nodes", min=40)] = 100,
-    layout: str = "citywide",
+    layout: Layout = "citywide",
     seed: Annotated[int, typer.Option(help="Combined with the name of each case.")] = 1,
-    job_count: Annotated[int, typer.Option("--jobs", help="Concurrent runs; allow two cores each.")] = 1,
+    job_count: Annotated[int, typer.Option("--jobs", help="Concurrent runs; allow four cores each.")] = 1,
     pattern: Annotated[str, typer.Option("--only", help="Regular expression for case names.")] = "",
+    shard_count: Annotated[int, typer.Option(min=1, help="Machines that share the cases.")] = 1,
+    shard_index: Annotated[int, typer.Option(min=0)] = 0,
+    shard_directories: Annotated[
+        list[Path] | None, typer.Argument(help="Run nothing, and summarize these output directories.")
+    ] = None,
 ) -> None:
-    options = [f"--nodes={node_count}", f"--layout={layout}"]
-    with ThreadPoolExecutor(job_count) as executor:
-        futures = {
-            name: executor.submit(
-                run_case,
-                name,
-                scenario,
-                output_directory / name,
-                [*options, f"--seed={zlib.crc32(name.encode(), seed)}"],
-            )
-            for name, scenario in list_cases(node_count)
-            if re.search(pattern, name)
-        }
-    family_reports = defaultdict(list)
-    for name, future in futures.items():
-        family_reports[name.partition("/")[0]].append(future.result())
-    print_tables(family_reports)
-    raise typer.Exit(0 if all(future.result()["passed"] for future in futures.values()) else 1)
+    cases = {
+        name: scenario for name, scenario in list_cases(node_count, layout, seed) if re.search(pattern, name)
+    }
+    # Taking the longest cases first balances both the shards and the jobs.
+    names = sorted(cases, key=lambda name: -cases[name].duration_s)[shard_index::shard_count]
+    if not names or shard_index >= shard_count:
+        raise typer.BadParameter(f"no case matches {pattern=}, {shard_index=} and {shard_count=}")
+
+    def run_named_case(name: str) -> None:
+        options = [f"--nodes={node_count}", f"--layout={layout}", f"--seed={derive_seed(name, seed)}"]
+        run_case(name, cases[name], output_directory, options)
+
+    if not shard_directories:
+        with ThreadPoolExecutor(job_count) as executor:
+            list(executor.map(run_named_case, names))
+    has_passed = print_summary(
+        [name for name in cases if name in names], shard_directories or [output_directory]
+    )
+    raise typer.Exit(0 if has_passed else 1)
 
 
 if __name__ == "__main__":
