@@ -6,7 +6,7 @@ from typing import Self
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.congestion import TIMEOUT_S_MIN
-from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, Context, ExpiringFlag
+from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, SMALL_NETWORK_SIZE, Context, ExpiringFlag
 from quakemesh.mesh.role import IDLE_TIMEOUT_S, RoleMachine
 from quakemesh.mesh.routing import Route, Routes
 from quakemesh.protocol.messages import Heartbeat, PickReport, Poll, Summary
@@ -19,14 +19,13 @@ SIGNED_PICK_COUNT_MAX = 4
 
 _PICK_INTERVAL_S = 0.03
 _AMPLITUDE_INTERVAL_S = 0.08
-_INTERVAL_RATIO_AFTER_WARNING = 4
+_INTERVAL_RATIO_AFTER_WARNING = 7
 # A change is repeated in every summary for this long, so only the latest summary needs retransmission.
 _REPETITION_S = 3.0
 _REPETITION_AFTER_WARNING_S = 0.4
 _MEMBER_PICK_COUNT_MAX = 3
 _POLL_SILENCE_S_MIN = 0.3
 _POLL_SAMPLE_SIZE = 6
-_SMALL_NETWORK_SIZE = 200
 
 
 @dataclass(slots=True)
@@ -100,7 +99,7 @@ class Aggregator(RoleMachine):
     def handle_poll(self, poll: Poll) -> None:
         if poll.is_fragment:
             self._is_in_fragment.set()
-        if poll.is_degraded:
+        if poll.is_degraded and not self._context.congestion.is_congested:
             self._probe_members(self._members, TIMEOUT_S_MIN / 2)
         elif not self._is_polled:
             self._probe_sample()
@@ -153,7 +152,7 @@ class Aggregator(RoleMachine):
         context = self._context
         waits_s = map(context.peers.get_wait_s, set(self._members) - context.peers.suspects)
         overdue_count = sum(wait_s > context.congestion.answer_delay_s for wait_s in waits_s)
-        if overdue_count >= (1 if len(context.roster) <= _SMALL_NETWORK_SIZE else 2):
+        if overdue_count >= (1 if len(context.roster) <= SMALL_NETWORK_SIZE else 2):
             self._probe_members(self._members)
 
     def _probe_members(self, members: list[int], silence_s_min: float = _POLL_SILENCE_S_MIN) -> None:
@@ -213,7 +212,11 @@ class Aggregator(RoleMachine):
         for pick in sorted(picks, key=lambda pick: pick.signed_count):
             if first_of_site.setdefault(site_indexes.item(pick.report.pick.node_index), pick) is not pick:
                 others.append(pick)
-        count = 1 if self._context.has_warned and not self._is_polled else SIGNED_PICK_COUNT_MAX
+        # Where many cells pick, one or two from each are enough.
+        is_dense = len(picks) > 2 * SIGNED_PICK_COUNT_MAX and len(self._context.roster) > SMALL_NETWORK_SIZE
+        count = SIGNED_PICK_COUNT_MAX
+        if not self._is_polled:
+            count = 1 if self._context.has_warned else 2 if is_dense else count
         selected = [*first_of_site.values(), *others][:count]
         for pick in selected:
             pick.signed_count += 1

@@ -3,7 +3,6 @@
 import math
 from dataclasses import dataclass
 
-from quakemesh.errors import VerificationError
 from quakemesh.mesh.context import Context
 from quakemesh.mesh.district_view import DistrictView
 from quakemesh.mesh.event_merging import KnownEvent, match_event
@@ -12,7 +11,7 @@ from quakemesh.mesh.role import RoleMachine
 from quakemesh.mesh.routing import Routes
 from quakemesh.protocol.messages import Proposal, Summary
 from quakemesh.protocol.observations import pack_observation
-from quakemesh.protocol.picks import Pick, verify_pick
+from quakemesh.protocol.picks import Pick
 from quakemesh.seismology.events import find_same_quake, sample_observations
 from quakemesh.seismology.quorum import select_quorum
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution
@@ -21,6 +20,8 @@ PROPOSAL_OBSERVATION_COUNT = 40
 
 _EVALUATION_INTERVAL_S = 0.02
 _EVALUATION_INTERVAL_AFTER_WARNING_S = 0.08
+_EVALUATION_S_MAX = 0.2
+_FINISH_DELAY_S = 0.001
 _PROPOSAL_INTERVAL_S = 0.2
 _COMMITTEE_HEARTBEAT_INTERVAL_S_MIN = 2.0
 # The interval grows with the number of districts, so that the committee's load does not.
@@ -53,6 +54,8 @@ class Associator(RoleMachine):
         self._tracks: list[_Track] = []
         self._known_events: list[KnownEvent] = []
         self._evaluation_timer = self._create_timer(self._evaluate)
+        self._evaluation_time = self._next_evaluation_time = -math.inf
+        self._finish_timer = context.create_timer(self._finish_evaluation)
         self._heartbeat_timer = self._create_timer(self._send_heartbeat)
         self._heartbeat_timer.start()
         self.handle_events_changed()
@@ -95,8 +98,20 @@ class Associator(RoleMachine):
         interval_s = _EVALUATION_INTERVAL_AFTER_WARNING_S if has_warned else _EVALUATION_INTERVAL_S
         self._evaluation_timer.start_throttled(interval_s)
 
+    def _finish_evaluation(self) -> None:
+        """On a slow board, leave as much time for reading summaries as the evaluation took."""
+        now = self._context.clock.monotonic
+        duration_s = min(_EVALUATION_S_MAX, now - self._evaluation_time - _FINISH_DELAY_S)
+        self._next_evaluation_time = now + duration_s
+
     def _evaluate(self) -> None:
         clock = self._context.clock
+        if clock.monotonic < self._next_evaluation_time:
+            self._evaluation_timer.start(self._next_evaluation_time - clock.monotonic + _FINISH_DELAY_S)
+            return
+        # The clock stands still during one input, so a timer measures the duration.
+        self._evaluation_time = clock.monotonic
+        self._finish_timer.start(_FINISH_DELAY_S)
         evaluation = self._view.evaluate(is_tracking=bool(self._tracks))
         self._tracks = [
             track for track in self._tracks if clock.monotonic - track.detected_time < PICK_AGE_S_MAX
@@ -161,18 +176,10 @@ class Associator(RoleMachine):
         while quorum := select_quorum(self._context.roster.stations, list(candidates)):
             evidence = []
             for observation in quorum:
-                if (pick := next(filter(self._is_signature_valid, candidates[observation]), None)) is None:
+                if (pick := next(filter(self._context.is_pick_valid, candidates[observation]), None)) is None:
                     del candidates[observation]
                 else:
                     evidence.append(pick)
             if len(evidence) == len(quorum):
                 return tuple(evidence)
         return ()
-
-    def _is_signature_valid(self, pick: Pick) -> bool:
-        try:
-            verify_pick(self._context.roster.get_public_key(pick.node_index), pick)
-        except VerificationError:
-            self._context.counters["dropped.invalid"] += 1
-            return False
-        return True

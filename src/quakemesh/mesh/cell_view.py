@@ -1,6 +1,8 @@
 """What an associator believes about one cell: only what two of the cell's aggregators agree on."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
+from typing import Any
 
 import numpy as np
 
@@ -8,11 +10,19 @@ from quakemesh.mesh.context import Context
 from quakemesh.mesh.role import IDLE_TIMEOUT_S
 from quakemesh.mesh.routing import Route
 from quakemesh.protocol.messages import Summary
-from quakemesh.protocol.observations import split_records, unpack_observation
+from quakemesh.protocol.observations import (
+    PICK_KEY_BYTES,
+    pack_observation,
+    split_records,
+    unpack_observation,
+)
 from quakemesh.protocol.picks import Pick
-from quakemesh.seismology.types import BoolArray, Observation
+from quakemesh.seismology.types import PICK_AGE_S_MAX, BoolArray, Observation
 
 _REPORTED_PICK_COUNT_MAX = 128
+_SIGNED_PICK_COUNT_MAX = 12
+_REORDERING_MS_MAX = 1000
+_CLEANUP_INTERVAL_S = 5.0
 
 PickKey = tuple[int, float]
 """A pick's node index and arrival time."""
@@ -25,9 +35,15 @@ class _Replica:
     received_time: float = 0.0
     reference_time_ms: int = 0
     offline_nodes: tuple[int, ...] = ()
-    records: frozenset[bytes] = frozenset()
-    observations: dict[PickKey, Observation] = field(default_factory=dict)
+    # Keyed by their first `PICK_KEY_BYTES`. They are decoded only when enough aggregators agree.
+    records: dict[bytes, bytes] = field(default_factory=dict)
     signed_picks: dict[PickKey, Pick] = field(default_factory=dict)
+    unchecked_picks: tuple[Pick, ...] = ()
+
+
+def _trim_table(table: dict[Any, Any], count_max: int) -> None:
+    while len(table) > count_max:
+        del table[next(iter(table))]
 
 
 class CellView:
@@ -40,67 +56,48 @@ class CellView:
         self._replicas: dict[int, _Replica] = {}
         self._holders: list[int] = []
         self._required_agreement = 2
-        self._changed_keys: dict[PickKey, None] = {}
+        self._changed_keys: dict[bytes, None] = {}
+        self._agreed_records: dict[bytes, bytes] = {}
+        self._cleanup_time = context.clock.monotonic
         self.offline_nodes: frozenset[int] = frozenset()
 
     def add_summary(self, sender: int, summary: Summary) -> None:
         clock = self._context.clock
-        records = split_records(summary.observations)
+        self._remove_expired()
         replica = self._replicas.get(sender) or self._replicas.setdefault(sender, _Replica())
-        for record in records:
-            if record not in replica.records:
-                observation = unpack_observation(record, summary.reference_time_ms)
-                if observation.node_index in self._member_set and clock.is_fresh(observation.arrival_time):
-                    key = (observation.node_index, observation.arrival_time)
-                    known = replica.observations.get(key)
-                    if known is None or known.duration_s < observation.duration_s:
-                        replica.observations[key] = observation
-                        self._changed_keys[key] = None
-        replica.records = frozenset(records)
-        for pick in summary.signed_picks:
-            replica.signed_picks[pick.node_index, pick.arrival_time] = pick
-        for table in (replica.observations, replica.signed_picks):
-            while table and (
-                len(table) > _REPORTED_PICK_COUNT_MAX or not clock.is_fresh(next(iter(table))[1])
-            ):
-                del table[next(iter(table))]
+        if summary.observations and clock.is_fresh(summary.reference_time_ms / 1000):
+            self._add_picks(replica, summary)
         # A slightly older reference time means reordering; a much older one means that a clock stepped.
-        is_reordered = 0 < replica.reference_time_ms - summary.reference_time_ms < 1000
-        if not is_reordered:
-            replica.reference_time_ms, replica.offline_nodes = (
-                summary.reference_time_ms,
-                summary.offline_nodes,
-            )
+        if not 0 < replica.reference_time_ms - summary.reference_time_ms < _REORDERING_MS_MAX:
+            replica.reference_time_ms = summary.reference_time_ms
+            replica.offline_nodes = summary.offline_nodes
         replica.received_time = clock.monotonic
-        if self._changed_keys:
-            self._context.is_urgent.set()
-        if len(self._changed_keys) > _REPORTED_PICK_COUNT_MAX:
-            # Forgetting the holders makes the next collection read every replica in full.
-            self._changed_keys, self._holders = {}, []
         self.route.verify_claim(sender)
 
     def reset_changes(self) -> None:
         """Make the next `collect_changes` return everything, for a new detector."""
         self._holders, self.offline_nodes = [], frozenset()
+        self._agreed_records.clear()
 
     def collect_changes(self) -> tuple[list[Observation], BoolArray | None]:
         """Return the newly agreed observations, and the members' liveness if that has changed."""
-        cutoff = self._context.clock.monotonic - IDLE_TIMEOUT_S
-        self._replicas = {
-            peer: replica for peer, replica in self._replicas.items() if replica.received_time > cutoff
-        }
+        self._remove_expired()
         holders = [peer for peer in self._replicas if self.route.is_holder(peer)]
         replicas = [self._replicas[holder] for holder in holders]
         required_agreement = self.route.get_required_agreement()
         if (holders, required_agreement) != (self._holders, self._required_agreement):
             self._holders, self._required_agreement = holders, required_agreement
-            self._changed_keys = {key: None for replica in replicas for key in replica.observations}
+            self._changed_keys = {key: None for replica in replicas for key in replica.records}
+        has_failed_holder = not self._context.peers.suspects.isdisjoint(self.route.default_holders)
         observations = []
         for key in self._changed_keys:
-            reports = [replica.observations[key] for replica in replicas if key in replica.observations]
-            if len(reports) >= required_agreement and self._context.clock.is_fresh(key[1]):
-                reports.sort(key=lambda report: (report.peak_amplitude, report.duration_s))
-                observations.append(reports[-required_agreement])
+            records = sorted([replica.records[key] for replica in replicas if key in replica.records])
+            if len(records) >= required_agreement:
+                observations += self._accept_record(records[-required_agreement])
+        if has_failed_holder or self._context.has_recent_roster_change:
+            for pick in self._list_unagreed_picks(replicas):
+                observations += self._accept_record(pack_observation(pick.to_observation()))
+        _trim_table(self._agreed_records, _REPORTED_PICK_COUNT_MAX)
         self._changed_keys = {}
         return observations, self._update_liveness()
 
@@ -113,6 +110,55 @@ class CellView:
     def discard_signed_picks(self) -> None:
         for replica in self._replicas.values():
             replica.signed_picks.clear()
+
+    def _accept_record(self, record: bytes) -> Iterator[Observation]:
+        clock, key = self._context.clock, record[:PICK_KEY_BYTES]
+        if record != self._agreed_records.get(key):
+            self._agreed_records[key] = record
+            observation = unpack_observation(record, clock.wall_ms)
+            if observation.node_index in self._member_set and clock.is_fresh(observation.arrival_time):
+                yield observation
+
+    def _list_unagreed_picks(self, replicas: list[_Replica]) -> Iterator[Pick]:
+        """A pick's own signature replaces a second aggregator, whom its node may not have addressed."""
+        for replica in replicas:
+            for pick in replica.unchecked_picks:
+                key = pack_observation(pick.to_observation())[:PICK_KEY_BYTES]
+                if key not in self._agreed_records and self._context.is_pick_valid(pick):
+                    yield pick
+            replica.unchecked_picks = ()
+
+    def _add_picks(self, replica: _Replica, summary: Summary) -> None:
+        for record in split_records(summary.observations):
+            key = record[:PICK_KEY_BYTES]
+            if record > replica.records.get(key, b""):
+                replica.records[key] = record
+                self._changed_keys[key] = None
+        for pick in summary.signed_picks:
+            replica.signed_picks[pick.node_index, pick.arrival_time] = pick
+        replica.unchecked_picks = (replica.unchecked_picks + summary.signed_picks)[-_SIGNED_PICK_COUNT_MAX:]
+        _trim_table(replica.records, _REPORTED_PICK_COUNT_MAX)
+        _trim_table(replica.signed_picks, _SIGNED_PICK_COUNT_MAX)
+        if self._changed_keys:
+            self._context.is_urgent.set()
+        if len(self._changed_keys) > _REPORTED_PICK_COUNT_MAX:
+            self._changed_keys, self._holders = {}, []
+
+    def _remove_expired(self) -> None:
+        """A record's time wraps around after a minute, so it must be gone before it looks fresh again."""
+        clock = self._context.clock
+        elapsed_s = clock.monotonic - self._cleanup_time
+        if elapsed_s < _CLEANUP_INTERVAL_S:
+            return
+        self._cleanup_time = clock.monotonic
+        for peer, replica in list(self._replicas.items()):
+            if clock.monotonic - replica.received_time > IDLE_TIMEOUT_S:
+                del self._replicas[peer]
+        for records in (self._agreed_records, *(replica.records for replica in self._replicas.values())):
+            for key, record in list(records.items()):
+                arrival_time = unpack_observation(record, clock.wall_ms).arrival_time
+                if elapsed_s > PICK_AGE_S_MAX or not clock.is_fresh(arrival_time):
+                    del records[key]
 
     def _update_liveness(self) -> BoolArray | None:
         """A member is offline if all reachable holders say so, or, without any, if it is suspected here."""

@@ -8,6 +8,7 @@ from itertools import filterfalse, islice
 
 from nacl.signing import SigningKey
 
+from quakemesh.errors import VerificationError
 from quakemesh.mesh.clock import Clock
 from quakemesh.mesh.congestion import CongestionEstimator
 from quakemesh.mesh.effects import Effects
@@ -17,9 +18,12 @@ from quakemesh.mesh.peers import Peers
 from quakemesh.mesh.timers import Scheduler, Timer
 from quakemesh.protocol.certificates import EpochChain
 from quakemesh.protocol.messages import Heartbeat, Role
+from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.protocol.roster import Roster
 
 HEARTBEAT_INTERVAL_S = 15.0
+SMALL_NETWORK_SIZE = 200
+"""Up to this many nodes, every pick matters and a storm overloads nobody."""
 
 _ROSTER_SPREAD_S = 600.0
 _RELAY_CANDIDATE_COUNT = 16
@@ -89,6 +93,11 @@ class Context:
         """The estimated share of candidates that answer while `is_degraded`, or 0 if it is unknown."""
         return self._reachable_share if self.is_degraded else 0.0
 
+    @property
+    def has_recent_roster_change(self) -> bool:
+        """If so, peers may still rank the candidates differently."""
+        return any(time > self.clock.monotonic - _ROSTER_SPREAD_S for time, _ in self._replaced_rosters)
+
     def mark_degraded(self, reachable_share: float) -> None:
         self._reachable_share = reachable_share
         self.is_degraded.set()
@@ -104,6 +113,14 @@ class Context:
         """Return whether some receivers may lack the key of `node_index`, and so reject its picks."""
         cutoff = self.clock.monotonic - _ROSTER_SPREAD_S
         return any(time > cutoff and node_index >= size for time, size in self._replaced_rosters)
+
+    def is_pick_valid(self, pick: Pick) -> bool:
+        try:
+            verify_pick(self.roster.get_public_key(pick.node_index), pick)
+        except VerificationError:
+            self.counters["dropped.invalid"] += 1
+            return False
+        return True
 
     def create_timer(self, callback: Callable[[], None]) -> Timer:
         return Timer(self.scheduler, callback)

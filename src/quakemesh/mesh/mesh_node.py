@@ -82,7 +82,7 @@ class MeshNode:
         return self._context.clock.measured_offset_s
 
     def count_reachable_peers(self) -> int:
-        return self._context.peers.count_reachable(IDLE_TIMEOUT_S)
+        return len(self._context.peers.list_reachable(IDLE_TIMEOUT_S))
 
     def is_committee_reachable(self) -> bool:
         """Return whether a regular or emergency committee answers. Only a gateway keeps this current."""

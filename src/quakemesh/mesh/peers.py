@@ -20,6 +20,10 @@ _SCAN_INTERVAL_S = 0.02
 _OVERDUE_TIMEOUT_SHARE = 0.45
 _ATTEMPT_COUNT_MAX = 12
 _TRANSMISSION_COUNT_MAX = 32
+_BACKLOG_S_MIN = 0.05
+_ROUND_TRIP_S_MAX = 0.4
+_ROUND_TRIP_AGE_S_MAX = 2.0
+_ROUND_TRIP_DECAY = 0.7
 _LAG_S_MIN = 0.01
 _PAUSE_INTERVAL_S_MIN = 5.0
 _OUTAGE_S_MIN = 1.0
@@ -45,6 +49,7 @@ class _Peer:
     suspected_since: float = math.inf
     waiting_since: float = math.inf
     relay: int | None = None
+    round_trip_s: float = 0.0
     pending: dict[Hashable, _Transmission] = field(default_factory=dict)
     transmissions: dict[int, _Transmission] = field(default_factory=dict)
 
@@ -113,9 +118,9 @@ class Peers:
             if self._unanswered_count == _ISOLATION_PEER_COUNT:
                 self._isolation_time = self._clock.monotonic
             self._scan_timer.start(TIMEOUT_S_MIN / ATTEMPT_COUNT)
-        if key in state.pending and self.get_wait_s(peer) > TIMEOUT_S_MIN / ATTEMPT_COUNT:
-            # The peer is behind, so the newer message waits for the next retransmission.
-            state.pending[key] = _Transmission(key, message, state.pending[key].sent_time)
+        if key in state.pending and max(self.get_wait_s(peer), state.round_trip_s) > _BACKLOG_S_MIN:
+            # The peer is behind, so the newer message waits for its acknowledgement or the retransmission.
+            state.pending[key] = _Transmission(key, message, state.pending[key].sent_time, attempt=0)
         else:
             self._transmit(peer, state, key, message)
 
@@ -138,6 +143,10 @@ class Peers:
             return peer == self._node_index
         return state.ack_time >= start_time and peer not in self.suspects
 
+    def has_any_answered_since(self, start_time: float) -> bool:
+        """Return whether any peer has acknowledged something since `start_time`."""
+        return self._last_ack_time >= start_time
+
     def has_failed_since(self, peer: int, start_time: float) -> bool:
         return peer in self.suspects and self._peers[peer].timeout_time >= start_time
 
@@ -148,8 +157,10 @@ class Peers:
 
     def is_overdue(self, peer: int) -> bool:
         """Return whether `peer` is suspected, or has left two transmissions unanswered."""
-        wait_s_max = _OVERDUE_TIMEOUT_SHARE * self._congestion.timeout_s
-        return peer in self.suspects or self.get_wait_s(peer) >= wait_s_max
+        state = self._waiting_peers.get(peer)
+        return peer in self.suspects or (
+            state is not None and self.get_wait_s(peer) >= _OVERDUE_TIMEOUT_SHARE * self._get_timeout_s(state)
+        )
 
     def get_silence_s(self, peer: int) -> float:
         state = self._peers.get(peer)
@@ -158,8 +169,9 @@ class Peers:
     def get_outage_s(self, peer: int) -> float:
         return self._clock.monotonic - self._peers[peer].suspected_since if peer in self.suspects else 0.0
 
-    def count_reachable(self, age_s_max: float) -> int:
-        return sum(self.has_answered_since(peer, self._clock.monotonic - age_s_max) for peer in self._peers)
+    def list_reachable(self, age_s_max: float) -> list[int]:
+        start_time = self._clock.monotonic - age_s_max
+        return [peer for peer in self._peers if self.has_answered_since(peer, start_time)]
 
     def receive_datagram(self, payload: bytes, source: Address) -> tuple[int, Message] | None:
         """Return the sender and message, or None if the datagram was dropped or needs no more handling."""
@@ -194,6 +206,11 @@ class Peers:
             self._resume_time = self._clock.monotonic
             self.suspects.clear()
             self._on_change()
+
+    def _get_timeout_s(self, state: _Peer) -> float:
+        """A peer that has just answered slowly is busy, and gets more time than the others."""
+        is_recent = state.waiting_since - state.ack_time < _ROUND_TRIP_AGE_S_MAX
+        return max(self._congestion.timeout_s, ATTEMPT_COUNT * state.round_trip_s * is_recent)
 
     def _get_state(self, peer: int) -> _Peer:
         state = self._peers.get(peer)
@@ -245,6 +262,9 @@ class Peers:
             state.relay, round_trip_s = None, now - transmission.sent_time
             self._links.confirm_address(peer, source)
             self._congestion.add_round_trip(peer, round_trip_s)
+            state.round_trip_s = min(
+                _ROUND_TRIP_S_MAX, max(round_trip_s, _ROUND_TRIP_DECAY * state.round_trip_s)
+            )
             if isinstance(transmission.message, Heartbeat):
                 # This node chooses who gets heartbeats, so no group of peers can volunteer to set its clock.
                 self._clock.add_sample(peer, ack.wall_time_ms / 1000, round_trip_s)
@@ -257,6 +277,8 @@ class Peers:
         pending = state.pending.get(transmission.key)
         if pending is not None and pending.message is transmission.message:
             self._remove_pending(peer, state, transmission.key)
+        elif pending is not None and not pending.attempt:
+            self._transmit(peer, state, pending.key, pending.message)
         if not self._waiting_peers:
             self._scan_timer.cancel()
         if peer in self.suspects:
@@ -272,10 +294,11 @@ class Peers:
             self._on_change()
 
     def _scan_pending(self) -> None:
-        now, timeout_s, is_isolated = self._clock.monotonic, self._congestion.timeout_s, self.is_isolated
+        now, is_isolated = self._clock.monotonic, self.is_isolated
         # Rounding each deadline to the nearest scan keeps a timeout from growing by a scan interval.
         due_time = now + _SCAN_INTERVAL_S / 2
         for peer, state in list(self._waiting_peers.items()):
+            timeout_s = self._get_timeout_s(state)
             if due_time - state.waiting_since >= timeout_s:
                 self._suspect_peer(peer, state)
                 continue
@@ -287,10 +310,10 @@ class Peers:
                     self._remove_pending(peer, state, transmission.key)
                 elif is_due and not (transmission.key is Ping and (is_isolated or is_still_down)):
                     self._transmit(
-                        peer, state, transmission.key, transmission.message, transmission.attempt + 1
+                        peer, state, transmission.key, transmission.message, max(2, transmission.attempt + 1)
                     )
         if self._waiting_peers:
-            self._scan_timer.start(_SCAN_INTERVAL_S * timeout_s / TIMEOUT_S_MIN)
+            self._scan_timer.start(_SCAN_INTERVAL_S * self._congestion.slowdown)
 
     def _suspect_peer(self, peer: int, state: _Peer) -> None:
         self._timeout_count += 1

@@ -5,14 +5,15 @@ from typing import NamedTuple
 import msgspec
 from cachetools import FIFOCache
 
-from quakemesh.mesh.context import Context
+from quakemesh.mesh.context import SMALL_NETWORK_SIZE, Context
 from quakemesh.mesh.routing import Routes
 from quakemesh.protocol.messages import PickReport
 from quakemesh.protocol.picks import Pick, sign_pick
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 
 _OPEN_PICK_COUNT_MAX = 4
-_WARNING_DELAY_S = 0.45
+_WARNING_DELAY_S = 0.2
+_EARLY_UPDATE_S = 0.75
 
 
 class _OpenPick(NamedTuple):
@@ -38,6 +39,14 @@ class Reporter:
         return pick
 
     def report_amplitude(self, update: AmplitudeUpdate) -> None:
+        context = self._context
+        # The first updates help to decide. After the warning, the estimate can wait for the later ones.
+        if (
+            context.has_warned
+            and update.duration_s < _EARLY_UPDATE_S
+            and len(context.roster) > SMALL_NETWORK_SIZE
+        ):
+            return
         if (open_pick := self._open_picks.get(update.arrival_time)) is not None:
             measurements = (
                 update.peak_amplitude,
@@ -46,7 +55,7 @@ class Reporter:
                 update.recent_amplitude,
             )
             # If no warning has come, a later update detects aggregators that failed after the pick.
-            is_overdue = update.duration_s >= _WARNING_DELAY_S and not self._context.has_warned
+            is_overdue = update.duration_s >= _WARNING_DELAY_S and not context.has_warned
             self._send_report(PickReport(open_pick.report.pick, *measurements), needs_ack=is_overdue)
 
     def resend_reports(self) -> None:

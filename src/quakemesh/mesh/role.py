@@ -15,6 +15,7 @@ from quakemesh.mesh.timers import Timer
 IDLE_TIMEOUT_S = 2.5 * HEARTBEAT_INTERVAL_S
 
 _RECHECK_INTERVAL_S = 2.0
+_WIDESPREAD_FAILURE_RATIO = 3
 
 
 class RoleMachine:
@@ -44,6 +45,7 @@ class RoleMachine:
         self._set_active(False)
         for timer in self._timers:
             timer.cancel()
+        self._context.scheduler.remove_cancelled_timers()
 
     def handle_suspects_changed(self) -> None:
         """Called after peers have timed out or recovered."""
@@ -79,11 +81,11 @@ class RoleMachine:
         is_outranked = self._own_route.is_outranked()
         if not is_outranked:
             self._recheck_timer.start(_RECHECK_INTERVAL_S)
-            if not self._is_active:
+            route, node_index = self._own_route, self._context.node_index
+            failure_ratio = [*route.ranking, node_index].index(node_index) / len(route.default_holders)
+            if not self._is_active and failure_ratio >= _WIDESPREAD_FAILURE_RATIO:
                 # So many failures at once suggest that the other tiers are unreachable too.
-                route = self._own_route
-                rank = [*route.ranking, self._context.node_index].index(self._context.node_index)
-                self._context.mark_degraded(len(route.default_holders) / 2 / max(1, rank))
+                self._context.mark_degraded(0.5 / failure_ratio)
         self._set_active(not is_outranked)
 
     def _set_active(self, is_active: bool) -> None:

@@ -10,7 +10,7 @@ from collections.abc import Hashable
 from dataclasses import dataclass, field
 from itertools import filterfalse, islice, takewhile
 
-from quakemesh.mesh.context import Context, ExpiringFlag
+from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, Context, ExpiringFlag
 from quakemesh.protocol.alerts import COMMITTEE_SIZE
 from quakemesh.protocol.messages import Heartbeat, Message, Role
 from quakemesh.protocol.topology import COMMITTEE_CANDIDATE_COUNT, REPLICA_COUNT, Ranking
@@ -137,6 +137,8 @@ class Route:
         self._publications[key] = _Publication(message, now, now + lifetime_s)
         if len(self._publications) > _PUBLICATION_COUNT_MAX:
             del self._publications[next(iter(self._publications))]
+        if self.role is Role.COMMITTEE and len(self.get_holders()) < self._holder_count:
+            self._append_reachable_peers()
         self.deliver_publications()
         self._start_watching(bool(self._context.is_degraded))
 
@@ -198,8 +200,12 @@ class Route:
         """Return the best candidates that answered the running search, once they have had time to."""
         if self._search is None or not self._search.has_results or self._context.congestion.is_congested:
             return []
-        responders = filter(self._has_answered_search, self.ranking)
-        return list(islice(responders, self._holder_count))
+        responders = list(islice(filter(self._has_answered_search, self.ranking), self._holder_count))
+        # If nobody else answers, this node's own link has probably failed.
+        is_alone = responders == [self._context.node_index] and not self._peers.has_any_answered_since(
+            self._search.cutoff_time
+        )
+        return [] if is_alone and self.role is not Role.AGGREGATOR else responders
 
     def _has_answered_search(self, peer: int) -> bool:
         return self._search is not None and self._peers.has_answered_since(peer, self._search.cutoff_time)
@@ -256,11 +262,21 @@ class Route:
             self._widen_search(search.width)
             return
         answered_count = sum(map(self._has_answered_search, probed))
-        if 2 * answered_count <= len(probed):
+        # The first candidates may only be busy with the role, so only the others show a partition.
+        sample = probed[2 * self._holder_count :] or probed
+        if 2 * sum(map(self._has_answered_search, sample)) <= len(sample):
             context.mark_degraded(answered_count / max(1, len(probed)))
         width_max = len(self.ranking) if context.is_urgent else COMMITTEE_CANDIDATE_COUNT
         if answered_count < self._holder_count and search.width < width_max:
             self._widen_search(min(width_max, _SEARCH_GROWTH * search.width))
+        elif answered_count < self._holder_count and self.role is Role.COMMITTEE and context.is_urgent:
+            self._append_reachable_peers()
+
+    def _append_reachable_peers(self) -> None:
+        """A fragment that spans districts may need nodes outside this ranking to fill its committee."""
+        reachable = set(self._peers.list_reachable(HEARTBEAT_INTERVAL_S))
+        others = reachable.difference(self.ranking, self._context.roster.gateway_indexes)
+        self.ranking += tuple(sorted(others)[: self._holder_count])
 
     def _get_cutoff_time(self, age_s_max: float) -> float:
         return self._context.clock.monotonic - age_s_max - 2 * self._context.congestion.penalty_s

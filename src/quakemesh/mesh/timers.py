@@ -17,6 +17,11 @@ class Scheduler:
     def add_timer(self, timer: "Timer") -> None:
         heapq.heappush(self._heap, (timer.deadline, next(self._tie_breakers), timer))
 
+    def remove_cancelled_timers(self) -> None:
+        """Release the callbacks, and so the state machines, that cancelled timers still refer to."""
+        self._heap = [entry for entry in self._heap if entry[0] == entry[2].deadline]
+        heapq.heapify(self._heap)
+
     def get_next_deadline(self) -> float:
         heap = self._heap
         while heap and heap[0][0] != heap[0][2].deadline:

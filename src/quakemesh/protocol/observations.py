@@ -2,7 +2,8 @@
 
 The arrival time is stored in milliseconds modulo 65,536 and decoded against a reference time in the
 message. An unchanged observation therefore has the same bytes in every message, and a receiver finds the
-new ones by set difference, without decoding. Amplitudes are logarithmic, in steps of 7%.
+new ones without decoding. The records of one pick sort by peak amplitude and then by duration, so a later
+update is the greater. Amplitudes are logarithmic, in steps of 7%.
 """
 
 import math
@@ -11,8 +12,10 @@ import struct
 from quakemesh.errors import VerificationError
 from quakemesh.seismology.types import Observation
 
-_RECORD = struct.Struct("<IHBBHBB")
+_RECORD = struct.Struct(">IHBHBBB")
 OBSERVATION_BYTES = _RECORD.size
+PICK_KEY_BYTES = 6
+"""The length of the prefix that identifies a record's pick: its node index and arrival time."""
 
 _TIME_MODULUS_MS = 2**16
 _FUTURE_MARGIN_MS = 5000
@@ -32,8 +35,8 @@ def pack_observation(observation: Observation) -> bytes:
         observation.node_index,
         round(observation.arrival_time * 1000) % _TIME_MODULUS_MS,
         _encode_amplitude(observation.peak_amplitude),
-        round(observation.quality * 100),
         min(2**16 - 1, round(observation.duration_s * 100)),
+        round(observation.quality * 100),
         _encode_amplitude(observation.recent_amplitude),
         min(255, round(observation.frequency_hz * 4)),
     )
@@ -49,7 +52,7 @@ def split_records(data: bytes) -> list[bytes]:
 
 def unpack_observation(record: bytes, reference_time_ms: int) -> Observation:
     """Decode `record`, whose arrival time is from 60 s before `reference_time_ms` to 5 s after it."""
-    node_index, time_residue, peak, quality, duration, recent, frequency = _RECORD.unpack(record)
+    node_index, time_residue, peak, duration, quality, recent, frequency = _RECORD.unpack(record)
     latest_ms = reference_time_ms + _FUTURE_MARGIN_MS
     return Observation(
         node_index,
