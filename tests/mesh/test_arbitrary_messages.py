@@ -35,7 +35,7 @@ def prefer_strategy(preferred):
 
 def build_overrides(cluster, keys, sender):
     alert = keys.forge_alert()
-    float_fields = st.sampled_from([name for name in Solution.__struct_fields__ if name != "site_count"])
+    float_fields = st.sampled_from([name for name, kind in Solution.__annotations__.items() if kind is float])
     solutions = st.builds(
         lambda site_count, fields: replace(alert.solution, site_count=site_count, **fields),
         st.sampled_from([4, 1000, -1, 2**64 - 1]),

@@ -5,7 +5,7 @@ Times are Unix seconds, accelerations are m/s², and a `node_index` is a row of 
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Self
+from typing import Annotated, Self
 
 import msgspec
 import numpy as np
@@ -17,6 +17,8 @@ BoolArray = NDArray[np.bool_]
 
 PICK_AGE_S_MAX = 30.0
 """An older pick may update the catalog but never triggers a live alert."""
+
+SEPARATION_MS_MAX = 60_000
 
 
 class Station(msgspec.Struct, frozen=True):
@@ -107,6 +109,9 @@ class Solution(msgspec.Struct, frozen=True, array_like=True):
     The onset is where and when the wave was first observed: the mean of a few adjacent picks, with the
     position rounded to about 1 km. It is accurate even when the hypocenter is not, so solutions are
     matched by it. An `onset_time` of 0 stands for the P arrival at the epicenter.
+
+    If `separation_ms` is not 0, the picks have shown this quake to be separate from another, whose onset was
+    that much earlier. `is_refuted` means that later evidence has shown the wave to be no quake.
     """
 
     origin_time: float
@@ -121,6 +126,8 @@ class Solution(msgspec.Struct, frozen=True, array_like=True):
     onset_time: float = 0.0
     onset_latitude: float = 0.0
     onset_longitude: float = 0.0
+    separation_ms: Annotated[int, msgspec.Meta(ge=0, le=SEPARATION_MS_MAX)] = 0
+    is_refuted: bool = False
 
 
 class Detection(msgspec.Struct, frozen=True):

@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass
 
 from cachetools import LRUCache
+from msgspec.structs import replace
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.context import Context
@@ -22,6 +23,7 @@ _TRACK_COUNT_MAX = 6
 _PROBE_INTERVAL_S = 1.0
 _MAGNITUDE_TOLERANCE = 0.1
 _CELL_PROBE_COUNT = 32
+_REFUTING_COUNT_MIN = 2
 _NO_DISTRICT = -1
 
 
@@ -96,12 +98,18 @@ class ProposalTable:
     def _submit_agreed(self, district: int, entry: _Entry) -> bool:
         """Pass the quake of `entry` to the planner if enough holders have proposed it."""
         route = self._routes.get_district_route(district)
+        solution = replace(entry.proposal.solution, is_refuted=False)
         agreeing = {
             other.sender: other
             for other in self._districts[district]
-            if route.is_holder(other.sender)
-            and is_same_quake(other.proposal.solution, entry.proposal.solution)
+            if route.is_holder(other.sender) and is_same_quake(other.proposal.solution, solution)
         }
+        # A refutation needs two associators, even if only one is reachable, and no other that disagrees.
+        standing = {
+            sender: other for sender, other in agreeing.items() if not other.proposal.solution.is_refuted
+        }
+        if standing or len(agreeing) < _REFUTING_COUNT_MIN:
+            agreeing = standing
         required_agreement = route.get_required_agreement()
         if len(agreeing) < required_agreement:
             return False
