@@ -89,12 +89,12 @@ class CellView:
             self._holders, self._required_agreement = holders, required_agreement
             self._changed_keys = {key: None for replica in replicas for key in replica.records}
         has_failed_holder = not self._context.peers.suspects.isdisjoint(self.route.default_holders)
-        observations = []
+        observations: list[Observation] = []
         for key in self._changed_keys:
             records = sorted([replica.records[key] for replica in replicas if key in replica.records])
             if len(records) >= required_agreement:
                 observations += self._accept_record(records[-required_agreement])
-        if has_failed_holder or self._context.has_recent_roster_change:
+        if (has_failed_holder or self._context.has_recent_roster_change) and not self._context.has_warned:
             for pick in self._list_unagreed_picks(replicas):
                 observations += self._accept_record(pack_observation(pick.to_observation()))
         _trim_table(self._agreed_records, _REPORTED_PICK_COUNT_MAX)

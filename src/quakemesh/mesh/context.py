@@ -149,6 +149,8 @@ class Context:
         """
         if peer not in self.chain.current.members or self.active_roles <= {Role.AGGREGATOR}:
             return []
+        if not (self.is_urgent or self.peers.is_overdue(peer)):
+            return []
         candidates = filterfalse(self.peers.is_overdue, self.roster.topology.committee_ranking)
         relays = [
             node for node in islice(candidates, _RELAY_CANDIDATE_COUNT) if node not in (peer, self.node_index)
