@@ -21,6 +21,7 @@ from quakemesh.mesh.gossip import Gossip
 from quakemesh.mesh.reporter import Reporter
 from quakemesh.mesh.role import IDLE_TIMEOUT_S, RoleMachine
 from quakemesh.mesh.routing import Routes
+from quakemesh.mesh.silent_test import SilentTestOrigin, SilentTestRelay
 from quakemesh.mesh.timers import Timer
 from quakemesh.protocol import messages
 from quakemesh.protocol.alerts import EpochChange
@@ -61,6 +62,8 @@ class MeshNode:
         self._routes = Routes(context)
         self._gossip = Gossip(context, self._routes, self._handle_events_changed, self._handle_epoch_changed)
         self._reporter = Reporter(context, self._routes)
+        self.silent_test = SilentTestOrigin(context)
+        self._test_relay = SilentTestRelay(context, self._routes, self._can_vote)
         self._roles: dict[type[RoleMachine], RoleMachine] = {}
         self._suspects_timer: Timer = context.create_timer(self._handle_suspects_changed)
         self._heartbeat_timer = context.create_timer(self._send_heartbeat)
@@ -168,6 +171,12 @@ class MeshNode:
         self._routes.get_committee_route().publish(signed_order.signature, request, ORDER_AGE_S_MAX / 2)
         return self._finish_input()
 
+    def send_silent_test(self, test_id: int, now: Instant) -> Effects:
+        """Start or repeat a gateway's silent test. `silent_test` then shows how far it has come."""
+        self._begin_input(now)
+        self.silent_test.send_test(test_id)
+        return self._finish_input()
+
     def replace_roster(self, roster: Roster, now: Instant) -> Effects:
         """Switch to a later roster version. The lower tiers restart; committee state is kept."""
         self._begin_input(now)
@@ -241,6 +250,10 @@ class MeshNode:
                     self._handle_heartbeat(sender, message)
                 case messages.Poll():
                     self._request_role(Aggregator).handle_poll(message)
+                case messages.SilentTest():
+                    self._test_relay.handle_test(message)
+                case messages.SilentTestReply():
+                    self.silent_test.handle_reply(message)
                 case messages.Ping() | messages.Ack():
                     pass
                 case _:
@@ -262,6 +275,10 @@ class MeshNode:
             self._request_role(Associator)
         elif heartbeat.role is Role.COMMITTEE:
             self._request_role(CommitteeMember).handle_heartbeat(sender, heartbeat)
+
+    def _can_vote(self) -> bool:
+        member = self._roles.get(CommitteeMember)
+        return isinstance(member, CommitteeMember) and member.can_vote()
 
     def _is_in_own_cell(self, peer: int) -> bool:
         return self.roster.topology.get_cell(peer) == self._context.cell

@@ -216,6 +216,22 @@ class EpochUpdate(_Record, frozen=True, tag=17):
     changes: Annotated[tuple[EpochChange, ...], Meta(max_length=EPOCH_CHANGE_COUNT_MAX)]
 
 
+class SilentTest(_Record, frozen=True, tag=30):
+    """Asks the receiver to pass a test of `gateway` on to the tier above `role`."""
+
+    test_id: SafeInteger
+    gateway: NodeIndex
+    role: Role
+
+
+class SilentTestReply(_Record, frozen=True, tag=31):
+    """From each tier to the gateway. Only a committee member adds a `vote`."""
+
+    test_id: SafeInteger
+    role: Role
+    vote: Vote | None
+
+
 class OrderRequest(_Record, frozen=True, tag=18):
     signed_order: SignedOrder
 
@@ -224,4 +240,7 @@ LeaderRequest = Prepare | Lead | Accept | AcceptSuccession
 LeaderReply = Promise | SuccessionAccepted | Reject | Endorsement
 CommitteeMessage = LeaderRequest | LeaderReply | Proposal | Accepted | OrderRequest
 GossipMessage = Announcement | Inventory | EpochUpdate
-Message = Ping | Ack | Heartbeat | PickReport | Summary | Poll | CommitteeMessage | GossipMessage
+TestMessage = SilentTest | SilentTestReply
+Message = (
+    Ping | Ack | Heartbeat | PickReport | Summary | Poll | CommitteeMessage | GossipMessage | TestMessage
+)

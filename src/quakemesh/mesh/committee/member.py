@@ -60,6 +60,11 @@ class CommitteeMember(RoleMachine):
         self._heartbeat_timer.start()
         self.handle_events_changed()
 
+    def can_vote(self) -> bool:
+        """Return whether this member is admitted as a voter and hears from a leader."""
+        silence_s = self._context.clock.monotonic - self._acceptor.leader_message_time
+        return self._acceptor.is_voter and silence_s < 3 * _HEARTBEAT_INTERVAL_S
+
     def handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
         if heartbeat.is_urgent:
             self._probe_urgently()

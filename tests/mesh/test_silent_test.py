@@ -1,0 +1,48 @@
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.errors import VerificationError
+from quakemesh.mesh.silent_test import RESEND_INTERVAL_S
+from quakemesh.protocol.messages import Role
+from quakemesh.protocol.silent_test import verify_test_proof
+from tests.mesh.harness import ScriptedCluster
+
+
+@pytest.fixture
+def cluster():
+    cluster = ScriptedCluster(quakes=(), node_count=20)
+    cluster.run_until(8)
+    return cluster
+
+
+def run_silent_test(cluster, test_id=1):
+    gateway = cluster.hosts[cluster.gateways[0]]
+    for _ in range(4):
+        gateway.apply_input(lambda node, now: node.send_silent_test(test_id, now))
+        cluster.run_for(RESEND_INTERVAL_S)
+    return gateway.node.silent_test
+
+
+def test_proof_verifies_only_unaltered_and_nobody_is_warned(cluster):
+    proof, chain = run_silent_test(cluster).get_proof(), cluster.get_node(0).chain
+    verify_test_proof(chain, proof)
+    for altered in (replace(proof, test_id=2), replace(proof, votes=proof.votes[:1] * 3)):
+        with pytest.raises(VerificationError):
+            verify_test_proof(chain, altered)
+    assert cluster.history.receipts == []
+
+
+@pytest.mark.parametrize(("killed_count", "is_proof_expected"), [(2, True), (3, False)])
+def test_proof_needs_a_committee_majority(cluster, killed_count, is_proof_expected):
+    assert run_silent_test(cluster).get_proof() is not None
+    for member in cluster.committee[:killed_count]:
+        cluster.hosts[member].kill()
+    origin = run_silent_test(cluster, test_id=2)
+    assert origin.highest_role >= Role.ASSOCIATOR
+    assert (origin.get_proof() is not None) == is_proof_expected
+
+
+def test_nothing_passes_without_a_working_sensor(cluster):
+    for member in cluster.nodes:
+        cluster.hosts[member].apply_input(lambda node, now: node.set_sensing(False, now))
+    assert run_silent_test(cluster).highest_role is None
