@@ -23,6 +23,7 @@ _REPORTED_PICK_COUNT_MAX = 128
 _SIGNED_PICK_COUNT_MAX = 12
 _REORDERING_MS_MAX = 1000
 _CLEANUP_INTERVAL_S = 5.0
+_FAILURE_AGE_S_MAX = 1.0
 
 PickKey = tuple[int, float]
 """A pick's node index and arrival time."""
@@ -161,11 +162,20 @@ class CellView:
                     del records[key]
 
     def _update_liveness(self) -> BoolArray | None:
-        """A member is offline if all reachable holders say so, or, without any, if it is suspected here."""
+        """A member is offline if all reachable holders say so, or if it has just failed a probe from here.
+
+        With too few holders, this node's own suspicion takes the place of one.
+        """
         suspects = self._context.peers.suspects
         reports = [self._replicas[holder].offline_nodes for holder in self._holders if holder not in suspects]
         own_report = [suspects] if len(reports) < self._required_agreement else []
         offline_nodes = self._member_set.intersection(*reports, *own_report) | self._quarantined_nodes
+        start_time = self._context.clock.monotonic - _FAILURE_AGE_S_MAX
+        offline_nodes |= {
+            node
+            for node in (self._member_set - offline_nodes) & suspects
+            if self._context.peers.has_failed_since(node, start_time)
+        }
         if offline_nodes == self.offline_nodes:
             return None
         self.offline_nodes = offline_nodes

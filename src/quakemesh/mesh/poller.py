@@ -14,6 +14,8 @@ _DELAY_S = 0.2
 _INTERVAL_S = 0.8
 _REQUEST_INTERVAL_S = 0.1
 _FRAGMENT_INTERVAL_S = 5.0
+_EXHAUSTIVE_SHARE_MAX = 0.2
+_EXHAUSTIVE_CELL_COUNT_MAX = 20
 
 
 class Poller:
@@ -68,6 +70,16 @@ class Poller:
             self._has_polled_degraded.set()
         if poll.is_fragment:
             self._has_polled_fragment.set()
-        for route in self._view.list_cell_routes():
+        routes = list(self._view.list_cell_routes())
+        # Where few nodes answer, probing all at once saves the stages of a search, if that is affordable.
+        is_exhaustive = (
+            poll.is_degraded
+            and self._context.reachable_share <= _EXHAUSTIVE_SHARE_MAX
+            and len(routes) <= _EXHAUSTIVE_CELL_COUNT_MAX
+            and not self._context.congestion.is_congested
+        )
+        for route in routes:
+            if is_exhaustive:
+                route.probe_all_candidates()
             route.publish(Poll, poll)
             route.probe_suspects()

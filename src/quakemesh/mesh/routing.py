@@ -120,6 +120,10 @@ class Route:
                 break
         return None if probe_count else responders
 
+    def probe_all_candidates(self) -> None:
+        for candidate in filterfalse(self._peers.suspects.__contains__, self.ranking):
+            self._peers.probe(candidate, _RESULT_AGE_S_MAX)
+
     def start_monitoring(self) -> None:
         """Keep probing the holders while a warning is awaited, since they can fail after acknowledging."""
         self._is_monitored.set()
