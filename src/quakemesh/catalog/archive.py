@@ -9,8 +9,8 @@ from pathlib import Path
 import sqlalchemy as sa
 
 from quakemesh.catalog import schema
-from quakemesh.catalog.database import Database, build_insert
-from quakemesh.catalog.pick_export import encode_csv_rows, format_stored_pick
+from quakemesh.catalog.database import Database, insert_rows
+from quakemesh.catalog.pick_export import build_pick_columns, encode_csv_rows, encode_pick_columns
 from quakemesh.catalog.pick_store import PickQuery, StoredPick, get_fingerprint, select_picks
 from quakemesh.errors import InputError
 from quakemesh.formats.atomic_file import replace_file
@@ -19,6 +19,7 @@ from quakemesh.formats.timestamps import format_time
 from quakemesh.protocol.roster import Roster
 
 _FILE_PICK_COUNT_MAX = 50_000
+_DELETE_ROW_COUNT = 5000
 _DAY_MS = 86_400_000
 
 
@@ -45,11 +46,11 @@ def archive_picks(
 
 
 def _write_file(roster: Roster, output_directory: Path, picks: Sequence[StoredPick]) -> Path:
-    rows = [
-        (*format_stored_pick(item, roster.get_node_id), item.pick.node_index, item.pick.signature.hex())
-        for item in picks
-    ]
-    content = encode_csv_rows([(*PICK_COLUMNS, "node_index", "signature"), *rows])
+    content = encode_csv_rows([(*PICK_COLUMNS, "node_index", "signature")]) + encode_pick_columns(
+        *build_pick_columns(picks, roster.get_node_id),
+        [item.pick.node_index for item in picks],
+        [item.pick.signature.hex() for item in picks],
+    )
     date = format_time(picks[0].received_time_ms / 1000).partition("T")[0]
     path = output_directory / f"picks-{date}-{hashlib.blake2b(content, digest_size=8).hexdigest()}.csv.gz"
     try:
@@ -61,10 +62,8 @@ def _write_file(roster: Roster, output_directory: Path, picks: Sequence[StoredPi
 
 
 def _delete_picks(connection: sa.Connection, picks: Sequence[StoredPick]) -> None:
-    keys = [
-        {"node_index": pick.node_index, "sequence": pick.sequence, "fingerprint": get_fingerprint(pick)}
-        for pick in (item.pick for item in picks)
-    ]
-    connection.execute(build_insert(connection, schema.archived_picks).on_conflict_do_nothing(), keys)
-    statement = schema.picks.delete().where(schema.picks.c.pick_id == sa.bindparam("id"))
-    connection.execute(statement, [{"id": item.pick_id} for item in picks])
+    keys = sorted((item.pick.node_index, item.pick.sequence, get_fingerprint(item.pick)) for item in picks)
+    insert_rows(connection, schema.archived_picks, schema.archived_picks.c.keys(), keys)
+    for start in range(0, len(picks), _DELETE_ROW_COUNT):
+        pick_ids = [item.pick_id for item in picks[start : start + _DELETE_ROW_COUNT]]
+        connection.execute(schema.picks.delete().where(schema.picks.c.pick_id.in_(pick_ids)))

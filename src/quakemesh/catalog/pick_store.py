@@ -118,7 +118,7 @@ def select_picks(connection: sa.Connection, query: PickQuery) -> list[StoredPick
             is_in_range = table.c.pick_id.between(max(id_range.start, query.after + 1), id_range[-1])
             limit = query.limit and query.limit - len(picks)
             rows = connection.execute(statement.where(is_in_range).order_by(table.c.pick_id).limit(limit))
-            picks += [StoredPick(pick_id, Pick(*fields), time_ms) for pick_id, time_ms, *fields in rows]
+            picks += [StoredPick(pick_id, Pick(*fields), time_ms) for pick_id, time_ms, *fields in rows.all()]
     return picks
 
 

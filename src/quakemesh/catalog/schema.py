@@ -173,12 +173,3 @@ rejected_clusters = sa.Table(
     sa.Column("reason", sa.Text, nullable=False),
     sa.Index("rejected_clusters_time", "time"),
 )
-
-# The latest report of each gateway on its silent test.
-gateway_reports = sa.Table(
-    "gateway_reports",
-    metadata,
-    sa.Column("name", sa.Text, primary_key=True),
-    sa.Column("received_time", sa.Double, nullable=False),
-    sa.Column("report", sa.LargeBinary, nullable=False),
-)

@@ -10,7 +10,7 @@ from quakemesh.catalog.api.events import require_event
 from quakemesh.catalog.api.parameters import Parameters, Timestamp, parse_parameters
 from quakemesh.catalog.context import CATALOG, Catalog
 from quakemesh.catalog.operators import require_operator
-from quakemesh.catalog.pick_export import encode_csv_rows, format_stored_pick
+from quakemesh.catalog.pick_export import build_pick_columns, encode_csv_rows, encode_pick_columns
 from quakemesh.catalog.pick_store import PICK_PAGE_SIZE_MAX, PickQuery, select_picks
 from quakemesh.formats.picks_csv import PICK_COLUMNS
 from quakemesh.protocol.alerts import EventId
@@ -38,11 +38,10 @@ async def list_picks(request: web.Request) -> web.Response:
     catalog, parameters = request.app[CATALOG], parse_parameters(request, _PageParameters)
     query = await _build_query(catalog, parameters, parameters.after, parameters.limit)
     picks = await catalog.read(select_picks, query)
-    records = [
-        dict(zip(PICK_COLUMNS, format_stored_pick(pick, catalog.get_node_id), strict=True)) for pick in picks
-    ]
+    rows = zip(*build_pick_columns(picks, catalog.get_node_id), strict=True)
+    records = [dict(zip(PICK_COLUMNS, row, strict=True)) for row in rows]
     next_after = picks[-1].pick_id if len(picks) == query.limit else None
-    return web.json_response({"picks": records, "next_after": next_after})
+    return web.json_response(body=msgspec.json.encode({"picks": records, "next_after": next_after}))
 
 
 @routes.get("/v1/picks.csv", allow_head=False)
@@ -55,7 +54,7 @@ async def export_picks(request: web.Request) -> web.StreamResponse:
     await response.prepare(request)
     await response.write(encode_csv_rows([PICK_COLUMNS]))
     while picks := await catalog.read(select_picks, query):
-        await response.write(encode_csv_rows(format_stored_pick(pick, catalog.get_node_id) for pick in picks))
+        await response.write(encode_pick_columns(*build_pick_columns(picks, catalog.get_node_id)))
         query = dataclasses.replace(query, after=picks[-1].pick_id)
     return response
 

@@ -1,4 +1,4 @@
-"""Add what a replay of an event needs, the operators' log, rejected clusters and gateway reports."""
+"""Add what a replay of an event needs, the operators' log and rejected clusters."""
 
 import sqlalchemy as sa
 from alembic import op
@@ -40,10 +40,4 @@ def upgrade() -> None:
         sa.Column("site_count", sa.BigInteger, nullable=False),
         sa.Column("reason", sa.Text, nullable=False),
         sa.Index("rejected_clusters_time", "time"),
-    )
-    op.create_table(
-        "gateway_reports",
-        sa.Column("name", sa.Text, primary_key=True),
-        sa.Column("received_time", sa.Double, nullable=False),
-        sa.Column("report", sa.LargeBinary, nullable=False),
     )
