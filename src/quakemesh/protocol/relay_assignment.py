@@ -16,6 +16,8 @@ RELAY_COUNT = 3
 
 _CELLS_PER_RELAY = 4
 """The mean number of other cells for which a node is eligible, however few nodes are reachable."""
+_GATEWAY_CLIENT_COUNT_MAX = 1024
+"""In a larger network a gateway is a relay only for cells that would otherwise have one or none."""
 
 
 class RelayAssignment:
@@ -54,7 +56,10 @@ class RelayAssignment:
         aggregators = topology.rank_aggregators(cell)[:REPLICA_COUNT]
         inside = sorted(self._shuffle_reachable(members, seed), key=aggregators.__contains__)
         gateways = self._shuffle_reachable(np.array(roster.gateway_indexes, dtype=np.int64), seed)
-        return tuple((inside[:1] + outside + gateways + inside[1:])[:RELAY_COUNT])
+        if len(roster.sensor_indexes) <= _GATEWAY_CLIENT_COUNT_MAX:
+            return tuple((inside[:1] + outside + gateways + inside[1:])[:RELAY_COUNT])
+        nodes = inside[:1] + outside + inside[1:]
+        return tuple((nodes if len(nodes) > 1 else nodes + gateways[:1])[:RELAY_COUNT])
 
     def _shuffle_reachable(self, members: IndexArray, seed: int, share: float = 1.0) -> list[int]:
         """Return about `share` of the reachable `members`, ordered by rendezvous hashing."""
