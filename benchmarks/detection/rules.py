@@ -40,21 +40,22 @@ def record_scores(name, node_count, layout, seed):
     start_time = quakes[0].first_p_time if quakes else 0.0
     rows = []
 
-    def record_candidate(sites, buffer, candidate, now, *arguments):
+    def record_candidate(features):
+        sites, candidate = features.sites, features.candidate
         if len(candidate.sites) >= QUORUM_NODE_COUNT:
             scores = (
                 len(candidate.sites),
                 candidate.evidence,
                 delete_neighborhoods(sites, candidate),
                 scan_bursts(sites, candidate, 0.0).evidence,
-                judge_candidate(sites, buffer, candidate, now, *arguments) is Verdict.QUAKE,
+                judge_candidate(features) is Verdict.QUAKE,
             )
-            rows.append((now - start_time, *scores))
+            rows.append((features.now - start_time, *scores))
         return Verdict.BACKGROUND
 
     if quakes:
         picks = picks.select_rows(picks.received_times < start_time + TIMEOUT_S)
-    with patch("quakemesh.seismology.detector.judge_candidate", record_candidate):
+    with patch("quakemesh.seismology.quake_search.judge_candidate", record_candidate):
         list(replay_picks(StationTable.from_stations(city.stations), iterate_picks(picks)))
     return np.array(rows).reshape(-1, 1 + len(THRESHOLDS))
 

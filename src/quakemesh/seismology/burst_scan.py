@@ -13,7 +13,7 @@ import numpy as np
 from quakemesh.seismology.candidate import Candidate
 from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM
 from quakemesh.seismology.site_map import SiteMap
-from quakemesh.seismology.types import FloatArray, IndexArray
+from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray
 from quakemesh.seismology.wave_search import select_evenly
 
 BURST_SITE_COUNT_MAX = 36
@@ -25,6 +25,9 @@ _CENTER_COUNT_MAX = 96
 _BURST_COST = 12.0
 _MIMICRY_COST = 6.0  # The log odds against a burst whose times imitate the moveout of a wave.
 _DURATION_S_MIN = 0.12
+_HALF_DURATION_S_MAX = 0.75
+_LEAD_S_MIN = 0.5
+_LEAD_S_PER_SHAKING_EVIDENCE = 0.5
 _DURATION_PER_SIGMA = math.sqrt(2 * math.pi * math.e)
 _PLAUSIBLE_RADIUS_KM = 5.5
 _COST_PER_EXCESS_KM = 3.0
@@ -43,7 +46,9 @@ class BurstScan:
     strongest_sites: IndexArray
 
 
-def scan_bursts(sites: SiteMap, candidate: Candidate, evidence_min: float) -> BurstScan:
+def scan_bursts(
+    sites: SiteMap, candidate: Candidate, evidence_min: float, allows_wide_bursts: bool = True
+) -> BurstScan:
     """Invoke bursts greedily, until none lowers the evidence or it is below `evidence_min`."""
     evidence = candidate.evidence
     strongest_sites = np.empty(0, dtype=np.int64)
@@ -52,7 +57,7 @@ def scan_bursts(sites: SiteMap, candidate: Candidate, evidence_min: float) -> Bu
     centers = select_evenly(np.sort(candidate.sites), _CENTER_COUNT_MAX)
     neighbors, distances_km = sites.find_neighbors(centers)
     sizes = np.minimum(_SIZES, neighbors.shape[1])
-    costs = _compute_costs(sites, distances_km, sizes)
+    costs = _compute_costs(sites, distances_km, sizes, allows_wide_bursts)
     is_inside = (np.arange(neighbors.shape[1])[:, None] < sizes).astype(np.float64)
     columns = _build_columns(candidate)
     reductions = _compute_reductions(columns.take(neighbors, axis=1) @ is_inside, costs)
@@ -97,10 +102,29 @@ def count_uncovered_picks(sites: SiteMap, candidate: Candidate) -> tuple[int, in
     return int(pair_counts.diagonal().min()), int(pair_counts.min())
 
 
-def _compute_costs(sites: SiteMap, distances_km: FloatArray, sizes: IndexArray) -> FloatArray:
+def find_separate_burst(
+    sites: SiteMap, pick_sites: IndexArray, times: FloatArray, shaking_evidence: FloatArray
+) -> BoolArray:
+    """Return which picks form a burst that is clearly earlier or weaker than the other picks, if any do."""
+    neighbors, distances_km = sites.find_neighbors(pick_sites)
+    is_within_reach = distances_km <= FOOTPRINT_RADIUS_KM
+    if sites.network_node_count >= LARGE_NETWORK_NODE_COUNT:
+        is_within_reach[:, :BURST_SITE_COUNT_MAX] = True
+    is_covered = np.zeros((len(times), sites.site_count), dtype=np.bool_)
+    np.put_along_axis(is_covered, neighbors, is_within_reach, axis=1)
+    bursts = is_covered[:, pick_sites] & (np.abs(times - times[:, None]) < _HALF_DURATION_S_MAX)
+    scores_s = times + _LEAD_S_PER_SHAKING_EVIDENCE * shaking_evidence
+    is_burst: BoolArray = bursts[(bursts @ (scores_s.mean() - scores_s + _LEAD_S_MIN)).argmax()]
+    is_separate = not is_burst.all() and scores_s[~is_burst].mean() - scores_s[is_burst].mean() > _LEAD_S_MIN
+    return is_burst & bool(is_separate)
+
+
+def _compute_costs(
+    sites: SiteMap, distances_km: FloatArray, sizes: IndexArray, allows_wide_bursts: bool
+) -> FloatArray:
     """Return the log prior odds against a burst of each size at each center."""
     wide_cost = math.inf
-    if sites.live_site_count >= _WIDE_BURST_LIVE_SITE_COUNT_MIN:
+    if allows_wide_bursts and sites.live_site_count >= _WIDE_BURST_LIVE_SITE_COUNT_MIN:
         # In a sparse network, adjacent sites are too far apart to share a source.
         radius_km = float(distances_km[:, BURST_SITE_COUNT_MAX - 1].min())
         wide_cost = _BURST_COST + _COST_PER_EXCESS_KM * max(0.0, radius_km - _PLAUSIBLE_RADIUS_KM)

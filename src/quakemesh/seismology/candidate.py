@@ -48,6 +48,8 @@ class Candidate:
     site_evidence: FloatArray
     site_passed: FloatArray
     site_has_pick: BoolArray
+    site_is_observed: BoolArray
+    """Whether the site is in the window, with a pick or as silent."""
     radius_km: float
     """The root mean square distance of the picks from their center."""
 
@@ -63,8 +65,12 @@ def build_window(
     noise_rates_hz: FloatArray,
     now: float,
     end_time: float,
+    ignored_sites: IndexArray | None = None,
 ) -> Window:
-    """Return the window of `rows`, in which every other live site is silent until `end_time` at most."""
+    """Return the window of `rows`, in which the other live sites are silent until `end_time` at most.
+
+    The silence of `ignored_sites` does not count.
+    """
     order = picks.times[rows].argsort()
     rows = rows[order]
     pick_sites = picks.sites[rows]
@@ -76,6 +82,8 @@ def build_window(
     horizon_time = min(now - delay_s, end_time)
     is_silent = sites.is_live.copy()
     is_silent[pick_sites] = False
+    if ignored_sites is not None:
+        is_silent[ignored_sites] = False
     all_sites = np.concatenate([pick_sites, np.flatnonzero(is_silent)])
     times, intervals_s = np.full(len(all_sites), horizon_time), np.zeros(len(all_sites))
     times[: len(rows)], intervals_s[: len(rows)] = picks.times[rows], 1 / noise_rates_hz[order]
@@ -111,6 +119,7 @@ def associate_picks(sites: SiteMap, window: Window, wave: Wave) -> Candidate:
         site_evidence=np.bincount(window.sites, evidence, sites.site_count).astype(np.float64),
         site_passed=passed * (sites.is_live | has_pick),
         site_has_pick=has_pick,
+        site_is_observed=np.bincount(window.sites, minlength=sites.site_count) > 0,
         radius_km=math.sqrt(data.positions[:2, members].var(axis=1).sum()) if len(members) else 0.0,
     )
 

@@ -3,8 +3,10 @@
 import numpy as np
 
 from quakemesh.seismology.candidate import Candidate, compute_residual_limit_s
+from quakemesh.seismology.features import Features
 from quakemesh.seismology.pick_buffer import NODE_NOISE_RATE_HZ
 from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM, QUORUM_NODE_COUNT
+from quakemesh.seismology.shaking import GROWING_SHAKING_EVIDENCE
 from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.wave_shape import WIDESPREAD_RADIUS_KM
 
@@ -17,6 +19,10 @@ _SHAPE_TOLERANCE_PER_PICK = 0.015
 _FLAT_MOVEOUT_EVIDENCE = -8.0
 _FLAT_DEPTH_KM_MAX = 22.0
 _FLAT_SIGMA_S_MAX = 0.32
+_FLAT_PICK_SHARE_MIN = 0.7
+_PARTIAL_MOVEOUT_EVIDENCE = 1.0
+_TINY_NETWORK_SITE_COUNT = 24
+_GROWTH_EVIDENCE_MIN = 3.0
 
 _UNEXPLAINED_LEAD_S = 1.0
 _UNEXPLAINED_AREAS_PER_PICK_MAX = 0.55
@@ -28,7 +34,41 @@ _DIFFUSE_MOVEOUT_PER_PICK_MIN = 0.2
 _DIFFUSE_EVIDENCE_PER_PICK_MIN = 3.5
 
 
-def is_too_diffuse(candidate: Candidate, core_share: float, moveout_evidence: float) -> bool:
+def is_common_cause(features: Features) -> bool:
+    candidate = features.candidate
+    return (
+        not (_is_traveling(features) or _is_growing_rupture(features))
+        or _is_too_diffuse(candidate, features.core_share, features.moveout.evidence)
+        or _has_unexplained_picks(features.sites, candidate)
+    )
+
+
+def _is_traveling(features: Features) -> bool:
+    """Return whether the times follow the wave as clearly as this network can show."""
+    moveout = features.moveout
+    if moveout.evidence < _compute_moveout_threshold(features):
+        return False
+    if min(moveout) >= _LATE_MOVEOUT_EVIDENCE_MAX:
+        return True
+    if features.picks.has_amplitude_updates and features.pick_count > _TINY_NETWORK_SITE_COUNT:
+        return features.growth_evidence >= _GROWTH_EVIDENCE_MIN
+    return not features.sites.has_other_districts
+
+
+def _is_growing_rupture(features: Features) -> bool:
+    """Return whether the shaking rules out a common cause: a glitch dies down, and a buzzer does not grow."""
+    if features.sites.live_site_count <= _TINY_NETWORK_SITE_COUNT and features.sustained_shaking_ratio > 0:
+        return True
+    # Machines that start can grow like that, but they do not start within a fraction of a second.
+    excess = features.shaking_evidence - GROWING_SHAKING_EVIDENCE
+    return (
+        excess >= 0
+        and not (features.is_in_strong_coda and features.sites.has_other_districts)
+        and features.moveout.gradual + excess >= _compute_moveout_threshold(features)
+    )
+
+
+def _is_too_diffuse(candidate: Candidate, core_share: float, moveout_evidence: float) -> bool:
     """Return whether the picks form no sharp front, and lack the clear moveout that would make up for it."""
     wave, pick_count = candidate.wave, len(candidate.sites)
     if candidate.site_evidence.sum() < _DIFFUSE_EVIDENCE_PER_PICK_MIN * pick_count:
@@ -42,8 +82,9 @@ def is_too_diffuse(candidate: Candidate, core_share: float, moveout_evidence: fl
     )
 
 
-def compute_moveout_threshold(sites: SiteMap, candidate: Candidate, strictness: float) -> float:
+def _compute_moveout_threshold(features: Features) -> float:
     """Above its source the front is flat. A small lone network must accept it; a city need not."""
+    sites, candidate, strictness = features.sites, features.candidate, features.strictness
     if sites.has_other_districts:
         return _EARLY_MOVEOUT_EVIDENCE
     wave, pick_count = candidate.wave, len(candidate.sites)
@@ -53,6 +94,12 @@ def compute_moveout_threshold(sites: SiteMap, candidate: Candidate, strictness: 
         and wave.sigma_s < _FLAT_SIGMA_S_MAX
     ):
         late_threshold = _FLAT_MOVEOUT_EVIDENCE - _SHAPE_TOLERANCE_PER_PICK * pick_count
+        # A quake straight below triggers nearly every site, and a power dip only some.
+        is_partial = (
+            _TINY_NETWORK_SITE_COUNT / 2 < pick_count < _FLAT_PICK_SHARE_MIN * features.is_available.sum()
+        )
+        if is_partial and not features.picks.has_amplitude_updates:
+            late_threshold = _PARTIAL_MOVEOUT_EVIDENCE
     else:
         late_threshold = _LATE_MOVEOUT_EVIDENCE + _MOVEOUT_PER_PICK_MIN * (pick_count - QUORUM_NODE_COUNT)
     return strictness * _EARLY_MOVEOUT_EVIDENCE + (1 - strictness) * min(
@@ -60,7 +107,7 @@ def compute_moveout_threshold(sites: SiteMap, candidate: Candidate, strictness: 
     )
 
 
-def has_unexplained_picks(sites: SiteMap, candidate: Candidate) -> bool:
+def _has_unexplained_picks(sites: SiteMap, candidate: Candidate) -> bool:
     """Return whether too many separate areas picked at about the same time, but ahead of the wave."""
     data = candidate.data
     start_time = candidate.times[0] - _UNEXPLAINED_LEAD_S

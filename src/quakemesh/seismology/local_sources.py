@@ -1,7 +1,6 @@
 """Decides whether buses, construction sites and the like can have caused the picks of a wave."""
 
 import math
-import statistics
 
 import numpy as np
 
@@ -11,26 +10,26 @@ from quakemesh.seismology.burst_scan import (
     is_wide_burst_plausible,
     scan_bursts,
 )
-from quakemesh.seismology.candidate import Candidate
-from quakemesh.seismology.pick_buffer import PickBuffer
+from quakemesh.seismology.features import Features
 from quakemesh.seismology.quorum import fits_one_footprint
-from quakemesh.seismology.site_map import SiteMap
-from quakemesh.seismology.types import BoolArray, IndexArray
-from quakemesh.seismology.wave_shape import (
-    WIDESPREAD_MOVEOUT_PER_PICK,
-    WIDESPREAD_RADIUS_KM,
-    compute_clustering,
-    compute_moveout_evidence,
-    compute_slow_front_share,
-)
+from quakemesh.seismology.shaking import measure_shaking
+from quakemesh.seismology.types import IndexArray
 
-SUSTAINED_DURATION_S = 0.45
+WIDESPREAD_PICK_COUNT = 150
 
+_EARLY_EVIDENCE_MARGIN = 30.0
+_EARLY_EVIDENCE_MARGIN_MIN = 8.0
+_SHAKING_WEIGHT = 2.0
+_FRAGMENT_EVIDENCE_RANGE = (-1.5, 7.0)
+_EVIDENCE_PER_UNCOVERED_PICK = 2.0
+_EARLY_SHAKING_EVIDENCE = 10.0
+_LATE_SHAKING_EVIDENCE = 4.0
+_SHAKEN_RADIUS_KM_MIN = 2.0
+_SHAKEN_SIGMA_S_MAX = 0.33
+_SHAKEN_MOVEOUT_EVIDENCE = 1.0
 # The wider the area, the less strongly a local source can shake most of it.
 _FOOTPRINT_RADII_KM = (0.45, 0.65)
 _FOOTPRINT_SHAKING_RATIOS = (2.0, 4 / 3)
-_SUSTAINED_AMPLITUDE_RATIO = 0.25
-_SHAKING_SITE_COUNT_MAX = 64
 _SPARSE_SHAKING_SITE_COUNT = 5
 _COMPACT_RADIUS_KM = 1.2
 _COMPACT_PICK_COUNT_MIN = 12
@@ -44,70 +43,70 @@ _WEAK_SATURATED_PICK_COUNT_MIN = 100
 _COMPLETE_PROBABILITY = 0.75
 
 
-def excludes_local_sources(
-    sites: SiteMap,
-    picks: PickBuffer,
-    candidate: Candidate,
-    is_available: BoolArray,
-    evidence_floor: float,
-    early_margin: float,
-    strong_shaking_m_s2: float,
-) -> bool:
+def excludes_local_sources(features: Features) -> bool:
     """Return whether the extent of the picks, or else their strength, rules out local sources."""
+    sites, candidate = features.sites, features.candidate
+    if features.pick_count >= WIDESPREAD_PICK_COUNT and features.is_widespread:
+        return True
     if fits_one_footprint(*sites.positions[:2, candidate.sites]):
-        is_majority = (
-            min(candidate.site_passed[is_available].min(), candidate.site_has_pick[is_available].mean()) > 0.5
-        )
-        return bool(is_majority) and measure_shaking(picks, candidate.rows, SUSTAINED_DURATION_S) >= float(
-            strong_shaking_m_s2
-            * np.interp(candidate.radius_km, _FOOTPRINT_RADII_KM, _FOOTPRINT_SHAKING_RATIOS)
-        )
-    is_compact = candidate.radius_km < _COMPACT_RADIUS_KM and len(candidate.sites) >= _COMPACT_PICK_COUNT_MIN
-    evidence_min = math.inf if is_compact else evidence_floor
-    scan = scan_bursts(sites, candidate, evidence_min)
+        return is_shaken_throughout(features)
+    is_compact = candidate.radius_km < _COMPACT_RADIUS_KM and features.pick_count >= _COMPACT_PICK_COUNT_MIN
+    evidence_min = math.inf if is_compact else features.evidence_floor
+    is_shaken = _is_widely_shaken(features)
+    scan = scan_bursts(sites, candidate, evidence_min, allows_wide_bursts=not is_shaken)
     if scan.evidence < evidence_min:
-        return _is_saturated(picks, candidate, is_available, scan.strongest_sites, strong_shaking_m_s2)
-    if not is_wide_burst_plausible(sites):
-        if _is_burst_in_fragment(sites, candidate):
+        return _is_saturated(features, scan.strongest_sites)
+    if is_shaken:
+        return True
+    # While there is time, picks that do not grow like a P wave need more company.
+    margin = max(
+        _EARLY_EVIDENCE_MARGIN * features.strictness, _EARLY_EVIDENCE_MARGIN_MIN * features.earliness
+    )
+    if (
+        scan.evidence + _SHAKING_WEIGHT * features.earliness * features.shaking_evidence
+        < evidence_min + margin
+    ):
+        return False
+    return (
+        _exceeds_two_bursts(features)
+        if is_wide_burst_plausible(sites)
+        else not _is_burst_in_fragment(features)
+    )
+
+
+def is_shaken_throughout(features: Features) -> bool:
+    """Return whether the wave has crossed the network, and most sites shake more than a local source can."""
+    candidate, is_available = features.candidate, features.is_available
+    return bool(
+        min(candidate.site_passed[is_available].min(), candidate.site_has_pick[is_available].mean()) > 0.5
+        and features.sustained_shaking_ratio
+        >= np.interp(candidate.radius_km, _FOOTPRINT_RADII_KM, _FOOTPRINT_SHAKING_RATIOS)
+    )
+
+
+def _is_widely_shaken(features: Features) -> bool:
+    """Return whether the shaking grows over more than a footprint, as that of no single burst does."""
+    candidate, evidence_min = features.candidate, _LATE_SHAKING_EVIDENCE
+    if features.sites.network_node_count >= LARGE_NETWORK_NODE_COUNT:
+        # Thunder can shake as much, but its picks form no sharp front.
+        if (
+            candidate.wave.sigma_s > _SHAKEN_SIGMA_S_MAX
+            or features.moveout.gradual < _SHAKEN_MOVEOUT_EVIDENCE
+        ):
             return False
-        # Waiting brings few picks in a small network, so strong shaking at its first sites ends the wait.
-        shaking = measure_shaking(picks, candidate.rows[:_SPARSE_SHAKING_SITE_COUNT])
-        is_sparse = candidate.radius_km > WIDESPREAD_RADIUS_KM
-        return scan.evidence >= evidence_min + early_margin or (is_sparse and shaking >= strong_shaking_m_s2)
-    return scan.evidence >= evidence_min + early_margin and (
-        _exceeds_two_bursts(sites, candidate, is_available)
-        or measure_shaking(picks, candidate.rows) >= strong_shaking_m_s2
-    )
+        evidence_min += (_EARLY_SHAKING_EVIDENCE - _LATE_SHAKING_EVIDENCE) * features.strictness
+    return candidate.radius_km > _SHAKEN_RADIUS_KM_MIN and features.shaking_evidence >= evidence_min
 
 
-def measure_shaking(picks: PickBuffer, rows: IndexArray, duration_s_min: float = 0.0) -> float:
-    """Return the amplitude (m/s²) at which most of the first `rows` still shake.
-
-    A site counts as 0 if its shaking has died down or it has sent no amplitude update, as in a picks file.
-    """
-    return statistics.median_low(
-        item.recent_amplitude
-        if item.duration_s >= duration_s_min
-        and item.recent_amplitude >= _SUSTAINED_AMPLITUDE_RATIO * item.peak_amplitude
-        else 0.0
-        for item in picks.get_first_observations(rows[:_SHAKING_SITE_COUNT_MAX])
-    )
-
-
-def _is_saturated(
-    picks: PickBuffer,
-    candidate: Candidate,
-    is_available: BoolArray,
-    burst_sites: IndexArray,
-    strong_shaking_m_s2: float,
-) -> bool:
+def _is_saturated(features: Features, burst_sites: IndexArray) -> bool:
     """Decide for a network so small that a few bursts could cover it, once the wave has crossed all of it."""
+    picks, candidate, is_available = features.picks, features.candidate, features.is_available
     passed_min = candidate.site_passed[is_available].min()
     if passed_min < 0.5 or candidate.site_has_pick[is_available].mean() < _SATURATED_SHARE_MIN:
         return False
-    if measure_shaking(picks, candidate.rows) >= strong_shaking_m_s2:
+    if measure_shaking(picks, candidate.rows) >= features.settings.strong_shaking_m_s2:
         return True
-    if picks.has_amplitude_updates and len(candidate.sites) < _WEAK_SATURATED_PICK_COUNT_MIN:
+    if picks.has_amplitude_updates and features.pick_count < _WEAK_SATURATED_PICK_COUNT_MIN:
         return False
     is_outside = is_available.copy()
     is_outside[burst_sites] = False
@@ -117,32 +116,42 @@ def _is_saturated(
     )
 
 
-def _exceeds_two_bursts(sites: SiteMap, candidate: Candidate, is_available: BoolArray) -> bool:
+def _exceeds_two_bursts(features: Features) -> bool:
     """Bursts are so frequent that some imitate a wave, mostly at the edge, where few sites refute it.
 
     Timing alone therefore never confirms the picks of one burst, and those of two only if nothing is amiss.
     """
+    sites, candidate, wave = features.sites, features.candidate, features.candidate.wave
     single_count, pair_count = count_uncovered_picks(sites, candidate)
     if single_count < _UNCOVERED_PICK_COUNT_MIN or pair_count >= _UNCOVERED_PICK_COUNT_MIN:
         return single_count >= _UNCOVERED_PICK_COUNT_MIN
-    wave = candidate.wave
     is_inside = wave.compute_distances_km(sites.positions[:, candidate.sites]).min() < candidate.radius_km
     return bool(
-        not wave.is_s_wave
-        and (
-            is_inside
-            or compute_moveout_evidence(candidate) > WIDESPREAD_MOVEOUT_PER_PICK * len(candidate.sites)
-        )
-        and compute_clustering(sites, candidate, is_available) < _TWO_BURST_CLUSTERING_MAX
-        and compute_slow_front_share(sites, candidate) < _TWO_BURST_SLOW_FRONT_SHARE_MAX
+        not (wave.is_s_wave or features.is_in_strong_coda)
+        and (is_inside or features.has_clear_moveout)
+        and features.clustering < _TWO_BURST_CLUSTERING_MAX
+        and features.slow_front_share < _TWO_BURST_SLOW_FRONT_SHARE_MAX
     )
 
 
-def _is_burst_in_fragment(sites: SiteMap, candidate: Candidate) -> bool:
-    """Return whether one burst covers every pick, while most of a large network's fragment is silent."""
+def _is_burst_in_fragment(features: Features) -> bool:
+    """Return whether one burst explains every pick in a fragment of a large network."""
+    sites = features.sites
+    if sites.network_node_count < LARGE_NETWORK_NODE_COUNT:
+        return False
+    uncovered_count = count_uncovered_picks(sites, features.candidate)[0]
+    if features.picks.has_amplitude_updates:
+        evidence = (
+            features.shaking_evidence
+            + max(features.moveout.evidence, 0)
+            + _EVIDENCE_PER_UNCOVERED_PICK * uncovered_count**2
+        )
+        return (
+            uncovered_count < _UNCOVERED_PICK_COUNT_MIN
+            and evidence < np.interp(features.earliness, (0, 1), _FRAGMENT_EVIDENCE_RANGE).item()
+        )
     return (
-        sites.network_node_count >= LARGE_NETWORK_NODE_COUNT
+        not uncovered_count
         and sites.live_site_count >= _FRAGMENT_SITE_COUNT_MIN
-        and len(candidate.sites) < _FRAGMENT_PICK_SHARE_MIN * sites.live_site_count
-        and count_uncovered_picks(sites, candidate)[0] == 0
+        and features.pick_count < _FRAGMENT_PICK_SHARE_MIN * sites.live_site_count
     )

@@ -1,5 +1,7 @@
 """Statistics that tell a seismic wave from other causes of many picks: coverage in space, moveout in time."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from quakemesh.seismology.candidate import Candidate
@@ -18,7 +20,12 @@ _CORE_SITE_SHARE = 0.04
 _CORE_SITE_COUNT_MIN = 4
 _VARIANCE_PER_EXPECTED_PICK_MIN = 0.2
 _TIME_BIN_COUNT = 40
-_JITTER_SCALES_S = SCALE_PER_SIGMA * np.array([0.012, 0.03, 0.05, 0.075, 0.38, 0.6])[:, None, None]
+_ABRUPT_SIGMAS_S = (0.012, 0.03, 0.05, 0.075)
+_SITE_DELAY_SIGMAS_S = (0.11, 0.17, 0.25)
+_GRADUAL_SIGMAS_S = (0.38, 0.6)
+_JITTER_SCALES_S = (
+    SCALE_PER_SIGMA * np.array(_ABRUPT_SIGMAS_S + _SITE_DELAY_SIGMAS_S + _GRADUAL_SIGMAS_S)[:, None, None]
+)
 _START_QUANTILES = np.array([0.0, 0.01, 0.03, 0.07, 0.15, 0.3, 0.49, 0.8])
 _END_QUANTILES = np.array([0.51, 0.7, 0.85, 0.93, 0.97, 0.99, 1.0])
 _DURATION_S_MIN = 0.005
@@ -26,6 +33,19 @@ _DENSITY_MIN_HZ = 0.005
 _SLOW_FRONT_PICK_COUNT_MIN = 16
 _JITTER_VARIANCE_S2 = 1e-3
 _NEIGHBOR_PAIR_COUNT_MAX = 128
+
+
+class Moveout(NamedTuple):
+    """The evidence for the wave against a common cause, by how that is blurred in time."""
+
+    abrupt: float
+    like_site_delays: float
+    gradual: float
+
+    @property
+    def evidence(self) -> float:
+        """Against the causes that a flat front can be told from."""
+        return min(self.abrupt, self.gradual)
 
 
 def compute_core_share(candidate: Candidate, is_available: BoolArray) -> float:
@@ -54,12 +74,11 @@ def compute_clustering(sites: SiteMap, candidate: Candidate, is_available: BoolA
     return float(covariance / max(squares @ pair_counts, variance_min, 1.0))
 
 
-def compute_moveout_evidence(candidate: Candidate) -> float:
+def compute_moveout(candidate: Candidate) -> Moveout:
     """Return the log-likelihood ratio of the pick times under the wave against a common cause.
 
     A common cause, such as a power dip, triggers sites regardless of position: uniformly over some interval,
-    blurred by clock jitter or by more than site delays can be.
-    Both densities are conditional on which sites have picked so far.
+    blurred by jitter. Both densities are conditional on which sites have picked so far.
     """
     end_time = max(candidate.horizon_time, candidate.times.item(len(candidate.times) * 3 // 4))
     count = int(np.searchsorted(candidate.times, end_time, side="right"))
@@ -80,8 +99,10 @@ def compute_moveout_evidence(candidate: Candidate) -> float:
     first, last = np.nonzero(starts[:, None] + _DURATION_S_MIN / 2 < ends)
     last += len(starts)
     densities = (steps[:, first] - steps[:, last]) / (integrals[:, first] - integrals[:, last])
-    common_log_likelihood = (np.log(densities + _DENSITY_MIN_HZ) @ counts).max()
-    return float(np.log(wave_densities + _DENSITY_MIN_HZ).sum() - common_log_likelihood)
+    common_log_likelihoods = (np.log(densities + _DENSITY_MIN_HZ) @ counts).max(axis=1)
+    evidence = (np.log(wave_densities + _DENSITY_MIN_HZ).sum() - common_log_likelihoods).tolist()
+    start, stop = len(_ABRUPT_SIGMAS_S), -len(_GRADUAL_SIGMAS_S)
+    return Moveout(min(evidence[:start]), min(evidence[start:stop]), min(evidence[stop:]))
 
 
 def compute_slow_front_share(sites: SiteMap, candidate: Candidate) -> float:

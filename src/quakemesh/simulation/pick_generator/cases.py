@@ -45,6 +45,7 @@ NOISE_SOURCES: dict[str, Callable[[np.random.Generator, City, float], PickBatch]
     "sonic-boom": noise.generate_sonic_boom,
     "power-dip": noise.generate_power_dip,
     "power-return": noise.generate_power_return,
+    "sirens": noise.generate_sirens,
 }
 QUAKE_CASES = (
     *("quake", "shallow", "deep", "edge", "outside", "gradient-crust", "40-percent", "dead-epicenter"),

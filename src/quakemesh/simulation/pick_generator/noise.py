@@ -26,6 +26,7 @@ _THUNDER = LocalSource((0.02, 0.3), (0.02, 0.5), (0.1, 1.0), (0.3, 1.5))
 _SONIC_BOOM = LocalSource((0.05, 0.5), (0.01, 0.05), (0.1, 0.4), (0.1, 0.5))
 _TRAIN = LocalSource((0.02, 0.1), (0.2, 2.0), (5.0, 30.0), (2.0, 5.0))
 _GLITCH = LocalSource((0.02, 1.0), (0.001, 0.01), (0.01, 0.1), (0.01, 0.15))
+_BUZZER = LocalSource((0.02, 0.1), (0.005, 0.03), (5.0, 30.0), (0.05, 0.1))
 _APPLIANCE = LocalSource((0.02, 0.04), (0.05, 2.0), (5.0, 60.0), (1.0, 5.0))
 
 
@@ -100,6 +101,18 @@ def generate_power_return(rng: np.random.Generator, city: City, start_time: floa
         nodes,
         start_time + _draw_log_uniform(rng, 0.5, 5.0) * rng.normal(3, 1, len(nodes)),
         _APPLIANCE,
+    )
+
+
+def generate_sirens(rng: np.random.Generator, city: City, start_time: float) -> PickBatch:
+    """Return the triggers of buzzers that a drill starts, normally distributed like site delays."""
+    nodes = _select_nodes(rng, np.ones(len(city.stations), dtype=np.bool_))
+    return emit_picks(
+        rng,
+        city,
+        nodes,
+        start_time + _draw_log_uniform(rng, 0.05, 0.4) * rng.normal(3, 1, len(nodes)),
+        _BUZZER,
     )
 
 

@@ -1,0 +1,123 @@
+"""The statistics of a candidate that several tests of the decision rule share. Each is computed on demand."""
+
+import math
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from quakemesh.seismology import wave_shape
+from quakemesh.seismology.candidate import Candidate
+from quakemesh.seismology.pick_buffer import UNCLAIMED, PickBuffer
+from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, QUORUM_SITE_COUNT
+from quakemesh.seismology.settings import DetectorSettings
+from quakemesh.seismology.shaking import SUSTAINED_DURATION_S, compute_shaking_evidence, measure_shaking
+from quakemesh.seismology.site_map import SiteMap
+from quakemesh.seismology.types import BoolArray
+
+DECISION_DEADLINE_S = 0.85
+"""The time after the fourth pick by which every threshold has fallen to its floor."""
+
+_EVIDENCE_BASE = 15.0
+_EVIDENCE_PER_LOG_SITE = 2.5
+_EVIDENCE_FLOOR_MAX = 25.0
+_STRICTNESS_SITE_COUNTS = (10, 100)
+_RECOVERY_S = 8.0
+_SHAKING_SITE_COUNT_MAX = 32
+_STRONG_CODA_RATE_HZ = 0.001
+
+
+@dataclass(frozen=True)
+class Features:
+    """`coda_rate_hz` is the median rate at which earlier quakes trigger the sites of the picks."""
+
+    sites: SiteMap
+    picks: PickBuffer
+    settings: DetectorSettings
+    candidate: Candidate
+    now: float
+    coda_rate_hz: float
+
+    @property
+    def pick_count(self) -> int:
+        return len(self.candidate.sites)
+
+    @property
+    def is_in_strong_coda(self) -> bool:
+        return self.coda_rate_hz > _STRONG_CODA_RATE_HZ
+
+    @property
+    def evidence_floor(self) -> float:
+        """More sites offer more chance coincidences, until their silence outweighs those."""
+        log_site_count = math.log(max(self.sites.live_site_count, QUORUM_SITE_COUNT))
+        floor = min(_EVIDENCE_BASE + _EVIDENCE_PER_LOG_SITE * log_site_count, _EVIDENCE_FLOOR_MAX)
+        return floor + self.settings.evidence_margin
+
+    @property
+    def quorum_time(self) -> float:
+        return float(self.candidate.times[:QUORUM_NODE_COUNT][-1])
+
+    @property
+    def earliness(self) -> float:
+        """1 at the fourth pick, falling to 0 at the deadline."""
+        return math.sqrt(min(max(1 - (self.now - self.quorum_time) / DECISION_DEADLINE_S, 0.0), 1.0))
+
+    @cached_property
+    def strictness(self) -> float:
+        """1 while waiting is cheap and brings much evidence, falling to 0 at the deadline."""
+        if self.coda_rate_hz and self.sites.has_other_districts:
+            return 1.0
+        return self.earliness * float(np.interp(self.sites.live_site_count, _STRICTNESS_SITE_COUNTS, (0, 1)))
+
+    @cached_property
+    def is_available(self) -> BoolArray:
+        """The sites that could have picked. One that noise triggered shortly before may be unable to."""
+        picks, candidate = self.picks, self.candidate
+        lead_s = candidate.site_arrivals[picks.sites] - picks.times
+        is_available = self.sites.is_live & candidate.site_is_observed
+        is_earlier = (picks.times < candidate.times[0]) & (lead_s < _RECOVERY_S) & (picks.claims == UNCLAIMED)
+        is_available[picks.sites[is_earlier]] = False
+        return is_available | candidate.site_has_pick
+
+    @cached_property
+    def core_share(self) -> float:
+        return wave_shape.compute_core_share(self.candidate, self.is_available)
+
+    @cached_property
+    def clustering(self) -> float:
+        return wave_shape.compute_clustering(self.sites, self.candidate, self.is_available)
+
+    @cached_property
+    def moveout(self) -> wave_shape.Moveout:
+        return wave_shape.compute_moveout(self.candidate)
+
+    @cached_property
+    def slow_front_share(self) -> float:
+        return wave_shape.compute_slow_front_share(self.sites, self.candidate)
+
+    @property
+    def has_clear_moveout(self) -> bool:
+        return self.moveout.evidence > wave_shape.WIDESPREAD_MOVEOUT_PER_PICK * self.pick_count
+
+    @property
+    def is_widespread(self) -> bool:
+        return self.candidate.radius_km > wave_shape.WIDESPREAD_RADIUS_KM and self.has_clear_moveout
+
+    @cached_property
+    def shaking_evidence(self) -> float:
+        return self._sum_shaking_evidence(self.settings.strong_shaking_m_s2)
+
+    @cached_property
+    def growth_evidence(self) -> float:
+        """The shaking evidence from growth alone, however weak the shaking is."""
+        return self._sum_shaking_evidence(0.0)
+
+    @cached_property
+    def sustained_shaking_ratio(self) -> float:
+        """The amplitude that most sites have kept for half a second, as a multiple of strong shaking."""
+        amplitude = measure_shaking(self.picks, self.candidate.rows, SUSTAINED_DURATION_S)
+        return amplitude / self.settings.strong_shaking_m_s2
+
+    def _sum_shaking_evidence(self, strong_m_s2: float) -> float:
+        rows = self.candidate.rows[:_SHAKING_SITE_COUNT_MAX]
+        return float(compute_shaking_evidence(self.picks, rows, strong_m_s2, self.is_in_strong_coda).sum())

@@ -1,0 +1,145 @@
+"""One search for a quake among the unclaimed picks around a given time."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from quakemesh.seismology.burst_scan import find_separate_burst
+from quakemesh.seismology.candidate import associate_picks, build_window
+from quakemesh.seismology.decision_rule import Verdict, judge_candidate
+from quakemesh.seismology.features import DECISION_DEADLINE_S, Features
+from quakemesh.seismology.noise_rates import compute_coda_rates, compute_precursor_rates
+from quakemesh.seismology.pick_buffer import NODE_NOISE_RATE_HZ, UNCLAIMED, PickBuffer
+from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM, QUORUM_SITE_COUNT, select_quorum
+from quakemesh.seismology.settings import DetectorSettings
+from quakemesh.seismology.shaking import compute_shaking_evidence
+from quakemesh.seismology.site_map import SiteMap
+from quakemesh.seismology.tracker import Tracker
+from quakemesh.seismology.types import IndexArray, StationTable
+from quakemesh.seismology.wave_search import search_wave, thin_data
+
+_HALF_WINDOW_S_MIN = 1.2
+_HALF_WINDOW_S_MAX = 5.0
+_HALF_WINDOW_S_PER_SPACING_KM = 0.6
+_GATE_SIGMA_COUNT = 4.0
+_DENSE_SITE_COUNT = 400
+_BLURRED_SIGMA_S = 0.25
+_BLURRED_PICK_PROBABILITY = 0.55
+_QUORUM_SEARCH_SITE_COUNT = 128
+# Among more picks than this, one burst no longer distorts the fit.
+_DISTORTED_PICK_COUNT_MAX = 96
+_OLD_BURST_GAP_S = 1.0
+
+
+class Refusal(NamedTuple):
+    """Why the picks in `rows` of the pick buffer are no quake."""
+
+    verdict: Verdict
+    rows: IndexArray
+
+
+class QuakeSearch:
+    def __init__(
+        self,
+        stations: StationTable,
+        sites: SiteMap,
+        picks: PickBuffer,
+        tracker: Tracker,
+        settings: DetectorSettings,
+    ) -> None:
+        self._stations = stations
+        self._sites = sites
+        self._picks = picks
+        self._tracker = tracker
+        self._settings = settings
+
+    def search_quake(self, focus_time: float, now: float) -> Refusal | None:
+        """Start a track if there is a quake. Return None then, and if the picks are too few to be unusual."""
+        sites, picks = self._sites, self._picks
+        spacing_km = sites.aperture_km / math.sqrt(max(sites.live_site_count, 1))
+        half_window_s = min(
+            _HALF_WINDOW_S_MIN + _HALF_WINDOW_S_PER_SPACING_KM * spacing_km, _HALF_WINDOW_S_MAX
+        )
+        is_inside = np.abs(picks.times - focus_time) <= half_window_s
+        rows = (is_inside & (picks.claims == UNCLAIMED)).nonzero()[0]
+        count_min = self._compute_unusual_count(focus_time, half_window_s)
+        # Picks from before a partition cannot be judged, since their silent neighbors no longer count.
+        if len(rows) < count_min or sites.is_live[picks.sites[rows]].mean() < 0.5:
+            return None
+        if sites.live_site_count >= _DENSE_SITE_COUNT:
+            # One burst is the most common case, and needs no fit.
+            positions = sites.positions[:2, picks.sites[rows]]
+            offsets = positions - np.sort(positions)[:, len(rows) // 2, None]
+            central_rows = rows[np.hypot(*offsets) <= FOOTPRINT_RADIUS_KM]
+            if len(rows) - len(central_rows) < count_min:
+                return (
+                    Refusal(Verdict.LOCAL_SOURCES, central_rows) if len(central_rows) >= count_min else None
+                )
+        return self._test_subsets(rows, count_min, focus_time + half_window_s, now)
+
+    def _compute_unusual_count(self, focus_time: float, half_window_s: float) -> float:
+        """Return the number of picks from which the window holds more than background noise or coda."""
+        sites, picks = self._sites, self._picks
+        expected_count = sites.live_site_count * NODE_NOISE_RATE_HZ * half_window_s
+        if self._tracker.has_tracks and sites.live_site_count >= _DENSE_SITE_COUNT:
+            is_preceding = np.abs(picks.times - (focus_time - 1.5 * half_window_s)) < half_window_s / 2
+            expected_count += int(np.count_nonzero(is_preceding & (picks.claims == UNCLAIMED)))
+        return max(QUORUM_SITE_COUNT, expected_count + _GATE_SIGMA_COUNT * math.sqrt(expected_count) + 1)
+
+    def _test_subsets(
+        self, rows: IndexArray, count_min: float, end_time: float, now: float
+    ) -> Refusal | None:
+        """Test `rows` without a burst that could hide or distort a quake, and then all of them."""
+        picks = self._picks
+        if count_min < len(rows) <= _DISTORTED_PICK_COUNT_MAX and not self._sites.has_other_districts:
+            times = picks.times[rows]
+            shaking = compute_shaking_evidence(
+                picks, rows, self._settings.strong_shaking_m_s2, is_in_coda=False
+            )
+            is_burst = find_separate_burst(self._sites, picks.sites[rows], times, shaking)
+            if np.count_nonzero(is_burst) > 1 and np.count_nonzero(~is_burst) >= count_min:
+                features = self._fit_candidate(rows[~is_burst], end_time, now, picks.sites[rows[is_burst]])
+                if not features.is_in_strong_coda and self._confirm_candidate(features) is Verdict.QUAKE:
+                    return None
+                # A distant source can join any old burst to the first picks of a quake, which soon suffice.
+                is_old = times[~is_burst].min() - times[is_burst].max() > _OLD_BURST_GAP_S
+                if is_old and shaking[is_burst].sum() < 0 and now - times.max() < DECISION_DEADLINE_S:
+                    return Refusal(Verdict.LOCAL_SOURCES, rows[is_burst])
+        return self._test_window(rows, end_time, now)
+
+    def _test_window(self, rows: IndexArray, end_time: float, now: float) -> Refusal | None:
+        features = self._fit_candidate(rows, end_time, now)
+        verdict = self._confirm_candidate(features)
+        times, wave = features.candidate.times, features.candidate.wave
+        is_blurred = wave.sigma_s > _BLURRED_SIGMA_S and wave.pick_probability > _BLURRED_PICK_PROBABILITY
+        if verdict is Verdict.COMMON_CAUSE and is_blurred and not self._sites.has_other_districts:
+            # Near the epicenter, the fit can merge P and S into one diffuse wave. The first half is P.
+            middle_time = times.item(len(times) // 2)
+            first_half = self._fit_candidate(rows[self._picks.times[rows] <= middle_time], middle_time, now)
+            if self._confirm_candidate(first_half) is Verdict.QUAKE:
+                return None
+        return None if verdict is Verdict.QUAKE else Refusal(verdict, features.candidate.rows)
+
+    def _fit_candidate(
+        self, rows: IndexArray, end_time: float, now: float, ignored_sites: IndexArray | None = None
+    ) -> Features:
+        sites, picks = self._sites, self._picks
+        rows = picks.drop_repeats(rows)
+        waves = self._tracker.list_waves(now)
+        coda_rates_hz = compute_coda_rates(waves, sites.positions[:, picks.sites[rows]], picks.times[rows])
+        rates_hz = picks.noise_rates_hz[rows] + compute_precursor_rates(sites, picks, rows) + coda_rates_hz
+        window = build_window(sites, picks, rows, rates_hz, now, end_time, ignored_sites)
+        candidate = associate_picks(sites, window, search_wave(thin_data(window.data))[0])
+        coda_rate_hz = np.sort(coda_rates_hz).item((len(rows) - 1) // 2)
+        return Features(sites, picks, self._settings, candidate, now, coda_rate_hz)
+
+    def _confirm_candidate(self, features: Features) -> Verdict:
+        """Return the verdict, and start a track if that is `QUAKE`."""
+        verdict, candidate = judge_candidate(features), features.candidate
+        if verdict is Verdict.QUAKE:
+            observations = self._picks.get_all_observations(candidate.rows[:_QUORUM_SEARCH_SITE_COUNT])
+            if select_quorum(self._stations, observations) is None:
+                return Verdict.NO_QUORUM
+            self._tracker.start_track(candidate, features.coda_rate_hz > 0, features.now)
+        return verdict
