@@ -33,3 +33,54 @@ about 0.5 s. It is harsher than losing them at once, so both variants were kept.
 
 Its first finding, seven lost picks, was a defect of the simulation: each dropout was applied twice and never ended. With nine
 runs at once on ten busy cores, seven alerts were late that were in time with five, so reports now give `cpu_saturated_s`.
+
+## Review against the definitions
+
+Each rule was compared with the text of the promises, in both directions. The changes altered no verdict on 132 recorded
+virtual runs, and each has a history in `tests/checker`.
+
+| Rule | Defect | Now |
+|---|---|---|
+| Delivery to nodes | Only measured, so a node that never warned passed | `unwarned_node`, if it stayed connected for 5 s |
+| Saving | A build that acknowledged nothing passed promise 1 | `unsaved_pick`, unless the node was killed afterwards |
+| Catalog events | A second ID that only the catalog had was ignored | At most one for each quake without an alert |
+| Merge deadline | Any later dropout of one issuer restarted the 60 s | Only issuers that were down while the IDs were issued count |
+| Mutually reachable | A pick made during a dropout never counted, though one made across a healed partition did | It counts once the node is back, unless it restarted |
+| Leaving | After healing, the receipt had to be on the former side | The first receipt outside the committee counts if that member stayed connected to the side |
+
+Kept, with the reason:
+
+- **A partition that begins between the qualifying pick and the alert** gives each side its own qualifying pick. The first
+  quorum may never have exchanged its picks. A side that the alert did not reach must still alert in time.
+- **Fragments** (seeds 42220, 46381, 48793, 4830: 4 to 9 nodes) had a quorum of true P picks beyond one footprint and 45 s
+  of connection. They break promise 3. The detector refused them with perfect liveness too, so the rule was the cause.
+- **An M4.2 or M4.3 aftershock in the coda of an M7** (28679, 43082: 0 and 5 P picks) has no qualifying pick and breaks
+  no promise. It remains a missed quake, because `expect_alert` may not depend on picks.
+- **Enough neighbors** include nodes that pick later, since waiting for evidence counts against the limit.
+- **Below M4** the time limit is not judged. Promise 3 names no magnitude, but four picks among 38,000 nodes are noise.
+- **A second ID** is excused if three members had outages at any times between the first P and that ID, even apart. When a
+  restarted member may vote again cannot be seen from outside. A second warning or a missing link still fails.
+- **All clocks stepping back by 20 s** is a valid case: no node restarted, so monotonic time gives each pick's age.
+
+The virtual campaign's allowance of 0.5 s for each serial committee failure was rejected. Neither the promise nor the
+targets have it, it counted Wi-Fi dropouts as failures, and the same runs failed on real processes.
+
+## Test changes that followed failures
+
+`tests/mesh/test_misleading_members.py` restores all three conditions.
+
+| Change | Finding |
+|---|---|
+| A roster test went from 20 to 40 nodes | It hid a product fault. With 20 nodes and no roster change, two evidence picks came from a burst 3.2-3.4 s before the P-wave. Seed 40151 had four, 1.0-1.9 s early. |
+| Sensors stay quiet at the end instead of stalling | Reasonable for settling, but the second ID was a product fault, and the condition was left untested. It did not recur in 100 virtual runs with 50-100% of the sensors stalled, or in two real runs. Its cause is unconfirmed. |
+| Revoked nodes are disconnected | A revoked node's own receipts should not be judged, but disconnecting it emptied the test of a revoked member that keeps running. No fault was found: 78 random runs of up to 80 nodes passed with them connected. |
+
+## Weak boards
+
+A CPU quota lets an idle process run a short burst at full speed, which is all that an alert needs. A SIGSTOP duty cycle
+delays even a process with no work. Neither was built. The node instead sleeps before each output until its CPU time,
+stretched, has passed, while its datagrams in transit still arrive on time.
+
+The first disk faults overrode methods of the pick log, and four cases passed with no fault applied: the recorder calls
+those methods through the base class. A build that acknowledges before writing also passed, which exposed it. The faults
+now sit at the SQLite connection, and that build is a test.
