@@ -9,7 +9,9 @@ from quakemesh.node.sensors.calibration import ReceivedBlock, check_recording
 from quakemesh.node.sensors.config import StdinConfig
 from quakemesh.node.sensors.stdin import LineDecoder
 from quakemesh.seismology.types import SampleBlock
+from tests.node.sensors.collector import collect_blocks
 from tests.seismology.signals import Signal
+from tests.waiting import wait_until
 
 STDIN_TABLE = '[sensor]\nkind = "stdin"\nsample_rate_hz = 100\ncounts_per_m_s2 = 1\n'
 
@@ -31,6 +33,15 @@ def decode_chunks(*chunks):
 )
 def test_line_formats(chunks):
     assert decode_chunks(*chunks) == [SampleBlock(pytest.approx(50.0), 100.0, [1, 4], [2, 5], [3, 6])]
+
+
+@pytest.mark.parametrize("last_command", ["exit 3", "sleep 600 | cat"])
+async def test_command_is_restarted_when_it_exits_or_stalls(monkeypatch, last_command):
+    monkeypatch.setattr("quakemesh.node.sensors.stdin._COMMAND_TIMEOUT_S", 0.5)
+    config = StdinConfig(100.0, 2.0, ("sh", "-c", rf"printf '2 4 6\n8 10'; {last_command}"))
+    async with collect_blocks(config) as blocks:
+        await wait_until(lambda: len(blocks) >= 2)
+    assert {(*block.east, *block.north, *block.vertical) for block in blocks} == {(1, 2, 3)}
 
 
 def test_gap_in_the_times_starts_a_new_block():

@@ -24,10 +24,11 @@ class _Sensor(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
 
 
 class StdinConfig(_Sensor, frozen=True, tag="stdin"):
-    """Lines of `east north vertical` or `time east north vertical` on standard input."""
+    """Lines of `east north vertical` or `time east north vertical` on standard input, or from `command`."""
 
     sample_rate_hz: SampleRate
     counts_per_m_s2: Sensitivity
+    command: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)] | None = None
 
 
 class MiniseedConfig(_Sensor, frozen=True, tag="miniseed"):

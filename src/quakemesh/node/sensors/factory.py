@@ -12,14 +12,14 @@ from quakemesh.node.sensors.feed import BlockStream
 from quakemesh.node.sensors.miniseed import stream_miniseed
 from quakemesh.node.sensors.raspberry_shake import stream_raspberry_shake
 from quakemesh.node.sensors.seedlink import stream_seedlink
-from quakemesh.node.sensors.stdin import stream_stdin
+from quakemesh.node.sensors.stdin import stream_command, stream_stdin
 
 
 def open_sensor(config: SensorConfig) -> BlockStream:
-    """Return the sensor's blocks. Network inputs reconnect and never end; a file or standard input ends."""
+    """Return the sensor's blocks. Only a file or standard input ends: the other inputs reconnect."""
     match config:
         case StdinConfig():
-            return stream_stdin(config)
+            return stream_stdin(config) if config.command is None else stream_command(config, config.command)
         case MiniseedConfig():
             return stream_miniseed(config)
         case RaspberryShakeConfig():

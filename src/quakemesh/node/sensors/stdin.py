@@ -5,19 +5,29 @@ import contextlib
 import math
 import os
 import select
+import signal
+import subprocess
 import sys
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from functools import partial
 
 from quakemesh.formats.timestamps import parse_time
 from quakemesh.node.sensors.channels import build_block
 from quakemesh.node.sensors.config import StdinConfig
-from quakemesh.node.sensors.feed import UNIX_TIME_MAX, BlockStream, WarningLog, compute_start_time
+from quakemesh.node.sensors.feed import (
+    UNIX_TIME_MAX,
+    BlockStream,
+    WarningLog,
+    compute_start_time,
+    stream_with_reconnect,
+)
 from quakemesh.seismology.types import SampleBlock
 
 LINE_LENGTH_MAX = 1024
 
 _READ_SIZE = 65536
+_COMMAND_TIMEOUT_S = 60.0
 
 _Row = tuple[float | None, list[float]]
 
@@ -74,6 +84,33 @@ async def stream_stdin(config: StdinConfig) -> BlockStream:
             # At the end of input, the newline completes an unterminated last line.
             for block in decoder.decode_blocks(data or b"\n", time.time()):
                 yield block
+
+
+def stream_command(config: StdinConfig, command: Sequence[str]) -> BlockStream:
+    """Yield the blocks that `command` prints, and restart it when it exits or stops printing."""
+    return stream_with_reconnect(
+        f"sensor command {command[0]}", partial(_read_command, config, command), (OSError,)
+    )
+
+
+async def _read_command(config: StdinConfig, command: Sequence[str]) -> BlockStream:
+    decoder = LineDecoder(config)
+    process = await asyncio.create_subprocess_exec(
+        *command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, start_new_session=True
+    )
+    assert process.stdout is not None
+    try:
+        while True:
+            async with asyncio.timeout(_COMMAND_TIMEOUT_S):
+                if not (data := await process.stdout.read(_READ_SIZE)):
+                    raise ChildProcessError(f"exit status {await process.wait()}")
+            for block in decoder.decode_blocks(data, time.time()):
+                yield block
+    finally:
+        # The whole group, because the child of a shell script would keep the device open.
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        await process.communicate()
 
 
 @contextlib.contextmanager
