@@ -11,12 +11,22 @@ from msgspec.structs import replace
 from quakemesh.formats.toml_file import write_toml
 from quakemesh.node.pick_log import PickLog
 from quakemesh.node.sensors.config import StdinConfig
-from quakemesh.node.status import Check, check_node
+from quakemesh.node.status_checks import Check, check_node
 from tests.node.loopback import write_network
 from tests.seismology.signals import Signal
 from tests.waiting import wait_until
 
-LARGE_PACKAGES = {"aiohttp", "aiomqtt", "cryptography", "obspy", "rich", "scipy", "sqlalchemy", "typer"}
+LARGE_PACKAGES = {
+    "aiohttp",
+    "aiomqtt",
+    "cryptography",
+    "obspy",
+    "prometheus_client",
+    "rich",
+    "scipy",
+    "sqlalchemy",
+    "typer",
+}
 
 
 async def test_node_saves_a_pick_from_standard_input_and_imports_no_large_package(tmp_path):

@@ -48,7 +48,9 @@ async def test_new_member_waits_for_the_catalog_and_then_follows_each_version(ne
         assert config.roster_file.read_bytes() == network.config.roster_file.read_bytes()
         rosters = asyncio.Queue()
         sync = asyncio.create_task(
-            run_roster_sync(config, network.url, network.roster, rosters.put_nowait, 0.05)
+            run_roster_sync(
+                replace(config, roster_poll_interval_s=0.05), network.url, network.roster, rosters.put_nowait
+            )
         )
         network.members[7] = replace(network.members[7], is_revoked=True)
         network.write_roster()

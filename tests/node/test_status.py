@@ -4,24 +4,34 @@ import asyncio
 import contextlib
 import itertools
 import tempfile
+import time
 from pathlib import Path
+from unittest import mock
 
+import aiohttp
 import pytest
 from msgspec.structs import replace
+from prometheus_client.parser import text_string_to_metric_families
 
+from quakemesh.errors import InputError
 from quakemesh.formats.toml_file import write_toml
-from quakemesh.node.runtime import run_node
-from quakemesh.node.status import check_health, check_node, serve_status
+from quakemesh.node.config import MonitoringConfig
+from quakemesh.node.launcher import run_configured_node
+from quakemesh.node.sensors.config import StdinConfig
+from quakemesh.node.status import NodeStatus
+from quakemesh.node.status_checks import check_node, check_status
 from quakemesh.protocol.upload import Health
 from quakemesh.seismology.types import SampleBlock
 from tests.cluster.commands import run_command
 from tests.node.loopback import NODE_COUNT, write_network
+from tests.ports import find_free_port
 from tests.seismology.signals import Signal
 from tests.waiting import TIMEOUT_S, cancel_task
 
 HEALTHY = Health(
     clock_offset_s=0.01, sensor_state="ok", reachable_peer_count=3, is_disk_ok=True, backlog_count=0
 )
+STATUS = NodeStatus("node-0", HEALTHY, sample_delay_s=0.1)
 NOISE_BLOCKS = Signal(60).build_blocks()
 
 
@@ -33,16 +43,20 @@ def configs():
 
 
 async def stream_blocks(blocks):
+    start_time = time.time()
     for block in blocks:
-        yield block
+        yield replace(block, start_time=start_time + block.start_time)
         await asyncio.sleep(len(block.vertical) / block.sample_rate_hz)
 
 
 @contextlib.asynccontextmanager
 async def run_nodes(configs, blocks):
     async with asyncio.TaskGroup() as tasks, contextlib.AsyncExitStack() as stack:
+        stack.enter_context(
+            mock.patch("quakemesh.node.launcher.open_sensor", lambda _: stream_blocks(blocks))
+        )
         for config in configs:
-            task = tasks.create_task(run_node(config, stream_blocks(blocks), services=[serve_status]))
+            task = tasks.create_task(run_configured_node(replace(config, sensor=StdinConfig(100.0, 1.0))))
             stack.push_async_callback(cancel_task, task)
         yield
 
@@ -68,7 +82,7 @@ async def test_healthy_node_exits_0_and_stopped_node_exits_1(configs):
         await wait_for_problems(configs[0], [])
         exit_code, output = await asyncio.to_thread(run_status_command, configs[0])
     assert exit_code == 0
-    expected_names = ["node", "sensor", "clock", "peers", "disk", "backlog"]
+    expected_names = ["node", "sensor", "clock", "peers", "disk", "backlog", "roster"]
     assert [line.split()[:2] for line in output.splitlines()] == [[name, "ok"] for name in expected_names]
     exit_code, output = run_status_command(configs[0])
     assert exit_code == 1
@@ -91,6 +105,45 @@ async def test_node_that_exits_before_it_answers_is_reported(configs):
         assert list_problems(await asyncio.to_thread(check_node, directory)) == ["node"]
 
 
+async def test_second_node_in_the_same_directory_is_refused(configs):
+    async with run_nodes(configs[:1], NOISE_BLOCKS):
+        await wait_for_problems(configs[0], ["peers"])
+        with pytest.raises(InputError, match="already running"):
+            await run_configured_node(configs[0])
+        await wait_for_problems(configs[0], ["peers"])
+
+
+def test_failed_disk_is_reported_without_a_status_socket(configs):
+    configs[0].data_directory.touch()
+    assert list_problems(check_node(configs[0].data_directory)) == ["node", "disk"]
+
+
+async def test_health_and_metrics_follow_the_checks(configs):
+    config = replace(configs[0], monitoring=MonitoringConfig(port=find_free_port()))
+
+    async def fetch_report():
+        async with (
+            aiohttp.ClientSession(f"http://127.0.0.1:{config.monitoring.port}") as session,
+            session.get("/health") as health,
+            session.get("/metrics") as metrics,
+        ):
+            families = {
+                family.name: family for family in text_string_to_metric_families(await metrics.text())
+            }
+        assert families["quakemesh_node_roster_version"].samples[0].value == 1
+        problems = [
+            sample.labels["check"] for sample in families["quakemesh_node_problem"].samples if sample.value
+        ]
+        return health.status, problems
+
+    async with run_nodes([config], NOISE_BLOCKS):
+        await wait_for_problems(config, ["peers"])
+        assert await fetch_report() == (503, ["peers"])
+    async with run_nodes([config, *configs[1:]], NOISE_BLOCKS):
+        await wait_for_problems(config, [])
+        assert await fetch_report() == (200, [])
+
+
 @pytest.mark.parametrize(
     ("fields", "expected_names"),
     [
@@ -102,4 +155,21 @@ async def test_node_that_exits_before_it_answers_is_reported(configs):
     ],
 )
 def test_each_problem_comes_with_advice(fields, expected_names):
-    assert list_problems(check_health(replace(HEALTHY, **fields))) == expected_names
+    assert list_problems(check_status(replace(STATUS, health=replace(HEALTHY, **fields)))) == expected_names
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_text"),
+    [
+        ({"health": None, "roster_error": "timed out"}, "waiting for its first roster: timed out"),
+        ({"roster_error": "timed out"}, "cannot check for a newer one: timed out"),
+        ({"is_revoked": True, "roster_error": "HTTP Error 403"}, "removed from the network"),
+        ({"is_quarantined": True}, "quarantined"),
+        ({"has_sensor": False}, "not configured"),
+        ({"sample_delay_s": 3600.0}, "3600.00 s old"),
+        ({"sample_delay_s": -2.0}, "-2.00 s old"),
+    ],
+)
+def test_membership_and_sensor_problems_name_their_cause(fields, expected_text):
+    (result,) = [check.result for check in check_status(replace(STATUS, **fields)) if check.advice]
+    assert expected_text in result

@@ -8,7 +8,7 @@ import typer
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.launcher import DEFAULT_CONFIG_FILE, launch_node
-from quakemesh.node.status import check_node
+from quakemesh.node.status_checks import check_node
 
 _ConfigFile = Annotated[Path, typer.Option("--config", help="The TOML file.")]
 
@@ -28,7 +28,7 @@ def start_node(context: typer.Context, config_file: _ConfigFile = DEFAULT_CONFIG
 
 
 def print_status(context: typer.Context, config_file: _ConfigFile = DEFAULT_CONFIG_FILE) -> None:
-    """Check the running node's sensor, clock, peers, disk and backlog. Exits 1 if one needs attention."""
+    """Check the running node's sensor, clock, peers, disk, backlog and roster. Exit 1 on a problem."""
     config = read_toml(context.obj if config_file == DEFAULT_CONFIG_FILE else config_file, NodeConfig)
     checks = check_node(config.data_directory)
     for name, result, advice in checks:

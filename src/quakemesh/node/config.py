@@ -6,9 +6,16 @@ from typing import Annotated
 import msgspec
 
 from quakemesh.node.endpoint import MeshConfig
-from quakemesh.node.sensors.config import SensorConfig
+from quakemesh.node.sensors.config import Host, Port, SensorConfig
 from quakemesh.node.siren import SirenConfig
 from quakemesh.protocol.upload import HEALTH_INTERVAL_S
+
+
+class MonitoringConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Where to serve GET /health and GET /metrics, which need no authentication."""
+
+    host: Host = "127.0.0.1"
+    port: Port = 8460
 
 
 class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -20,3 +27,4 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     health_interval_s: Annotated[float, msgspec.Meta(ge=1, le=HEALTH_INTERVAL_S)] = HEALTH_INTERVAL_S
     sensor: SensorConfig | None = None
     siren: SirenConfig | None = None
+    monitoring: MonitoringConfig | None = None

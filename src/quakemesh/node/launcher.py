@@ -1,30 +1,47 @@
 """Runs a node as a whole process, from its configuration file."""
 
+import contextlib
+from functools import partial
 from pathlib import Path
 
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.node.config import NodeConfig
+from quakemesh.node.environment import Environment
 from quakemesh.node.roster_sync import ensure_roster, run_roster_sync
-from quakemesh.node.runtime import NodeRuntime, run_node
+from quakemesh.node.runtime import NodeRuntime, NodeService, run_node
 from quakemesh.node.sensors.factory import open_sensor
-from quakemesh.node.status import serve_status
+from quakemesh.node.status import StatusCollector, serve_status
 from quakemesh.service import run_service
 
 DEFAULT_CONFIG_FILE = Path("node.toml")
 
 
 def launch_node(config_file: Path = DEFAULT_CONFIG_FILE) -> None:
-    run_service(_run_configured_node(read_toml(config_file, NodeConfig)))
+    run_service(run_configured_node(read_toml(config_file, NodeConfig)))
 
 
-async def _run_configured_node(config: NodeConfig) -> None:
-    blocks = None if config.sensor is None else open_sensor(config.sensor)
-    if config.catalog_url is not None:
-        await ensure_roster(config.mesh, config.catalog_url)
-    await run_node(config, blocks, services=[serve_status, _sync_roster])
+async def run_configured_node(config: NodeConfig) -> None:
+    collector = StatusCollector(has_sensor=config.sensor is not None)
+    blocks = None if config.sensor is None else collector.measure_delay(open_sensor(config.sensor))
+    async with serve_status(config.data_directory, collector), contextlib.AsyncExitStack() as stack:
+        if config.monitoring is not None:
+            # Imported here so that only nodes with this table load the HTTP server and the Prometheus client.
+            from quakemesh.node.monitoring import serve_monitoring
+
+            stack.enter_context(serve_monitoring(config.monitoring, collector))
+        if config.catalog_url is not None:
+            await ensure_roster(config.mesh, config.catalog_url, collector.record_roster_poll)
+        services: list[NodeService] = [collector.attach_runtime, partial(_sync_roster, collector)]
+        await run_node(config, blocks, Environment(observer=collector), services)
 
 
-async def _sync_roster(runtime: NodeRuntime) -> None:
+async def _sync_roster(collector: StatusCollector, runtime: NodeRuntime) -> None:
     config, endpoint = runtime.config, runtime.endpoint
     if config.catalog_url is not None:
-        await run_roster_sync(config.mesh, config.catalog_url, endpoint.node.roster, endpoint.replace_roster)
+        await run_roster_sync(
+            config.mesh,
+            config.catalog_url,
+            endpoint.node.roster,
+            endpoint.replace_roster,
+            collector.record_roster_poll,
+        )

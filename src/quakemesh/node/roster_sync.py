@@ -24,7 +24,8 @@ from quakemesh.protocol.roster_transfer import (
     encode_roster_request,
 )
 
-POLL_INTERVAL_S = 300.0
+RecordPoll = Callable[[Exception | None], None]
+"""Gets the error of each request to the catalog, or None after a success."""
 
 _RETRY_DELAY_S_MIN = 1.0
 _RETRY_DELAY_S_MAX = 30.0
@@ -33,7 +34,9 @@ _DOWNLOAD_ERRORS = (OSError, InputError, VerificationError, msgspec.DecodeError)
 logger = logging.getLogger(__name__)
 
 
-async def ensure_roster(config: MeshConfig, catalog_url: str) -> None:
+async def ensure_roster(
+    config: MeshConfig, catalog_url: str, record_poll: RecordPoll = lambda _error: None
+) -> None:
     """Return once `config.roster_file` is valid. A new member waits here until a roster includes it."""
     download = partial(download_roster, config, catalog_url, None)
     if config.roster_file.exists():
@@ -50,9 +53,13 @@ async def ensure_roster(config: MeshConfig, catalog_url: str) -> None:
     while True:
         try:
             await run_in_daemon_thread(download)
+            record_poll(None)
             return
         except _DOWNLOAD_ERRORS as error:
-            logger.info("waiting for a roster that includes this member from %s: %s", catalog_url, error)
+            record_poll(error)
+            logger.info(
+                "waiting for a roster that includes this member", extra={"url": catalog_url, "error": error}
+            )
         await asyncio.sleep(delay_s)
         delay_s = min(2 * delay_s, _RETRY_DELAY_S_MAX)
 
@@ -62,25 +69,27 @@ async def run_roster_sync(
     catalog_url: str,
     roster: Roster,
     on_new_roster: Callable[[Roster], None],
-    poll_interval_s: float = POLL_INTERVAL_S,
+    record_poll: RecordPoll = lambda _error: None,
 ) -> None:
     """Pass each verified successor of `roster` to `on_new_roster`, until cancelled."""
     # The delays are random because the end of a power cut starts thousands of nodes together.
-    await asyncio.sleep(poll_interval_s * random.uniform(0, 0.1))
+    await asyncio.sleep(config.roster_poll_interval_s * random.uniform(0, 0.1))
     while True:
         try:
             successor = await run_in_daemon_thread(partial(_poll_catalog, config, catalog_url, roster))
         except _DOWNLOAD_ERRORS as error:
-            logger.warning("keeping roster version %d: %s: %s", roster.version, catalog_url, error)
+            record_poll(error)
+            logger.warning("cannot update the roster", extra={"url": catalog_url, "error": error})
         else:
+            record_poll(None)
             if successor is not None:
                 on_new_roster(successor)
                 roster.release_pages()
                 roster = successor
                 # Reference cycles keep the old topology alive, and an idle node rarely collects them.
                 gc.collect()
-                logger.info("updated to roster version %d", roster.version)
-        await asyncio.sleep(poll_interval_s * random.uniform(0.8, 1))
+                logger.info("updated the roster", extra={"roster_version": roster.version})
+        await asyncio.sleep(config.roster_poll_interval_s * random.uniform(0.8, 1))
 
 
 def download_roster(config: MeshConfig, catalog_url: str, current: Roster | None) -> Roster:

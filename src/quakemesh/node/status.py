@@ -1,98 +1,119 @@
-"""A running node's report on itself, served on a Unix socket, and what its host should do about it."""
+"""A running node's report on itself, and the Unix socket on which `quakemesh node status` reads it."""
 
 import asyncio
+import contextlib
 import logging
 import socket
+import time
+import urllib.error
+from collections.abc import AsyncIterator
+from http import HTTPStatus
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 
-from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
+from quakemesh.errors import InputError
+from quakemesh.mesh.effects import Delivery
+from quakemesh.node.environment import Observer
 from quakemesh.node.runtime import NodeRuntime
+from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.upload import Health
+from quakemesh.seismology.types import SampleBlock
 
 _SOCKET_NAME = "status.sock"
 _TIMEOUT_S = 10.0
-_BACKLOG_COUNT_MAX = 10
 
 _logger = logging.getLogger(__name__)
 
 
-class Check(NamedTuple):
-    """`advice` is None if the check passed."""
+class NodeStatus(msgspec.Struct):
+    """`health` is None until the node has a roster. Counts start at 0 with each boot."""
 
-    name: str
-    result: str
-    advice: str | None = None
+    node_id: str = ""
+    health: Health | None = None
+    is_quarantined: bool = False
+    is_revoked: bool = False
+    roster_error: str | None = None
+    has_sensor: bool = True
+    sample_delay_s: float | None = None
+    pick_count: int = 0
+    alert_count: int = 0
+    mesh_counters: dict[str, int] = {}
 
 
-async def serve_status(runtime: NodeRuntime) -> None:
-    async def write_health(_reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        backlog_count = await runtime.recorder.count_backlog()
+class StatusCollector(Observer):
+    def __init__(self, has_sensor: bool) -> None:
+        self._status = NodeStatus(has_sensor=has_sensor)
+        self._runtime: NodeRuntime | None = None
+        self._is_roster_refused = False
+
+    async def attach_runtime(self, runtime: NodeRuntime) -> None:
+        self._runtime = runtime
+
+    def on_pick_emitted(self, pick: Pick) -> None:
+        self._status.pick_count += 1
+
+    def on_delivery(self, delivery: Delivery) -> None:
+        self._status.alert_count += 1
+
+    def record_roster_poll(self, error: Exception | None) -> None:
+        self._status.roster_error = None if error is None else str(error)
+        self._is_roster_refused = (
+            isinstance(error, urllib.error.HTTPError) and error.code == HTTPStatus.FORBIDDEN
+        )
+
+    async def measure_delay(self, blocks: AsyncIterator[SampleBlock]) -> AsyncIterator[SampleBlock]:
+        async for block in blocks:
+            duration_s = len(block.vertical) / block.sample_rate_hz
+            self._status.sample_delay_s = time.time() - block.start_time - duration_s / 2
+            yield block
+
+    async def collect_status(self) -> NodeStatus:
+        if (runtime := self._runtime) is None:
+            return self._status
+        node, backlog_count = runtime.endpoint.node, await runtime.recorder.count_backlog()
         health = msgspec.structs.replace(
             runtime.get_health(), is_disk_ok=runtime.recorder.is_disk_ok, backlog_count=backlog_count
         )
-        writer.write(msgspec.json.encode(health))
-        writer.close()
-
-    path = runtime.config.data_directory / _SOCKET_NAME
-    try:
-        server = await asyncio.start_unix_server(write_health, path)
-    except OSError as error:
-        # A node whose disk has failed must still relay and sound alerts.
-        _logger.warning("cannot create the status socket %s: %s", path, error)
-        return
-    async with server:
-        await server.serve_forever()
+        return msgspec.structs.replace(
+            self._status,
+            node_id=node.roster.get_node_id(node.node_index),
+            health=health,
+            is_quarantined=node.roster.is_quarantined(node.node_index),
+            # A revoked node cannot download the roster that says so.
+            is_revoked=self._is_roster_refused,
+            mesh_counters=dict(node.counters),
+        )
 
 
-def check_node(data_directory: Path) -> list[Check]:
-    """Query the node that runs in `data_directory`."""
-    path = data_directory / _SOCKET_NAME
-    try:
-        with socket.socket(socket.AF_UNIX) as connection:
-            connection.settimeout(_TIMEOUT_S)
-            connection.connect(str(path))
-            health = msgspec.json.decode(connection.makefile("rb").read(), type=Health)
-    except (OSError, msgspec.DecodeError) as error:
-        advice = "Start the node. If it is running, read its log and run this command as the node's user."
-        return [Check("node", f"no answer at {path}: {error}", advice)]
-    return [Check("node", f"running with roster version {health.roster_version}"), *check_health(health)]
+@contextlib.asynccontextmanager
+async def serve_status(data_directory: Path, collector: StatusCollector) -> AsyncIterator[None]:
+    async def write_status(_reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(writer):
+            writer.write(msgspec.json.encode(await collector.collect_status()))
+
+    # Binding would unlink the socket of a running node.
+    with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX) as connection:
+        _connect_socket(connection, data_directory)
+        raise InputError(f"a node is already running in {data_directory}")
+    with contextlib.ExitStack() as stack:
+        try:
+            data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            server = await asyncio.start_unix_server(write_status, data_directory / _SOCKET_NAME)
+            stack.callback(server.close)
+        except OSError as error:
+            # A node whose disk has failed must still relay and sound alerts.
+            _logger.warning("cannot create the status socket", extra={"error": error})
+        yield
 
 
-def check_health(health: Health) -> list[Check]:
-    offset_s = health.clock_offset_s
-    rows = [
-        (
-            "sensor",
-            str(health.sensor_state),
-            health.sensor_state == "ok",
-            "No changing samples arrive. Check the sensor's power and cable, and the [sensor] table.",
-        ),
-        (
-            "clock",
-            "not yet compared with peers" if offset_s is None else f"{-offset_s:+.3f} s from the peers",
-            abs(offset_s or 0.0) <= CLOCK_TOLERANCE_S,
-            "Turn on time synchronization: `timedatectl set-ntp true`. Until then the peers' time is used.",
-        ),
-        (
-            "peers",
-            f"{health.reachable_peer_count} reachable",
-            bool(health.reachable_peer_count),
-            "Check the Wi-Fi, and that the router and firewall allow outgoing UDP.",
-        ),
-        (
-            "disk",
-            "ok" if health.is_disk_ok else "writes fail",
-            bool(health.is_disk_ok),
-            "Free some space or replace the storage card. Alerts still work, but picks are not saved.",
-        ),
-        (
-            "backlog",
-            "unknown" if health.backlog_count is None else f"{health.backlog_count} entries to upload",
-            (health.backlog_count or 0) <= _BACKLOG_COUNT_MAX,
-            "Check `catalog_url`. The entries are kept until the catalog has them.",
-        ),
-    ]
-    return [Check(name, result, None if is_ok else advice) for name, result, is_ok, advice in rows]
+def fetch_status(data_directory: Path) -> NodeStatus:
+    """Raise OSError or msgspec.DecodeError unless a node runs in `data_directory`."""
+    with socket.socket(socket.AF_UNIX) as connection:
+        _connect_socket(connection, data_directory)
+        return msgspec.json.decode(connection.makefile("rb").read(), type=NodeStatus)
+
+
+def _connect_socket(connection: socket.socket, data_directory: Path) -> None:
+    connection.settimeout(_TIMEOUT_S)
+    connection.connect(str(data_directory / _SOCKET_NAME))

@@ -1,0 +1,122 @@
+"""What is wrong with a node, and what its host should do about it."""
+
+import tempfile
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
+from quakemesh.node.status import NodeStatus, fetch_status
+from quakemesh.protocol.upload import Health
+from quakemesh.seismology.types import PICK_AGE_S_MAX
+
+_BACKLOG_COUNT_MAX = 10
+_SAMPLE_DELAY_S_MIN = -1.0
+_DISK_ADVICE = "Free some space or replace the storage card. Alerts still work, but picks are not saved."
+_CATALOG_ADVICE = "Check the internet connection and `catalog_url`. If both are right, tell the organizer."
+
+
+class Check(NamedTuple):
+    """`advice` is None if the check passed."""
+
+    name: str
+    result: str
+    advice: str | None = None
+
+
+def check_node(data_directory: Path) -> list[Check]:
+    """Query the node that runs in `data_directory`."""
+    try:
+        return check_status(fetch_status(data_directory))
+    except PermissionError:
+        advice = "Run this command as the node's user: `sudo -u quakemesh-node quakemesh node status ...`."
+        return [Check("node", f"no permission to open {data_directory}", advice)]
+    except (OSError, msgspec.DecodeError) as error:
+        advice = "Start the node. If it stops again, `sudo journalctl -u quakemesh-node` shows why."
+        return [
+            Check("node", f"no answer in {data_directory}: {error}", advice),
+            *_probe_disk(data_directory),
+        ]
+
+
+def check_status(status: NodeStatus) -> list[Check]:
+    if status.health is None:
+        advice = (
+            "A roster follows within 10 minutes of enrollment, once the network has five nodes. "
+            f"If not: {_CATALOG_ADVICE}"
+        )
+        return [Check("node", f"waiting for its first roster: {status.roster_error or 'starting'}", advice)]
+    return [
+        _check_membership(status),
+        _check_sensor(status, status.health),
+        *_check_health(status.health),
+        _check_roster(status, status.health),
+    ]
+
+
+def _check_health(health: Health) -> list[Check]:
+    offset_s = health.clock_offset_s
+    rows = [
+        (
+            "clock",
+            "not yet compared with peers" if offset_s is None else f"{-offset_s:+.3f} s from the peers",
+            abs(offset_s or 0.0) <= CLOCK_TOLERANCE_S,
+            "Turn on time synchronization: `timedatectl set-ntp true`. Until then the peers' time is used.",
+        ),
+        (
+            "peers",
+            f"{health.reachable_peer_count} reachable",
+            bool(health.reachable_peer_count),
+            "Check the Wi-Fi, and that the router and firewall allow outgoing UDP.",
+        ),
+        ("disk", "ok" if health.is_disk_ok else "writes fail", bool(health.is_disk_ok), _DISK_ADVICE),
+        (
+            "backlog",
+            "unknown" if health.backlog_count is None else f"{health.backlog_count} entries to upload",
+            (health.backlog_count or 0) <= _BACKLOG_COUNT_MAX,
+            f"{_CATALOG_ADVICE} The entries are kept until the catalog has them.",
+        ),
+    ]
+    return [Check(name, result, None if is_ok else advice) for name, result, is_ok, advice in rows]
+
+
+def _check_membership(status: NodeStatus) -> Check:
+    if status.is_revoked:
+        advice = "Ask the organizer for a new code. Stop the node, empty its directory and enroll again."
+        return Check("node", f"{status.node_id} was removed from the network and gets no alerts", advice)
+    if status.is_quarantined:
+        advice = "Alerts still work here. Check the sensor's mounting, then ask the organizer for a release."
+        return Check("node", f"{status.node_id} is quarantined: its picks do not count", advice)
+    return Check("node", f"running as {status.node_id}")
+
+
+def _check_sensor(status: NodeStatus, health: Health) -> Check:
+    if not status.has_sensor:
+        return Check("sensor", "not configured", "Fill in the [sensor] table, then restart the node.")
+    if health.sensor_state != "ok" or status.sample_delay_s is None:
+        advice = "No changing samples arrive. Check the sensor's power and cable, and the [sensor] table."
+        return Check("sensor", str(health.sensor_state), advice)
+    result = f"samples are {status.sample_delay_s:.2f} s old, {status.pick_count} picks since the start"
+    if _SAMPLE_DELAY_S_MIN <= status.sample_delay_s <= PICK_AGE_S_MAX:
+        return Check("sensor", result)
+    return Check("sensor", result, "The sensor's clock differs from this computer's. Enable NTP on both.")
+
+
+def _check_roster(status: NodeStatus, health: Health) -> Check:
+    result = f"version {health.roster_version}"
+    if status.roster_error is None or status.is_revoked:
+        return Check("roster", result)
+    return Check("roster", f"{result}, cannot check for a newer one: {status.roster_error}", _CATALOG_ADVICE)
+
+
+def _probe_disk(data_directory: Path) -> list[Check]:
+    """A node that started on a full or read-only disk runs without a status socket."""
+    try:
+        with tempfile.TemporaryFile(dir=data_directory, buffering=0) as probe_file:
+            probe_file.write(b"\0")
+    except FileNotFoundError:
+        pass  # The node has never run.
+    except OSError as error:
+        return [Check("disk", f"writes fail: {error.strerror}", _DISK_ADVICE)]
+    return []
