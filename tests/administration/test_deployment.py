@@ -1,78 +1,36 @@
-"""A pilot network of real processes, set up with only the documented commands and the generated files."""
+"""The organizer's work on a running network of real processes."""
 
-import contextlib
+import asyncio
 import json
-import subprocess
+import shutil
 import sys
 
 import pytest
 
 from quakemesh.node.http_request import send_request
-from tests.administration.organizer import NODE_IDS, is_healthy
-from tests.ports import find_free_port
+from quakemesh.protocol.roster import Roster, build_roster
+from tests.administration import later_release
+from tests.administration.organizer import NODE_IDS
+from tests.administration.pilot import Pilot
 from tests.waiting import wait_until
-
-COMMAND = (sys.executable, "-m", "quakemesh")
 
 
 @pytest.fixture
-def start_process():
-    with contextlib.ExitStack() as stack:
-
-        def start_process(directory, *arguments):
-            process = stack.enter_context(subprocess.Popen([*COMMAND, *arguments], cwd=directory))
-            stack.callback(process.kill)
-
-        yield start_process
+async def pilot(organizer):
+    pilot = Pilot(organizer)
+    yield pilot
+    await pilot.stop()
 
 
-async def start_pilot(organizer, start_process):
-    """Return the gateway's URL once it can warn."""
+async def test_enrolled_network_issues_a_drill_and_cancels_it(organizer, pilot):
+    await pilot.start(NODE_IDS[:5])
 
-    async def is_published():
-        return organizer.network.roster_file.exists()
-
-    start_process(organizer.directory, "network", "serve")
-    await wait_until(lambda: is_healthy(organizer.network.settings.registrar.url))
-    organizer.run_command("add-gateway", "gateway", f"127.0.0.1:{find_free_port()}")
-    await organizer.enroll_machine("gateway", organizer.invite_member("gateway"))
-    config_file, http_port = organizer.root / "gateway/gateway.toml", find_free_port()
-    config_file.write_text(
-        config_file.read_text().replace("port = 8470", f"port = {http_port}\nworker_count = 1")
-    )
-    for node_id in NODE_IDS[:5]:
-        await organizer.enroll_machine(node_id, organizer.invite_member(node_id), "--port", find_free_port())
-    await wait_until(is_published)
-    start_process(organizer.directory, "catalog")
-    start_process(organizer.root / "gateway", "gateway")
-    for node_id in NODE_IDS[:5]:
-        start_process(organizer.root / node_id, "node")
-    gateway_url = f"http://127.0.0.1:{http_port}"
-    await wait_until(lambda: is_healthy(gateway_url))
-    return gateway_url
-
-
-async def test_enrolled_network_issues_a_drill_and_cancels_it(organizer, start_process):
-    gateway_url = await start_pilot(organizer, start_process)
-
-    def send_order(*arguments, timeout_s=60):
-        command = [
-            *COMMAND,
-            "network",
-            *arguments,
-            "--yes",
-            "--gateway",
-            gateway_url,
-            f"--timeout={timeout_s}",
-        ]
-        return subprocess.run(command, cwd=organizer.directory, capture_output=True, text=True)
-
-    drill = send_order("drill", "--latitude", "37.8", "--longitude", "-122.2")
+    drill = await pilot.send_drill()
     assert drill.returncode == 0, drill.stderr
     event_id = drill.stdout.split()[1]
-    unknown = send_order("cancel", "unknown", timeout_s=1)
+    unknown = await pilot.send_order("cancel", "unknown", timeout_s=1)
     assert (unknown.returncode, "no confirmation within 1 s" in unknown.stderr) == (1, True)
-    cancellation = send_order("cancel", event_id)
+    cancellation = await pilot.send_order("cancel", event_id)
     assert cancellation.returncode == 0, cancellation.stderr
 
     async def fetch_cancelled_events():
@@ -82,3 +40,50 @@ async def test_enrolled_network_issues_a_drill_and_cancels_it(organizer, start_p
     (event,) = await wait_until(fetch_cancelled_events)
     assert (event["event_id"], event["drill"]) == (event_id, True)
     assert f"order cancellation {event_id}" in organizer.run_command("history")
+
+
+async def test_running_and_offline_members_follow_a_rotation_and_a_quarantine(organizer, pilot):
+    await pilot.start(NODE_IDS)
+    await pilot.start_subscriber()
+    old_directory = shutil.copytree(
+        organizer.directory, organizer.root / "old", ignore=shutil.ignore_patterns("catalog")
+    )
+    await pilot.stop_processes(NODE_IDS[:1])
+
+    organizer.run_command("quarantine", "site-3")
+    await asyncio.to_thread(organizer.rotate_key, "new.backup")
+    await pilot.wait_for_roster(["gateway", *NODE_IDS[1:]])
+    await pilot.start_nodes(NODE_IDS[:1])
+    await pilot.wait_for_roster(NODE_IDS[:1])
+
+    assert "invalid order signature" in (await pilot.send_drill(directory=old_directory, timeout_s=5)).stderr
+    drill = await pilot.send_drill()
+    assert drill.returncode == 0, drill.stderr
+    alert = await pilot.play_quake()
+    # home-3 is one of the two nodes nearest to the epicenter.
+    assert "home-3" not in {pick["node_id"] for pick in alert["evidence"]}
+    await pilot.wait_for_metric("home-3", "picks_total 1.0")
+
+
+async def test_network_alerts_while_its_nodes_are_upgraded_in_pairs(organizer, pilot):
+    await pilot.start(NODE_IDS)
+    await pilot.start_subscriber()
+    roster, key = organizer.read_roster(), organizer.network.read_signing_key()
+    members = list(map(roster.get_member, range(len(roster))))
+    successor = Roster(
+        build_roster(key, members, roster.version + 1, roster.initial_epoch), roster.network_key
+    )
+    organizer.network.write_roster(later_release.extend_roster(successor, key))
+    await pilot.wait_for_roster(["gateway", *NODE_IDS])
+
+    for offset in range(0, len(NODE_IDS), 2):
+        node_ids = NODE_IDS[offset : offset + 2]
+        await pilot.stop_processes(node_ids)
+        if offset == 4:
+            await pilot.play_quake()
+        drill = await pilot.send_drill()
+        assert drill.returncode == 0, drill.stderr
+        await pilot.start_nodes(node_ids, (sys.executable, later_release.__file__))
+
+    assert len({alert["event_id"] for alert in pilot.list_quake_alerts()}) == 1
+    assert {"Ack", "Heartbeat", "PickReport"} <= {path.stem for path in organizer.root.glob("*/*.extended")}

@@ -5,7 +5,15 @@ from quakemesh.errors import InputError, VerificationError
 from quakemesh.protocol.key_directory import KeyDirectory
 from quakemesh.protocol.keys import read_signing_key, write_signing_key
 from quakemesh.protocol.roster import GATEWAY_COUNT_MAX, Roster, read_roster
-from tests.protocol.signing import NETWORK_KEY, build_member, build_members, derive_key, sign_roster
+from tests.administration.later_release import extend_roster
+from tests.protocol.signing import (
+    NETWORK_KEY,
+    NETWORK_SIGNING_KEY,
+    build_member,
+    build_members,
+    derive_key,
+    sign_roster,
+)
 
 OTHER_NETWORK_KEY = bytes(derive_key(99).verify_key)
 
@@ -28,6 +36,15 @@ def test_members_survive_a_round_trip_through_a_file(tmp_path):
     assert roster.find_index_by_id("node-6") == roster.find_index_by_key(members[6].public_key) == 6
     assert roster.find_index_by_id("node") is None
     assert roster.find_index_by_key(OTHER_NETWORK_KEY) is None
+
+
+def test_fields_of_a_later_release_are_ignored():
+    roster = sign_roster(build_members(revoked={5}))
+    extended = Roster(extend_roster(roster, NETWORK_SIGNING_KEY), NETWORK_KEY)
+    assert list(map(extended.get_member, range(len(extended)))) == build_members(revoked={5})
+    assert extended.detector_settings == roster.detector_settings
+    assert extended.topology.committee_ranking == roster.topology.committee_ranking
+    assert extended.export_key_directory() == roster.export_key_directory()
 
 
 def test_every_changed_byte_and_every_truncation_is_rejected():

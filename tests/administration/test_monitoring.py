@@ -1,0 +1,52 @@
+"""The registrar's health check and metrics, and the log format of every service."""
+
+import asyncio
+import re
+import subprocess
+import sys
+
+import pytest
+
+from quakemesh.administration.registrar import run_registrar
+from quakemesh.errors import InputError
+from quakemesh.node.http_request import send_request
+from tests.administration.organizer import NODE_IDS, run_server
+
+
+async def fetch_text(organizer, path):
+    return (await asyncio.to_thread(send_request, organizer.network.settings.registrar.url + path)).decode()
+
+
+async def test_metrics_count_members_and_enrollments(organizer):
+    async with run_server(run_registrar(organizer.network), organizer.network.settings.registrar.url):
+        await organizer.enroll_machine("home-0", organizer.invite_member("home-0"))
+        with pytest.raises(InputError):
+            await organizer.enroll_machine("home-1", "0" * 20)
+        lines = (await fetch_text(organizer, "/metrics")).replace("quakemesh_registrar_", "").splitlines()
+    assert {"members 8.0", "enrolled_members 1.0", "roster_version 0.0"} < set(lines)
+    assert {'enrollments_total{status="200"} 1.0', 'enrollments_total{status="403"} 1.0'} < set(lines)
+
+
+async def test_health_fails_for_an_overdue_publication_and_for_a_missing_key(organizer, monkeypatch):
+    monkeypatch.setattr("quakemesh.administration.monitoring._PUBLICATION_DURATION_S_MAX", 0)
+    organizer.register_members(*NODE_IDS[:2])
+    organizer.publish_roster()
+    async with run_server(run_registrar(organizer.network), organizer.network.settings.registrar.url):
+        organizer.run_command("revoke", "home-0")  # Its publication needs the catalog, which is down.
+        await asyncio.sleep(2 * organizer.network.settings.registrar.publication_interval_s)
+        with pytest.raises(OSError, match="503: a change is unpublished"):
+            await fetch_text(organizer, "/health")
+        (organizer.directory / "network.key").unlink()
+        with pytest.raises(OSError, match="503: cannot read"):
+            await fetch_text(organizer, "/health")
+
+
+def test_log_record_is_one_logfmt_line_whatever_its_text():
+    code = (
+        "import logging, quakemesh.service; quakemesh.service.configure_logging();"
+        r"""logging.getLogger('x').info('a\nlevel=ERROR "b"', extra={'roster_version': 7})"""
+    )
+    line = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True).stderr
+    time_field, other_fields = line.split(" ", 1)
+    assert re.fullmatch(r"time=[\d-]{10}T[\d:]{8}\.\d{3}Z", time_field)
+    assert other_fields == r'level=INFO logger=x msg="a\nlevel=ERROR \"b\"" roster_version=7' + "\n"
