@@ -1,6 +1,7 @@
 #!/bin/sh
 # Installs or upgrades quakemesh in /opt/quakemesh, with the users, directories and systemd units of one
-# role. It starts nothing. PACKAGE is anything that pip accepts, and defaults to this checkout.
+# role, and restarts the services that were running. PACKAGE is anything that pip accepts, and defaults to
+# this checkout.
 set -eu
 umask 022
 
@@ -17,6 +18,11 @@ server) units="registrar catalog" ;;
     ;;
 esac
 
+if [ "$(id -u)" != 0 ]; then
+    echo "$0 needs root: run it with sudo" >&2
+    exit 2
+fi
+
 # create_account USER DIRECTORY MODE
 create_account() {
     getent passwd "$1" >/dev/null ||
@@ -29,7 +35,7 @@ create_account() {
 /opt/quakemesh/bin/pip install --quiet "$package"
 # pip skips a wheel that has the installed version number, even if it is a later build.
 /opt/quakemesh/bin/pip install --quiet --force-reinstall --no-deps "$package"
-ln -sf /opt/quakemesh/bin/quakemesh /usr/local/bin/quakemesh
+install -m 755 -t /usr/local/bin "$deploy_directory/quakemesh"
 
 if [ "$role" = server ]; then
     create_account quakemesh-network /var/lib/quakemesh-network 750
@@ -38,9 +44,20 @@ if [ "$role" = server ]; then
 else
     create_account "quakemesh-$role" "/var/lib/quakemesh-$role" 700
 fi
+if [ "$role" = node ]; then
+    # The devices that a sensor script or a siren opens. Only some systems have these groups.
+    for group in $(getent group dialout gpio i2c spi | cut -d: -f1); do
+        usermod --append --groups "$group" quakemesh-node
+    done
+fi
 
 install -D -m 644 -t /etc/systemd/system/quakemesh-.service.d "$deploy_directory/quakemesh-.service.d/common.conf"
 for unit in $units; do
     install -m 644 -t /etc/systemd/system "$deploy_directory/quakemesh-$unit.service"
 done
+# systemd is not running while a card image is prepared.
+if [ -d /run/systemd/system ]; then
+    systemctl daemon-reload
+    systemctl try-restart 'quakemesh-*.service'
+fi
 echo "Installed the $role role. docs/deploy.md has the next steps."

@@ -1,5 +1,6 @@
 """The network directory: the signing key, the settings, the member registry and the published roster."""
 
+import os
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Annotated
@@ -48,6 +49,11 @@ class Network:
             raise InputError(
                 f"{directory.resolve()} has no {SETTINGS_FILE_NAME}: pass the network's --directory, "
                 "or run `quakemesh network create`"
+            )
+        if os.geteuid() == 0 and (directory / SETTINGS_FILE_NAME).stat().st_uid != 0:
+            raise InputError(
+                f"run this command as the owner of {directory.resolve()}, with `sudo -u`: "
+                "the services could not read the files that root writes"
             )
         self.directory = directory
         self.settings = read_toml(directory / SETTINGS_FILE_NAME, NetworkSettings)

@@ -42,10 +42,7 @@ def check_node(data_directory: Path) -> list[Check]:
 
 def check_status(status: NodeStatus) -> list[Check]:
     if status.health is None:
-        advice = (
-            "A roster follows within 10 minutes of enrollment, once the network has five nodes. "
-            f"If not: {_CATALOG_ADVICE}"
-        )
+        advice = "Wait 10 minutes, or in a new network until five nodes have enrolled. Then tell the organizer."
         return [Check("node", f"waiting for its first roster: {status.roster_error or 'starting'}", advice)]
     return [
         _check_membership(status),
