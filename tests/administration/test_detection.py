@@ -60,7 +60,9 @@ def test_settings_are_published_printed_and_reset(organizer):
     assert getattr(organizer.publish_roster().detector_settings, SETTING_NAME) == SETTING_MAX
     assert f"change {SETTING_NAME} from" in organizer.run_command("history")
     assert "already" in apply_settings(organizer, organizer.run_command("settings"))
-    apply_settings(organizer, "")
+    with pytest.raises(InputError, match="is empty"):
+        apply_settings(organizer, "")
+    apply_settings(organizer, "# Defaults")
     assert organizer.publish_roster().detector_settings == DEFAULT_SETTINGS
 
 

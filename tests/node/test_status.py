@@ -15,6 +15,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from quakemesh.errors import InputError
 from quakemesh.formats.toml_file import write_toml
+from quakemesh.mesh.transport.path_maintainer import PathSummary
 from quakemesh.node.config import MonitoringConfig
 from quakemesh.node.launcher import run_configured_node
 from quakemesh.node.sensors.config import StdinConfig
@@ -82,7 +83,7 @@ async def test_healthy_node_exits_0_and_stopped_node_exits_1(configs):
         await wait_for_problems(configs[0], [])
         exit_code, output = await asyncio.to_thread(run_status_command, configs[0])
     assert exit_code == 0
-    expected_names = ["node", "sensor", "clock", "peers", "disk", "backlog", "roster"]
+    expected_names = ["node", "sensor", "clock", "peers", "disk", "backlog", "roster", "router"]
     assert [line.split()[:2] for line in output.splitlines()] == [[name, "ok"] for name in expected_names]
     exit_code, output = run_status_command(configs[0])
     assert exit_code == 1
@@ -165,6 +166,7 @@ def test_each_problem_comes_with_advice(fields, expected_names):
         ({"roster_error": "timed out"}, "cannot check for a newer one: timed out"),
         ({"is_revoked": True, "roster_error": "HTTP Error 403"}, "removed from the network"),
         ({"is_quarantined": True}, "quarantined"),
+        ({"is_reachable": False, "paths": PathSummary(None, 2, 0, 3, 0)}, "0 of 2 relays answer"),
         ({"has_sensor": False}, "not configured"),
         ({"sample_delay_s": 3600.0}, "3600.00 s old"),
         ({"sample_delay_s": -2.0}, "-2.00 s old"),

@@ -53,7 +53,10 @@ def restore_backup(path: Path, passphrase: str, roster_file: Path, directory: Pa
     """
     files = _read_backup(path, passphrase)
     key = SigningKey(bytes.fromhex(files[KEY_FILE_NAME].content.decode("utf-8-sig")))
-    roster = read_roster(roster_file, bytes(key.verify_key).hex())
+    try:
+        roster = read_roster(roster_file, bytes(key.verify_key).hex())
+    except InputError as error:
+        raise InputError(f"{error}; copy the newest roster.bin from a running node or gateway") from error
     if roster.current_key != bytes(key.verify_key):
         raise InputError(
             f"{path} holds a retired key; use the backup that the last `rotate-key` wrote, or a later one"
@@ -97,4 +100,4 @@ def _adopt_roster(registry: Registry, roster: Roster) -> None:
         {roster.get_member(node_index).station.site_id for node_index in roster.quarantined_indexes}
     )
     registry.save_detector_settings(roster.detector_settings)
-    registry.record_publication(roster.version)
+    registry.record_publication(roster.version, roster.current_key)

@@ -71,15 +71,19 @@ def redeem_code(registry: Registry, settings: NetworkSettings, body: bytes, sour
             raise VerificationError(str(error)) from error
     elif entry.public_key != request.public_key:
         raise VerificationError("the code was already used on another machine: tell the organizer")
-    return encrypt_message(secret, build_response(settings, entry, request.port))
+    return encrypt_message(secret, build_response(registry, settings, entry, request.port))
 
 
-def build_response(settings: NetworkSettings, entry: Entry, default_port: int) -> EnrollmentResponse:
+def build_response(
+    registry: Registry, settings: NetworkSettings, entry: Entry, default_port: int
+) -> EnrollmentResponse:
     port = entry.address[1] if entry.address else default_port
+    # A member that trusted the first key could be given a forged first roster by a thief of that key.
+    current_key = registry.get_published_key()
     return EnrollmentResponse(
         entry.node_id,
         entry.is_gateway,
-        settings.network_key,
+        current_key.hex() if current_key else settings.network_key,
         settings.catalog_url,
         settings.registrar.url,
         port,

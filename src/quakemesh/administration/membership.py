@@ -10,6 +10,7 @@ from quakemesh.administration.registry import Entry, Registry
 from quakemesh.errors import InputError
 from quakemesh.formats.stations_csv import ELEVATION_M_MAX, ELEVATION_M_MIN, read_station_rows
 from quakemesh.protocol.roster import GATEWAY_COUNT_MAX, ID_BYTES_MAX, Address
+from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.types import Station
 
 
@@ -86,17 +87,20 @@ def register_key(
     return entry
 
 
-def move_member(registry: Registry, station: Station) -> None:
+def move_member(registry: Registry, station: Station) -> float:
+    """Return the distance moved, in km."""
     entry = get_active_entry(registry, station.node_id)
     if entry.is_gateway:
         raise InputError(f"member {entry.node_id!r} is a gateway, which has no position")
     _validate_station(station)
     registry.save_entry(replace(entry, station=station))
     registry.log_action(f"move {entry.node_id} from site {entry.station.site_id} to site {station.site_id}")
+    old_position = (entry.station.latitude, entry.station.longitude)
+    return float(compute_distance_km(*old_position, station.latitude, station.longitude))
 
 
 def set_address(registry: Registry, node_id: str, address: Address) -> None:
-    registry.save_entry(replace(get_active_entry(registry, node_id), address=address))
+    registry.save_entry(replace(get_active_entry(registry, node_id), address=address, is_reachable=True))
     registry.log_action(f"set the address of {node_id}")
 
 

@@ -12,7 +12,6 @@ import msgspec
 from quakemesh.administration.network import Network
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway.api import ORDERS_PATH
-from quakemesh.gateway.client import subscribe
 from quakemesh.node.daemon_thread import run_in_daemon_thread
 from quakemesh.node.http_request import send_request
 from quakemesh.protocol.alerts import Alert, EventId
@@ -49,6 +48,9 @@ async def execute_order(
     network: Network, actor: str, order: Cancellation | Drill, gateway_urls: Sequence[str], timeout_s: float
 ) -> Alert:
     """Return the verified alert that carries out `order`. The order is idempotent and is resent."""
+    # Imported here because aiohttp would slow the start of every `quakemesh network` command.
+    from quakemesh.gateway.client import subscribe
+
     if not gateway_urls:
         raise InputError(
             "no gateway to send the order to: pass --gateway, or set gateway_urls in network.toml"

@@ -24,7 +24,7 @@ def publish_roster(network: Network, registry: Registry, reset_committee: bool =
     key_chain = KeyChain(bytes(key.verify_key)) if previous is None else previous.key_chain
     version, content = _build_next_roster(network, registry, previous, key, key_chain, reset_committee)
     network.write_roster(content)
-    registry.record_publication(version)
+    registry.record_publication(version, key_chain.current_key)
     registry.log_action(
         f"publish roster version {version}" + (" with a new committee" if reset_committee else "")
     )
@@ -37,7 +37,7 @@ def publish_new_key(network: Network, registry: Registry) -> None:
     key_chain = network.read_roster().key_chain.append_key(network.read_signing_key(), bytes(key.verify_key))
     version, content = _build_next_roster(network, registry, previous, key, key_chain)
     network.replace_signing_key(key, content)
-    registry.record_publication(version)
+    registry.record_publication(version, key_chain.current_key)
     registry.log_action(f"rotate the key to {key_chain.current_key.hex()} in roster version {version}")
 
 

@@ -28,8 +28,8 @@ CREATE TABLE members (
 CREATE TABLE actions (time REAL NOT NULL, actor TEXT NOT NULL, description TEXT NOT NULL);
 CREATE TABLE quarantined_sites (site_id TEXT PRIMARY KEY);
 CREATE TABLE detector_settings (name TEXT PRIMARY KEY, value NOT NULL);
-CREATE TABLE publication (roster_version INTEGER NOT NULL, first_change_time REAL);
-INSERT INTO publication VALUES (0, NULL);
+CREATE TABLE publication (roster_version INTEGER NOT NULL, current_key BLOB, first_change_time REAL);
+INSERT INTO publication VALUES (0, NULL, NULL);
 PRAGMA user_version = 1;
 """
 
@@ -157,9 +157,15 @@ class Registry:
         (change_time,) = self._connection.execute("SELECT first_change_time FROM publication").fetchone()
         return None if change_time is None else float(change_time)
 
-    def record_publication(self, roster_version: int) -> None:
+    def get_published_key(self) -> bytes | None:
+        """Return the public key that signed the last roster."""
+        (current_key,) = self._connection.execute("SELECT current_key FROM publication").fetchone()
+        return None if current_key is None else bytes(current_key)
+
+    def record_publication(self, roster_version: int, current_key: bytes) -> None:
         self._connection.execute(
-            "UPDATE publication SET roster_version = ?, first_change_time = NULL", (roster_version,)
+            "UPDATE publication SET roster_version = ?, current_key = ?, first_change_time = NULL",
+            (roster_version, current_key),
         )
 
     def log_action(self, description: str) -> None:

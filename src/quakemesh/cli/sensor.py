@@ -26,7 +26,9 @@ def register_commands(app: typer.Typer) -> None:
 
 
 def check_sensor(
-    config_file: Annotated[Path, typer.Argument(help="The node's TOML file. Only its sensor table is read.")] = Path("node.toml"),
+    config_file: Annotated[
+        Path, typer.Argument(help="The node's TOML file. Only its sensor table is read.")
+    ] = Path("node.toml"),
     duration_s: Annotated[int, typer.Option("--duration", min=1, max=600, help="Seconds to record.")] = 15,
 ) -> None:
     """Check the scale, tilt, noise, sample rate and delay of a sensor at rest. Exit 1 on a fault."""

@@ -14,6 +14,7 @@ import msgspec
 
 from quakemesh.errors import InputError
 from quakemesh.mesh.effects import Delivery
+from quakemesh.mesh.transport.path_maintainer import PathSummary
 from quakemesh.node.environment import Observer
 from quakemesh.node.runtime import NodeRuntime
 from quakemesh.protocol.picks import Pick
@@ -36,6 +37,8 @@ class NodeStatus(msgspec.Struct):
     roster_error: str | None = None
     has_sensor: bool = True
     sample_delay_s: float | None = None
+    is_reachable: bool = True
+    paths: PathSummary | None = None
     pick_count: int = 0
     alert_count: int = 0
     mesh_counters: dict[str, int] = {}
@@ -82,6 +85,8 @@ class StatusCollector(Observer):
             is_quarantined=node.roster.is_quarantined(node.node_index),
             # A revoked node cannot download the roster that says so.
             is_revoked=self._is_roster_refused,
+            is_reachable=bool(node.roster.is_reachable[node.node_index]),
+            paths=node.paths.summarize_paths(),
             mesh_counters=dict(node.counters),
         )
 

@@ -42,13 +42,16 @@ def check_node(data_directory: Path) -> list[Check]:
 
 def check_status(status: NodeStatus) -> list[Check]:
     if status.health is None:
-        advice = "Wait 10 minutes, or in a new network until five nodes have enrolled. Then tell the organizer."
+        advice = (
+            "Wait 10 minutes, or in a new network until five nodes have enrolled. Then tell the organizer."
+        )
         return [Check("node", f"waiting for its first roster: {status.roster_error or 'starting'}", advice)]
     return [
         _check_membership(status),
         _check_sensor(status, status.health),
         *_check_health(status.health),
         _check_roster(status, status.health),
+        _check_router(status),
     ]
 
 
@@ -105,6 +108,18 @@ def _check_roster(status: NodeStatus, health: Health) -> Check:
     if status.roster_error is None or status.is_revoked:
         return Check("roster", result)
     return Check("roster", f"{result}, cannot check for a newer one: {status.roster_error}", _CATALOG_ADVICE)
+
+
+def _check_router(status: NodeStatus) -> Check:
+    result, paths = "accepts inbound UDP" if status.is_reachable else "behind NAT", status.paths
+    if paths is None or not paths.relay_count:
+        return Check("router", result)
+    result += (
+        f", {paths.direct_peer_count} direct and {paths.relayed_peer_count} relayed peers, "
+        f"{paths.answering_relay_count} of {paths.relay_count} relays answer"
+    )
+    advice = "New peers cannot reach this node. Allow outgoing UDP, or ask the organizer if the gateway runs."
+    return Check("router", result, None if paths.answering_relay_count else advice)
 
 
 def _probe_disk(data_directory: Path) -> list[Check]:

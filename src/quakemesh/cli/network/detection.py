@@ -9,6 +9,7 @@ import typer
 from quakemesh.administration import quarantine
 from quakemesh.administration.network import Network
 from quakemesh.cli.network.options import PUBLICATION_NOTICE, Directory, IsConfirmed, format_ids, get_actor
+from quakemesh.errors import InputError
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.seismology.settings import DEFAULT_SETTINGS, SETTING_RANGES, DetectorSettings
 
@@ -56,6 +57,8 @@ def apply_settings(
 ) -> None:
     """Give every node these detector settings, signed as part of the roster."""
     settings = read_toml(settings_file, DetectorSettings)
+    if not settings_file.read_bytes().strip():
+        raise InputError(f"{settings_file} is empty; `quakemesh network settings` prints a file to edit")
     with Network(directory).open_registry(get_actor()) as registry:
         changes = ", ".join(
             f"{name} from {old_value:g} to {getattr(settings, name):g}"

@@ -104,7 +104,7 @@ def register_key(
         entry = membership.register_key(
             registry, node_id, membership.parse_public_key(public_key), parsed_address
         )
-        enrollment = build_response(network.settings, entry, draw_node_port())
+        enrollment = build_response(registry, network.settings, entry, draw_node_port())
         path = get_config_path(output_directory, enrollment)
         refuse_existing_file(path)
         output_directory.mkdir(parents=True, exist_ok=True)
@@ -147,8 +147,10 @@ def move_member(
 ) -> None:
     """Change a node's site and position. It keeps its key."""
     with Network(directory).open_registry(get_actor()) as registry:
-        membership.move_member(registry, Station(node_id, site_id, latitude, longitude, elevation_m))
-    print(f"Moved {node_id}. {PUBLICATION_NOTICE}")
+        distance_km = membership.move_member(
+            registry, Station(node_id, site_id, latitude, longitude, elevation_m)
+        )
+    print(f"Moved {node_id} by {distance_km:,.1f} km. {PUBLICATION_NOTICE}")
 
 
 def set_address(

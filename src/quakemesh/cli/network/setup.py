@@ -7,7 +7,6 @@ import typer
 
 from quakemesh.administration.network import Network, create_network
 from quakemesh.administration.publication import publish_roster
-from quakemesh.administration.registrar import run_registrar
 from quakemesh.cli.network.options import Directory, get_actor
 from quakemesh.formats.timestamps import format_time
 from quakemesh.service import run_service
@@ -29,6 +28,9 @@ def create_directory(
 
 def start_registrar(directory: Directory = Path()) -> None:
     """Run the registrar, which accepts enrollment codes and publishes roster changes."""
+    # Imported here because aiohttp would slow the start of the other commands.
+    from quakemesh.administration.registrar import run_registrar
+
     run_service(run_registrar(Network(directory)))
 
 
