@@ -6,7 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from quakemesh.protocol.alerts import LINKED_EVENT_COUNT_MAX, Alert
-from quakemesh.seismology.events import compute_onset_residual_s, find_same_quake
+from quakemesh.seismology.events import are_marked_separate, compute_onset_residual_s, find_same_quake
 from quakemesh.seismology.types import Solution
 
 # A cancelled ID survives, so that a merge cannot undo a cancellation. Otherwise the earliest active one does.
@@ -67,7 +67,7 @@ def plan_merges(events: Sequence[KnownEvent], is_emergency: bool, now: float) ->
     events = [event for event in events if not event.alert.drill and (event.is_trusted or not is_emergency)]
     last_issued_time = max((event.alert.issued_time for event in events if event.is_trusted), default=0.0)
     alerts: list[Alert] = []
-    for group in _group_duplicates(events):
+    for group in _group_duplicates(events, now):
         # A group without a trusted event may be forged. It is linked only after it can warn nobody,
         # and only when the committee has nothing else to do.
         is_idle = not alerts and now - last_issued_time > _UNTRUSTED_MERGE_INTERVAL_S
@@ -79,18 +79,21 @@ def plan_merges(events: Sequence[KnownEvent], is_emergency: bool, now: float) ->
     return alerts
 
 
-def _group_duplicates(events: Sequence[KnownEvent]) -> list[list[KnownEvent]]:
+def _group_duplicates(events: Sequence[KnownEvent], now: float) -> list[list[KnownEvent]]:
     groups: list[list[KnownEvent]] = []
-    for event in sorted(events, key=lambda event: (not event.is_delivered, not event.is_trusted)):
+    for event in sorted(
+        events,
+        key=lambda event: (not event.is_delivered, not event.is_trusted, event.alert.solution.onset_time),
+    ):
         linked = [group for group in groups if any(_are_linked(event, other) for other in group)]
         groups = [group for group in groups if group not in linked]
         # Joining only the best match keeps one rough or forged solution from bridging two quakes.
         candidates = (
             (group, other.alert.solution)
             for group in groups
+            if _can_join_group(event, group, now)
             for other in group
-            if len(group) <= LINKED_EVENT_COUNT_MAX
-            and (
+            if (
                 "cancelled" not in (event.alert.status, other.alert.status)
                 or _is_same_p_wave(other, event.alert.solution)
             )
@@ -102,6 +105,16 @@ def _group_duplicates(events: Sequence[KnownEvent]) -> list[list[KnownEvent]]:
             linked.append(match)
         groups.append([event, *(other for group in linked for other in group)])
     return groups
+
+
+def _can_join_group(event: KnownEvent, group: list[KnownEvent], now: float) -> bool:
+    # A flood of forged IDs must not displace a live event from the event table.
+    if len(group) > LINKED_EVENT_COUNT_MAX and not all(is_long_expired(other.alert, now) for other in group):
+        return False
+    solution = event.alert.solution
+    return not any(
+        other.is_trusted and are_marked_separate(solution, other.alert.solution) for other in group
+    )
 
 
 def _is_same_p_wave(event: KnownEvent, solution: Solution) -> bool:
@@ -120,6 +133,10 @@ def _merge_group(group: list[KnownEvent], is_emergency: bool) -> Iterator[Alert]
     survivor = group[0].alert
     if survivor.status == "merged" or (survivor.status == "cancelled" and is_emergency):
         return
+    # If the links do not all fit, `merged_into` still leads from every ID to the survivor.
+    event_ids = [survivor.event_id, *sorted(event.alert.event_id for event in group)]
+    if any(event.is_trusted and event.alert.merged_into not in (None, *event_ids) for event in group):
+        return  # The survivor is not in the event table, and another must not be chosen.
     best = max(
         group,
         key=lambda event: (
@@ -129,7 +146,6 @@ def _merge_group(group: list[KnownEvent], is_emergency: bool) -> Iterator[Alert]
             event.alert.solution.site_count,
         ),
     ).alert
-    event_ids = [event.alert.event_id for event in group]
     for event in group:
         alert = event.alert
         other_ids = dict.fromkeys(

@@ -7,6 +7,8 @@ leader's alerts and take over; `replay` runs one alone and passes each planned a
 import math
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import filterfalse
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -23,6 +25,7 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution, Stat
 _REPORT_RETENTION_S = 2 * PICK_AGE_S_MAX
 _REPORT_COUNT_MAX = 256
 _REFINEMENT_REPORT_COUNT_MAX = 24
+_REFUTED_SITE_SHARE_MIN = 0.6
 _ORDER_COUNT_MAX = 16
 _DELIVERY_MARGIN_S = 0.3
 _MERGE_CHECK_INTERVAL_S = 1.0
@@ -42,8 +45,14 @@ class _Report:
     event_id: str | None
     is_refined: bool = False
 
+    @property
+    def is_refuted(self) -> bool:
+        return self.detection.solution.is_refuted
+
     def can_start_warning(self, now: float) -> bool:
-        return all(now - pick.arrival_time < PICK_AGE_S_MAX - _DELIVERY_MARGIN_S for pick in self.evidence)
+        return not self.is_refuted and all(
+            now - pick.arrival_time < PICK_AGE_S_MAX - _DELIVERY_MARGIN_S for pick in self.evidence
+        )
 
 
 class EventPlanner:
@@ -76,7 +85,9 @@ class EventPlanner:
         event_id: str | None = None,
     ) -> None:
         """Record the latest `detection` of `district`. `event_id` is the event it matched there, if any."""
-        report = _Report(district, detection, evidence, now, event_id)
+        report = _Report(
+            district, detection, evidence, now, event_id, is_refined=detection.solution.is_refuted
+        )
         previous = {index: other for index, other in enumerate(self._reports) if other.district == district}
         index = next((index for index, other in previous.items() if other.evidence == evidence), None)
         if index is None:
@@ -113,6 +124,7 @@ class EventPlanner:
         if alert.drill or alert.status == "cancelled":
             drafts = [
                 *self._plan_orders(),
+                *self._plan_refutations(),
                 *([known.alert] if known and known.alert.status == "cancelled" else []),
             ]
             return any(
@@ -142,7 +154,7 @@ class EventPlanner:
         first of them. `busy_event_ids` have a version awaiting votes, and get no other.
         """
         self._remove_expired(now)
-        drafts = [] if is_emergency else list(self._plan_orders())
+        drafts = [] if is_emergency else [*self._plan_orders(), *self._plan_refutations()]
         if abs(now - self._merge_check_time) >= _MERGE_CHECK_INTERVAL_S:
             merges = plan_merges(self._list_merge_candidates(), is_emergency, now)
             drafts += merges
@@ -158,9 +170,10 @@ class EventPlanner:
         alerts: dict[str, Alert] = {}
         for draft in drafts:
             if draft.event_id not in busy_event_ids and draft.event_id not in alerts:
-                version = compute_next_version(
-                    _find_highest_version(versions, draft), draft.status, issuer_id
-                )
+                known = self._events.get(draft.event_id)
+                adds_links = known is not None and draft.linked_event_ids != known.alert.linked_event_ids
+                previous_version = _find_highest_version(versions, draft)
+                version = compute_next_version(previous_version, draft.status, issuer_id, adds_links)
                 alerts[draft.event_id] = replace(draft, version=version, issued_time_ms=round(now * 1000))
         return list(alerts.values())
 
@@ -206,11 +219,12 @@ class EventPlanner:
     def _group_reports(
         self, now: float, issuer_id: int, records: Sequence[EventRecord]
     ) -> dict[str, list[_Report]]:
+        trusted_ids = {event_id for event_id, event in self._events.items() if event.is_trusted}
         reserved = [
-            (record.event_id, record.solution) for record in records if record.event_id not in self._events
+            (record.event_id, record.solution) for record in records if record.event_id not in trusted_ids
         ]
         groups: dict[str, list[_Report]] = {}
-        for report in self._reports:
+        for report in filterfalse(attrgetter("is_refuted"), self._reports):
             solution = report.detection.solution
             matches = (event_id for event_id, other in reserved if is_same_quake(other, solution))
             event_id = report.event_id or next(matches, None)
@@ -247,6 +261,24 @@ class EventPlanner:
             report.is_refined = True
         detections = [report.detection for report in reports[:_REFINEMENT_REPORT_COUNT_MAX]]
         return refine_solution(self.stations, previous, detections)
+
+    def _plan_refutations(self) -> Iterator[Alert]:
+        """Cancel each event that every district which detected it has refuted."""
+        for event_id in dict.fromkeys(report.event_id for report in self._reports if report.is_refuted):
+            event = self._events.get(event_id or "")
+            reports = [report for report in self._reports if report.event_id == event_id]
+            site_count = sum(report.detection.solution.site_count for report in reports)
+            if (
+                event is not None
+                and event.alert.status == "active"
+                and all(report.is_refuted for report in reports)
+                # Otherwise the event has evidence that this member has not seen, and that nobody has refuted.
+                and event.is_published(is_emergency=False)
+                and not event.alert.linked_event_ids
+                and site_count >= _REFUTED_SITE_SHARE_MIN * event.alert.solution.site_count
+            ):
+                solution = replace(event.alert.solution, is_refuted=True)
+                yield replace(event.alert, status="cancelled", solution=solution)
 
     def _plan_orders(self) -> Iterator[Alert]:
         for order in self._orders:

@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from quakemesh.protocol.alerts import Alert
-from quakemesh.seismology.events import is_same_quake
+from quakemesh.seismology.events import find_same_quake
 
 _EVENT_COUNT_MAX = 256
 
@@ -42,11 +42,19 @@ class DeliveryFilter:
         return None if entry is None else entry.warning_id
 
     def _find_related_warning(self, alert: Alert) -> str | None:
-        for known, warning_id in self._entries.values():
-            if warning_id is None or known.drill or alert.drill:
-                continue
+        if alert.drill:
+            return None
+        entries = [entry for entry in self._entries.values() if entry.warning_id and not entry.alert.drill]
+        for known, warning_id in entries:
             if known.related_event_ids & alert.related_event_ids:
                 return warning_id
-            if known.status != "cancelled" and is_same_quake(known.solution, alert.solution):
-                return warning_id
-        return None
+        # A warning that has ended must not absorb a new quake, not even through one of its merged IDs.
+        cancelled_ids = {warning_id for known, warning_id in entries if known.status == "cancelled"}
+        return find_same_quake(
+            alert.solution,
+            (
+                (warning_id, known.solution)
+                for known, warning_id in entries
+                if warning_id not in cancelled_ids
+            ),
+        )

@@ -16,6 +16,8 @@ from quakemesh.protocol.alerts import Ballot, Epoch, Status
 
 _ISSUER_COUNT = 10**9
 _REVISION_COUNT = 10**4
+_SKIPPED_REVISION_COUNT = 100
+_SKIPPING_REVISION_MAX = 2000
 _STATUSES: tuple[Status, ...] = ("active", "merged", "cancelled")
 
 
@@ -24,9 +26,17 @@ def compute_issuer_id(epoch: Epoch, ballot: Ballot) -> int:
     return int.from_bytes(digest) % _ISSUER_COUNT
 
 
-def compute_next_version(previous_version: int, status: Status, issuer_id: int = 0) -> int:
-    """Return the version that follows `previous_version`, which is 0 for a new event."""
+def compute_next_version(
+    previous_version: int, status: Status, issuer_id: int = 0, adds_links: bool = False
+) -> int:
+    """Return the version that follows `previous_version`, which is 0 for a new event.
+
+    A version that `adds_links` skips ahead, so that it outranks updates from another side of a partition
+    that its issuer has not seen.
+    """
     revision = max(previous_version // _ISSUER_COUNT, _STATUSES.index(status) * _REVISION_COUNT) + 1
+    if adds_links and revision % _REVISION_COUNT < _SKIPPING_REVISION_MAX:
+        revision += _SKIPPED_REVISION_COUNT
     return revision * _ISSUER_COUNT + issuer_id
 
 

@@ -81,6 +81,7 @@ class Replay:
         self._sequences: dict[tuple[int, float], int] = {}
         self._pruned_time = -math.inf
         self._rejections = RejectionLog()
+        self._has_input_ended = False
 
     def process_picks(
         self, picks: Iterable[ReceivedPick], liveness: Iterable[LivenessChange] = ()
@@ -99,6 +100,7 @@ class Replay:
                 self._set_live(*item)
             else:
                 self._add_pick(*item)
+        self._has_input_ended = True
         while self._timers:
             yield from self._run_next_timer()
 
@@ -160,7 +162,11 @@ class Replay:
 
     def _propose_detection(self, index: int, detection: Detection, now: float) -> _Proposal:
         previous = self._districts[index].proposals.get(detection.solution.onset_time)
-        if previous is not None and previous.solution == detection.solution:
+        # The silence after the end of a recording refutes nothing.
+        if previous is not None and (
+            previous.solution == detection.solution
+            or (detection.solution.is_refuted and self._has_input_ended)
+        ):
             return previous
         is_new = previous is None or not previous.evidence
         evidence = previous.evidence if previous and not is_new else self._select_evidence(detection, now)
@@ -182,7 +188,7 @@ class Replay:
                 0,
                 b"",
             )
-            for item in select_quorum(self._stations, fresh) or ()
+            for item in select_quorum(self._stations, fresh, detection.solution) or ()
         )
 
     def _issue_alerts(self, now: float) -> list[Alert]:

@@ -20,20 +20,23 @@ KeyT = TypeVar("KeyT")
 
 _SLOWEST_S_VELOCITY_KM_S = 3.0
 _FASTEST_P_VELOCITY_KM_S = 7.5
-_S_MINUS_P_S_PER_KM = 0.14
+_SLOWEST_P_VELOCITY_KM_S = 5.0
+_S_MINUS_P_S_PER_KM_MAX = 0.14
 _ONSET_TOLERANCE_S = 1.0
 _SOURCE_DISTANCE_SIGMA_COUNT = 2.5
 _PATH_KM_MAX = 120.0
 _NEAR_SOURCE_KM = 5.0
 _RELIABLE_SITE_COUNT = 100
-_RELIABLE_UNCERTAINTY_KM = 1.5
+_LOCATED_UNCERTAINTY_KM = 1.5
 _PRECEDENCE_S = 2.0
 _LOCATED_SITE_COUNT = 12
-_SAME_EPICENTER_KM_MAX = 14.0
-_PASSING_P_RESIDUAL_S_MAX = 0.4
+_SAME_CENTER_KM_MAX = 14.0
+_SAME_NOISE_INTERVAL_S_MAX = 2.0
+_SAME_NOISE_DISTANCE_KM_MAX = 8.0
 
 _JOINT_PICK_COUNT_MAX = 480
 _OUTLIER_INTERVAL_S = 200.0
+_SITE_COUNT_RATIO_MIN = 0.7
 _EXPLAINED_SHARE_MIN = 0.8
 
 _SIGNIFICANT_MAGNITUDE_CHANGE = 0.15
@@ -47,31 +50,54 @@ def is_same_quake(a: Solution, b: Solution) -> bool:
 
     First solutions can be tens of kilometers and several seconds apart, but their onsets are measured.
     """
-    (first_onset, first), (second_onset, second) = sorted(
-        ((get_onset(a), a), (get_onset(b), b)), key=lambda item: (item[0], item[1].horizontal_uncertainty_km)
-    )
-    if _are_located_apart(first, second):
-        return False
+    first, second = sorted((a, b), key=lambda item: (get_onset(item), item.horizontal_uncertainty_km))
+    first_onset, second_onset = get_onset(first), get_onset(second)
     interval_s = second_onset.time - first_onset.time
-    first_path_km = _compute_path_km(first, first_onset)
-    extra_path_km = float(compute_distance_km(*first_onset[1:], *second_onset[1:]))
-    if (
-        first.site_count >= _RELIABLE_SITE_COUNT
-        and first.horizontal_uncertainty_km <= _RELIABLE_UNCERTAINTY_KM
-    ):
-        predicted_km = _compute_path_km(first, second_onset) - first_path_km
-        if interval_s < predicted_km / _FASTEST_P_VELOCITY_KM_S - _PRECEDENCE_S:
-            return False
-        extra_path_km = min(extra_path_km, max(predicted_km, 0.0) + 2 * _RELIABLE_UNCERTAINTY_KM)
-    s_minus_p_s = _S_MINUS_P_S_PER_KM * _compute_longest_path_km(first, first_onset)
-    return interval_s <= extra_path_km / _SLOWEST_S_VELOCITY_KM_S + s_minus_p_s + _ONSET_TOLERANCE_S
+    extra_path_km = _compute_onset_distance_km(first, second)
+    if first.is_refuted or second.is_refuted:
+        # Noise does not propagate, so a later or distant onset has another cause.
+        return interval_s <= _SAME_NOISE_INTERVAL_S_MAX and extra_path_km <= _SAME_NOISE_DISTANCE_KM_MAX
+    if are_marked_separate(first, second):
+        return False
+    # Two fronts that spread from distant centers, the second before the first can have reached it.
+    if extra_path_km > _SAME_CENTER_KM_MAX + interval_s * P_VELOCITY_KM_S and all(map(_is_centered, (a, b))):
+        return False
+    if first.site_count >= _RELIABLE_SITE_COUNT and is_located(first):
+        predicted_km = _compute_path_km(first, second_onset) - _compute_path_km(first, first_onset)
+        # If the first onset is an S wave, the P wave passed it earlier.
+        p_time = min(
+            first_onset.time, first.origin_time + _compute_path_km(first, first_onset) / P_VELOCITY_KM_S
+        )
+        if second_onset.time - p_time < predicted_km / _FASTEST_P_VELOCITY_KM_S - _PRECEDENCE_S:
+            # The second onset precedes that P wave, unless the first solution is the mislocated one.
+            return compute_onset_residual_s(second, first) < _ONSET_TOLERANCE_S
+        extra_path_km = min(extra_path_km, max(predicted_km, 0.0) + 2 * _LOCATED_UNCERTAINTY_KM)
+    return (
+        interval_s
+        <= extra_path_km / _SLOWEST_S_VELOCITY_KM_S + compute_s_delay_s_max(first) + _ONSET_TOLERANCE_S
+    )
+
+
+def are_marked_separate(a: Solution, b: Solution) -> bool:
+    """Return whether one solution is the quake from which a detector has separated the other."""
+    return _is_marked_separate_from(a, b) or _is_marked_separate_from(b, a)
+
+
+def is_located(solution: Solution) -> bool:
+    return (
+        solution.site_count >= _LOCATED_SITE_COUNT
+        and solution.horizontal_uncertainty_km <= _LOCATED_UNCERTAINTY_KM
+    )
+
+
+def compute_s_delay_s_max(solution: Solution) -> float:
+    """Return an upper limit of the time from P to S at the onset of `solution`."""
+    return _S_MINUS_P_S_PER_KM_MAX * _compute_longest_path_km(solution, get_onset(solution))
 
 
 def compute_onset_residual_s(event: Solution, other: Solution) -> float:
     """Return how far the onset of `other` is from the P wave of `event`. The best match has the least."""
-    event_onset, other_onset = get_onset(event), get_onset(other)
-    extra_path_km = _compute_path_km(event, other_onset) - _compute_path_km(event, event_onset)
-    return abs(other_onset.time - event_onset.time - extra_path_km / P_VELOCITY_KM_S)
+    return abs(_compute_onset_delay_s(event, other))
 
 
 def find_same_quake(solution: Solution, candidates: Iterable[tuple[KeyT, Solution]]) -> KeyT | None:
@@ -111,6 +137,17 @@ def refine_solution(stations: StationTable, previous: Solution, detections: Sequ
     """Return the estimate from the latest sampled detection of each district that has seen the quake."""
     if not detections:
         return previous
+    solution = _fit_detections(stations, previous, detections)
+    # An associator that has just taken over may have only a part of the picks.
+    if (
+        solution.site_count < _SITE_COUNT_RATIO_MIN * previous.site_count
+        and solution.magnitude <= previous.magnitude
+    ):
+        return previous
+    return replace(solution, separation_ms=previous.separation_ms)
+
+
+def _fit_detections(stations: StationTable, previous: Solution, detections: Sequence[Detection]) -> Solution:
     solutions = [detection.solution for detection in detections]
     onset = get_onset(previous)
     best = min(solutions, key=lambda solution: solution.horizontal_uncertainty_km)
@@ -136,39 +173,41 @@ def refine_solution(stations: StationTable, previous: Solution, detections: Sequ
     if not len(members):
         return best
     source = estimate_source(sample, wave)
-    magnitude = estimate_magnitude(
-        source.wave, positions[:, members], [observations[index] for index in members]
-    )
+    magnitude = estimate_magnitude(source, positions[:, members], [observations[index] for index in members])
     site_count = max(
         len(set(stations.site_index[nodes[members]].tolist())), *(s.site_count for s in solutions)
     )
     return build_solution(projection, source, magnitude, site_count, onset)
 
 
-def _are_located_apart(first: Solution, second: Solution) -> bool:
-    """A curved front points to the true epicenter even if its phase, depth and velocity are all mistaken."""
-    if min(first.site_count, second.site_count) < _LOCATED_SITE_COUNT:
+def _is_marked_separate_from(marked: Solution, other: Solution) -> bool:
+    interval_s = get_onset(marked).time - get_onset(other).time
+    if not marked.separation_ms or interval_s < (marked.separation_ms / 1000 - _ONSET_TOLERANCE_S) / 2:
         return False
-    if max(first.horizontal_uncertainty_km, second.horizontal_uncertainty_km) > _RELIABLE_UNCERTAINTY_KM:
-        return False
-    distance_km = float(
-        compute_distance_km(first.latitude, first.longitude, second.latitude, second.longitude)
+    # Otherwise `other` may be the same P wave, observed earlier by another district.
+    lead_s = interval_s - _compute_onset_distance_km(marked, other) / _SLOWEST_P_VELOCITY_KM_S
+    return lead_s > _ONSET_TOLERANCE_S or (
+        is_located(marked) and _compute_onset_delay_s(marked, other) < -_PRECEDENCE_S
     )
-    s_minus_p_s = _S_MINUS_P_S_PER_KM * _compute_path_km(first, get_onset(second))
-    residual_s = compute_onset_residual_s(first, second)
-    # In a dense district, site delays can mislocate a passing wave. Its time of arrival gives it away.
-    if (
-        second.site_count >= _RELIABLE_SITE_COUNT
-        and min(residual_s, abs(residual_s - s_minus_p_s)) < _PRECEDENCE_S
-    ):
-        return False
-    # So can the first few picks at the edge of a district, even without site delays.
-    if first.site_count >= _RELIABLE_SITE_COUNT and residual_s < _PASSING_P_RESIDUAL_S_MAX:
-        return False
-    first_onset, second_onset = (get_onset(replace(item, onset_time=0.0)) for item in (first, second))
-    s_minus_p_s = _S_MINUS_P_S_PER_KM * _compute_longest_path_km(first, first_onset)
-    interval_s_max = distance_km / _SLOWEST_S_VELOCITY_KM_S + s_minus_p_s + _ONSET_TOLERANCE_S
-    return distance_km > _SAME_EPICENTER_KM_MAX or second_onset.time - first_onset.time > interval_s_max
+
+
+def _is_centered(solution: Solution) -> bool:
+    """Return whether many sites show a front that spreads from near its onset."""
+    distance_km = compute_distance_km(solution.latitude, solution.longitude, *get_onset(solution)[1:])
+    return solution.site_count >= _RELIABLE_SITE_COUNT and bool(
+        distance_km + solution.horizontal_uncertainty_km < _NEAR_SOURCE_KM
+    )
+
+
+def _compute_onset_delay_s(event: Solution, other: Solution) -> float:
+    """Return how long after the P wave of `event` the onset of `other` is."""
+    event_onset, other_onset = get_onset(event), get_onset(other)
+    extra_path_km = _compute_path_km(event, other_onset) - _compute_path_km(event, event_onset)
+    return other_onset.time - event_onset.time - extra_path_km / P_VELOCITY_KM_S
+
+
+def _compute_onset_distance_km(a: Solution, b: Solution) -> float:
+    return float(compute_distance_km(*get_onset(a)[1:], *get_onset(b)[1:]))
 
 
 def _compute_path_km(solution: Solution, onset: Onset) -> float:

@@ -15,6 +15,7 @@ from quakemesh.seismology.types import FloatArray, Solution
 
 P_VELOCITY_KM_S = 6.0
 S_VELOCITY_KM_S = 3.5
+S_MINUS_P_S_PER_KM = 1 / S_VELOCITY_KM_S - 1 / P_VELOCITY_KM_S
 GRAVITY_M_S2 = 9.80665
 
 _CM_PER_M = 100.0

@@ -1,67 +1,111 @@
-"""Magnitude from peak accelerations, by inverting the ground motion relations at each site."""
+"""Magnitude from peak accelerations: a Bayesian fit of the ground motion relations to records of any length.
+
+A larger quake takes longer to reach its peak, so a short record shows only a part of it. Errors that sites
+share are nuisance parameters, which keeps many sites from making the estimate look certain. Amplitudes and
+their errors are in log10 units.
+"""
 
 from collections.abc import Sequence
 
 import numpy as np
 
-from quakemesh.seismology.ground_motion import P_VERTICAL_SOIL, S_HORIZONTAL_SOIL, compute_peak_acceleration
-from quakemesh.seismology.types import FloatArray, Observation
-from quakemesh.seismology.wave import Wave
-
-_MAGNITUDES = np.arange(0.0, 8.01, 0.05)
-_DISTANCES_KM = np.geomspace(1.0, 400.0, 80)
-_LOG_P_AMPLITUDES = np.log10(compute_peak_acceleration(P_VERTICAL_SOIL, _MAGNITUDES, _DISTANCES_KM[:, None]))
-_LOG_S_AMPLITUDES = np.log10(
-    compute_peak_acceleration(S_HORIZONTAL_SOIL, _MAGNITUDES, _DISTANCES_KM[:, None])
+from quakemesh.seismology.ground_motion import (
+    P_VERTICAL_SOIL,
+    S_HORIZONTAL_SOIL,
+    S_MINUS_P_S_PER_KM,
+    compute_peak_acceleration,
 )
-_DISTANCE_EDGES_KM = np.sqrt(_DISTANCES_KM[1:] * _DISTANCES_KM[:-1])
+from quakemesh.seismology.types import FloatArray, Observation
+from quakemesh.seismology.wave import Source
 
-# How far (log10) the peak after each duration falls short of the peak of the whole P wave.
-_DURATIONS_S = (0.25, 0.5, 1.0)
-_LOG_SHORTFALLS = (0.5, 0.15, 0.0)
+_MAGNITUDES = np.arange(0.0, 8.01, 0.1)
+_DISTANCES_KM = np.geomspace(1.0, 400.0, 80)
+_DISTANCE_EDGES_KM = np.sqrt(_DISTANCES_KM[1:] * _DISTANCES_KM[:-1])
+# A node reports the largest of three axes, whereas each relation describes one.
+_LARGEST_AXIS_RATIO = 1.15
+_P_PEAKS, _S_PEAKS = (
+    _LARGEST_AXIS_RATIO * compute_peak_acceleration(relation, _MAGNITUDES, _DISTANCES_KM[:, None])
+    for relation in (P_VERTICAL_SOIL, S_HORIZONTAL_SOIL)
+)
+_RISE_TIMES_S = 0.65 * 10 ** (np.maximum(_MAGNITUDES - 4.5, 0) / 3)
 # At the trigger, a small peak says little more than that the threshold was crossed. A large one comes from an
 # impulsive onset, which is already near its maximum.
 _TRIGGER_LOG_AMPLITUDES = (-2.0, -1.0, 0.0)
 _TRIGGER_LOG_SHORTFALLS = (0.95, 0.2, 0.05)
-# The part of the uncertainty that more sites do not reduce: the rupture may still be growing.
-_SYSTEMATIC_DURATIONS_S = (0.0, 0.25, 0.5, 1.0, 3.0)
-_SYSTEMATIC_UNCERTAINTIES = (0.9, 0.6, 0.45, 0.35, 0.25)
-_SOURCE_LOG10_SIGMA = 0.07
-_GUTENBERG_RICHTER_LOG_PRIORS = -np.log(10) * _MAGNITUDES
-_SITE_UNCERTAINTY = 0.45
-_S_RISE_S = 0.6
+
+_SITE_SIGMA = 0.3
+_SOURCE_SIGMA = 0.14
+_DECAY_EXPONENT_SIGMA = 0.3
+_GROWTH_DURATIONS_S = (0.0, 0.25, 0.5, 1.0, 3.0)
+_GROWTH_SIGMAS = (0.0, 0.2, 0.12, 0.06, 0.0)
+_TRIGGER_SIGMA = 0.55
+_OUTLIER_RESIDUAL = 3 * _SITE_SIGMA
+# Near the source, amplitude saturates with magnitude, and the prior keeps a little excess from meaning M8.
+# It is weaker than Gutenberg-Richter's b = 1, because an underestimate is the worse error.
+_PRIOR_B_VALUE = 0.55
+_LOG_PRIORS = -np.log(10) * _PRIOR_B_VALUE * np.maximum(_MAGNITUDES, 4.0)
 
 
 def estimate_magnitude(
-    wave: Wave, positions: FloatArray, observations: Sequence[Observation]
+    source: Source, positions: FloatArray, observations: Sequence[Observation]
 ) -> tuple[float, float]:
-    """Return the magnitude and its standard deviation. `positions` has one column per observation.
-
-    The estimate is a weighted median, so a few wrong sensors do not move it. Longer records weigh more, so
-    it keeps growing with the rupture while new sites are still reporting their first samples.
-    """
+    """Return the magnitude and its standard deviation. `positions` has one column per observation."""
     arrival_times, amplitudes, durations_s = np.array(
         [(item.arrival_time, item.peak_amplitude, item.duration_s) for item in observations]
     ).T
-    log_amplitudes = np.log10(np.maximum(amplitudes, 1e-9))
-    log_amplitudes += np.where(
-        durations_s > 0,
-        np.interp(durations_s, _DURATIONS_S, _LOG_SHORTFALLS),
-        np.interp(log_amplitudes, _TRIGGER_LOG_AMPLITUDES, _TRIGGER_LOG_SHORTFALLS),
+    is_trigger = durations_s == 0
+    log_peaks = np.log10(np.maximum(amplitudes, 1e-9))
+    log_peaks += is_trigger * np.interp(log_peaks, _TRIGGER_LOG_AMPLITUDES, _TRIGGER_LOG_SHORTFALLS)
+    distances_km = source.wave.compute_distances_km(positions)
+    p_times, s_times = source.wave.predict_phases(positions)
+    is_p_pick = arrival_times < (p_times + s_times) / 2
+    s_sigma_s = S_MINUS_P_S_PER_KM * source.depth_uncertainty_km
+    early, late = (
+        _predict_log_peaks(
+            distances_km, durations_s, is_p_pick * np.maximum(s_times - p_times + error_s, 0.1)
+        )
+        for error_s in (-s_sigma_s, s_sigma_s)
     )
-    p_times, s_times = wave.predict_phases(positions)
-    s_share = ((arrival_times + durations_s - s_times) / _S_RISE_S).clip(0, 1)
-    s_share[arrival_times > (p_times + s_times) / 2] = 1
-    rows = np.searchsorted(_DISTANCE_EDGES_KM, wave.compute_distances_km(positions))
-    predicted = _LOG_P_AMPLITUDES[rows] + s_share[:, None] * (
-        _LOG_S_AMPLITUDES[rows] - _LOG_P_AMPLITUDES[rows]
-    )
-    # Near the source, amplitude saturates with magnitude. The prior keeps a little excess from meaning M8.
-    misfits = 0.5 * ((predicted - log_amplitudes[:, None]) / _SOURCE_LOG10_SIGMA) ** 2
-    magnitudes = _MAGNITUDES[(_GUTENBERG_RICHTER_LOG_PRIORS - misfits).argmax(axis=1)]
-    systematic = np.interp(durations_s, _SYSTEMATIC_DURATIONS_S, _SYSTEMATIC_UNCERTAINTIES)
-    weights = systematic**-4 / (systematic**-4).sum()
-    order = magnitudes.argsort()
-    cumulative = weights[order].cumsum() - weights[order] / 2
-    uncertainty = np.hypot(weights @ systematic, _SITE_UNCERTAINTY * np.linalg.norm(weights))
-    return float(np.interp(0.5, cumulative, magnitudes[order])), float(uncertainty)
+    residuals = log_peaks[:, None] - (early + late) / 2
+    median_index = np.abs(np.sign(residuals).sum(axis=0)).argmin()
+    deviations = residuals[:, median_index] - np.sort(residuals[:, median_index])[len(residuals) // 2]
+    weights = (np.abs(deviations) < _OUTLIER_RESIDUAL) / (_SITE_SIGMA**2 + is_trigger * _TRIGGER_SIGMA**2)
+    log_distances = np.log10(np.hypot(distances_km, source.wave.depth_km))
+    shared_errors = [
+        np.full(len(weights), _SOURCE_SIGMA),
+        _TRIGGER_SIGMA * is_trigger,
+        np.interp(durations_s, _GROWTH_DURATIONS_S, _GROWTH_SIGMAS),
+        (early - late)[:, median_index] / 2,
+        _DECAY_EXPONENT_SIGMA * (log_distances - log_distances.mean()),
+        np.log10(1 + source.horizontal_uncertainty_km / 10**log_distances),
+    ]
+    return _summarize_posterior(residuals, weights, np.array(shared_errors))
+
+
+def _predict_log_peaks(
+    distances_km: FloatArray, durations_s: FloatArray, s_delays_s: FloatArray
+) -> FloatArray:
+    """Return one row per record and one column per magnitude. `s_delays_s` is 0 if the pick is the S wave."""
+    rows = np.searchsorted(_DISTANCE_EDGES_KM, distances_km)
+    # The peak at a trigger has been corrected to that of the whole phase.
+    p_durations_s = np.where(durations_s > 0, durations_s, np.inf)
+    s_durations_s = np.where(s_delays_s > 0, np.maximum(durations_s - s_delays_s, 0), p_durations_s)
+    p_peaks = _P_PEAKS[rows] * np.minimum(p_durations_s[:, None] / _RISE_TIMES_S, 1)
+    s_peaks = _S_PEAKS[rows] * np.minimum(s_durations_s[:, None] / _RISE_TIMES_S, 1)
+    log_peaks: FloatArray = np.log10(np.maximum(p_peaks, s_peaks))
+    return log_peaks
+
+
+def _summarize_posterior(
+    residuals: FloatArray, weights: FloatArray, shared_errors: FloatArray
+) -> tuple[float, float]:
+    """Return the mean and standard deviation. Each row of `shared_errors` has a standard normal factor."""
+    weighted = shared_errors * weights
+    precision = np.eye(len(weighted)) + weighted @ shared_errors.T
+    # The weights of the generalized least squares mean, by the Woodbury identity. They sum to its precision.
+    weights = weights - np.linalg.solve(precision, weighted.sum(axis=1)) @ weighted
+    log_posterior = _LOG_PRIORS - (weights @ residuals) ** 2 / weights.sum() / 2
+    posterior = np.exp(log_posterior - log_posterior.max())
+    posterior /= posterior.sum()
+    mean = posterior @ _MAGNITUDES
+    return float(mean), float(np.sqrt(posterior @ (_MAGNITUDES - mean) ** 2))

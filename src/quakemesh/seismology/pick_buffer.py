@@ -5,6 +5,7 @@ from array import array
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
 from quakemesh.seismology.site_map import SiteMap, mark_first_occurrences
 from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, IndexArray, Observation
@@ -94,6 +95,18 @@ class PickBuffer:
 
     def get_trigger_amplitudes(self, rows: IndexArray) -> list[float]:
         return [self._picks[row].trigger_amplitude for row in rows.tolist()]
+
+    def join_records(self, row: int, end_time: float) -> list[Observation]:
+        """Return the observations of `row`, the first continued by the site's picks until `end_time`.
+
+        A new trigger ends the amplitude updates of the previous one.
+        """
+        pick = self._picks[row]
+        records = [pick.first, *pick.others]
+        for later in self._site_picks[pick.site] if self.has_amplitude_updates else ():
+            if pick.first.arrival_time < later.first.arrival_time < end_time:
+                records[0] = _append_record(records[0], later.first)
+        return records
 
     def drop_repeats(self, rows: IndexArray) -> IndexArray:
         """Return only the first of `rows` at each site if repeats are common, since those are S picks."""
@@ -197,6 +210,15 @@ class PickBuffer:
 
 def _get_trigger_amplitude(observation: Observation) -> float:
     return 0.0 if observation.duration_s else observation.peak_amplitude
+
+
+def _append_record(record: Observation, later: Observation) -> Observation:
+    return replace(
+        record,
+        peak_amplitude=max(record.peak_amplitude, later.peak_amplitude),
+        duration_s=max(record.duration_s, later.arrival_time + later.duration_s - record.arrival_time),
+        recent_amplitude=later.recent_amplitude or later.peak_amplitude,
+    )
 
 
 def _rank_version(observation: Observation) -> tuple[float, float, float]:

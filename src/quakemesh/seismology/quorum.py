@@ -9,7 +9,8 @@ from itertools import islice
 import numpy as np
 
 from quakemesh.seismology.geometry import compute_distance_km
-from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, Observation, StationTable
+from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
+from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, Observation, Solution, StationTable
 
 QUORUM_NODE_COUNT = 4
 QUORUM_SITE_COUNT = 3
@@ -23,6 +24,8 @@ _TIMING_LIMITS = ((6.5, 0.02), (6.0, 0.25), (6.0, 0.5), (6.0, 0.95))
 _SELECTION_DISTANCE_KM_MAX = 14.9
 _ROUNDING_MARGIN_S = 0.002
 _PREFERRED_SPACING_KM = 2.2 * FOOTPRINT_RADIUS_KM
+_PREFERRED_RESIDUAL_S = 0.25
+_RESIDUAL_WEIGHT = 1.5
 _EXHAUSTIVE_COUNT_MAX = 10
 _CANDIDATE_COUNT_MAX = 64
 _SEARCH_STEP_COUNT_MAX = 2000
@@ -42,19 +45,48 @@ def satisfies_quorum(stations: StationTable, observations: Sequence[Observation]
     return bool(is_consistent.all() and distance_km.max() <= QUORUM_DISTANCE_KM_MAX)
 
 
-def select_quorum(stations: StationTable, observations: Sequence[Observation]) -> list[Observation] | None:
+def select_quorum(
+    stations: StationTable, observations: Sequence[Observation], solution: Solution | None = None
+) -> list[Observation] | None:
     """Return 4 of `observations` that form a quorum, in order of arrival, or None if none is found.
 
-    It prefers picks that are further apart than one noise footprint. Of many picks it skips the earliest,
-    because a false trigger that was taken for the wave is most likely to be among those.
+    It prefers picks that are further apart than one noise footprint and, given their `solution`, those that
+    are least likely to be false triggers.
     """
-    ordered = sorted(observations, key=lambda item: (item.arrival_time, item.node_index))
-    skipped_count = min(max(len(ordered) - 2 * QUORUM_NODE_COUNT, 0) // 3, _CANDIDATE_COUNT_MAX)
-    quorum = _search_quorum(stations, ordered[skipped_count:])
-    return _search_quorum(stations, ordered) if quorum is None and skipped_count else quorum
+    ordered = sorted(observations, key=_get_arrival_order)
+    quorum = None
+    if solution is not None and len(ordered) > QUORUM_NODE_COUNT:
+        ranked = _rank_observations(stations, ordered, solution)
+        best = ranked[: max(len(ranked) // 3, QUORUM_NODE_COUNT)]
+        quorum = _search_quorum(stations, best, _TIMING_LIMITS[:-1]) or _search_quorum(stations, ranked)
+    quorum = quorum or _search_quorum(stations, ordered)
+    return quorum and sorted(quorum, key=_get_arrival_order)
 
 
-def _search_quorum(stations: StationTable, observations: Sequence[Observation]) -> list[Observation] | None:
+def _get_arrival_order(observation: Observation) -> tuple[float, int]:
+    return observation.arrival_time, observation.node_index
+
+
+def _rank_observations(
+    stations: StationTable, observations: Sequence[Observation], solution: Solution
+) -> list[Observation]:
+    """A false trigger that was taken for the wave is early: in time, or else against the fitted front."""
+    nodes = [observation.node_index for observation in observations]
+    times = np.array([observation.arrival_time for observation in observations])
+    distances_km = compute_distance_km(
+        solution.latitude, solution.longitude, stations.latitude[nodes], stations.longitude[nodes]
+    )
+    residuals_s = times - np.hypot(distances_km, solution.depth_km) / P_VELOCITY_KM_S
+    residuals_s -= np.sort(residuals_s)[len(nodes) // 2] + _PREFERRED_RESIDUAL_S
+    order = (_RESIDUAL_WEIGHT * np.abs(residuals_s) - times).argsort(kind="stable")
+    return [observations[index] for index in order.tolist()]
+
+
+def _search_quorum(
+    stations: StationTable,
+    observations: Sequence[Observation],
+    timing_limits: Sequence[tuple[float, float]] = _TIMING_LIMITS,
+) -> list[Observation] | None:
     if len(observations) < QUORUM_NODE_COUNT:
         return None
     candidates = _select_candidates(stations, observations)
@@ -63,13 +95,13 @@ def _search_quorum(stations: StationTable, observations: Sequence[Observation]) 
     distance_km, interval_s = _compute_separations(stations, nodes, candidates)
     for distance_km_max in (_SELECTION_DISTANCE_KM_MAX, QUORUM_DISTANCE_KM_MAX):
         is_near = (distance_km <= distance_km_max) & (nodes[:, None] != nodes)
-        for velocity_km_s, tolerance_s in _TIMING_LIMITS:
+        for velocity_km_s, tolerance_s in timing_limits:
             is_compatible = is_near & (interval_s <= distance_km / velocity_km_s + tolerance_s)
             is_eligible = is_compatible.sum(axis=1) >= QUORUM_NODE_COUNT - 1
             cliques = _extend_clique([], is_eligible, is_compatible, distance_km, sites)
             for clique in islice(cliques, _SEARCH_STEP_COUNT_MAX):
                 if len(clique) == QUORUM_NODE_COUNT:
-                    return [candidates[index] for index in sorted(clique)]
+                    return [candidates[index] for index in clique]
     return None
 
 

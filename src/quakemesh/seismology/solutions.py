@@ -2,9 +2,11 @@
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from quakemesh.seismology.geometry import LocalProjection
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
-from quakemesh.seismology.types import Solution
+from quakemesh.seismology.types import SEPARATION_MS_MAX, Solution
 from quakemesh.seismology.wave import Source, Wave
 
 _DEPTH_KM_MIN = 1.0
@@ -24,6 +26,12 @@ def get_onset(solution: Solution) -> Onset:
         return Onset(solution.onset_time, solution.onset_latitude, solution.onset_longitude)
     arrival_time = solution.origin_time + solution.depth_km / P_VELOCITY_KM_S
     return Onset(arrival_time, solution.latitude, solution.longitude)
+
+
+def mark_separation(solution: Solution, earlier_onset_time: float) -> Solution:
+    """Return `solution`, marked as separate from the quake of `earlier_onset_time` and all before it."""
+    interval_ms = max(1, round(1000 * (solution.onset_time - earlier_onset_time)))
+    return replace(solution, separation_ms=min(interval_ms, solution.separation_ms or SEPARATION_MS_MAX))
 
 
 def build_solution(

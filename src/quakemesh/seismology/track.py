@@ -2,8 +2,11 @@
 
 import math
 from collections.abc import Sequence
+from itertools import chain
+from operator import attrgetter
 
 import numpy as np
+from msgspec.structs import replace
 
 from quakemesh.seismology.candidate import (
     Candidate,
@@ -11,13 +14,12 @@ from quakemesh.seismology.candidate import (
     build_window,
     compute_residual_limit_s,
 )
-from quakemesh.seismology.events import is_same_quake
 from quakemesh.seismology.magnitude import estimate_magnitude
 from quakemesh.seismology.pick_buffer import UNCLAIMED, PickBuffer
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.solutions import Onset, build_solution
-from quakemesh.seismology.types import Detection, IndexArray
+from quakemesh.seismology.types import Detection, IndexArray, Solution
 from quakemesh.seismology.wave import VP_VS_RATIO, Wave, WaveData
 from quakemesh.seismology.wave_fit import estimate_source, fit_wave
 from quakemesh.seismology.wave_search import search_wave, select_evenly, thin_data
@@ -33,11 +35,9 @@ _GLOBAL_SEARCH_PICK_COUNT_MAX = 60
 _REFIT_GROWTH_RATIO = 1.1
 _MAGNITUDE_SITE_COUNT_MAX = 96
 _REPORTED_SITE_COUNT_MAX = 384
-_S_WAVE_MAGNITUDE_EXCESS_MAX = 1.3
 _PHASE_MARGIN_S = 0.5
-_S_PICK_SHARE_MIN = 0.25
-_RESOLVED_DEPTH_UNCERTAINTY_SHARE = 0.15
-_UNRESOLVED_S_MINUS_P_S_MAX = 8.0
+_EXPLAINED_SHARE_MIN = 0.7
+_BACKLOG_DELAY_S = 2.0
 
 
 def _find_onset(sites: SiteMap, candidate: Candidate) -> Onset:
@@ -49,7 +49,10 @@ def _find_onset(sites: SiteMap, candidate: Candidate) -> Onset:
 
 
 class Track:
-    """A track that is not `is_reported` is a later phase of another quake, and only absorbs picks."""
+    """A track that is not `is_reported` is a later phase of another quake, and only absorbs picks.
+
+    `site_arrivals` are the predicted times at every site, and `site_times` the picked ones, or infinity.
+    """
 
     def __init__(
         self, number: int, sites: SiteMap, picks: PickBuffer, candidate: Candidate, now: float
@@ -59,30 +62,37 @@ class Track:
         self._picks = picks
         self.onset = _find_onset(sites, candidate)
         self.is_reported = self.is_in_coda = self.has_wrong_clocks = False
-        self._magnitude_max = self.later_magnitude = -math.inf
-        self.site_has_pick = candidate.site_has_pick
+        self.is_from_backlog = bool(
+            picks.delays_s[candidate.rows[:_ONSET_PICK_COUNT]].min() > _BACKLOG_DELAY_S
+        )
+        self._magnitude_max = -math.inf
         self._set_wave(candidate.wave, thin_data(candidate.data))
-        self.detection = self._build_detection(candidate)
+        self._set_picks(candidate, ())
+        self.solution = self._build_solution()
         self._fitted_row_count = self._updated_row_count = len(candidate.rows)
-        self._start_time = self._updated_time = now
+        self._start_time = self.updated_time = now
         self._updated_revision = picks.revision
+
+    @property
+    def detection(self) -> Detection:
+        return Detection(self.solution, self._observations)
 
     @property
     def next_update_time(self) -> float:
         """When `update` next has work to do, which is never until the pick buffer changes."""
-        if self._updated_revision == self._picks.revision:
+        if self._updated_revision == self._picks.revision or self.solution.is_refuted:
             return math.inf
-        interval_s = _UPDATE_INTERVAL_AGE_SHARE * (self._updated_time - self._start_time)
-        return self._updated_time + min(max(interval_s, _UPDATE_INTERVAL_S_MIN), _UPDATE_INTERVAL_S_MAX)
+        interval_s = _UPDATE_INTERVAL_AGE_SHARE * (self.updated_time - self._start_time)
+        return self.updated_time + min(max(interval_s, _UPDATE_INTERVAL_S_MIN), _UPDATE_INTERVAL_S_MAX)
 
     def is_negligible(self, magnitude_min: float) -> bool:
         """Whether the amplitudes show a quake too small to be felt. Peaks at the trigger alone cannot."""
         return self._picks.has_amplitude_updates and self._magnitude_max < magnitude_min
 
-    def update(self, now: float) -> None:
+    def update(self, now: float, other_quakes: Sequence["Track"]) -> None:
         """Fit the wave again if it has gained picks, and rebuild the detection."""
         picks, sites = self._picks, self._sites
-        self._updated_time, self._updated_revision = now, picks.revision
+        self.updated_time, self._updated_revision = now, picks.revision
         rows = self._find_nearby_rows()
         has_grown = len(rows) > _REFIT_GROWTH_RATIO * self._fitted_row_count
         has_changed = picks.has_amplitude_updates or len(rows) > self._updated_row_count
@@ -99,10 +109,29 @@ class Track:
             self._set_wave(max(fits, key=lambda fit: fit[1])[0], sample)
         candidate = associate_picks(sites, window, self.wave)
         if len(candidate.rows) >= QUORUM_SITE_COUNT:
-            self.detection, self.site_has_pick = self._build_detection(candidate), candidate.site_has_pick
+            self._set_picks(candidate, other_quakes)
+            self.solution = replace(self._build_solution(), separation_ms=self.solution.separation_ms)
+
+    def try_wave(self, wave: Wave, now: float) -> None:
+        """Continue from `wave` if its P and S arrivals explain most picks of this track."""
+        phases = np.array(wave.predict_phases(self._sites.positions[:, self.site_has_pick]))
+        is_explained = np.abs(self.site_times[self.site_has_pick] - phases) < compute_residual_limit_s(wave)
+        if (
+            is_explained.any(axis=0).mean() > _EXPLAINED_SHARE_MIN
+            and is_explained[0].sum() > _ONSET_PICK_COUNT
+        ):
+            self.wave, self.site_arrivals = wave, wave.predict_arrivals(self._sites.positions)
+            self._fitted_row_count = 0
+            self.update(now, ())
+
+    def inherit_identity(self, other: "Track") -> None:
+        self.onset = other.onset
+        self.solution = replace(self._build_solution(), separation_ms=other.solution.separation_ms)
 
     def claim_picks(self) -> None:
         """Claim the unclaimed picks around the P arrival and the S arrival."""
+        if self.solution.is_refuted:
+            return
         picks = self._picks
         rows = (picks.claims == UNCLAIMED).nonzero()[0]
         sites, times = picks.sites[rows], picks.times[rows]
@@ -111,35 +140,9 @@ class Track:
         if len(rows):
             picks.claim_rows(rows, self._number)
 
-    def review_identity(self, tracks: Sequence["Track"]) -> None:
-        """Report this wave from now on if none of `tracks` explains it, which a better location can show."""
-        if not (self.is_reported or self.has_wrong_clocks or (self.is_in_coda and self.wave.is_s_wave)):
-            cause = next(
-                (track for track in tracks if track.is_reported and track.explains_track(self)), None
-            )
-            self.is_reported = cause is None
-            if cause is not None and self._picks.has_amplitude_updates:
-                cause.later_magnitude = self.detection.solution.magnitude
-
-    def explains_track(self, later: "Track") -> bool:
-        """Return whether `later` is this quake again: its S wave, or its P wave on clocks that are wrong."""
-        solution = self.detection.solution
-        if is_same_quake(solution, later.detection.solution):
-            return True
-        # Nodes with a wrong clock were silent when their neighbors picked.
-        share = self.site_has_pick[self._sites.is_live | self.site_has_pick].mean()
-        if share > 0.5 and self.site_has_pick[later.site_has_pick].mean() < share / 3:
-            return True
-        # A small network cannot tell the depth, so its next wave is taken for the S wave if that is missing.
-        claimed_count = np.count_nonzero(self._picks.claims == self._number)
-        return bool(
-            solution.depth_uncertainty_km > _RESOLVED_DEPTH_UNCERTAINTY_SHARE * solution.depth_km
-            and claimed_count < (1 + _S_PICK_SHARE_MIN) * solution.site_count
-            and 0 < later.onset.time - self.onset.time < _UNRESOLVED_S_MINUS_P_S_MAX
-        )
-
     def _set_wave(self, wave: Wave, data: WaveData) -> None:
         self.wave, self._source = wave, estimate_source(data, wave)
+        self.site_arrivals = wave.predict_arrivals(self._sites.positions)
         p_times, s_times = wave.predict_phases(self._sites.positions)
         limit_s = compute_residual_limit_s(wave)
         s_limit_s = VP_VS_RATIO * limit_s + _PHASE_MARGIN_S
@@ -151,26 +154,37 @@ class Track:
 
     def _find_nearby_rows(self) -> IndexArray:
         picks = self._picks
-        arrivals = self.wave.predict_arrivals(self._sites.positions)
-        is_near = np.abs(picks.times - arrivals[picks.sites]) < _FIT_MARGIN_S
+        is_near = np.abs(picks.times - self.site_arrivals[picks.sites]) < _FIT_MARGIN_S
         rows = np.flatnonzero(is_near & ((picks.claims == UNCLAIMED) | (picks.claims == self._number)))
         return picks.drop_repeats(rows)
 
-    def _build_detection(self, candidate: Candidate) -> Detection:
-        sample = select_evenly(np.arange(len(candidate.rows)), _MAGNITUDE_SITE_COUNT_MAX)
-        magnitude = estimate_magnitude(
-            self._source.wave,
-            self._sites.positions[:, candidate.sites[sample]],
-            self._picks.get_first_observations(candidate.rows[sample]),
-        )
-        if self.later_magnitude > magnitude[0] + _S_WAVE_MAGNITUDE_EXCESS_MAX:
-            # A main shock that cannot be separated from its foreshock must at least raise the alert.
-            magnitude = (self.later_magnitude, magnitude[1])
-        self._magnitude_max = max(self._magnitude_max, magnitude[0])
-        solution = build_solution(
-            self._sites.projection, self._source, magnitude, len(candidate.rows), self.onset
-        )
-        observations = self._picks.get_all_observations(
-            select_evenly(candidate.rows, _REPORTED_SITE_COUNT_MAX)
-        )
-        return Detection(solution, tuple(sorted(observations, key=lambda item: item.arrival_time)))
+    def _set_picks(self, candidate: Candidate, other_quakes: Sequence["Track"]) -> None:
+        picks = self._picks
+        self.site_has_pick, self.site_times = candidate.site_has_pick, np.full(self._sites.site_count, np.inf)
+        self.site_times[candidate.sites] = candidate.times
+        # All shaking counts for this quake until another reported one arrives. So a main shock that cannot be
+        # separated from its foreshock raises the magnitude.
+        end_times = np.full(len(candidate.sites), np.inf)
+        for other in other_quakes:
+            arrivals = other.site_arrivals[candidate.sites] - _PHASE_MARGIN_S
+            np.minimum(end_times, arrivals, out=end_times, where=arrivals > candidate.times)
+        sample = select_evenly(np.arange(len(candidate.rows)), _REPORTED_SITE_COUNT_MAX)
+        records = [
+            picks.join_records(candidate.rows.item(index), end_times.item(index)) for index in sample.tolist()
+        ]
+        self._observations = tuple(sorted(chain.from_iterable(records), key=attrgetter("arrival_time")))
+        is_unmixed = [item.arrival_time + item.duration_s for item, *_ in records] < end_times[
+            sample
+        ] + _PHASE_MARGIN_S
+        indexes = select_evenly(np.flatnonzero(is_unmixed), _MAGNITUDE_SITE_COUNT_MAX)
+        if len(indexes) >= QUORUM_SITE_COUNT:
+            self._magnitude = estimate_magnitude(
+                self._source,
+                self._sites.positions[:, candidate.sites[sample[indexes]]],
+                [records[index][0] for index in indexes.tolist()],
+            )
+            self._magnitude_max = max(self._magnitude_max, self._magnitude[0])
+
+    def _build_solution(self) -> Solution:
+        site_count = int(np.count_nonzero(self.site_has_pick))
+        return build_solution(self._sites.projection, self._source, self._magnitude, site_count, self.onset)
