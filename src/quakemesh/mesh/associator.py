@@ -173,7 +173,7 @@ class Associator(RoleMachine):
             if (picks := self._view.get_signed_picks(observation))
             and self._context.clock.is_fresh(observation.arrival_time)
         }
-        while quorum := select_quorum(self._context.roster.stations, list(candidates)):
+        while quorum := select_quorum(self._context.roster.stations, list(candidates), detection.solution):
             evidence = []
             for observation in quorum:
                 if (pick := next(filter(self._context.is_pick_valid, candidates[observation]), None)) is None:

@@ -14,6 +14,8 @@ _DELAY_S = 0.2
 _INTERVAL_S = 0.8
 _REQUEST_INTERVAL_S = 0.1
 _FRAGMENT_INTERVAL_S = 5.0
+# Noise causes polls too, and the committee's load must not grow with the city.
+_NOTICE_INTERVAL_S_PER_DISTRICT = 1.0
 _EXHAUSTIVE_SHARE_MAX = 0.2
 _EXHAUSTIVE_CELL_COUNT_MAX = 20
 
@@ -35,6 +37,10 @@ class Poller:
         self._needs_summaries = False
         self._has_polled_degraded = ExpiringFlag(context.clock, _INTERVAL_S)
         self._has_polled_fragment = ExpiringFlag(context.clock, _FRAGMENT_INTERVAL_S)
+        district_count = len(context.roster.topology.district_cells)
+        self._has_notified_committee = ExpiringFlag(
+            context.clock, _NOTICE_INTERVAL_S_PER_DISTRICT * (district_count - 1)
+        )
         self._is_new = ExpiringFlag(context.clock, PICK_AGE_S_MAX)
         self._is_new.set()
 
@@ -61,10 +67,12 @@ class Poller:
         if not (self._needs_liveness or self._needs_summaries):
             return
         self._poll_time, self._needs_summaries = self._context.clock.monotonic, False
-        # Meanwhile, the committee checks its leader.
-        committee_route = self._routes.get_committee_route()
-        committee_route.send_heartbeat(is_urgent=True)
-        committee_route.start_monitoring()
+        if not self._has_notified_committee:
+            # Meanwhile, the committee checks its leader.
+            self._has_notified_committee.set()
+            committee_route = self._routes.get_committee_route()
+            committee_route.send_heartbeat(is_urgent=True)
+            committee_route.start_monitoring()
         poll = Poll(bool(self._context.is_degraded), self._view.is_fragment)
         if poll.is_degraded:
             self._has_polled_degraded.set()

@@ -69,7 +69,9 @@ class CommitteeMember(RoleMachine):
         if heartbeat.is_urgent:
             self._probe_urgently()
         if (district := self._context.roster.topology.get_district(sender)) is not None:
-            self._routes.get_district_route(district).verify_claim(sender)
+            route = self._routes.get_district_route(district)
+            if not route.is_holder(sender):
+                route.probe_holders()
 
     def handle_message(self, sender: int, message: CommitteeMessage) -> None:
         match message:
