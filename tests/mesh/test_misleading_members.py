@@ -57,7 +57,6 @@ def test_sensors_that_stall_after_a_quake_cause_no_second_event(stalled_count, d
     assert len(cluster.get_event_ids()) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise 2-3 s before the P-wave is certified")
 def test_burst_picks_just_before_a_quake_are_not_its_evidence():
     for node_count, seed, quake in [(20, 1, QUAKE), (24, 49, QuakeSpec(FIRST_P_S))]:
         cluster = ScriptedCluster(16, [quake], node_count=node_count, seed=seed)
