@@ -28,7 +28,7 @@ def enroll_machine(
 ) -> None:
     """Join a network as a node or a gateway. The private key stays on this machine."""
     enrollment = enroll_member(directory, registrar_url, code, port or draw_node_port())
-    path = get_config_path(directory, enrollment)
+    path = get_config_path(directory, enrollment).resolve()
     print(f"Enrolled as {enrollment.node_id} in network {enrollment.network_key}")
     if path.exists():
         print(
@@ -37,4 +37,7 @@ def enroll_machine(
     else:
         write_member_config(path, enrollment)
         print(f"Wrote {path}. Set its {'listener' if enrollment.is_gateway else '[sensor] table'}.")
-    print(f"Start it with: quakemesh {path.stem} --config {shlex.quote(str(path))}")
+    print(
+        f"Start it with: sudo systemctl enable --now quakemesh-{path.stem} "
+        f"(without systemd: quakemesh {path.stem} --config {shlex.quote(str(path))})"
+    )
