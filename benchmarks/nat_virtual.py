@@ -1,0 +1,136 @@
+"""Latency, recovery time, idle traffic and relay load behind modelled home routers, in virtual time."""
+
+import argparse
+import itertools
+import math
+from collections import Counter
+
+import numpy as np
+
+from quakemesh.protocol.relay_assignment import RelayAssignment
+from quakemesh.protocol.topology import REPLICA_COUNT
+from quakemesh.simulation.scenario import KillFault
+from tests.nat.city_roster import build_city_roster
+from tests.nat.virtual_homes import build_homes
+
+ROUTER_PATTERNS = {
+    "forwarded": ["forwarded"],
+    "cone": ["cone"],
+    "symmetric": ["symmetric"],
+    "mixed": ["forwarded", "cone", "symmetric", "cone"],
+}
+FAULTS = ("none", "relay", "aggregator", "associator", "committee")
+FIRST_P_S = 45.0
+RECOVERY_S_MAX = 120.0
+CITY_NODE_COUNT = 38_000
+
+
+def build_network(name, seed, arguments, first_p_s=FIRST_P_S):
+    kinds = list(itertools.islice(itertools.cycle(ROUTER_PATTERNS[name]), arguments.homes))
+    return build_homes(kinds, first_p_s, seed=seed)
+
+
+def format_values(values):
+    return f"median {np.median(values):.2f}, max {max(values):.2f} (n = {len(values)})" if values else "none"
+
+
+def select_failed_members(homes, fault):
+    if fault == "relay":
+        return RelayAssignment(homes.roster).select_relays(homes.committee[0])[:1]
+    return [] if fault == "none" else homes.list_holders(fault)[:REPLICA_COUNT]
+
+
+def measure_latency(arguments):
+    """Kill one relay or three role holders 0.1 s before first P, and time qualifying pick to alert."""
+    for fault, name in itertools.product(arguments.faults, arguments.routers):
+        latencies_s, violations = [], {}
+        for seed in arguments.seeds:
+            homes = build_network(name, seed, arguments)
+            homes.add_fault(KillFault(at_s=FIRST_P_S - 0.1), select_failed_members(homes, fault))
+            homes.start_sensors()
+            result = homes.run_to_convergence()
+            if result.violations:
+                violations[seed] = {violation.kind for violation in result.violations}
+            for qualification in (quake := result.truth.quakes[0]).qualifications:
+                if receipt := result.truth.find_leaving_receipt(quake, qualification.side):
+                    latencies_s.append(receipt.received_time - qualification.time)
+        print(f"{fault:<10} {name:<9} s: {format_values(latencies_s)}; violations {violations}", flush=True)
+
+
+def is_connected(homes, node):
+    topology = homes.roster.topology
+    aggregators = topology.rank_aggregators(topology.get_cell(node))[:REPLICA_COUNT]
+    return set(aggregators) <= {node, *homes.get_node(node).list_upstream_peers()}
+
+
+def time_cold_restart(homes):
+    homes.run_until(20)
+    homes.stop_members(homes.members)
+    homes.change_addresses(homes.nodes)
+    homes.run_for(60)
+    homes.start_members(homes.members)
+    for elapsed_s in np.arange(0, RECOVERY_S_MAX, 0.1):
+        if all(is_connected(homes, node) for node in homes.nodes):
+            return elapsed_s
+        homes.run_for(0.1)
+    return math.inf
+
+
+def measure_recovery(arguments):
+    """Restart everything with new addresses, and time until all aggregators of every node answer it."""
+    # A network of reachable nodes has no relays, and recovers only with the next roster version.
+    for name in filter("forwarded".__ne__, arguments.routers):
+        times_s = [time_cold_restart(build_network(name, seed, arguments, 400)) for seed in arguments.seeds]
+        print(f"{name:<9} s: {format_values(times_s)}", flush=True)
+
+
+def measure_idle_traffic(arguments):
+    """Extrapolate 10 idle minutes to a day."""
+    for name in arguments.routers:
+        ordinary, holders = [], []
+        for seed in arguments.seeds:
+            homes = build_network(name, seed, arguments, 2000)
+            homes.run_until(600)
+            megabytes = homes.measure_daily_megabytes(600)
+            relays = set().union(*map(RelayAssignment(homes.roster).select_relays, homes.nodes))
+            for node in homes.nodes:
+                is_ordinary = node in homes.ordinary_nodes and node not in relays
+                (ordinary if is_ordinary else holders).append(megabytes[node])
+        print(f"{name:<9} MB a day: ordinary {format_values(ordinary)}; roles {format_values(holders)}")
+
+
+def measure_relay_load(arguments):
+    """Count the clients of each relay in a city with two gateways."""
+    seed = arguments.seeds[0]
+    for node_count, share in itertools.product((CITY_NODE_COUNT // 8, CITY_NODE_COUNT), (0.5, 0.1, 0.02)):
+        roster = build_city_roster(node_count, share, seed)
+        relay_lists = map(RelayAssignment(roster).select_relays, range(node_count))
+        counts = Counter(itertools.chain.from_iterable(relay_lists))
+        gateway_count = max(counts.pop(gateway, 0) for gateway in roster.gateway_indexes)
+        print(
+            f"{node_count} nodes, {share:.0%} reachable: clients of a relay "
+            f"{format_values(list(counts.values()))}; of a gateway {gateway_count}"
+        )
+
+
+def main():
+    measurements = {
+        "latency": measure_latency,
+        "recovery": measure_recovery,
+        "idle": measure_idle_traffic,
+        "relay-load": measure_relay_load,
+    }
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("measurement", choices=measurements)
+    parser.add_argument("--routers", nargs="+", choices=ROUTER_PATTERNS, default=list(ROUTER_PATTERNS))
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
+    parser.add_argument("--homes", type=int, default=20)
+    parser.add_argument("--first-seed", type=int, default=1000)
+    parser.add_argument("--seed-count", type=int, default=20)
+    arguments = parser.parse_args()
+    arguments.seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
+    measurements[arguments.measurement](arguments)
+
+
+if __name__ == "__main__":
+    main()

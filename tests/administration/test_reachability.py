@@ -1,0 +1,112 @@
+"""The registrar's port probes and address reports, and the file of peer addresses, on loopback."""
+
+import asyncio
+import socket
+import urllib.error
+
+import msgspec
+import pytest
+from nacl.signing import SigningKey
+
+from quakemesh.administration.reachability import select_public_host
+from quakemesh.administration.registrar import run_registrar
+from quakemesh.node.address_store import read_peer_addresses
+from quakemesh.node.http_request import send_request
+from quakemesh.node.port_probe import is_opened_by_outbound_traffic
+from quakemesh.protocol.keys import read_signing_key
+from quakemesh.protocol.reachability import (
+    ADDRESS_REPORT_PATH,
+    PORT_PROBE_PATH,
+    PortProbeRequest,
+    encode_address_report,
+)
+from tests.administration.organizer import run_server
+from tests.ports import find_free_port
+
+NEW_ADDRESS = ("127.0.0.1", 9001)
+
+
+@pytest.fixture
+async def registrar_url(organizer):
+    url = organizer.network.settings.registrar.url
+    async with run_server(run_registrar(organizer.network), url):
+        yield url
+
+
+async def enroll_member(organizer, node_id, port):
+    await organizer.enroll_machine(node_id, organizer.invite_member(node_id), "--port", port)
+    return read_signing_key(organizer.root / node_id / "member.key")
+
+
+def read_record(organizer, node_id):
+    with organizer.network.open_registry("test") as registry:
+        entry = registry.find_by_id(node_id)
+    return entry.address, entry.is_reachable
+
+
+async def test_enrollment_records_whether_the_probe_arrived_and_a_report_corrects_it(
+    organizer, registrar_url
+):
+    open_port, occupied_port = find_free_port(), find_free_port()
+    await enroll_member(organizer, "home-0", open_port)
+    with socket.socket(type=socket.SOCK_DGRAM) as other_socket:
+        other_socket.bind(("127.0.0.1", occupied_port))
+        key = await enroll_member(organizer, "home-1", occupied_port)
+    assert read_record(organizer, "home-0") == (("127.0.0.1", open_port), True)
+    assert read_record(organizer, "home-1") == (("127.0.0.1", occupied_port), False)
+    report = encode_address_report(key, NEW_ADDRESS, True)
+    await asyncio.to_thread(send_request, registrar_url + ADDRESS_REPORT_PATH, report)
+    assert read_record(organizer, "home-1") == (NEW_ADDRESS, True)
+
+
+async def test_invalid_requests_are_refused_with_their_cause(organizer, registrar_url):
+    port = find_free_port()
+    key, revoked_key = [await enroll_member(organizer, node_id, port) for node_id in ("home-0", "home-1")]
+    organizer.run_command("revoke", "home-1")
+    organizer.run_command("add-gateway", "gateway", f"127.0.0.1:{port}")
+    gateway_key = await enroll_member(organizer, "gateway", port)
+    report = encode_address_report(key, NEW_ADDRESS, False)
+    for path, body, expected_reason in (
+        (PORT_PROBE_PATH, b"", "malformed"),
+        (PORT_PROBE_PATH, msgspec.msgpack.encode(PortProbeRequest(bytes(8), (port,) * 3)), "malformed"),
+        (ADDRESS_REPORT_PATH, report[:-1], "malformed"),
+        (ADDRESS_REPORT_PATH, report[:-64] + bytes(64), "signature"),
+        (ADDRESS_REPORT_PATH, encode_address_report(key, ("127.0.0.9", port), True), "came from 127.0.0.1"),
+        *(
+            (ADDRESS_REPORT_PATH, encode_address_report(other_key, NEW_ADDRESS, True), "active sensor node")
+            for other_key in (revoked_key, gateway_key, SigningKey.generate())
+        ),
+    ):
+        with pytest.raises(urllib.error.HTTPError, match=f"403.*{expected_reason}"):
+            await asyncio.to_thread(send_request, registrar_url + path, body)
+    assert read_record(organizer, "home-0") == (("127.0.0.1", port), True)
+
+
+async def test_control_probe_detects_a_path_that_does_not_filter_by_port(registrar_url):
+    assert await asyncio.to_thread(is_opened_by_outbound_traffic, registrar_url)
+
+
+# Only parsed, never contacted. This deprecated anycast prefix (RFC 7526) is classed as global.
+@pytest.mark.parametrize(
+    ("source_host", "server_host", "is_usable"),
+    [
+        ("192.88.99.2", "192.88.99.1", True),
+        ("192.168.1.2", "192.168.1.1", True),
+        ("192.168.1.2", "192.88.99.1", False),
+        ("127.0.0.1", "192.88.99.1", False),
+        ("::1", "127.0.0.1", False),
+    ],
+)
+def test_private_source_is_no_seed_address_in_a_public_network(source_host, server_host, is_usable):
+    assert select_public_host(source_host, [server_host]) == (source_host if is_usable else None)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [b"", b"\xff\x00", b'{"1": ["127.0', b'{"1": ["host.invalid", 9]}', b'{"-1": ["127.0.0.1", 9]}'],
+)
+def test_damaged_peers_file_is_reported_and_ignored(tmp_path, caplog, content):
+    path = tmp_path / "member.peers.json"
+    path.write_bytes(content)
+    assert read_peer_addresses(path) == {}
+    assert str(path) in caplog.text
