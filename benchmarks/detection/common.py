@@ -6,10 +6,12 @@ from functools import partial
 
 import numpy as np
 
+from quakemesh.protocol.topology import DISTRICT_SIZE_MAX, Topology
 from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.simulation.city import generate_city
+from quakemesh.simulation.pick_generator.batch import iterate_picks, list_updated_picks
 
 FIRST_SEED = 10_000
 """Smaller seeds were used for tuning."""
@@ -31,6 +33,19 @@ def map_seeds(function, arguments, first_seed, seed_count, worker_count):
     seeds = range(first_seed, first_seed + seed_count)
     with ProcessPoolExecutor(worker_count) as executor:
         return dict(zip(seeds, executor.map(partial(function, *arguments), seeds), strict=True))
+
+
+def list_picks(batch, has_updates, seed):
+    """Return `batch` as a live network reports it, with amplitude updates, or else as a picks file."""
+    return list_updated_picks(np.random.default_rng(seed), batch) if has_updates else list(iterate_picks(batch))
+
+
+def list_districts(stations, is_live=None, district_size_max=DISTRICT_SIZE_MAX):
+    """Return the nodes that each district with a live member covers."""
+    nodes = np.arange(len(stations.site_index))
+    topology = Topology(stations, nodes, district_size_max=district_size_max)
+    districts = set(map(topology.get_district, nodes if is_live is None else nodes[is_live]))
+    return list(map(topology.get_covered_nodes, sorted(districts)))
 
 
 def find_decision_time(stations, districts, picks, is_live=None):

@@ -15,10 +15,11 @@ from benchmarks.detection.common import (
     build_city,
     find_decision_time,
     format_percentiles,
+    list_districts,
     map_seeds,
 )
 from benchmarks.detection.waveform_picks import pick_city, sort_picks
-from quakemesh.protocol.topology import DISTRICT_SIZE_MAX, Topology
+from quakemesh.protocol.topology import DISTRICT_SIZE_MAX
 from quakemesh.seismology.types import StationTable
 from quakemesh.simulation.checker.geometry import Geometry
 from quakemesh.simulation.city import City
@@ -85,14 +86,6 @@ def draw_fragments(trial, seed):
     return fragments
 
 
-def list_districts(trial, stations, is_live):
-    """Return the nodes that each district with a live member covers."""
-    topology = Topology(stations, np.arange(len(is_live)), district_size_max=trial.district_size_max)
-    return list(
-        map(topology.get_covered_nodes, sorted(set(map(topology.get_district, np.flatnonzero(is_live)))))
-    )
-
-
 def find_qualifying_time(trial, is_live):
     """Return when a true P pick first completes a quorum that exceeds a noise footprint, or None."""
     city, p_times = trial.city, compute_p_arrival_times(trial.city, trial.quake)
@@ -116,7 +109,7 @@ def run_seed(seed):
     stations = StationTable.from_stations(trial.city.stations)
     for is_live in draw_fragments(trial, seed):
         if (qualifying_time := find_qualifying_time(trial, is_live)) is not None:
-            districts = list_districts(trial, stations, is_live)
+            districts = list_districts(stations, is_live, trial.district_size_max)
             quake_time, *noise_times = (
                 find_decision_time(stations, districts, picks, is_live)
                 for picks in (trial.quake_picks, *trial.noise_picks)

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from quakemesh.seismology.burst_scan import is_wide_burst_plausible
 from quakemesh.seismology.candidate import Candidate, compute_residual_limit_s
 from quakemesh.seismology.features import Features
 from quakemesh.seismology.pick_buffer import NODE_NOISE_RATE_HZ
@@ -48,11 +49,9 @@ def _is_traveling(features: Features) -> bool:
     moveout = features.moveout
     if moveout.evidence < _compute_moveout_threshold(features):
         return False
-    if min(moveout) >= _LATE_MOVEOUT_EVIDENCE_MAX:
-        return True
     if features.picks.has_amplitude_updates and features.pick_count > _TINY_NETWORK_SITE_COUNT:
-        return features.growth_evidence >= _GROWTH_EVIDENCE_MIN
-    return not features.sites.has_other_districts
+        return min(moveout) >= _EARLY_MOVEOUT_EVIDENCE or features.growth_evidence >= _GROWTH_EVIDENCE_MIN
+    return min(moveout) >= _LATE_MOVEOUT_EVIDENCE_MAX or not features.sites.has_other_districts
 
 
 def _is_growing_rupture(features: Features) -> bool:
@@ -63,6 +62,7 @@ def _is_growing_rupture(features: Features) -> bool:
     excess = features.shaking_evidence - GROWING_SHAKING_EVIDENCE
     return (
         excess >= 0
+        and (features.has_sharp_front or not is_wide_burst_plausible(features.sites))
         and not (features.is_in_strong_coda and features.sites.has_other_districts)
         and features.moveout.gradual + excess >= _compute_moveout_threshold(features)
     )

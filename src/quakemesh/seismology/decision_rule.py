@@ -10,6 +10,7 @@ import numpy as np
 from quakemesh.seismology.common_cause import is_common_cause
 from quakemesh.seismology.features import Features
 from quakemesh.seismology.local_sources import (
+    COMPACT_RADIUS_KM,
     WIDESPREAD_PICK_COUNT,
     excludes_local_sources,
     is_shaken_throughout,
@@ -81,7 +82,7 @@ def _has_sparse_core(features: Features) -> bool:
 def _is_slow_front(features: Features, is_patchy: bool) -> bool:
     sites, candidate, wave = features.sites, features.candidate, features.candidate.wave
     # Across a network this small, smooth site delays can also imitate a slow front.
-    if not sites.has_other_districts and is_shaken_throughout(features):
+    if not sites.has_other_districts and candidate.radius_km < COMPACT_RADIUS_KM and is_shaken_throughout(features):
         return False
     # Thunder is best fitted by a poor S wave from close by. So near a real source, P would have been picked.
     path_km = (candidate.times[0] - wave.origin_time) * wave.velocity_km_s

@@ -23,6 +23,8 @@ _EVIDENCE_PER_LOG_SITE = 2.5
 _EVIDENCE_FLOOR_MAX = 25.0
 _STRICTNESS_SITE_COUNTS = (10, 100)
 _RECOVERY_S = 8.0
+_SHARP_SIGMA_S_MAX = 0.33
+_SHARP_MOVEOUT_EVIDENCE = 1.0
 _SHAKING_SITE_COUNT_MAX = 32
 _STRONG_CODA_RATE_HZ = 0.001
 
@@ -94,6 +96,11 @@ class Features:
     @cached_property
     def slow_front_share(self) -> float:
         return wave_shape.compute_slow_front_share(self.sites, self.candidate)
+
+    @property
+    def has_sharp_front(self) -> bool:
+        """Thunder can shake as much as a quake, but its picks scatter more than site delays explain."""
+        return self.candidate.wave.sigma_s < _SHARP_SIGMA_S_MAX and self.moveout.gradual > _SHARP_MOVEOUT_EVIDENCE
 
     @property
     def has_clear_moveout(self) -> bool:

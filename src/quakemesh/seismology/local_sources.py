@@ -14,6 +14,7 @@ from quakemesh.seismology.features import Features
 from quakemesh.seismology.quorum import fits_one_footprint
 from quakemesh.seismology.shaking import measure_shaking
 from quakemesh.seismology.types import IndexArray
+from quakemesh.seismology.wave_shape import WIDESPREAD_RADIUS_KM
 
 WIDESPREAD_PICK_COUNT = 150
 
@@ -25,13 +26,12 @@ _EVIDENCE_PER_UNCOVERED_PICK = 2.0
 _EARLY_SHAKING_EVIDENCE = 10.0
 _LATE_SHAKING_EVIDENCE = 4.0
 _SHAKEN_RADIUS_KM_MIN = 2.0
-_SHAKEN_SIGMA_S_MAX = 0.33
-_SHAKEN_MOVEOUT_EVIDENCE = 1.0
+_CONCLUSIVE_MOVEOUT_EVIDENCE = 20.0
 # The wider the area, the less strongly a local source can shake most of it.
 _FOOTPRINT_RADII_KM = (0.45, 0.65)
 _FOOTPRINT_SHAKING_RATIOS = (2.0, 4 / 3)
 _SPARSE_SHAKING_SITE_COUNT = 5
-_COMPACT_RADIUS_KM = 1.2
+COMPACT_RADIUS_KM = 1.2
 _COMPACT_PICK_COUNT_MIN = 12
 _UNCOVERED_PICK_COUNT_MIN = 4
 _FRAGMENT_SITE_COUNT_MIN = 16
@@ -46,11 +46,11 @@ _COMPLETE_PROBABILITY = 0.75
 def excludes_local_sources(features: Features) -> bool:
     """Return whether the extent of the picks, or else their strength, rules out local sources."""
     sites, candidate = features.sites, features.candidate
-    if features.pick_count >= WIDESPREAD_PICK_COUNT and features.is_widespread:
+    if features.pick_count >= WIDESPREAD_PICK_COUNT and candidate.radius_km > WIDESPREAD_RADIUS_KM and features.moveout.evidence > _CONCLUSIVE_MOVEOUT_EVIDENCE:
         return True
     if fits_one_footprint(*sites.positions[:2, candidate.sites]):
         return is_shaken_throughout(features)
-    is_compact = candidate.radius_km < _COMPACT_RADIUS_KM and features.pick_count >= _COMPACT_PICK_COUNT_MIN
+    is_compact = candidate.radius_km < COMPACT_RADIUS_KM and features.pick_count >= _COMPACT_PICK_COUNT_MIN
     evidence_min = math.inf if is_compact else features.evidence_floor
     is_shaken = _is_widely_shaken(features)
     scan = scan_bursts(sites, candidate, evidence_min, allows_wide_bursts=not is_shaken)
@@ -88,11 +88,7 @@ def _is_widely_shaken(features: Features) -> bool:
     """Return whether the shaking grows over more than a footprint, as that of no single burst does."""
     candidate, evidence_min = features.candidate, _LATE_SHAKING_EVIDENCE
     if features.sites.network_node_count >= LARGE_NETWORK_NODE_COUNT:
-        # Thunder can shake as much, but its picks form no sharp front.
-        if (
-            candidate.wave.sigma_s > _SHAKEN_SIGMA_S_MAX
-            or features.moveout.gradual < _SHAKEN_MOVEOUT_EVIDENCE
-        ):
+        if not features.has_sharp_front:
             return False
         evidence_min += (_EARLY_SHAKING_EVIDENCE - _LATE_SHAKING_EVIDENCE) * features.strictness
     return candidate.radius_km > _SHAKEN_RADIUS_KM_MIN and features.shaking_evidence >= evidence_min
