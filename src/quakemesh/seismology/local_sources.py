@@ -125,6 +125,7 @@ def _exceeds_two_bursts(features: Features) -> bool:
     return bool(
         not (wave.is_s_wave or features.is_in_strong_coda)
         and (is_inside or features.has_clear_moveout)
+        and features.growth_evidence >= 0
         and features.clustering < _TWO_BURST_CLUSTERING_MAX
         and features.slow_front_share < _TWO_BURST_SLOW_FRONT_SHARE_MAX
     )

@@ -2,15 +2,15 @@
 
 import numpy as np
 
-from quakemesh.seismology.candidate import compute_residual_limit_s
 from quakemesh.seismology.features import Features
 
 FORGED_NODE_COUNT_MAX = 10
 
 _WITNESS_COUNT_MIN = 4
-_WAIT_S_MAX = 0.45
-_ADJACENT_SHARE_MIN = 0.7
-_TRIGGERING_AMPLITUDE_M_S2 = 0.005
+_OUTER_WITNESS_COUNT_MIN = 3
+_WAIT_S_MAX = 0.65
+_APPARENT_VELOCITY_KM_S = 9.0
+_TRIGGERING_AMPLITUDE_M_S2 = 0.03
 
 
 def lacks_witnesses(features: Features) -> bool:
@@ -18,21 +18,21 @@ def lacks_witnesses(features: Features) -> bool:
 
     A witness is a site that the wave has passed, or reaches soon enough for a timely alert.
     """
-    candidate = features.candidate
+    candidate, positions = features.candidate, features.sites.positions[:2]
     if features.pick_count > FORGED_NODE_COUNT_MAX:
         return False
-    amplitudes = sorted(item.peak_amplitude for item in features.picks.get_all_observations(candidate.rows))
-    if (
-        len(amplitudes) > FORGED_NODE_COUNT_MAX
-        or amplitudes[len(amplitudes) // 2] < _TRIGGERING_AMPLITUDE_M_S2
-    ):
+    peaks = sorted(item.peak_amplitude for item in features.picks.get_all_observations(candidate.rows))
+    if len(peaks) > FORGED_NODE_COUNT_MAX:
         return False
-    arrivals = candidate.site_arrivals[features.is_available]
-    # If many sites between the picks are silent, the silence of those beyond is no surprise.
-    enclosed_count = np.count_nonzero(arrivals <= candidate.site_arrivals[candidate.sites].max())
-    if features.pick_count < _ADJACENT_SHARE_MIN * enclosed_count and not features.earliness:
+    # The fit explains silence by a slow and shallow wave, so a typical front from each pick counts too.
+    distances_km = np.hypot(*(positions[:, :, None] - positions[:, None, candidate.sites]))
+    arrivals = np.minimum(candidate.site_arrivals, (candidate.times + distances_km / _APPARENT_VELOCITY_KM_S).min(axis=1))
+    is_reached = features.is_available & (arrivals < max(features.quorum_time + _WAIT_S_MAX, candidate.horizon_time))
+    if np.count_nonzero(is_reached) < FORGED_NODE_COUNT_MAX + _WITNESS_COUNT_MIN - (len(peaks) - features.pick_count):
         return False
-    end_time = max(
-        features.quorum_time + _WAIT_S_MAX, candidate.horizon_time - compute_residual_limit_s(candidate.wave)
+    # After the deadline, only silence that neither weak shaking nor a few noisy sensors explain counts.
+    is_outer = candidate.site_arrivals > candidate.site_arrivals[candidate.sites].max()
+    return features.earliness > 0 or bool(
+        peaks[len(peaks) // 2] >= _TRIGGERING_AMPLITUDE_M_S2
+        and np.count_nonzero(is_reached & is_outer) >= _OUTER_WITNESS_COUNT_MIN
     )
-    return bool(np.count_nonzero(arrivals < end_time) >= FORGED_NODE_COUNT_MAX + _WITNESS_COUNT_MIN)
