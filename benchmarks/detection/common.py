@@ -37,7 +37,9 @@ def map_seeds(function, arguments, first_seed, seed_count, worker_count):
 
 def list_picks(batch, has_updates, seed):
     """Return `batch` as a live network reports it, with amplitude updates, or else as a picks file."""
-    return list_updated_picks(np.random.default_rng(seed), batch) if has_updates else list(iterate_picks(batch))
+    return (
+        list_updated_picks(np.random.default_rng(seed), batch) if has_updates else list(iterate_picks(batch))
+    )
 
 
 def list_districts(stations, is_live=None, district_size_max=DISTRICT_SIZE_MAX):

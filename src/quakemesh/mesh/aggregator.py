@@ -14,7 +14,7 @@ from quakemesh.protocol.observations import pack_observation
 from quakemesh.protocol.picks import Pick
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Observation
 
-OBSERVATION_COUNT_MAX = 56
+OBSERVATION_COUNT_MAX = 52
 SIGNED_PICK_COUNT_MAX = 4
 
 _PICK_INTERVAL_S = 0.03
@@ -77,7 +77,7 @@ class Aggregator(RoleMachine):
         previous = picks.get(pick.sequence)
         if previous is not None and previous.report.duration_s >= report.duration_s:
             return
-        amplitudes = (report.duration_s, report.recent_amplitude, report.frequency_hz)
+        amplitudes = (report.duration_s, report.recent_amplitude, report.frequency_hz, pick.peak_amplitude)
         observation = Observation(sender, pick.arrival_time, report.peak_amplitude, pick.quality, *amplitudes)
         now, record = context.clock.monotonic, pack_observation(observation)
         if previous is None:

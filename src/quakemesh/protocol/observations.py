@@ -1,4 +1,4 @@
-"""The 13-byte form in which summaries and proposals carry an observation.
+"""The 14-byte form in which summaries and proposals carry an observation.
 
 The arrival time is stored in milliseconds modulo 65,536 and decoded against a reference time in the
 message. An unchanged observation therefore has the same bytes in every message, and a receiver finds the
@@ -12,7 +12,7 @@ import struct
 from quakemesh.errors import VerificationError
 from quakemesh.seismology.types import Observation
 
-_RECORD = struct.Struct(">IHBHBBB")
+_RECORD = struct.Struct(">IHBHBBBB")
 OBSERVATION_BYTES = _RECORD.size
 PICK_KEY_BYTES = 6
 """The length of the prefix that identifies a record's pick: its node index and arrival time."""
@@ -39,6 +39,7 @@ def pack_observation(observation: Observation) -> bytes:
         round(observation.quality * 100),
         _encode_amplitude(observation.recent_amplitude),
         min(255, round(observation.frequency_hz * 4)),
+        _encode_amplitude(observation.first_amplitude),
     )
 
 
@@ -52,7 +53,7 @@ def split_records(data: bytes) -> list[bytes]:
 
 def unpack_observation(record: bytes, reference_time_ms: int) -> Observation:
     """Decode `record`, whose arrival time is from 60 s before `reference_time_ms` to 5 s after it."""
-    node_index, time_residue, peak, duration, quality, recent, frequency = _RECORD.unpack(record)
+    node_index, time_residue, peak, duration, quality, recent, frequency, first = _RECORD.unpack(record)
     latest_ms = reference_time_ms + _FUTURE_MARGIN_MS
     return Observation(
         node_index,
@@ -62,4 +63,5 @@ def unpack_observation(record: bytes, reference_time_ms: int) -> Observation:
         duration / 100,
         _AMPLITUDES[recent],
         frequency / 4,
+        _AMPLITUDES[first],
     )

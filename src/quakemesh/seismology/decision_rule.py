@@ -82,7 +82,11 @@ def _has_sparse_core(features: Features) -> bool:
 def _is_slow_front(features: Features, is_patchy: bool) -> bool:
     sites, candidate, wave = features.sites, features.candidate, features.candidate.wave
     # Across a network this small, smooth site delays can also imitate a slow front.
-    if not sites.has_other_districts and candidate.radius_km < COMPACT_RADIUS_KM and is_shaken_throughout(features):
+    if (
+        not sites.has_other_districts
+        and candidate.radius_km < COMPACT_RADIUS_KM
+        and is_shaken_throughout(features)
+    ):
         return False
     # Thunder is best fitted by a poor S wave from close by. So near a real source, P would have been picked.
     path_km = (candidate.times[0] - wave.origin_time) * wave.velocity_km_s

@@ -100,7 +100,10 @@ class Features:
     @property
     def has_sharp_front(self) -> bool:
         """Thunder can shake as much as a quake, but its picks scatter more than site delays explain."""
-        return self.candidate.wave.sigma_s < _SHARP_SIGMA_S_MAX and self.moveout.gradual > _SHARP_MOVEOUT_EVIDENCE
+        return (
+            self.candidate.wave.sigma_s < _SHARP_SIGMA_S_MAX
+            and self.moveout.gradual > _SHARP_MOVEOUT_EVIDENCE
+        )
 
     @property
     def has_clear_moveout(self) -> bool:

@@ -38,6 +38,7 @@ _FRAGMENT_SITE_COUNT_MIN = 16
 _FRAGMENT_PICK_SHARE_MIN = 0.4
 _TWO_BURST_CLUSTERING_MAX = 0.12
 _TWO_BURST_SLOW_FRONT_SHARE_MAX = 0.2
+_TWO_BURST_GROWTH_EVIDENCE_MIN = -15.0
 _SATURATED_SHARE_MIN = 0.3
 _WEAK_SATURATED_PICK_COUNT_MIN = 100
 _COMPLETE_PROBABILITY = 0.75
@@ -46,7 +47,11 @@ _COMPLETE_PROBABILITY = 0.75
 def excludes_local_sources(features: Features) -> bool:
     """Return whether the extent of the picks, or else their strength, rules out local sources."""
     sites, candidate = features.sites, features.candidate
-    if features.pick_count >= WIDESPREAD_PICK_COUNT and candidate.radius_km > WIDESPREAD_RADIUS_KM and features.moveout.evidence > _CONCLUSIVE_MOVEOUT_EVIDENCE:
+    if (
+        features.pick_count >= WIDESPREAD_PICK_COUNT
+        and candidate.radius_km > WIDESPREAD_RADIUS_KM
+        and features.moveout.evidence > _CONCLUSIVE_MOVEOUT_EVIDENCE
+    ):
         return True
     if fits_one_footprint(*sites.positions[:2, candidate.sites]):
         return is_shaken_throughout(features)
@@ -125,7 +130,7 @@ def _exceeds_two_bursts(features: Features) -> bool:
     return bool(
         not (wave.is_s_wave or features.is_in_strong_coda)
         and (is_inside or features.has_clear_moveout)
-        and features.growth_evidence >= 0
+        and features.growth_evidence > _TWO_BURST_GROWTH_EVIDENCE_MIN
         and features.clustering < _TWO_BURST_CLUSTERING_MAX
         and features.slow_front_share < _TWO_BURST_SLOW_FRONT_SHARE_MAX
     )

@@ -31,7 +31,7 @@ _SITE, _CLAIM = range(2)
 class _SitePick:
     """The picks of one site's nodes that coincide. `first` is the earliest of them.
 
-    `trigger_amplitude` is the peak of `first` before any update, or 0 if that version was not seen.
+    `trigger_amplitude` is the peak of `first` before any update, or 0 if unknown.
     """
 
     row: int
@@ -209,7 +209,7 @@ class PickBuffer:
 
 
 def _get_trigger_amplitude(observation: Observation) -> float:
-    return 0.0 if observation.duration_s else observation.peak_amplitude
+    return observation.first_amplitude if observation.duration_s else observation.peak_amplitude
 
 
 def _append_record(record: Observation, later: Observation) -> Observation:

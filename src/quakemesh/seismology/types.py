@@ -91,7 +91,8 @@ class Observation(msgspec.Struct, frozen=True, array_like=True):
     """A pick with its latest amplitude update.
 
     `duration_s` is 0 before the first update, and always for a row of a picks file: `peak_amplitude` is
-    then the peak when the pick was emitted, and `recent_amplitude` is unknown.
+    then the peak when the pick was emitted, and `recent_amplitude` is unknown. An update repeats that first
+    peak as `first_amplitude`, which is 0 if unknown.
     """
 
     node_index: int
@@ -101,6 +102,7 @@ class Observation(msgspec.Struct, frozen=True, array_like=True):
     duration_s: float = 0.0
     recent_amplitude: float = 0.0
     frequency_hz: float = 0.0
+    first_amplitude: float = 0.0
 
 
 class Solution(msgspec.Struct, frozen=True, array_like=True):

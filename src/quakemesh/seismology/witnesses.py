@@ -8,8 +8,10 @@ FORGED_NODE_COUNT_MAX = 10
 
 _WITNESS_COUNT_MIN = 4
 _OUTER_WITNESS_COUNT_MIN = 3
-_WAIT_S_MAX = 0.65
-_APPARENT_VELOCITY_KM_S = 9.0
+# In a sparser network the witnesses come later, and waiting would break the promise of a timely alert.
+_WAIT_SITE_COUNTS = (30, 100)
+_WAITS_S = (0.35, 0.8)
+_APPARENT_VELOCITY_KM_S = 7.5
 _TRIGGERING_AMPLITUDE_M_S2 = 0.03
 
 
@@ -26,9 +28,16 @@ def lacks_witnesses(features: Features) -> bool:
         return False
     # The fit explains silence by a slow and shallow wave, so a typical front from each pick counts too.
     distances_km = np.hypot(*(positions[:, :, None] - positions[:, None, candidate.sites]))
-    arrivals = np.minimum(candidate.site_arrivals, (candidate.times + distances_km / _APPARENT_VELOCITY_KM_S).min(axis=1))
-    is_reached = features.is_available & (arrivals < max(features.quorum_time + _WAIT_S_MAX, candidate.horizon_time))
-    if np.count_nonzero(is_reached) < FORGED_NODE_COUNT_MAX + _WITNESS_COUNT_MIN - (len(peaks) - features.pick_count):
+    arrivals = np.minimum(
+        candidate.site_arrivals, (candidate.times + distances_km / _APPARENT_VELOCITY_KM_S).min(axis=1)
+    )
+    wait_s = float(np.interp(features.sites.live_site_count, _WAIT_SITE_COUNTS, _WAITS_S))
+    is_reached = features.is_available & (
+        arrivals < max(features.quorum_time + wait_s, candidate.horizon_time)
+    )
+    if np.count_nonzero(is_reached) < FORGED_NODE_COUNT_MAX + _WITNESS_COUNT_MIN - (
+        len(peaks) - features.pick_count
+    ):
         return False
     # After the deadline, only silence that neither weak shaking nor a few noisy sensors explain counts.
     is_outer = candidate.site_arrivals > candidate.site_arrivals[candidate.sites].max()
