@@ -117,6 +117,7 @@ class Detector:
             refusal.verdict is not Verdict.BACKGROUND and now - item.solution.onset_time > _STORM_DURATION_S
             for item in detections
         )
+        needs_poll |= self._tracker.needs_poll
         return Evaluation(detections, needs_poll, None if next_time == math.inf else next_time, rejection)
 
     def _move_focus(self, new_rows: range, now: float) -> None:

@@ -25,6 +25,7 @@ _STRICTNESS_SITE_COUNTS = (10, 100)
 _RECOVERY_S = 8.0
 _SHARP_SIGMA_S_MAX = 0.33
 _SHARP_MOVEOUT_EVIDENCE = 1.0
+_MASKING_S = 0.6
 _SHAKING_SITE_COUNT_MAX = 32
 _STRONG_CODA_RATE_HZ = 0.001
 
@@ -78,7 +79,9 @@ class Features:
         lead_s = candidate.site_arrivals[picks.sites] - picks.times
         is_available = self.sites.is_live & candidate.site_is_observed
         is_earlier = (picks.times < candidate.times[0]) & (lead_s < _RECOVERY_S) & (picks.claims == UNCLAIMED)
-        is_available[picks.sites[is_earlier]] = False
+        # Where two waves cross, the track of the first has claimed the picks of both.
+        is_masked = (np.abs(lead_s) < _MASKING_S) & (picks.claims != UNCLAIMED)
+        is_available[picks.sites[is_earlier | is_masked]] = False
         return is_available | candidate.site_has_pick
 
     @cached_property
