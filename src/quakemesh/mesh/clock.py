@@ -12,6 +12,8 @@ _FUTURE_TOLERANCE_S = 1.0
 _STEP_S_MIN = 0.5
 _SAMPLE_COUNT_MAX = 15
 _SAMPLE_AGE_S_MAX = 120.0
+_SAMPLE_RENEWAL_S = 90.0
+_DECISIVE_SAMPLE_COUNT = 8
 
 
 class Instant(NamedTuple):
@@ -71,10 +73,12 @@ class Clock:
         return arrival_time + PICK_AGE_S_MAX - self.wall
 
     def is_disputed(self) -> bool:
-        """Return whether two or more peers disagree with the host, so that more samples are needed."""
-        own = self.host_wall - self.monotonic
-        errors_s = [abs(sample.wall_minus_monotonic - own) for sample in self._samples.values()]
-        return sum(error_s > CLOCK_TOLERANCE_S for error_s in errors_s) >= 2
+        """Return whether a peer disagrees with the host, and the recent samples are too few to decide."""
+        own, samples = self.host_wall - self.monotonic, self._samples.values()
+        recent_count = sum(self.monotonic - sample.received_time < _SAMPLE_RENEWAL_S for sample in samples)
+        return recent_count < _DECISIVE_SAMPLE_COUNT and any(
+            abs(sample.wall_minus_monotonic - own) > CLOCK_TOLERANCE_S for sample in samples
+        )
 
     def add_sample(self, peer: int, peer_wall: float, round_trip_s: float) -> None:
         if round_trip_s > CLOCK_TOLERANCE_S:

@@ -26,6 +26,8 @@ class TableEntry:
     warning_id: str | None = None
     received_time: float = 0.0
     announced_time: float = 0.0
+    is_verifiable: bool = True
+    """False once its signers are revoked: receivers with that roster need the alert issued again."""
     predates_clock_step: bool = False
     is_expired: bool = False
     is_first_delivery: bool = False

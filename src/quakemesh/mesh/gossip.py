@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable
 from cachetools import LRUCache
 
 from quakemesh.errors import VerificationError
+from quakemesh.mesh.clock_monitor import ClockMonitor
 from quakemesh.mesh.context import Context
 from quakemesh.mesh.effects import Delivery
 from quakemesh.mesh.event_table import TableEntry, is_superseded
@@ -36,10 +37,12 @@ class Gossip:
         self,
         context: Context,
         routes: Routes,
+        clock_monitor: ClockMonitor,
         on_events_changed: Callable[[], None],
         on_epoch_changed: Callable[[], None],
     ) -> None:
         self._context = context
+        self._clock_monitor = clock_monitor
         self._relay = Relay(context, routes)
         self._rejected: LRUCache[tuple[Certificate, int], None] = LRUCache(_CACHE_SIZE)
         self._repair_times: LRUCache[int, float] = LRUCache(_CACHE_SIZE)
@@ -91,6 +94,30 @@ class Gossip:
                 self._deliver_entry(entry)
             self._on_events_changed()
 
+    def handle_roster_changed(self) -> None:
+        context = self._context
+        for entry in context.events:
+            try:
+                verify_certificate(context.chain, entry.certificate, context.roster.stations)
+            except VerificationError:
+                entry.is_verifiable = False
+                self._on_events_changed()
+
+    def retry_deliveries(self) -> None:
+        """Deliver the alerts that looked expired on a wrong clock."""
+        for entry in self._context.events:
+            if (
+                entry.is_trusted
+                and entry.warning_id is None
+                and entry.alert.is_live(self._context.clock.wall)
+            ):
+                self._deliver_again(entry)
+
+    def _deliver_again(self, entry: TableEntry) -> None:
+        entry.relayed_roles.clear()
+        self._deliver_entry(entry)
+        self._on_events_changed()
+
     def _may_trust(self, entry: TableEntry) -> bool:
         """A certificate that was refused must not start a warning at this node's next dropout."""
         context = self._context
@@ -105,6 +132,8 @@ class Gossip:
             if (entry := context.events.find_entry(certificate)) is not None:
                 self._handle_duplicate(entry, announcement)
             return
+        if not announcement.is_expired and not context.clock.is_fresh(certificate.alert.issued_time):
+            self._clock_monitor.request_samples()
         if not self._verify_certificate(sender, certificate):
             return
         # A later version of an alert is as old as the evidence that they share.
@@ -133,9 +162,7 @@ class Gossip:
             # One sender must not be able to suppress a warning by calling it expired.
             entry.is_expired = False
             if entry.is_trusted and entry.warning_id is None:
-                entry.relayed_roles.clear()
-                self._deliver_entry(entry)
-                self._on_events_changed()
+                self._deliver_again(entry)
         self._relay.relay_entry(entry)
 
     def _verify_certificate(self, sender: int, certificate: Certificate) -> bool:

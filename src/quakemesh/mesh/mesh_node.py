@@ -14,6 +14,7 @@ from quakemesh.errors import VerificationError
 from quakemesh.mesh.aggregator import Aggregator
 from quakemesh.mesh.associator import Associator
 from quakemesh.mesh.clock import Instant
+from quakemesh.mesh.clock_monitor import ClockMonitor
 from quakemesh.mesh.committee.member import CommitteeMember
 from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, Context
 from quakemesh.mesh.effects import Effects
@@ -35,7 +36,6 @@ from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 _GATEWAY_HEARTBEAT_INTERVAL_S = 0.5
 _FIRST_HEARTBEAT_DELAY_S_MAX = 2.0
 _SUSPECTS_INTERVAL_S = 0.02
-_CLOCK_PROBE_COUNT = 8
 _PICK_LIFE_AFTER_STEP_S = 3.0
 
 RoleT = TypeVar("RoleT", bound=RoleMachine)
@@ -60,7 +60,14 @@ class MeshNode:
         self.counters = context.counters
         self.paths = context.links.paths
         self._routes = Routes(context)
-        self._gossip = Gossip(context, self._routes, self._handle_events_changed, self._handle_epoch_changed)
+        self._clock_monitor = ClockMonitor(context, self._handle_clock_corrected)
+        self._gossip = Gossip(
+            context,
+            self._routes,
+            self._clock_monitor,
+            self._handle_events_changed,
+            self._handle_epoch_changed,
+        )
         self._reporter = Reporter(context, self._routes)
         self.silent_test = SilentTestOrigin(context)
         self._test_relay = SilentTestRelay(context, self._routes, self._can_vote)
@@ -193,6 +200,7 @@ class MeshNode:
                     if self._context.cell is not None:
                         self._request_role(type(role)).inherit_state(role)
             self._reporter.resend_reports()
+            self._gossip.handle_roster_changed()
             self._handle_epoch_changed()
             self._heartbeat_timer.start()
         return self._finish_input()
@@ -302,10 +310,7 @@ class MeshNode:
         else:
             self._heartbeat_timer.start(context.add_jitter(HEARTBEAT_INTERVAL_S))
             self._routes.get_cell_route(context.cell).send_heartbeat()
-        if context.clock.is_disputed():
-            # Neighbors can share a wrong time after a power cut, so ask nodes from all over the network.
-            for peer in context.rng.choices(range(len(self.roster)), k=_CLOCK_PROBE_COUNT):
-                context.peers.send_reliably(peer, messages.Heartbeat, context.build_heartbeat(Role.MEMBER))
+        self._clock_monitor.schedule_review()
         self._request_regular_membership()
         for role in list(self._roles.values()):
             if not role.is_requested:
@@ -320,6 +325,11 @@ class MeshNode:
         self._gossip.handle_suspects_changed()
         for role in self._roles.values():
             role.handle_suspects_changed()
+
+    def _handle_clock_corrected(self) -> None:
+        self._gossip.retry_deliveries()
+        # The digest in a heartbeat fetches the certificates that seemed to come from the future.
+        self._heartbeat_timer.start()
 
     def _handle_events_changed(self) -> None:
         for role in self._roles.values():

@@ -98,7 +98,12 @@ class CommitteeMember(RoleMachine):
 
     def handle_events_changed(self) -> None:
         self._planner.set_events(
-            KnownEvent(entry.alert, entry.is_emergency, entry.is_trusted, entry.warning_id is not None)
+            KnownEvent(
+                entry.alert,
+                entry.is_emergency,
+                entry.is_trusted and entry.is_verifiable,
+                entry.warning_id is not None,
+            )
             for entry in self._context.events
         )
         if any(entry.is_emergency for entry in self._context.events):
