@@ -73,13 +73,15 @@ def test_invalid_setting_is_refused(organizer, suffix):
 
 
 def test_restore_keeps_the_quarantine_and_settings_published_since_the_backup(organizer):
-    backup_file, roster_copy = organizer.root / "network.backup", organizer.root / "roster.bin"
+    backup_file, roster_copy = organizer.root / "network.backup", organizer.directory / "roster.bin"
     organizer.run_command("backup", backup_file, standard_input=PASSPHRASE_INPUT)
     organizer.register_members(*NODE_IDS[:2])
     organizer.run_command("quarantine", "site-1")
     apply_settings(organizer, f"{SETTING_NAME} = {SETTING_MAX}")
-    roster_copy.write_bytes(organizer.publish_roster().data)
+    content = bytes(organizer.publish_roster().data)
     shutil.rmtree(organizer.directory)
+    organizer.directory.mkdir()
+    roster_copy.write_bytes(content)
 
     organizer.restore_backup(backup_file, roster_copy)
     organizer.register_members("home-2")

@@ -61,7 +61,7 @@ def restore_backup(path: Path, passphrase: str, roster_file: Path, directory: Pa
         raise InputError(
             f"{path} holds a retired key; use the backup that the last `rotate-key` wrote, or a later one"
         )
-    prepare_directory(directory)
+    prepare_directory(directory, roster_file)
     for name in files.keys() & FILE_NAMES:
         replace_file(directory / name, files[name].content, files[name].mode)
     network = Network(directory)

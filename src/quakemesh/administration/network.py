@@ -121,9 +121,10 @@ def create_network(directory: Path, server: str, catalog_port: int, registrar_po
     return Network(directory)
 
 
-def prepare_directory(directory: Path) -> None:
-    """Create `directory` if necessary, and refuse one that holds any file of a network."""
+def prepare_directory(directory: Path, roster_file: Path | None = None) -> None:
+    """Create `directory` if necessary, and refuse one that holds any file of a network but `roster_file`."""
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     for name in FILE_NAMES:
-        if (directory / name).exists():
-            raise InputError(f"{directory / name} already exists; choose another --directory")
+        path = directory / name
+        if path.exists() and not (roster_file and path.samefile(roster_file)):
+            raise InputError(f"{path} already exists; choose another --directory")

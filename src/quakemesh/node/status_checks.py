@@ -35,7 +35,7 @@ def check_node(data_directory: Path) -> list[Check]:
     except (OSError, msgspec.DecodeError) as error:
         advice = "Start the node. If it stops again, `sudo journalctl -u quakemesh-node` shows why."
         return [
-            Check("node", f"no answer in {data_directory}: {error}", advice),
+            Check("node", f"not running, or no answer in {data_directory.absolute()}: {error}", advice),
             *_probe_disk(data_directory),
         ]
 
@@ -70,7 +70,7 @@ def _check_health(health: Health) -> list[Check]:
             bool(health.reachable_peer_count),
             "Check the Wi-Fi, and that the router and firewall allow outgoing UDP.",
         ),
-        ("disk", "ok" if health.is_disk_ok else "writes fail", bool(health.is_disk_ok), _DISK_ADVICE),
+        ("disk", "writable" if health.is_disk_ok else "writes fail", bool(health.is_disk_ok), _DISK_ADVICE),
         (
             "backlog",
             "unknown" if health.backlog_count is None else f"{health.backlog_count} entries to upload",
