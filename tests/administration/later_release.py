@@ -15,14 +15,16 @@ from quakemesh.protocol.roster_header import decode_header, encode_header
 def extend_roster(roster, signing_key):
     """Return `roster` with a new header field, detector setting and record field."""
     header, records_offset = decode_header(memoryview(roster.data))
-    records = np.frombuffer(roster.data[records_offset:-SIGNATURE_BYTES], np.uint8).reshape(len(roster), -1)
+    records = np.frombuffer(roster.data[records_offset : roster.ids_offset], np.uint8).reshape(
+        len(roster), -1
+    )
     records = np.pad(records, ((0, 0), (0, 24)), constant_values=0xFF)
     fields = msgspec.structs.asdict(header) | {
         "added_field": [1, 2],
         "detector_settings": header.detector_settings | {"added_setting": "high"},
         "record_bytes": records.shape[1],
     }
-    content = encode_header(fields) + records.tobytes()
+    content = encode_header(fields) + records.tobytes() + roster.data[roster.ids_offset : -SIGNATURE_BYTES]
     return content + sign_value(signing_key, "roster", hashlib.blake2b(content).digest())
 
 

@@ -78,8 +78,10 @@ def register_key(
     if entry.public_key is not None:
         raise InputError(f"member {node_id!r} already has a key; use `quakemesh network replace`")
     if registry.find_by_key(public_key) is not None:
-        raise InputError(f"public key {public_key.hex()} belongs to another member; "
- "to reuse a machine, stop its node and empty its directory")
+        raise InputError(
+            f"public key {public_key.hex()} belongs to another member; "
+            "to reuse a machine, stop its node and empty its directory"
+        )
     node_index = registry.get_next_index()
     entry = replace(entry, public_key=public_key, node_index=node_index, address=address or entry.address)
     entry = replace(entry, is_reachable=is_reachable and entry.address is not None)

@@ -1,7 +1,8 @@
 """The roster: every member's key, site, position and seed address, signed with the network's key.
 
-File layout: the header, fixed-size records, and a signature of the BLAKE2b digest of both. A member's record
-number is its `node_index`. Later versions only append records or change them in place, so an index always
+File layout: the header, a fixed-size record for each member, the IDs of each member, and a signature of the
+BLAKE2b digest of all three. The IDs are apart because a node does not need them in memory. A member's record
+number is its `node_index`. Later versions only append members or change them in place, so an index always
 names the same member.
 
 A later release can add header fields, detector settings, flags and trailing record fields: a reader ignores
@@ -45,14 +46,13 @@ _RECORD = np.dtype(
         ("elevation_m", "<f8"),
         ("site_index", "<i8"),
         ("public_key", "V32"),
-        ("node_id", f"S{ID_BYTES_MAX}"),
-        ("site_id", f"S{ID_BYTES_MAX}"),
         ("host", "<u4"),
         ("port", "<u2"),
         ("kind", "u1"),
         ("flags", "u1"),
     ]
 )
+_IDS = np.dtype([("node_id", f"S{ID_BYTES_MAX}"), ("site_id", f"S{ID_BYTES_MAX}")])
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -80,12 +80,14 @@ class Roster:
         digest = hashlib.blake2b(content).digest()
         header.key_chain.verify_publication(trusted_key, header.version, "roster", digest, signature)
         self._header = header
-        record_count = (len(content) - records_offset) // header.record_bytes
+        record_count = (len(content) - records_offset) // (header.record_bytes + _IDS.itemsize)
         self._records: NDArray[np.void] = np.ndarray(
             record_count, _RECORD, content, records_offset, strides=(header.record_bytes,)
         )
         self.data = data
         self.records_offset = records_offset
+        self.ids_offset = records_offset + record_count * header.record_bytes
+        self._ids = np.frombuffer(content, _IDS, record_count, self.ids_offset)
         self.key_chain = header.key_chain
         self.network_key = header.key_chain.first_key
         """Identifies the network and seeds its rankings. A rotation does not change it."""
@@ -96,6 +98,7 @@ class Roster:
         self.detector_settings = header.build_detector_settings()
         self.stations = _view_stations(self._records)
         self.gateway_indexes: list[int] = np.flatnonzero(self._records["kind"] == _GATEWAY).tolist()
+        self.release_pages()
 
     def __len__(self) -> int:
         return len(self._records)
@@ -138,7 +141,7 @@ class Roster:
         return node_index < len(self) and bool(self._records["flags"][node_index] & _QUARANTINED_FLAG)
 
     def get_node_id(self, node_index: int) -> str:
-        return bytes(self._records["node_id"][node_index]).decode()
+        return bytes(self._ids["node_id"][node_index]).decode()
 
     def get_address(self, node_index: int) -> Address | None:
         port = int(self._records["port"][node_index])
@@ -146,7 +149,8 @@ class Roster:
 
     def get_member(self, node_index: int) -> Member:
         record = self._records[node_index].item()
-        latitude, longitude, elevation_m, _, key, node_id, site_id, _, _, kind, flags = record
+        latitude, longitude, elevation_m, _, key, _, _, kind, flags = record
+        node_id, site_id = self._ids[node_index].item()
         station = Station(node_id.decode(), site_id.decode(), latitude, longitude, elevation_m)
         return Member(
             station,
@@ -163,12 +167,14 @@ class Roster:
         return int(matches[0]) if len(matches) else None
 
     def find_index_by_id(self, node_id: str) -> int | None:
-        matches = np.flatnonzero(self._records["node_id"] == node_id.encode())
+        matches = np.flatnonzero(self._ids["node_id"] == node_id.encode())
         return int(matches[0]) if len(matches) else None
 
     def export_key_directory(self) -> bytes:
         """Return the signed public part of the roster, for `KeyDirectory.from_bytes`."""
-        directory = _build_key_directory(self._records, self.version, self.key_chain, self.initial_epoch)
+        directory = _build_key_directory(
+            self._records, self._ids, self.version, self.key_chain, self.initial_epoch
+        )
         return msgspec.msgpack.encode((directory, self._header.key_directory_signature))
 
 
@@ -211,7 +217,8 @@ def build_roster(
     if initial_epoch is None:
         topology = _build_topology(records, key_chain.first_key, cell_size_max, district_size_max)
         initial_epoch = Epoch(0, topology.committee_ranking[:COMMITTEE_SIZE])
-    directory = _build_key_directory(records, version, key_chain, initial_epoch)
+    ids = np.array([(item.station.node_id.encode(), item.station.site_id.encode()) for item in members], _IDS)
+    directory = _build_key_directory(records, ids, version, key_chain, initial_epoch)
     directory_signature = sign_value(network_signing_key, "key directory", directory)
     header = RosterHeader(
         version,
@@ -223,7 +230,7 @@ def build_roster(
         records.itemsize,
         msgspec.structs.asdict(detector_settings),
     )
-    content = encode_header(header) + records.tobytes()
+    content = encode_header(header) + records.tobytes() + ids.tobytes()
     return content + sign_value(network_signing_key, "roster", hashlib.blake2b(content).digest())
 
 
@@ -255,11 +262,10 @@ def _build_records(members: Sequence[Member]) -> NDArray[np.void]:
         station = member.station
         site_index = site_indexes.setdefault(station.site_id, node_index)
         position = (station.latitude, station.longitude, station.elevation_m, site_index)
-        identity = (member.public_key, station.node_id.encode(), station.site_id.encode())
         host, port = member.address or ("0.0.0.0", 0)
         kind = _REVOKED if member.is_revoked else _GATEWAY if member.is_gateway else _SENSOR
         flags = _QUARANTINED_FLAG * member.is_quarantined | _UNREACHABLE_FLAG * (not member.is_reachable)
-        rows.append((*position, *identity, int(IPv4Address(host)), port, kind, flags))
+        rows.append((*position, member.public_key, int(IPv4Address(host)), port, kind, flags))
     return np.array(rows, dtype=_RECORD)
 
 
@@ -284,12 +290,12 @@ def _build_topology(
 
 
 def _build_key_directory(
-    records: NDArray[np.void], version: int, key_chain: KeyChain, initial_epoch: Epoch
+    records: NDArray[np.void], ids: NDArray[np.void], version: int, key_chain: KeyChain, initial_epoch: Epoch
 ) -> KeyDirectory:
     return KeyDirectory(
         version,
         initial_epoch,
-        [node_id.decode() for node_id in records["node_id"].tolist()],
+        [node_id.decode() for node_id in ids["node_id"].tolist()],
         records["public_key"].tolist(),
         tuple(np.flatnonzero(records["kind"] == _REVOKED).tolist()),
         key_chain,

@@ -9,6 +9,7 @@ signature, so it does not have to trust the catalog.
 import hashlib
 import zlib
 from collections.abc import Iterator
+from itertools import pairwise
 from typing import Annotated
 
 import msgspec
@@ -43,13 +44,14 @@ class RosterRequest(msgspec.Struct, frozen=True, array_like=True):
 
 
 def _split_blocks(roster: Roster | None) -> list[memoryview]:
-    """The header has blocks of its own, so that a change of its length does not shift the records."""
+    """Each section has blocks of its own, so that a change of its length does not shift the next one."""
     if roster is None:
         return []
     data = memoryview(roster.data)
+    bounds = pairwise((0, roster.records_offset, roster.ids_offset, len(data)))
     return [
         section[offset : offset + _BLOCK_BYTES]
-        for section in (data[: roster.records_offset], data[roster.records_offset :])
+        for section in (data[start:end] for start, end in bounds)
         for offset in range(0, len(section), _BLOCK_BYTES)
     ]
 
