@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import math
 import os
 import re
 import time
@@ -12,7 +13,9 @@ from pathlib import Path
 import psutil
 import pytest
 
+from benchmarks.latency.stages import RunTrace
 from quakemesh.node.http_request import send_request
+from quakemesh.simulation.cluster.run_files import load_run
 from tests.cluster.commands import TIMEOUT_S, read_checked_report, read_rows, run_command, start_command
 from tests.real_data import get_data_directory
 from tests.waiting import wait_until
@@ -88,6 +91,24 @@ def test_partition_across_two_hosts_with_packed_nodes(tmp_path):
     assert exit_code == 1
     assert "lost hosts [0] were not checked" in output
     assert "First P to first subscriber" in output
+
+
+def test_latency_benchmark_traces_every_stage(tmp_path):
+    run_command(
+        "simulate",
+        write_scenario(tmp_path, []),
+        *SMALL_CLUSTER,
+        "--layout=district",
+        "--duration=13",
+        "--output",
+        tmp_path,
+    )
+    latencies_s = read_checked_report(tmp_path)["quakes"][0]["latencies_s"]
+    figures = RunTrace(load_run([tmp_path]), block_s=0.1, link_count=0).trace_quake(0)
+    assert [name for name, value in figures.items() if not math.isfinite(value)] == []
+    total_s = figures["first P to first subscriber"]
+    assert total_s == pytest.approx(latencies_s["first_p_to_first_subscriber"], abs=0.001)
+    assert 0 < figures["floor"] < total_s
 
 
 def test_recorded_quake_is_located(tmp_path):

@@ -88,7 +88,12 @@ class Tracer:
         self._reports.add(report)
         pick, amplitudes = report.pick, (report.duration_s, report.recent_amplitude, report.frequency_hz)
         observation = Observation(
-            pick.node_index, pick.arrival_time, report.peak_amplitude, pick.quality, *amplitudes
+            pick.node_index,
+            pick.arrival_time,
+            report.peak_amplitude,
+            pick.quality,
+            *amplitudes,
+            pick.peak_amplitude,
         )
         now = time.time()
         self._host.pipe.write_record(
@@ -98,7 +103,7 @@ class Tracer:
     def _record_summary(self, name: records.HopName, sender: int, summary: Summary) -> None:
         for record in split_records(summary.observations):
             # Decoding every record would slow the associators that are being timed.
-            if int.from_bytes(record[:4], "little") % self._sample_stride == 0:
+            if int.from_bytes(record[:4]) % self._sample_stride == 0:
                 self._record_hop(name, sender, unpack_observation(record, 0).node_index)
 
     def _record_hop(self, name: records.HopName, sender: int, node_index: int) -> None:
