@@ -12,6 +12,7 @@ from benchmarks.detection.common import (
     compute_error_km,
     format_percentiles,
     get_site_delay_s,
+    list_picks,
     map_seeds,
 )
 from quakemesh.replay.engine import replay_picks
@@ -41,10 +42,10 @@ def find_qualifying_time(stations, p_picks):
     return np.nan
 
 
-def run_case(name, node_count, layout, seed):
+def run_case(name, node_count, layout, has_updates, seed):
     city = build_city(node_count, layout, seed)
     stations, case = StationTable.from_stations(city.stations), generate_case(name, city, seed)
-    score = score_alerts(case, replay_picks(stations, iterate_picks(case.picks)))
+    score = score_alerts(case, replay_picks(stations, list_picks(case.picks, has_updates, seed)))
     measurements = [
         (
             alerts[0].issued_time - truth.first_p_time,
@@ -85,12 +86,13 @@ def main(
     names: Annotated[list[str], typer.Argument(help="Case names, or the groups noise and quakes.")],
     nodes: int = 1000,
     layout: str = "citywide",
+    updates: bool = False,
     first_seed: int = FIRST_SEED,
     seeds: int = 100,
     workers: int = 2,
 ):
     for name in (name for item in names for name in GROUPS.get(item, [item])):
-        print_outcomes(name, map_seeds(run_case, (name, nodes, layout), first_seed, seeds, workers))
+        print_outcomes(name, map_seeds(run_case, (name, nodes, layout, updates), first_seed, seeds, workers))
 
 
 if __name__ == "__main__":

@@ -26,8 +26,8 @@ from quakemesh.simulation.pick_generator.cases import EVENT_TIME, generate_case
 CASES = ("quake", "40-percent", "burst", "3-bursts", "thunder", "power-dip")
 WINDOW_S = (-2.0, 1.5)
 COINCIDENCE_NODE_COUNTS = (35, 65, 95)
-# Every n-th station is kept, and an event needs this many picks: just above one or two thinned bursts.
-PYOCTO_SETTINGS = ((1, 35), (3, 12), (3, 16), (3, 22), (6, 8))
+# Every n-th station is kept, and an event needs this many picks: just above one, two or three thinned bursts.
+PYOCTO_SETTINGS = ((1, 35), (1, 95), (3, 12), (3, 22), (3, 34), (6, 8), (6, 18))
 
 
 def run_detector(detector, observations, now):

@@ -5,10 +5,10 @@ import numpy as np
 from quakemesh.seismology.burst_scan import is_wide_burst_plausible
 from quakemesh.seismology.candidate import Candidate, compute_residual_limit_s
 from quakemesh.seismology.features import Features
-from quakemesh.seismology.pick_buffer import NODE_NOISE_RATE_HZ
 from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM, QUORUM_NODE_COUNT
 from quakemesh.seismology.shaking import GROWING_SHAKING_EVIDENCE
 from quakemesh.seismology.site_map import SiteMap
+from quakemesh.seismology.trigger_counts import NODE_NOISE_RATE_HZ
 from quakemesh.seismology.wave_shape import WIDESPREAD_RADIUS_KM
 
 _EARLY_MOVEOUT_EVIDENCE = 8.0

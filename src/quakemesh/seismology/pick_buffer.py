@@ -1,16 +1,15 @@
-"""The recent picks of one detector, merged by site, and the false-trigger rate learned for each site."""
+"""The recent picks of one detector, merged by site."""
 
 import math
-from array import array
 from dataclasses import dataclass
 
 import numpy as np
 from msgspec.structs import replace
 
 from quakemesh.seismology.site_map import SiteMap, mark_first_occurrences
+from quakemesh.seismology.trigger_counts import TriggerCounts
 from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, IndexArray, Observation
 
-NODE_NOISE_RATE_HZ = 2.5 / 3600
 RETENTION_S = PICK_AGE_S_MAX + 5.0
 UNCLAIMED = 0
 
@@ -20,9 +19,6 @@ _CLOCK_LEAD_S_MAX = 2.0
 _CHANCE_REPEAT_COUNT_MAX = 3
 _ROWS_PER_SITE = 5
 _ROW_COUNT_MIN = 2048
-_SHORT_MEMORY_S = 60.0
-_LONG_MEMORY_S = 3600.0
-_SHORT_COUNT_ALLOWANCE = 1.5
 _TIME, _NOISE_RATE, _DELAY = range(3)
 _SITE, _CLAIM = range(2)
 
@@ -55,12 +51,8 @@ class PickBuffer:
         self._site_picks: list[tuple[_SitePick, ...]] = [()] * sites.site_count
         self._admitted_count = 0
         self._expired_time = -math.inf
-        self._start_time = math.inf
-        # The nodes of one building share some of their false triggers.
-        self._prior_counts = array("d", np.sqrt(sites.node_counts).tobytes())
-        self._short_counts = array("d", [0.0]) * sites.site_count
-        self._long_counts = array("d", [0.0]) * sites.site_count
-        self._count_times = array("d", [-math.inf]) * sites.site_count
+        self._counts = TriggerCounts(sites)
+        self._rated_count = 0
         self.revision = 0
         self.has_amplitude_updates = False
 
@@ -71,6 +63,7 @@ class PickBuffer:
     @property
     def noise_rates_hz(self) -> FloatArray:
         """The false-trigger rate of each row's site, as learned before that pick."""
+        self._count_triggers()
         return self._floats[_NOISE_RATE, : self._admitted_count]
 
     @property
@@ -134,7 +127,7 @@ class PickBuffer:
 
     def admit_rows(self, now: float) -> range:
         """Drop expired rows, create the rows of the picks added since the last call, and return those."""
-        self._start_time = min(self._start_time, now)
+        self._counts.start_time = min(self._counts.start_time, now)
         # A pick from the future proves that its node's clock is wrong.
         latest_time = now + _CLOCK_LEAD_S_MAX
         if abs(now - RETENTION_S - self._expired_time) > _EXPIRY_INTERVAL_S or any(
@@ -145,63 +138,60 @@ class PickBuffer:
                 [pick for pick in self._picks if self._expired_time < pick.first.arrival_time <= latest_time]
             )
         start, stop = self._admitted_count, len(self._picks)
-        times = [pick.first.arrival_time for pick in self._picks[start:]]
-        sites = [pick.site for pick in self._picks[start:]]
-        self._floats[:, start:stop] = (
-            times,
-            [self._count_trigger(site, now) for site in sites],
-            [now - time for time in times],
-        )
-        self._integers[_SITE, start:stop], self._integers[_CLAIM, start:stop] = sites, UNCLAIMED
+        if start < stop:
+            times = [pick.first.arrival_time for pick in self._picks[start:]]
+            self._floats[_TIME, start:stop] = times
+            self._floats[_DELAY, start:stop] = [now - time for time in times]
+            self._integers[_SITE, start:stop] = [pick.site for pick in self._picks[start:]]
+            self._integers[_CLAIM, start:stop] = UNCLAIMED
         self._admitted_count = stop
         return range(start, stop)
 
     def claim_rows(self, rows: IndexArray, track_number: int) -> None:
         """Attribute `rows` to a quake, which also removes them from the long-term false-trigger counts."""
         self.claims[rows] = track_number
-        long_counts = np.frombuffer(self._long_counts)
-        np.subtract.at(long_counts, self.sites[rows], 1)
-        np.maximum(long_counts, 0, out=long_counts)
+        self._count_triggers()
+        self._counts.remove_triggers(self.sites[rows])
 
     def _merge_observation(self, pick: _SitePick, observation: Observation) -> None:
-        versions = {item.node_index: item for item in (pick.first, *pick.others)}
-        previous = versions.get(observation.node_index)
-        if previous is None or _rank_version(observation) > _rank_version(previous):
-            versions[observation.node_index] = observation
-            first_node = pick.first.node_index
-            if observation.arrival_time < pick.first.arrival_time:
-                first_node, pick.trigger_amplitude = observation.node_index, 0.0
-                self._floats[_TIME, pick.row] = observation.arrival_time
-            pick.first, pick.others = versions.pop(first_node), tuple(versions.values())
-            self.revision += 1
-        if (observation.node_index, observation.arrival_time) == (
-            pick.first.node_index,
-            pick.first.arrival_time,
-        ):
+        first = pick.first
+        if observation.node_index == first.node_index and observation.arrival_time == first.arrival_time:
             pick.trigger_amplitude = max(pick.trigger_amplitude, _get_trigger_amplitude(observation))
+        for previous in (first, *pick.others):
+            if previous.node_index == observation.node_index and _rank_version(observation) <= _rank_version(
+                previous
+            ):
+                return
+        self.revision += 1
+        if observation.arrival_time < first.arrival_time:
+            pick.trigger_amplitude = _get_trigger_amplitude(observation)
+            self._floats[_TIME, pick.row] = observation.arrival_time
+        if observation.node_index == first.node_index:
+            pick.first = observation
+        else:
+            pick.first, second = sorted((first, observation), key=lambda item: item.arrival_time)
+            pick.others = (
+                *(item for item in pick.others if item.node_index != observation.node_index),
+                second,
+            )
 
-    def _count_trigger(self, site: int, now: float) -> float:
-        """Count one trigger of `site`, and return its rate in Hz before that trigger."""
-        elapsed_s = max(0.0, now - self._count_times[site])
-        short_count = self._short_counts[site] * math.exp(-elapsed_s / _SHORT_MEMORY_S)
-        long_count = self._long_counts[site] * math.exp(-elapsed_s / _LONG_MEMORY_S)
-        self._short_counts[site], self._long_counts[site] = short_count + 1, long_count + 1
-        self._count_times[site] = now
-        prior_count = self._prior_counts[site]
-        exposure_s = 1 / NODE_NOISE_RATE_HZ + min(now - self._start_time, _LONG_MEMORY_S)
-        return max(
-            prior_count * NODE_NOISE_RATE_HZ,
-            (prior_count + long_count) / exposure_s,
-            (short_count - _SHORT_COUNT_ALLOWANCE) / _SHORT_MEMORY_S,
-        )
+    def _count_triggers(self) -> None:
+        """Compute the missing noise rates. That is deferred, because a batch costs as much as one row."""
+        if self._rated_count < self._admitted_count:
+            rows = slice(self._rated_count, self._admitted_count)
+            received_times = self.times[rows] + self.delays_s[rows]
+            self._floats[_NOISE_RATE, rows] = self._counts.add_triggers(self.sites[rows], received_times)
+            self._rated_count = self._admitted_count
 
     def _keep_picks(self, picks: list[_SitePick]) -> None:
         if len(picks) == len(self._picks):
             return
+        self._count_triggers()
         rows = [pick.row for pick in picks if pick.row < self._admitted_count]
         self._floats[:, : len(rows)] = self._floats[:, rows]
         self._integers[:, : len(rows)] = self._integers[:, rows]
-        self._picks, self._admitted_count = picks, len(rows)
+        self._picks = picks
+        self._admitted_count = self._rated_count = len(rows)
         self._site_picks = [()] * len(self._site_picks)
         for row, pick in enumerate(picks):
             pick.row = row

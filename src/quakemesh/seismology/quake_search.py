@@ -10,14 +10,16 @@ from quakemesh.seismology.candidate import associate_picks, build_window
 from quakemesh.seismology.decision_rule import Verdict, judge_candidate
 from quakemesh.seismology.features import DECISION_DEADLINE_S, Features
 from quakemesh.seismology.noise_rates import compute_coda_rates, compute_precursor_rates
-from quakemesh.seismology.pick_buffer import NODE_NOISE_RATE_HZ, UNCLAIMED, PickBuffer
+from quakemesh.seismology.pick_buffer import UNCLAIMED, PickBuffer
 from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM, QUORUM_SITE_COUNT, select_quorum
 from quakemesh.seismology.settings import DetectorSettings
 from quakemesh.seismology.shaking import compute_shaking_evidence
 from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.tracker import Tracker
+from quakemesh.seismology.trigger_counts import NODE_NOISE_RATE_HZ
 from quakemesh.seismology.types import IndexArray, StationTable
 from quakemesh.seismology.wave_search import search_wave, thin_data
+from quakemesh.seismology.witnesses import FORGED_NODE_COUNT_MAX
 
 _HALF_WINDOW_S_MIN = 1.2
 _HALF_WINDOW_S_MAX = 5.0
@@ -26,7 +28,7 @@ _GATE_SIGMA_COUNT = 4.0
 _DENSE_SITE_COUNT = 400
 _BLURRED_SIGMA_S = 0.25
 _BLURRED_PICK_PROBABILITY = 0.55
-_QUORUM_SEARCH_SITE_COUNT = 128
+_QUORUM_SEARCH_SITE_COUNTS = (8, 128)
 # Among more picks than this, one burst no longer distorts the fit.
 _DISTORTED_PICK_COUNT_MAX = 96
 _OLD_BURST_GAP_S = 1.0
@@ -68,7 +70,7 @@ class QuakeSearch:
         if len(rows) < count_min or sites.is_live[picks.sites[rows]].mean() < 0.5:
             return None
         if sites.live_site_count >= _DENSE_SITE_COUNT:
-            # One burst is the most common case, and needs no fit.
+            # One burst, or fewer picks than can be forged, needs no fit.
             positions = sites.positions[:2, picks.sites[rows]]
             offsets = positions - np.sort(positions)[:, len(rows) // 2, None]
             central_rows = rows[np.hypot(*offsets) <= FOOTPRINT_RADIUS_KM]
@@ -76,6 +78,8 @@ class QuakeSearch:
                 return (
                     Refusal(Verdict.LOCAL_SOURCES, central_rows) if len(central_rows) >= count_min else None
                 )
+            if len(rows) <= FORGED_NODE_COUNT_MAX:
+                return Refusal(Verdict.FEW_SITES_PICKED, rows)
         return self._test_subsets(rows, count_min, focus_time + half_window_s, now)
 
     def _compute_unusual_count(self, focus_time: float, half_window_s: float) -> float:
@@ -138,8 +142,11 @@ class QuakeSearch:
         """Return the verdict, and start a track if that is `QUAKE`."""
         verdict, candidate = judge_candidate(features), features.candidate
         if verdict is Verdict.QUAKE:
-            observations = self._picks.get_all_observations(candidate.rows[:_QUORUM_SEARCH_SITE_COUNT])
-            if select_quorum(self._stations, observations) is None:
+            samples = (
+                self._picks.get_all_observations(candidate.rows[:count])
+                for count in _QUORUM_SEARCH_SITE_COUNTS
+            )
+            if not any(select_quorum(self._stations, sample) for sample in samples):
                 return Verdict.NO_QUORUM
             self._tracker.start_track(candidate, features.coda_rate_hz > 0, features.now)
         return verdict

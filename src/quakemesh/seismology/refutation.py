@@ -8,9 +8,10 @@ import math
 
 import numpy as np
 
-from quakemesh.seismology.pick_buffer import NODE_NOISE_RATE_HZ, PickBuffer
+from quakemesh.seismology.pick_buffer import PickBuffer
 from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.track import Track
+from quakemesh.seismology.trigger_counts import NODE_NOISE_RATE_HZ
 from quakemesh.seismology.types import BoolArray
 from quakemesh.seismology.wave import compute_logistic
 from quakemesh.seismology.wave_search import select_evenly

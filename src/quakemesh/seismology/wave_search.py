@@ -8,6 +8,7 @@ from quakemesh.seismology.wave import VP_VS_RATIO, Wave, WaveData, compute_logis
 from quakemesh.seismology.wave_fit import S_WAVE_LOG_PRIOR, fit_wave
 
 _PICK_COUNT_MAX = 160
+_STACK_PICK_COUNT_MAX = 64
 _NEAR_SILENT_COUNT = 48
 _FAR_SILENT_COUNT = 96
 _BIN_S = 0.2
@@ -50,8 +51,8 @@ def select_evenly(indexes: IndexArray, count: int) -> IndexArray:
 def thin_data(data: WaveData, pick_count_max: int = _PICK_COUNT_MAX) -> WaveData:
     """Return a weighted sample of bounded size, which keeps the silent sites nearest to the picks."""
     picks, silent = np.flatnonzero(data.noise_intervals_s), np.flatnonzero(data.noise_intervals_s == 0)
-    offsets = data.positions[:2, silent] - data.positions[:2, picks].mean(axis=1, keepdims=True)
-    silent = silent[np.argsort((offsets**2).sum(axis=0))]
+    east, north = data.positions[:2] - data.positions[:2].take(picks, axis=1).mean(axis=1, keepdims=True)
+    silent = silent[(east**2 + north**2)[silent].argsort()]
     strata = (
         (picks, pick_count_max),
         (silent[:_NEAR_SILENT_COUNT], _NEAR_SILENT_COUNT),
@@ -59,14 +60,22 @@ def thin_data(data: WaveData, pick_count_max: int = _PICK_COUNT_MAX) -> WaveData
     )
     samples = [select_evenly(rows, count) for rows, count in strata]
     weights = np.repeat([max(1.0, len(rows) / count) for rows, count in strata], list(map(len, samples)))
-    rows = np.concatenate(samples)
-    return WaveData(
-        data.positions[:, rows], data.times[rows], data.noise_intervals_s[rows], data.is_first[rows], weights
-    )
+    return _select_rows(data, np.concatenate(samples), weights)
 
 
 def search_wave(data: WaveData) -> tuple[Wave, float]:
     """Return the P or S wave that best explains `data`, and its log posterior odds against noise."""
+    stride = np.count_nonzero(data.noise_intervals_s) // _STACK_PICK_COUNT_MAX + 1
+    sample = _select_rows(data, np.arange(0, len(data.times), stride), stride * data.weights[::stride])
+    return max((fit_wave(data, wave) for wave in _find_best_trials(sample)), key=lambda fit: fit[1])
+
+
+def _select_rows(data: WaveData, rows: IndexArray, weights: FloatArray) -> WaveData:
+    positions = data.positions.take(rows, axis=1)
+    return WaveData(positions, data.times[rows], data.noise_intervals_s[rows], data.is_first[rows], weights)
+
+
+def _find_best_trials(data: WaveData) -> list[Wave]:
     is_pick = data.noise_intervals_s > 0
     gains = np.log1p(0.7 * data.noise_intervals_s) * data.weights
     center_east, center_north = (data.positions[:2] @ gains / gains.sum()).tolist()
@@ -84,12 +93,12 @@ def search_wave(data: WaveData) -> tuple[Wave, float]:
     histogram = np.bincount(cells.ravel(), values, 2 * _BIN_COUNT * len(east)).reshape(len(east), -1)
     stack = histogram.astype(np.float32) @ _KERNEL
     scores = stack.max(axis=1) + S_WAVE_LOG_PRIOR * _IS_S_TRIAL - center_km[:, 0] / 25
-    fits = []
+    waves = []
     # Near the epicenter an S wave resembles a shallower P wave, so the best P trial is always fitted too.
     for trial in sorted({int(scores.argmax()), int(scores[~_IS_S_TRIAL].argmax())}):
         east_km, north_km, depth_km, velocity_km_s = _TRIALS[:, trial].tolist()
         center_time = start_time + _BIN_S * (int(stack[trial].argmax()) + 0.5)
         origin_time = center_time - center_km.item(trial) / velocity_km_s
         source = (center_east + east_km, center_north + north_km, depth_km, origin_time)
-        fits.append(fit_wave(data, Wave(*source, velocity_km_s, bool(_IS_S_TRIAL[trial]))))
-    return max(fits, key=lambda fit: fit[1])
+        waves.append(Wave(*source, velocity_km_s, bool(_IS_S_TRIAL[trial])))
+    return waves
