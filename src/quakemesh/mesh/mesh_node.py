@@ -6,7 +6,6 @@ Every input takes the current time and returns the effects to execute. After eac
 
 import contextlib
 from collections.abc import Sequence
-from typing import TypeVar
 
 from nacl.signing import SigningKey
 
@@ -20,7 +19,8 @@ from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, Context
 from quakemesh.mesh.effects import Effects
 from quakemesh.mesh.gossip import Gossip
 from quakemesh.mesh.reporter import Reporter
-from quakemesh.mesh.role import IDLE_TIMEOUT_S, RoleMachine
+from quakemesh.mesh.role import IDLE_TIMEOUT_S
+from quakemesh.mesh.role_table import RoleTable
 from quakemesh.mesh.routing import Routes
 from quakemesh.mesh.silent_test import SilentTestOrigin, SilentTestRelay
 from quakemesh.mesh.timers import Timer
@@ -37,8 +37,6 @@ _GATEWAY_HEARTBEAT_INTERVAL_S = 0.5
 _FIRST_HEARTBEAT_DELAY_S_MAX = 2.0
 _SUSPECTS_INTERVAL_S = 0.02
 _PICK_LIFE_AFTER_STEP_S = 3.0
-
-RoleT = TypeVar("RoleT", bound=RoleMachine)
 
 
 class MeshNode:
@@ -71,7 +69,7 @@ class MeshNode:
         self._reporter = Reporter(context, self._routes)
         self.silent_test = SilentTestOrigin(context)
         self._test_relay = SilentTestRelay(context, self._routes, self._can_vote)
-        self._roles: dict[type[RoleMachine], RoleMachine] = {}
+        self._roles = RoleTable(context, self._routes)
         self._suspects_timer: Timer = context.create_timer(self._handle_suspects_changed)
         self._heartbeat_timer = context.create_timer(self._send_heartbeat)
         self._discard_timer = context.create_timer(self._discard_old_picks)
@@ -185,20 +183,14 @@ class MeshNode:
         return self._finish_input()
 
     def replace_roster(self, roster: Roster, now: Instant) -> Effects:
-        """Switch to a later roster version. The lower tiers restart; committee state is kept."""
+        """Switch to a later roster version. Recent picks and committee state are kept."""
         self._begin_input(now)
         if roster.version > self.roster.version:
             self._context.replace_roster(roster)
             self._path_timer.start()
             self._restore_chain(self.chain.changes)
             self._routes.handle_roster_changed()
-            for role in list(self._roles.values()):
-                if isinstance(role, CommitteeMember):
-                    role.handle_roster_changed()
-                else:
-                    self._roles.pop(type(role)).stop()
-                    if self._context.cell is not None:
-                        self._request_role(type(role)).inherit_state(role)
+            self._roles.handle_roster_changed()
             self._reporter.resend_reports()
             self._gossip.handle_roster_changed()
             self._handle_epoch_changed()
@@ -229,7 +221,7 @@ class MeshNode:
         for entry in self._context.events:
             if entry.received_time < cutoff_time:
                 entry.predates_clock_step = True
-        for role in self._roles.values():
+        for role in self._roles:
             role.discard_picks(cutoff_time)
 
     def _finish_input(self) -> Effects:
@@ -249,15 +241,15 @@ class MeshNode:
             match message:
                 case messages.PickReport():
                     if self._is_in_own_cell(sender):
-                        self._request_role(Aggregator).handle_pick_report(sender, message)
+                        self._roles.request_role(Aggregator).handle_pick_report(sender, message)
                 case messages.Summary():
-                    self._request_role(Associator).handle_summary(sender, message)
+                    self._roles.request_role(Associator).handle_summary(sender, message)
                 case messages.Announcement() | messages.Inventory() | messages.EpochUpdate():
                     self._gossip.handle_message(sender, message)
                 case messages.Heartbeat():
                     self._handle_heartbeat(sender, message)
                 case messages.Poll():
-                    self._request_role(Aggregator).handle_poll(message)
+                    self._roles.request_role(Aggregator).handle_poll(message)
                 case messages.SilentTest():
                     self._test_relay.handle_test(message)
                 case messages.SilentTestReply():
@@ -265,7 +257,7 @@ class MeshNode:
                 case messages.Ping() | messages.Ack():
                     pass
                 case _:
-                    self._request_role(CommitteeMember).handle_message(sender, message)
+                    self._roles.request_role(CommitteeMember).handle_message(sender, message)
         except VerificationError:
             self._context.links.penalize_peer(sender)
 
@@ -278,11 +270,11 @@ class MeshNode:
             # An isolated node does not take on every role only because nobody else answers.
             return
         if heartbeat.role is Role.AGGREGATOR and self._is_in_own_cell(sender):
-            self._request_role(Aggregator).handle_heartbeat(sender, heartbeat)
+            self._roles.request_role(Aggregator).handle_heartbeat(sender, heartbeat)
         elif heartbeat.role is Role.ASSOCIATOR:
-            self._request_role(Associator)
+            self._roles.request_role(Associator)
         elif heartbeat.role is Role.COMMITTEE:
-            self._request_role(CommitteeMember).handle_heartbeat(sender, heartbeat)
+            self._roles.request_role(CommitteeMember).handle_heartbeat(sender, heartbeat)
 
     def _can_vote(self) -> bool:
         member = self._roles.get(CommitteeMember)
@@ -290,16 +282,6 @@ class MeshNode:
 
     def _is_in_own_cell(self, peer: int) -> bool:
         return self.roster.topology.get_cell(peer) == self._context.cell
-
-    def _request_role(self, role_type: type[RoleT]) -> RoleT:
-        role = self._roles.get(role_type)
-        if not isinstance(role, role_type):
-            cell, district = self._context.cell, self._context.district
-            if cell is None or district is None:
-                raise VerificationError(f"only a sensor node can run {role_type.__name__}")
-            role = self._roles[role_type] = role_type(self._context, self._routes, cell, district)
-        role.handle_request()
-        return role
 
     def _send_heartbeat(self) -> None:
         context = self._context
@@ -312,18 +294,16 @@ class MeshNode:
             self._routes.get_cell_route(context.cell).send_heartbeat()
         self._clock_monitor.schedule_review()
         self._request_regular_membership()
-        for role in list(self._roles.values()):
-            if not role.is_requested:
-                self._roles.pop(type(role)).stop()
+        self._roles.stop_idle_roles()
 
     def _request_regular_membership(self) -> None:
         if self.node_index in self.chain.current.members and self._context.cell is not None:
-            self._request_role(CommitteeMember)
+            self._roles.request_role(CommitteeMember)
 
     def _handle_suspects_changed(self) -> None:
         self._routes.handle_suspects_changed()
         self._gossip.handle_suspects_changed()
-        for role in self._roles.values():
+        for role in self._roles:
             role.handle_suspects_changed()
 
     def _handle_clock_corrected(self) -> None:
@@ -332,7 +312,7 @@ class MeshNode:
         self._heartbeat_timer.start()
 
     def _handle_events_changed(self) -> None:
-        for role in self._roles.values():
+        for role in self._roles:
             role.handle_events_changed()
 
     def _handle_epoch_changed(self) -> None:

@@ -8,22 +8,18 @@ import heapq
 import math
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable
-from dataclasses import dataclass, field
 
 from quakemesh.mesh.congestion import ATTEMPT_COUNT, TIMEOUT_S_MIN, CongestionEstimator
-from quakemesh.mesh.links import PEER_COUNT_MAX, Links
+from quakemesh.mesh.links import Links
+from quakemesh.mesh.peer_table import PeerState, PeerTable, Transmission
 from quakemesh.mesh.timers import Scheduler, Timer
 from quakemesh.protocol.messages import Ack, Heartbeat, Message, Ping
 from quakemesh.protocol.roster import Address
 
 _SCAN_INTERVAL_S = 0.02
-_OVERDUE_TIMEOUT_SHARE = 0.45
 _ATTEMPT_COUNT_MAX = 12
 _TRANSMISSION_COUNT_MAX = 32
 _BACKLOG_S_MIN = 0.05
-_ROUND_TRIP_S_MAX = 0.4
-_ROUND_TRIP_AGE_S_MAX = 2.0
-_ROUND_TRIP_DECAY = 0.7
 _LAG_S_MIN = 0.01
 _PAUSE_INTERVAL_S_MIN = 5.0
 _OUTAGE_S_MIN = 1.0
@@ -33,28 +29,7 @@ _OWN_OUTAGE_TIMEOUT_COUNT = 8
 _PING = Ping()
 
 
-@dataclass(slots=True)
-class _Transmission:
-    key: Hashable
-    message: Message
-    sent_time: float
-    attempt: int = 1
-
-
-@dataclass(slots=True)
-class _Peer:
-    received_time: float = -math.inf
-    ack_time: float = -math.inf
-    timeout_time: float = -math.inf
-    suspected_since: float = math.inf
-    waiting_since: float = math.inf
-    relay: int | None = None
-    round_trip_s: float = 0.0
-    pending: dict[Hashable, _Transmission] = field(default_factory=dict)
-    transmissions: dict[int, _Transmission] = field(default_factory=dict)
-
-
-class Peers:
+class Peers(PeerTable):
     """Messages to the node itself go to `loopback`. `on_change` is called when `suspects` has changed.
 
     A peer that misses a transmission is also pinged through the nodes that `select_relays` returns. If only
@@ -70,20 +45,15 @@ class Peers:
         on_change: Callable[[], None],
         select_relays: Callable[[int], list[int]],
     ) -> None:
-        self._node_index = node_index
+        super().__init__(node_index, scheduler.clock, congestion)
         self._links = links
-        self._clock = scheduler.clock
         self._on_change = on_change
         self._select_relays = select_relays
-        self._peers: dict[int, _Peer] = {}
-        self._waiting_peers: dict[int, _Peer] = {}
-        self._congestion = congestion
         self._unanswered_count, self._isolation_time = 0, math.inf
         self._timeout_count = 0
         self._resume_time = -math.inf
         self._last_ack_time = self._outage_start_time = self._outage_end_time = -math.inf
         self._scan_timer = Timer(scheduler, self._scan_pending)
-        self.suspects: set[int] = set()
         self.loopback: deque[Message] = deque()
 
     @property
@@ -120,7 +90,7 @@ class Peers:
             self._scan_timer.start(TIMEOUT_S_MIN / ATTEMPT_COUNT)
         if key in state.pending and max(self.get_wait_s(peer), state.round_trip_s) > _BACKLOG_S_MIN:
             # The peer is behind, so the newer message waits for its acknowledgement or the retransmission.
-            state.pending[key] = _Transmission(key, message, state.pending[key].sent_time, attempt=0)
+            state.pending[key] = Transmission(key, message, state.pending[key].sent_time, attempt=0)
         else:
             self._transmit(peer, state, key, message)
 
@@ -137,41 +107,9 @@ class Peers:
             if not state.pending and result_age_s >= age_s_max + self._congestion.penalty_s:
                 self.send_reliably(peer, Ping, _PING)
 
-    def has_answered_since(self, peer: int, start_time: float) -> bool:
-        state = self._peers.get(peer)
-        if state is None:
-            return peer == self._node_index
-        return state.ack_time >= start_time and peer not in self.suspects
-
     def has_any_answered_since(self, start_time: float) -> bool:
         """Return whether any peer has acknowledged something since `start_time`."""
         return self._last_ack_time >= start_time
-
-    def has_failed_since(self, peer: int, start_time: float) -> bool:
-        return peer in self.suspects and self._peers[peer].timeout_time >= start_time
-
-    def get_wait_s(self, peer: int) -> float:
-        """Return how long an acknowledgement from `peer` has been awaited, or -inf if none is."""
-        state = self._waiting_peers.get(peer)
-        return -math.inf if state is None else self._clock.monotonic - state.waiting_since
-
-    def is_overdue(self, peer: int) -> bool:
-        """Return whether `peer` is suspected, or has left two transmissions unanswered."""
-        state = self._waiting_peers.get(peer)
-        return peer in self.suspects or (
-            state is not None and self.get_wait_s(peer) >= _OVERDUE_TIMEOUT_SHARE * self._get_timeout_s(state)
-        )
-
-    def get_silence_s(self, peer: int) -> float:
-        state = self._peers.get(peer)
-        return math.inf if state is None else self._clock.monotonic - state.received_time
-
-    def get_outage_s(self, peer: int) -> float:
-        return self._clock.monotonic - self._peers[peer].suspected_since if peer in self.suspects else 0.0
-
-    def list_reachable(self, age_s_max: float) -> list[int]:
-        start_time = self._clock.monotonic - age_s_max
-        return [peer for peer in self._peers if self.has_answered_since(peer, start_time)]
 
     def receive_datagram(self, payload: bytes, source: Address) -> tuple[int, Message] | None:
         """Return the sender and message, or None if the datagram was dropped or needs no more handling."""
@@ -207,40 +145,19 @@ class Peers:
             self.suspects.clear()
             self._on_change()
 
-    def _get_timeout_s(self, state: _Peer) -> float:
-        """A peer that has just answered slowly is busy, and gets more time than the others."""
-        is_recent = state.waiting_since - state.ack_time < _ROUND_TRIP_AGE_S_MAX
-        return max(self._congestion.timeout_s, ATTEMPT_COUNT * state.round_trip_s * is_recent)
-
-    def _get_state(self, peer: int) -> _Peer:
-        state = self._peers.get(peer)
-        if state is None:
-            if len(self._peers) >= PEER_COUNT_MAX:
-                self._evict_peers()
-            state = self._peers[peer] = _Peer()
-        return state
-
-    def _evict_peers(self) -> None:
-        def get_last_use(peer: int) -> float:
-            state = self._peers[peer]
-            return self._clock.monotonic if state.pending else max(state.received_time, state.timeout_time)
-
-        for peer in sorted(self._peers, key=get_last_use)[: PEER_COUNT_MAX // 4]:
-            del self._peers[peer]
-            self._waiting_peers.pop(peer, None)
-            self.suspects.discard(peer)
-
-    def _transmit(self, peer: int, state: _Peer, key: Hashable, message: Message, attempt: int = 1) -> None:
-        transmission = state.pending[key] = _Transmission(key, message, self._clock.monotonic, attempt)
+    def _transmit(
+        self, peer: int, state: PeerState, key: Hashable, message: Message, attempt: int = 1
+    ) -> None:
+        transmission = state.pending[key] = Transmission(key, message, self._clock.monotonic, attempt)
         self._send_datagram(peer, state, transmission)
         if state.relay is not None:
             self._send_datagram(peer, state, transmission, state.relay)
         if attempt > 1 + (state.relay is not None) and key == next(iter(state.pending)):
             for relay in self._select_relays(peer):
-                self._send_datagram(peer, state, _Transmission(Ping, _PING, transmission.sent_time), relay)
+                self._send_datagram(peer, state, Transmission(Ping, _PING, transmission.sent_time), relay)
 
     def _send_datagram(
-        self, peer: int, state: _Peer, transmission: _Transmission, relay: int | None = None
+        self, peer: int, state: PeerState, transmission: Transmission, relay: int | None = None
     ) -> None:
         counter = self._links.send_message(peer, transmission.message, needs_ack=True, via=relay)
         if counter is not None:
@@ -248,12 +165,12 @@ class Peers:
             if len(state.transmissions) > _TRANSMISSION_COUNT_MAX:
                 del state.transmissions[next(iter(state.transmissions))]
 
-    def _remove_pending(self, peer: int, state: _Peer, key: Hashable) -> None:
+    def _remove_pending(self, peer: int, state: PeerState, key: Hashable) -> None:
         del state.pending[key]
         if not state.pending:
             del self._waiting_peers[peer]
 
-    def _handle_ack(self, peer: int, state: _Peer, ack: Ack, source: Address) -> None:
+    def _handle_ack(self, peer: int, state: PeerState, ack: Ack, source: Address) -> None:
         transmission = state.transmissions.pop(ack.counter, None)
         if transmission is None:
             return
@@ -261,10 +178,7 @@ class Peers:
         if self._links.received_via is None:
             state.relay, round_trip_s = None, now - transmission.sent_time
             self._links.confirm_address(peer, source)
-            self._congestion.add_round_trip(peer, round_trip_s)
-            state.round_trip_s = min(
-                _ROUND_TRIP_S_MAX, max(round_trip_s, _ROUND_TRIP_DECAY * state.round_trip_s)
-            )
+            self._record_round_trip(peer, state, transmission.sent_time)
             if isinstance(transmission.message, Heartbeat):
                 # This node chooses who gets heartbeats, so no group of peers can volunteer to set its clock.
                 self._clock.add_sample(peer, ack.wall_time_ms / 1000, round_trip_s)
@@ -315,7 +229,7 @@ class Peers:
         if self._waiting_peers:
             self._scan_timer.start(_SCAN_INTERVAL_S * self._congestion.slowdown)
 
-    def _suspect_peer(self, peer: int, state: _Peer) -> None:
+    def _suspect_peer(self, peer: int, state: PeerState) -> None:
         self._timeout_count += 1
         state.pending.clear()
         state.timeout_time = self._clock.monotonic

@@ -1,21 +1,19 @@
 """Ranked routing with failover: the one primitive by which every tier reaches the next.
 
-The holders of a role are the first candidates of its ranking that are not suspected. When holders are
-slow to acknowledge, the route probes the following candidates in parallel and sends to the best responders
-without waiting for the timeout. Receivers apply the same ranking to decide whose role claim to accept.
+When holders are slow to acknowledge, the route probes the following candidates in parallel, and sends to
+the best responders without waiting for the timeout.
 """
 
 import math
 from collections.abc import Hashable
 from dataclasses import dataclass, field
-from itertools import filterfalse, islice, takewhile
+from itertools import islice
 
+from quakemesh.mesh.candidates import RESULT_AGE_S_MAX, Candidates
 from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, Context, ExpiringFlag
-from quakemesh.protocol.alerts import COMMITTEE_SIZE
 from quakemesh.protocol.messages import Heartbeat, Message, Role
-from quakemesh.protocol.topology import COMMITTEE_CANDIDATE_COUNT, REPLICA_COUNT, Ranking
+from quakemesh.protocol.topology import COMMITTEE_CANDIDATE_COUNT, Ranking
 
-_RESULT_AGE_S_MAX = 0.2
 _SEARCH_GROWTH = 4
 _ISOLATED_BATCH_SIZE = 32
 _MONITOR_INTERVAL_S = 0.15
@@ -41,13 +39,9 @@ class _Search:
     has_results: bool = False
 
 
-class Route:
+class Route(Candidates):
     def __init__(self, context: Context, role: Role, ranking: Ranking) -> None:
-        self._context = context
-        self._peers = context.peers
-        self.role = role
-        self.ranking = ranking
-        self._holder_count = COMMITTEE_SIZE if role is Role.COMMITTEE else REPLICA_COUNT
+        super().__init__(context, role, ranking)
         self._publications: dict[Hashable, _Publication] = {}
         self._search: _Search | None = None
         self._watch_timer = context.create_timer(self._watch_holders)
@@ -55,74 +49,13 @@ class Route:
         self._monitor_timer = context.create_timer(self._monitor_holders)
 
     @property
-    def default_holders(self) -> Ranking:
-        return self.ranking[: self._holder_count]
-
-    @property
     def is_searching(self) -> bool:
         return self._search is not None
-
-    def get_holders(self) -> list[int]:
-        return self._get_candidates(self._holder_count)
-
-    def get_required_agreement(self) -> int:
-        """Return how many holders must agree: two, unless only one candidate is reachable."""
-        return max(1, len(self._get_candidates(2)))
-
-    def is_holder(self, peer: int) -> bool:
-        """Return whether too few reachable candidates outrank `peer` to fill the role."""
-        outranking_count = 0
-        for candidate in self.ranking:
-            if candidate == peer:
-                return True
-            outranking_count += candidate not in self._peers.suspects
-            if outranking_count == self._holder_count:
-                break
-        return False
 
     def verify_claim(self, peer: int) -> None:
         """If `peer` is not a holder, find out whether those who outrank it have failed."""
         if not self.is_holder(peer):
             self.probe_holders(is_failure_likely=self.is_distant_candidate(peer))
-
-    def is_distant_candidate(self, peer: int) -> bool:
-        """Return whether `peer` would hold the role only after more failures than there are holders."""
-        return peer not in self._get_candidates(2 * self._holder_count)
-
-    def is_outranked(self) -> bool:
-        """Return whether enough candidates have just answered `probe_near_candidates` to fill the role."""
-        start_time = self._get_cutoff_time(2 * _RESULT_AGE_S_MAX)
-        near = takewhile(self._context.node_index.__ne__, self._get_candidates(2 * self._holder_count))
-        return sum(self._peers.has_answered_since(peer, start_time) for peer in near) >= self._holder_count
-
-    def probe_near_candidates(self) -> None:
-        for candidate in self._get_candidates(2 * self._holder_count):
-            self._peers.probe(candidate, _RESULT_AGE_S_MAX)
-
-    def are_holders_confirmed(self, age_s_max: float) -> bool:
-        start_time = self._get_cutoff_time(age_s_max)
-        return all(self._peers.has_answered_since(holder, start_time) for holder in self.get_holders())
-
-    def find_responders(self, age_s_max: float) -> list[int] | None:
-        """Return the best candidates that answered within `age_s_max`, or None while a better one may yet."""
-        peers, start_time = self._peers, self._get_cutoff_time(age_s_max)
-        responders: list[int] = []
-        probe_count = silent_count = 0
-        for candidate in filterfalse(peers.suspects.__contains__, self.ranking):
-            if peers.has_answered_since(candidate, start_time) and not peers.is_overdue(candidate):
-                responders.append(candidate)
-            elif peers.get_wait_s(candidate) >= self._context.congestion.answer_delay_s:
-                silent_count += 1
-            else:
-                peers.probe(candidate)
-                probe_count += 1
-            if self._holder_count in (len(responders), len(responders) + probe_count - 2 * silent_count):
-                break
-        return None if probe_count else responders
-
-    def probe_all_candidates(self) -> None:
-        for candidate in filterfalse(self._peers.suspects.__contains__, self.ranking):
-            self._peers.probe(candidate, _RESULT_AGE_S_MAX)
 
     def start_monitoring(self) -> None:
         """Keep probing the holders while a warning is awaited, since they can fail after acknowledging."""
@@ -151,7 +84,7 @@ class Route:
             key: item for key, item in self._publications.items() if item.created_time >= cutoff_time
         }
 
-    def probe_holders(self, age_s_max: float = _RESULT_AGE_S_MAX, is_failure_likely: bool = False) -> None:
+    def probe_holders(self, age_s_max: float = RESULT_AGE_S_MAX, is_failure_likely: bool = False) -> None:
         for holder in self.get_holders():
             self._peers.probe(holder, age_s_max)
         self._start_watching(is_failure_likely or bool(self._context.is_degraded))
@@ -159,15 +92,6 @@ class Route:
     def send_heartbeat(self, is_urgent: bool = False) -> None:
         self.publish(Heartbeat, self._context.build_heartbeat(self.role, is_urgent))
         self.probe_suspects()
-
-    def probe_suspects(self) -> None:
-        """Probe the best few suspects that outrank a holder, and a random few, so that a partition heals."""
-        holders = self.get_holders()
-        end = self.ranking.index(holders[-1]) if len(holders) == self._holder_count else len(self.ranking)
-        suspects = [candidate for candidate in self.ranking[:end] if candidate in self._peers.suspects]
-        best, others = suspects[: self._holder_count], suspects[self._holder_count :]
-        for suspect in best + self._context.rng.sample(others, min(len(others), self._holder_count)):
-            self._peers.probe(suspect, _RESULT_AGE_S_MAX)
 
     def deliver_publications(self) -> None:
         """Send each current publication to the holders, and best responders, that have not been sent it."""
@@ -197,9 +121,6 @@ class Route:
     def _is_alone(self) -> bool:
         return self._peers.is_isolated and self._context.node_index not in self.default_holders
 
-    def _get_candidates(self, count: int) -> list[int]:
-        return list(islice(filterfalse(self._peers.suspects.__contains__, self.ranking), count))
-
     def _get_responders(self) -> list[int]:
         """Return the best candidates that answered the running search, once they have had time to."""
         if self._search is None or not self._search.has_results or self._context.congestion.is_congested:
@@ -219,7 +140,7 @@ class Route:
             is_failure_likely
             and self._context.is_urgent
             and self._search is None
-            and not self.are_holders_confirmed(_RESULT_AGE_S_MAX)
+            and not self.are_holders_confirmed(RESULT_AGE_S_MAX)
         ):
             share = max(self._context.reachable_share / 2, _SEARCH_GROWTH**-2)
             self._widen_search(round(self._holder_count / share))
@@ -230,7 +151,7 @@ class Route:
         context = self._context
         if context.congestion.is_congested and width > _SEARCH_GROWTH * (len(self._peers.suspects) // 2):
             return
-        self._search = self._search or _Search(self._get_cutoff_time(_RESULT_AGE_S_MAX))
+        self._search = self._search or _Search(self._get_cutoff_time(RESULT_AGE_S_MAX))
         self._search.width = width
         candidates = self._get_candidates(width)
         if self._peers.is_isolated and context.is_urgent:
@@ -281,9 +202,6 @@ class Route:
         reachable = set(self._peers.list_reachable(HEARTBEAT_INTERVAL_S))
         others = reachable.difference(self.ranking, self._context.roster.gateway_indexes)
         self.ranking += tuple(sorted(others)[: self._holder_count])
-
-    def _get_cutoff_time(self, age_s_max: float) -> float:
-        return self._context.clock.monotonic - age_s_max - 2 * self._context.congestion.penalty_s
 
 
 class Routes:

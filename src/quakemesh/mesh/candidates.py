@@ -1,0 +1,99 @@
+"""The ranked candidates of one role. Its holders are the first that this node does not suspect.
+
+Senders use this to choose their recipients, and receivers to decide whose role claim to accept.
+"""
+
+from itertools import filterfalse, islice, takewhile
+
+from quakemesh.mesh.context import Context
+from quakemesh.protocol.alerts import COMMITTEE_SIZE
+from quakemesh.protocol.messages import Role
+from quakemesh.protocol.topology import REPLICA_COUNT, Ranking
+
+RESULT_AGE_S_MAX = 0.2
+"""A probe is not repeated within this time."""
+
+
+class Candidates:
+    def __init__(self, context: Context, role: Role, ranking: Ranking) -> None:
+        self._context = context
+        self._peers = context.peers
+        self.role = role
+        self.ranking = ranking
+        self._holder_count = COMMITTEE_SIZE if role is Role.COMMITTEE else REPLICA_COUNT
+
+    @property
+    def default_holders(self) -> Ranking:
+        return self.ranking[: self._holder_count]
+
+    def get_holders(self) -> list[int]:
+        return self._get_candidates(self._holder_count)
+
+    def get_required_agreement(self) -> int:
+        """Return how many holders must agree: two, unless only one candidate is reachable."""
+        return max(1, len(self._get_candidates(2)))
+
+    def is_holder(self, peer: int) -> bool:
+        """Return whether too few reachable candidates outrank `peer` to fill the role."""
+        outranking_count = 0
+        for candidate in self.ranking:
+            if candidate == peer:
+                return True
+            outranking_count += candidate not in self._peers.suspects
+            if outranking_count == self._holder_count:
+                break
+        return False
+
+    def is_distant_candidate(self, peer: int) -> bool:
+        """Return whether `peer` would hold the role only after more failures than there are holders."""
+        return peer not in self._get_candidates(2 * self._holder_count)
+
+    def is_outranked(self) -> bool:
+        """Return whether enough candidates have just answered `probe_near_candidates` to fill the role."""
+        start_time = self._get_cutoff_time(2 * RESULT_AGE_S_MAX)
+        near = takewhile(self._context.node_index.__ne__, self._get_candidates(2 * self._holder_count))
+        return sum(self._peers.has_answered_since(peer, start_time) for peer in near) >= self._holder_count
+
+    def probe_near_candidates(self) -> None:
+        for candidate in self._get_candidates(2 * self._holder_count):
+            self._peers.probe(candidate, RESULT_AGE_S_MAX)
+
+    def are_holders_confirmed(self, age_s_max: float) -> bool:
+        start_time = self._get_cutoff_time(age_s_max)
+        return all(self._peers.has_answered_since(holder, start_time) for holder in self.get_holders())
+
+    def find_responders(self, age_s_max: float) -> list[int] | None:
+        """Return the best candidates that answered within `age_s_max`, or None while a better one may yet."""
+        peers, start_time = self._peers, self._get_cutoff_time(age_s_max)
+        responders: list[int] = []
+        probe_count = silent_count = 0
+        for candidate in filterfalse(peers.suspects.__contains__, self.ranking):
+            if peers.has_answered_since(candidate, start_time) and not peers.is_overdue(candidate):
+                responders.append(candidate)
+            elif peers.get_wait_s(candidate) >= self._context.congestion.answer_delay_s:
+                silent_count += 1
+            else:
+                peers.probe(candidate)
+                probe_count += 1
+            if self._holder_count in (len(responders), len(responders) + probe_count - 2 * silent_count):
+                break
+        return None if probe_count else responders
+
+    def probe_all_candidates(self) -> None:
+        for candidate in filterfalse(self._peers.suspects.__contains__, self.ranking):
+            self._peers.probe(candidate, RESULT_AGE_S_MAX)
+
+    def probe_suspects(self) -> None:
+        """Probe the best few suspects that outrank a holder, and a random few, so that a partition heals."""
+        holders = self.get_holders()
+        end = self.ranking.index(holders[-1]) if len(holders) == self._holder_count else len(self.ranking)
+        suspects = [candidate for candidate in self.ranking[:end] if candidate in self._peers.suspects]
+        best, others = suspects[: self._holder_count], suspects[self._holder_count :]
+        for suspect in best + self._context.rng.sample(others, min(len(others), self._holder_count)):
+            self._peers.probe(suspect, RESULT_AGE_S_MAX)
+
+    def _get_candidates(self, count: int) -> list[int]:
+        return list(islice(filterfalse(self._peers.suspects.__contains__, self.ranking), count))
+
+    def _get_cutoff_time(self, age_s_max: float) -> float:
+        return self._context.clock.monotonic - age_s_max - 2 * self._context.congestion.penalty_s

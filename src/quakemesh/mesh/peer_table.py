@@ -1,0 +1,111 @@
+"""What a node knows about each peer: when it last answered, how fast, and whether it is suspected."""
+
+import math
+from collections.abc import Hashable
+from dataclasses import dataclass, field
+
+from quakemesh.mesh.clock import Clock
+from quakemesh.mesh.congestion import ATTEMPT_COUNT, CongestionEstimator
+from quakemesh.mesh.links import PEER_COUNT_MAX
+from quakemesh.protocol.messages import Message
+
+_OVERDUE_TIMEOUT_SHARE = 0.45
+_ROUND_TRIP_S_MAX = 0.4
+_ROUND_TRIP_AGE_S_MAX = 2.0
+_ROUND_TRIP_DECAY = 0.7
+
+
+@dataclass(slots=True)
+class Transmission:
+    key: Hashable
+    message: Message
+    sent_time: float
+    attempt: int = 1
+
+
+@dataclass(slots=True)
+class PeerState:
+    received_time: float = -math.inf
+    ack_time: float = -math.inf
+    timeout_time: float = -math.inf
+    suspected_since: float = math.inf
+    waiting_since: float = math.inf
+    relay: int | None = None
+    round_trip_s: float = 0.0
+    sample_sent_time: float = -math.inf
+    pending: dict[Hashable, Transmission] = field(default_factory=dict)
+    transmissions: dict[int, Transmission] = field(default_factory=dict)
+
+
+class PeerTable:
+    def __init__(self, node_index: int, clock: Clock, congestion: CongestionEstimator) -> None:
+        self._node_index = node_index
+        self._clock = clock
+        self._congestion = congestion
+        self._peers: dict[int, PeerState] = {}
+        self._waiting_peers: dict[int, PeerState] = {}
+        self.suspects: set[int] = set()
+
+    def has_answered_since(self, peer: int, start_time: float) -> bool:
+        state = self._peers.get(peer)
+        if state is None:
+            return peer == self._node_index
+        return state.ack_time >= start_time and peer not in self.suspects
+
+    def has_failed_since(self, peer: int, start_time: float) -> bool:
+        return peer in self.suspects and self._peers[peer].timeout_time >= start_time
+
+    def get_wait_s(self, peer: int) -> float:
+        """Return how long an acknowledgement from `peer` has been awaited, or -inf if none is."""
+        state = self._waiting_peers.get(peer)
+        return -math.inf if state is None else self._clock.monotonic - state.waiting_since
+
+    def is_overdue(self, peer: int) -> bool:
+        """Return whether `peer` is suspected, or has left two transmissions unanswered."""
+        state = self._waiting_peers.get(peer)
+        return peer in self.suspects or (
+            state is not None and self.get_wait_s(peer) >= _OVERDUE_TIMEOUT_SHARE * self._get_timeout_s(state)
+        )
+
+    def get_silence_s(self, peer: int) -> float:
+        state = self._peers.get(peer)
+        return math.inf if state is None else self._clock.monotonic - state.received_time
+
+    def get_outage_s(self, peer: int) -> float:
+        return self._clock.monotonic - self._peers[peer].suspected_since if peer in self.suspects else 0.0
+
+    def list_reachable(self, age_s_max: float) -> list[int]:
+        start_time = self._clock.monotonic - age_s_max
+        return [peer for peer in self._peers if self.has_answered_since(peer, start_time)]
+
+    def _get_timeout_s(self, state: PeerState) -> float:
+        """A peer that has just answered slowly is busy, and gets more time than the others."""
+        is_recent = state.waiting_since - state.ack_time < _ROUND_TRIP_AGE_S_MAX
+        return max(self._congestion.timeout_s, ATTEMPT_COUNT * state.round_trip_s * is_recent)
+
+    def _get_state(self, peer: int) -> PeerState:
+        state = self._peers.get(peer)
+        if state is None:
+            if len(self._peers) >= PEER_COUNT_MAX:
+                self._evict_peers()
+            state = self._peers[peer] = PeerState()
+        return state
+
+    def _evict_peers(self) -> None:
+        def get_last_use(peer: int) -> float:
+            state = self._peers[peer]
+            return self._clock.monotonic if state.pending else max(state.received_time, state.timeout_time)
+
+        for peer in sorted(self._peers, key=get_last_use)[: PEER_COUNT_MAX // 4]:
+            del self._peers[peer]
+            self._waiting_peers.pop(peer, None)
+            self.suspects.discard(peer)
+
+    def _record_round_trip(self, peer: int, state: PeerState, sent_time: float) -> None:
+        # A queue keeps the order of datagrams, so one that was overtaken says nothing about load.
+        if sent_time >= state.sample_sent_time:
+            state.sample_sent_time, round_trip_s = sent_time, self._clock.monotonic - sent_time
+            self._congestion.add_round_trip(peer, round_trip_s)
+            state.round_trip_s = min(
+                _ROUND_TRIP_S_MAX, max(round_trip_s, _ROUND_TRIP_DECAY * state.round_trip_s)
+            )
