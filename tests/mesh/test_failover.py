@@ -1,9 +1,10 @@
 """Role holders are killed or paused at each step of an alert."""
 
 import pytest
+from msgspec.structs import replace
 
 from quakemesh.simulation.scenario import KillFault, PartitionFault, PauseFault
-from tests.mesh.harness import FIRST_P_S, ScriptedCluster
+from tests.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
 
 FAULT_TYPES = [KillFault, PauseFault]
 
@@ -48,11 +49,43 @@ def test_holders_that_resume_after_45_s_issue_nothing_stale(role, count, step):
 
 @pytest.mark.parametrize("fault_type", FAULT_TYPES)
 @pytest.mark.parametrize(
-    ("count", "step"), [(3, "before P"), (5, "before P"), (5, "Accepted"), (5, "Announcement")]
+    ("count", "step"), [(3, "before P"), (5, "before P"), (5, "Accept"), (5, "Accepted"), (5, "Announcement")]
 )
 def test_nobody_is_warned_late_or_twice_when_the_committee_majority_fails(fault_type, count, step):
     cluster = run_with_fault(fault_type, "committee", count, step, outage_s=4, duration_s=20)
     assert cluster.get_warning_counts(cluster.ordinary_nodes) == {1}
+
+
+def test_accept_that_reaches_one_member_needs_no_new_ballot():
+    cluster = ScriptedCluster(duration_s=15, links=replace(LINKS, loss=0))
+    cluster.add_fault(KillFault(at_s=FIRST_P_S, after_sending=("Accept",)), cluster.committee[:1])
+    cluster.start_sensors()
+    cluster.run_until(FIRST_P_S)
+    datagrams = [cluster.record_datagrams(member) for member in cluster.committee]
+    cluster.run_until_warned(cluster.gateways[0])
+    message_types = [datagram.message_type for sent in datagrams for datagram in sent]
+    assert (message_types.count("Accept"), message_types.count("Prepare")) == (1, 0)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_nobody_is_warned_twice_when_each_new_leader_fails_in_turn(seed):
+    cluster = ScriptedCluster(seed=seed)
+    cluster.add_fault(KillFault(at_s=FIRST_P_S, duration_s=4), cluster.committee[:1])
+    cluster.add_fault(KillFault(at_s=FIRST_P_S, duration_s=4, after_sending=("Lead",)), cluster.committee[1:])
+    cluster.start_sensors()
+    cluster.run_until(20)
+    assert len(cluster.history.outages) >= 3
+    assert cluster.get_warning_counts(cluster.gateways + cluster.ordinary_nodes) == {1}
+
+
+def test_members_that_cannot_reach_each_other_directly_issue_a_regular_alert():
+    cluster = ScriptedCluster(duration_s=15)
+    cluster.schedule_call(FIRST_P_S, cluster.cut_links, cluster.committee, cluster.committee)
+    cluster.start_sensors()
+    cluster.assert_promises()
+    expected_committee = tuple(cluster.plan.member_ids[member] for member in cluster.committee)
+    assert cluster.list_receipts(cluster.gateways[0])[0].alert.committee == expected_committee
+    assert cluster.get_warning_counts() == {1}
 
 
 def test_restarted_majority_reuses_the_id_that_only_a_gateway_received():

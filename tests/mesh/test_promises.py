@@ -1,6 +1,7 @@
 """The five promises, claim by claim. The disk's and the catalog's part of promise 1 is in tests/catalog."""
 
 from collections import defaultdict
+from itertools import combinations
 
 import pytest
 
@@ -52,6 +53,22 @@ class TestQuorum:
     def test_four_nodes_without_any_role_are_enough(self):
         cluster = ScriptedCluster(duration_s=16)
         side = cluster.select_neighbors(4)
+        cluster.add_fault(PartitionFault(at_s=6), side)
+        cluster.start_sensors(side)
+        cluster.assert_promises()
+        assert cluster.get_warning_counts(side) == {1}
+
+    def test_fragment_alerts_although_no_district_covers_its_quorum(self):
+        cluster = ScriptedCluster(duration_s=18, node_count=100, district_size_max=10)
+        topology = cluster.roster.topology
+        coverages = [
+            set(topology.get_covered_nodes(district)) for district in range(len(topology.district_cells))
+        ]
+        side = next(
+            nodes
+            for nodes in combinations(cluster.select_neighbors(24), 4)
+            if not any(coverage.issuperset(nodes) for coverage in coverages)
+        )
         cluster.add_fault(PartitionFault(at_s=6), side)
         cluster.start_sensors(side)
         cluster.assert_promises()
@@ -116,6 +133,17 @@ class TestTimely:
         cluster.assert_promises()
         assert cluster.get_warning_counts(early) == {1}
         assert cluster.get_warning_counts(late) == {0}
+
+    @pytest.mark.parametrize("age_s", [29, 31])
+    @pytest.mark.parametrize(
+        "step", [ClockFault(at_s=25, offset_s=-20), ClockFault(at_s=4, duration_s=21, offset_s=20)]
+    )
+    def test_picks_do_not_become_fresh_when_every_clock_steps_back(self, step, age_s):
+        fragments = PartitionFault(at_s=3, duration_s=FIRST_P_S + age_s - 3, order="nearest", group_size=3)
+        cluster = ScriptedCluster(duration_s=62, faults=[fragments, step])
+        cluster.start_sensors()
+        cluster.assert_promises()
+        assert len(list_picking_nodes(cluster)) > 30
 
     @pytest.mark.parametrize("offset_s", [-86_400, 31])
     def test_wrong_clock_of_the_leader_and_a_gateway_does_not_delay_the_alert(self, offset_s):

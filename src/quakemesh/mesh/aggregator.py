@@ -10,9 +10,9 @@ from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, SMALL_NETWORK_SIZE, Con
 from quakemesh.mesh.role import IDLE_TIMEOUT_S, RoleMachine
 from quakemesh.mesh.routing import Route, Routes
 from quakemesh.protocol.messages import Heartbeat, PickReport, Poll, Summary
-from quakemesh.protocol.observations import pack_observation
+from quakemesh.protocol.observations import pack_report
 from quakemesh.protocol.picks import Pick
-from quakemesh.seismology.types import PICK_AGE_S_MAX, Observation
+from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 OBSERVATION_COUNT_MAX = 52
 SIGNED_PICK_COUNT_MAX = 4
@@ -26,6 +26,7 @@ _REPETITION_AFTER_WARNING_S = 0.4
 _MEMBER_PICK_COUNT_MAX = 3
 _POLL_SILENCE_S_MIN = 0.3
 _POLL_SAMPLE_SIZE = 6
+_FRAGMENT_DISTRICT_COUNT = 6
 
 
 @dataclass(slots=True)
@@ -45,6 +46,7 @@ class Aggregator(RoleMachine):
         self._own_route = routes.get_cell_route(cell)
         topology = context.roster.topology
         self._members: list[int] = topology.cell_members[cell].tolist()
+        self._cell = cell
         self._districts = topology.get_covering_districts(cell)
         self._picks: dict[int, dict[int, _CellPick]] = {member: {} for member in self._members}
         self._members_without_sensor: set[int] = set()
@@ -77,9 +79,7 @@ class Aggregator(RoleMachine):
         previous = picks.get(pick.sequence)
         if previous is not None and previous.report.duration_s >= report.duration_s:
             return
-        amplitudes = (report.duration_s, report.recent_amplitude, report.frequency_hz, pick.peak_amplitude)
-        observation = Observation(sender, pick.arrival_time, report.peak_amplitude, pick.quality, *amplitudes)
-        now, record = context.clock.monotonic, pack_observation(observation)
+        now, record = context.clock.monotonic, pack_report(report)
         if previous is None:
             expiry_time = now + context.clock.get_remaining_life_s(pick.arrival_time)
             picks[pick.sequence] = _CellPick(report, record, now, expiry_time)
@@ -134,7 +134,8 @@ class Aggregator(RoleMachine):
     def _list_district_routes(self) -> list[Route]:
         districts = set(self._districts)
         if self._is_in_fragment:
-            districts.update(*map(self._context.roster.topology.get_adjacent_districts, self._districts))
+            topology = self._context.roster.topology
+            districts.update(topology.find_nearest_districts(self._cell, _FRAGMENT_DISTRICT_COUNT))
         return [self._routes.get_district_route(district) for district in sorted(districts)]
 
     def _report_liveness(self) -> None:

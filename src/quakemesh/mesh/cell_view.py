@@ -21,6 +21,7 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX, BoolArray, Observation
 
 _REPORTED_PICK_COUNT_MAX = 128
 _SIGNED_PICK_COUNT_MAX = 12
+_SIGNED_PICK_COUNT_AFTER_WARNING = 4
 _REORDERING_MS_MAX = 1000
 _CLEANUP_INTERVAL_S = 5.0
 _FAILURE_AGE_S_MAX = 1.0
@@ -137,9 +138,11 @@ class CellView:
                 self._changed_keys[key] = None
         for pick in summary.signed_picks:
             replica.signed_picks[pick.node_index, pick.arrival_time] = pick
-        replica.unchecked_picks = (replica.unchecked_picks + summary.signed_picks)[-_SIGNED_PICK_COUNT_MAX:]
+        # After a warning, only a second quake needs signed picks, and its own are the latest.
+        count_max = _SIGNED_PICK_COUNT_AFTER_WARNING if self._context.has_warned else _SIGNED_PICK_COUNT_MAX
+        replica.unchecked_picks = (replica.unchecked_picks + summary.signed_picks)[-count_max:]
         _trim_table(replica.records, _REPORTED_PICK_COUNT_MAX)
-        _trim_table(replica.signed_picks, _SIGNED_PICK_COUNT_MAX)
+        _trim_table(replica.signed_picks, count_max)
         if self._changed_keys:
             self._context.is_urgent.set()
         if len(self._changed_keys) > _REPORTED_PICK_COUNT_MAX:

@@ -13,7 +13,7 @@ from quakemesh.protocol.picks import Pick
 from quakemesh.seismology.detector import Detector, Evaluation
 from quakemesh.seismology.types import Observation, Solution
 
-_FRAGMENT_NODE_COUNT_MAX = 32
+_FRAGMENT_NODE_COUNT_MAX = 16
 _OUTSIDE_CELL_COUNT_MAX = 32
 
 

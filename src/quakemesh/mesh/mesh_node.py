@@ -277,8 +277,7 @@ class MeshNode:
             self._roles.request_role(CommitteeMember).handle_heartbeat(sender, heartbeat)
 
     def _can_vote(self) -> bool:
-        member = self._roles.get(CommitteeMember)
-        return isinstance(member, CommitteeMember) and member.can_vote()
+        return any(isinstance(role, CommitteeMember) and role.can_vote() for role in self._roles)
 
     def _is_in_own_cell(self, peer: int) -> bool:
         return self.roster.topology.get_cell(peer) == self._context.cell

@@ -15,6 +15,7 @@ from quakemesh.protocol.messages import Heartbeat, Message, Role
 from quakemesh.protocol.topology import COMMITTEE_CANDIDATE_COUNT, Ranking
 
 _SEARCH_GROWTH = 4
+_OUTSIDE_WIDTH_MAX = 256
 _ISOLATED_BATCH_SIZE = 32
 _MONITOR_INTERVAL_S = 0.15
 _MONITOR_DURATION_S = 1.5
@@ -192,6 +193,9 @@ class Route(Candidates):
         if 2 * sum(map(self._has_answered_search, sample)) <= len(sample):
             context.mark_degraded(answered_count / max(1, len(probed)))
         width_max = len(self.ranking) if context.is_urgent else COMMITTEE_CANDIDATE_COUNT
+        if context.node_index not in self.ranking:
+            # After a geographic cut, nobody in another district answers, and probing them all takes seconds.
+            width_max = min(width_max, _OUTSIDE_WIDTH_MAX)
         if answered_count < self._holder_count and search.width < width_max:
             self._widen_search(min(width_max, _SEARCH_GROWTH * search.width))
         elif answered_count < self._holder_count and self.role is Role.COMMITTEE and context.is_urgent:

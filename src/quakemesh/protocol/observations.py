@@ -10,6 +10,7 @@ import math
 import struct
 
 from quakemesh.errors import VerificationError
+from quakemesh.protocol.messages import PickReport
 from quakemesh.seismology.types import Observation
 
 _RECORD = struct.Struct(">IHBHBBBB")
@@ -41,6 +42,18 @@ def pack_observation(observation: Observation) -> bytes:
         min(255, round(observation.frequency_hz * 4)),
         _encode_amplitude(observation.first_amplitude),
     )
+
+
+def pack_report(report: PickReport) -> bytes:
+    pick = report.pick
+    amplitudes = (report.duration_s, report.recent_amplitude, report.frequency_hz, pick.peak_amplitude)
+    return pack_observation(
+        Observation(pick.node_index, pick.arrival_time, report.peak_amplitude, pick.quality, *amplitudes)
+    )
+
+
+def read_node_index(record: bytes) -> int:
+    return int(_RECORD.unpack(record)[0])
 
 
 def split_records(data: bytes) -> list[bytes]:

@@ -116,6 +116,12 @@ class Topology:
     def get_adjacent_districts(self, district: int) -> list[int]:
         return sorted({self._cell_districts[cell] for cell in self._covered_cells[district]} - {district})
 
+    def find_nearest_districts(self, cell: int, count: int) -> list[int]:
+        """Return `count` districts in the order of the distance from `cell` to their nearest cell."""
+        centers = self._cell_centers
+        nearest_cells = np.argsort(-(centers @ centers[cell]), kind="stable")
+        return list(dict.fromkeys(self._cell_districts[other] for other in nearest_cells))[:count]
+
     @cached_property
     def committee_ranking(self) -> Ranking:
         members = np.flatnonzero(self._node_cells >= 0)
@@ -158,7 +164,7 @@ class Topology:
         # Coverage has a minimum size, so that a small district at the edge of a large network is
         # never mistaken for a small network, in which fewer picks confirm a quake.
         sizes = np.array([len(members) for members in self.cell_members])
-        centers = np.array([self._compute_center(members) for members in self.cell_members])
+        centers = self._cell_centers
         coverage = []
         for cells in self.district_cells:
             distances = -(centers @ centers[cells].T).max(axis=1)
@@ -167,6 +173,10 @@ class Topology:
             node_count = max(self._district_size_max, _COVERAGE_RATIO * sizes[cells].sum())
             coverage.append(nearest[: np.searchsorted(np.cumsum(sizes[nearest]), node_count) + 1].copy())
         return coverage
+
+    @cached_property
+    def _cell_centers(self) -> FloatArray:
+        return np.array([self._compute_center(members) for members in self.cell_members])
 
     def _compute_center(self, members: IndexArray) -> FloatArray:
         """Return the unit vector from the center of the Earth to the mean position of `members`."""

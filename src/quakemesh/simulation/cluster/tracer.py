@@ -13,9 +13,8 @@ from quakemesh.mesh.effects import Datagram
 from quakemesh.node.environment import Environment, ReceiveDatagram, SendDatagram
 from quakemesh.protocol import wire
 from quakemesh.protocol.messages import Announcement, Message, PickReport, Summary
-from quakemesh.protocol.observations import pack_observation, split_records, unpack_observation
+from quakemesh.protocol.observations import pack_report, read_node_index, split_records
 from quakemesh.protocol.roster import Address
-from quakemesh.seismology.types import Observation
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.sensor import Sensor
@@ -86,25 +85,14 @@ class Tracer:
 
     def _record_report(self, report: PickReport) -> None:
         self._reports.add(report)
-        pick, amplitudes = report.pick, (report.duration_s, report.recent_amplitude, report.frequency_hz)
-        observation = Observation(
-            pick.node_index,
-            pick.arrival_time,
-            report.peak_amplitude,
-            pick.quality,
-            *amplitudes,
-            pick.peak_amplitude,
-        )
         now = time.time()
         self._host.pipe.write_record(
-            records.Reported(self._member, now, now - self._sensor.due_time, pack_observation(observation))
+            records.Reported(self._member, now, now - self._sensor.due_time, pack_report(report))
         )
 
     def _record_summary(self, name: records.HopName, sender: int, summary: Summary) -> None:
         for record in split_records(summary.observations):
-            # Decoding every record would slow the associators that are being timed.
-            if int.from_bytes(record[:4]) % self._sample_stride == 0:
-                self._record_hop(name, sender, unpack_observation(record, 0).node_index)
+            self._record_hop(name, sender, read_node_index(record))
 
     def _record_hop(self, name: records.HopName, sender: int, node_index: int) -> None:
         if node_index % self._sample_stride or (name, sender, node_index) in self._hops:
