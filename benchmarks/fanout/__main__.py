@@ -59,6 +59,9 @@ def run_origin(
     count: Annotated[int, typer.Option(min=1, help="Subscribers on all hosts together.")],
     gateway_count: Annotated[int, typer.Option(min=1)],
     subscriber_host_count: Annotated[int, typer.Option(min=1)],
+    group_count: Annotated[
+        int, typer.Option(min=1, help="A subscriber host uses one group of gateways.")
+    ] = 1,
     streams_per_subscriber: Annotated[int, typer.Option(min=1, max=2, help="The second is a backup.")] = 2,
     tls: bool = False,
     rounds: Annotated[int, typer.Option(help="Alerts with every gateway alive.")] = 5,
@@ -74,8 +77,17 @@ def run_origin(
     kill_counts = [0] * rounds + (kill or [])
     if gateway_count < max(sum(kill_counts) + 1, streams_per_subscriber):
         raise typer.BadParameter("--gateway-count is too low for --kill or --streams-per-subscriber")
+    if gateway_count % group_count or subscriber_host_count % group_count:
+        raise typer.BadParameter("--group-count must divide --gateway-count and --subscriber-host-count")
     options = RunOptions(
-        count, streams_per_subscriber, gateway_count, subscriber_host_count, kill_counts, interval_s, tls
+        count,
+        streams_per_subscriber,
+        gateway_count,
+        subscriber_host_count,
+        group_count,
+        kill_counts,
+        interval_s,
+        tls,
     )
 
     async def serve_hosts() -> None:

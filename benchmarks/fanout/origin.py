@@ -32,6 +32,7 @@ class RunOptions:
     streams_per_subscriber: int
     gateway_count: int
     subscriber_host_count: int
+    group_count: int
     kill_counts: Sequence[int]
     interval_s: float
     has_tls: bool
@@ -107,24 +108,27 @@ class Origin:
     async def _register_gateway(self, request: web.Request) -> web.Response:
         """Respond with the time at which the host must kill its gateway."""
         options = self._options
-        self._gateway_addresses.append((request.remote, await request.json()))
-        gateway_index = len(self._gateway_addresses) - 1
+        address = (request.remote, await request.json())
+        self._gateway_addresses.append(address)
         if len(self._gateway_addresses) == options.gateway_count:
             print(f"{options.gateway_count} gateways are ready", flush=True)
             self._has_gateways.set()
+        # One of each group in turn, so that no subscriber loses both of its gateways sooner than it must.
+        kill_order = [member for members in zip(*await self._get_groups(), strict=True) for member in members]
         kill_rounds = [index for index, count in enumerate(options.kill_counts) for _ in range(count)]
         # The survivors outlive the subscribers, which would otherwise count their streams as lost.
         kill_rounds += [len(options.kill_counts) + 1] * options.gateway_count
-        return _build_response(await self._get_round_time(kill_rounds[gateway_index]) + KILL_DELAY_S)
+        return _build_response(
+            await self._get_round_time(kill_rounds[kill_order.index(address)]) + KILL_DELAY_S
+        )
 
     async def _assign_load(self, _request: web.Request) -> web.Response:
         options = self._options
-        count = len(range(next(self._host_indexes), options.subscriber_count, options.subscriber_host_count))
-        await self._has_gateways.wait()
+        host_index = next(self._host_indexes)
+        count = len(range(host_index, options.subscriber_count, options.subscriber_host_count))
+        addresses = (await self._get_groups())[host_index % options.group_count]
         return _build_response(
-            Load(
-                "quakemesh", self._gateway_addresses, count, options.streams_per_subscriber, self._credentials
-            )
+            Load("quakemesh", addresses, count, options.streams_per_subscriber, self._credentials)
         )
 
     async def _register_subscribers(self, _request: web.Request) -> web.Response:
@@ -138,6 +142,12 @@ class Origin:
     async def _store_results(self, request: web.Request) -> web.Response:
         self._results.put_nowait(msgspec.json.decode(await request.read(), type=list[Result]))
         return _build_response(None)
+
+    async def _get_groups(self) -> list[list[Address]]:
+        await self._has_gateways.wait()
+        addresses = sorted(self._gateway_addresses)
+        group_size = len(addresses) // self._options.group_count
+        return [addresses[start : start + group_size] for start in range(0, len(addresses), group_size)]
 
     async def _get_round_time(self, round_index: int) -> float:
         return await self._start_time + round_index * self._options.interval_s
