@@ -15,7 +15,7 @@ Only the last was built. The others were rejected by reasoning, not measurement.
 | Derive the node's key from its code, and sign the roster in advance | No online key, but the organizer and anyone who reads the e-mail hold the private key. |
 | Queue requests until the laptop signs | The node does nothing until then. It remains as `keygen` and `register`. |
 | The catalog signs | One service and one port, but the key sits in the process with the most public routes and parsers. |
-| An offline root key that delegates to an online key | Allows rotation, and is the better design. It changes the roster, the key directory, orders and every verifier, and the online key could still admit false members until it was replaced. Not built. |
+| An offline root key that delegates to an online key | The online key could still admit false members until it was replaced. key-rotation.md compares it with the chain of keys that was built. |
 | A registrar process under its own user | Chosen. It has one route that takes input, limited to 4 kB and parsed only after authentication. |
 
 ## Details that changed the design

@@ -34,5 +34,8 @@ Each update left the previous file mapped: a node's resident memory rose from 74
 because the old roster is in reference cycles and an idle node rarely runs a full collection. With a collection
 after each switch it stays at 74 MiB, of which 42 MiB is anonymous.
 
+The node and site IDs later moved to a section of their own, to keep them out of a node's memory. That alone
+changed the row for 8 KiB to 17, 17, 22 and 187 kB.
+
 A signed request alone would let an eavesdropper read the response or replay the request. The response is
 therefore sealed to the member's key, which needs no nonce and no correct clock.

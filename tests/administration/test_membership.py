@@ -1,15 +1,19 @@
+import os
+import re
 import shutil
 
+import numpy as np
 import pytest
 
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.errors import InputError
-from quakemesh.formats.stations_csv import read_stations
+from quakemesh.formats.stations_csv import read_stations, write_stations
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.gateway.config import GatewayConfig
 from quakemesh.node.config import NodeConfig
 from quakemesh.protocol.keys import read_signing_key
-from quakemesh.seismology.types import Station
+from quakemesh.seismology.coverage import CoverageModel
+from quakemesh.seismology.types import Station, StationTable
 from tests.administration.organizer import MEMBERS_CSV, NODE_IDS, PASSPHRASE_INPUT, run_command
 
 MOVE_OPTIONS = ("--site", "school", "--latitude", "37.5", "--longitude", "-122.5", "--elevation-m", "3")
@@ -142,3 +146,28 @@ def test_coverage_preview_names_the_members_without_a_quorum(tmp_path):
     output = run_command("network", "coverage", path)
     assert "Covered: 8 of 9 members" in output
     assert output.endswith("within 7.5 km): 1 of 9 members\n  farm\n")
+
+
+def test_coverage_preview_agrees_with_a_test_at_every_member(tmp_path):
+    rng = np.random.default_rng(1)
+    villages = [
+        rng.normal(rng.uniform(37, 39, 2), rng.choice([0.002, 0.03]), (size, 2)) for size in range(1, 30)
+    ]
+    stations = [
+        Station(f"n{index}", f"s{index}", *position, 0)
+        for index, position in enumerate(np.vstack(villages).tolist())
+    ]
+    write_stations(tmp_path / "members.csv", stations)
+    model = CoverageModel(StationTable.from_stations(stations), np.arange(len(stations)))
+    levels = [model.classify_position(station.latitude, station.longitude) for station in stations]
+    expected_counts = [levels.count(level) for level in ("full", "reduced", "none")]
+    output = run_command("network", "coverage", tmp_path / "members.csv")
+    assert all(expected_counts)
+    assert list(map(int, re.findall(r"(\d+) of \d+ members", output))) == expected_counts
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_root_is_refused_in_the_directory_of_a_service_user(organizer):
+    os.chown(organizer.directory / "network.toml", 1, 1)
+    with pytest.raises(InputError, match="run this command as the owner"):
+        organizer.run_command("publish")

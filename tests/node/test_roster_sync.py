@@ -138,3 +138,14 @@ async def test_offline_member_follows_two_rotations_and_nobody_follows_a_fork(ne
         with pytest.raises(VerificationError, match="appointed by a retired key"):
             await asyncio.to_thread(download_roster, config, network.url, roster)
     assert config.roster_file.read_bytes() == rotated.data
+
+
+async def test_member_that_followed_a_fork_recovers_when_it_is_given_the_new_key(network, config):
+    rotated, fork = (
+        sign_rotated_roster(network.members, [network.signing_key, SigningKey.generate()]) for _ in range(2)
+    )
+    replace_file(network.config.roster_file, rotated.data, 0o600)
+    config.roster_file.write_bytes(fork.data)
+    async with network.serve_catalog():
+        await ensure_roster(replace(config, network_key=rotated.current_key.hex()), network.url)
+    assert config.roster_file.read_bytes() == rotated.data

@@ -1,0 +1,31 @@
+# Installation and diagnosis
+
+## Problem
+
+The units had never run under systemd, and the manual had never been followed on a new machine. Both were done
+in a Debian 12 container (systemd-nspawn, systemd 252), from a wheel and from a git URL.
+
+## Findings
+
+| Step | Problem | Change |
+|---|---|---|
+| A host pastes the mailed command | It lacked the user and `--directory`, so the one-time code went to a key that the service never reads. | `/usr/local/bin/quakemesh` selects the service's user and directory. |
+| `publish` as root | The roster would belong to root, and the catalog could not read it. | The same wrapper; with `--directory`, root is refused. |
+| Before five nodes enroll | The catalog exited and restarted every 5 s, and `node status` told hosts to start a running node. | The unit waits for the file, and the status socket opens first. |
+| A script as the sensor | A unit has no standard input. | `command`, restarted when it exits or is silent. |
+| A revoked node | It cannot download the roster that revokes it, so its status blamed the Wi-Fi. | The catalog's 403 is reported as the cause. |
+| A read-only disk | No status socket, so the node seemed stopped. | `node status` tests the disk itself. |
+| `restore --roster roster.bin`, as documented | Refused, because `roster.bin` already existed. | That one file is allowed. |
+| A longitude without its minus sign | `move` accepted it without a word. | It prints the distance: 9,327.8 km. |
+| `systemd-analyze security` | Exposure 8.3 to 8.4 | 3.7 to 4.3. A node keeps access to devices, for its sensor and siren. |
+
+Three alternatives were rejected by reasoning. A longer mailed command would have left the other commands long.
+A path unit for the catalog would start it again during a restore. A shell pipeline in `ExecStart` would leave
+the node running without a sensor after its script has died.
+
+## Command times
+
+`benchmarks/network_commands.py` with 38,000 members, one run on one core of a busy machine, showed `coverage` at
+41 s and every other command under 6 s. It tested each member against a band of the whole city. More nodes never
+lower a level, so a 0.04° tile that its own nodes cover is now tested once. Every `network` command also imported
+aiohttp, 0.42 s of its 1.3 s of imports; now only `serve`, `drill` and `cancel` do.
