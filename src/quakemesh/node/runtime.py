@@ -48,7 +48,8 @@ class NodeRuntime:
         if self.config.siren is not None:
             self._siren = Siren(self.config.siren, member.station, siren_history)
         _logger.info(
-            "node %s started with roster version %d", member.station.node_id, endpoint.node.roster.version
+            "node started",
+            extra={"node_id": member.station.node_id, "roster_version": endpoint.node.roster.version},
         )
 
     def get_health(self) -> Health:
@@ -71,11 +72,14 @@ class NodeRuntime:
                 self._siren.handle_delivery(delivery)
             alert = delivery.certificate.alert
             _logger.info(
-                "event %s version %d: %s, M%.1f",
-                alert.event_id,
-                alert.version,
-                alert.status,
-                alert.solution.magnitude,
+                "received an alert",
+                extra={
+                    "event_id": alert.event_id,
+                    "version": alert.version,
+                    "status": alert.status,
+                    "magnitude": round(alert.solution.magnitude, 1),
+                    "drill": alert.drill,
+                },
             )
         for change in effects.epoch_changes:
             self.recorder.save_epoch_change(change)
@@ -107,7 +111,7 @@ class NodeRuntime:
 
     def _set_sensor_state(self, state: Literal["ok", "stalled", "absent"]) -> None:
         if state != self._sensor_state:
-            _logger.info("sensor state changed from %s to %s", self._sensor_state, state)
+            _logger.info("sensor state changed", extra={"previous": self._sensor_state, "state": state})
         self._sensor_state = state
         self.endpoint.execute_effects(
             self.endpoint.node.set_sensing(state == "ok", self.endpoint.read_clock())
