@@ -29,6 +29,8 @@ def are_separate_quakes(sites: SiteMap, picks: PickBuffer, known: Track, new: Tr
     first, second = sorted((known, new), key=lambda track: track.onset.time)
     solution = first.solution
     s_delay_s = _find_s_delay_s(sites, picks, first, second)
+    if new.is_later_phase and s_delay_s is None:
+        return False
     # A small network cannot tell the depth, so its next wave is taken for the S wave if that is missing.
     is_s_wave_due = (
         s_delay_s is None

@@ -78,6 +78,10 @@ class Track:
         return Detection(self.solution, self._observations)
 
     @property
+    def is_later_phase(self) -> bool:
+        return self.is_in_coda and self.wave.is_s_wave
+
+    @property
     def next_update_time(self) -> float:
         """When `update` next has work to do, which is never until the pick buffer changes."""
         if self._updated_revision == self._picks.revision or self.solution.is_refuted:

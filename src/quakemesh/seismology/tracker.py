@@ -120,17 +120,21 @@ class Tracker:
 
     def _review_identity(self, track: Track, now: float) -> None:
         """Report `track` from now on if it has proved separate from every reported quake."""
-        if track.is_reported or track.has_wrong_clocks or (track.is_in_coda and track.wave.is_s_wave):
+        if track.is_reported or track.has_wrong_clocks:
             return
-        solution = track.solution
-        for quake in self._list_quakes():
-            # In a city, the wave may be a passing one, and a mark would separate it from its own event too.
-            if not self._sites.has_other_districts:
+        quakes, solution = self._list_quakes(), track.solution
+        if track.is_later_phase and (not quakes or is_located(solution) or self._sites.has_other_districts):
+            return
+        for quake in quakes:
+            # Two tracks that the committee takes for one quake would overwrite each other there. In a city,
+            # the wave may be a passing one, and a mark would separate it from its own event too.
+            if self._sites.has_other_districts:
+                is_distinguishable = not is_same_quake(quake.solution, solution)
+            else:
                 solution = mark_separation(solution, quake.onset.time)
-            # Two tracks that the committee takes for one quake would overwrite each other there.
-            if is_same_quake(quake.solution, solution) or not are_separate_quakes(
-                self._sites, self._picks, quake, track
-            ):
+                # The published solution may still be one from few sites, which matches more widely.
+                is_distinguishable = not is_same_quake(replace(quake.solution, site_count=0), solution)
+            if not (is_distinguishable and are_separate_quakes(self._sites, self._picks, quake, track)):
                 if _supersedes_track(track, quake):
                     self._tracks = [other for other in self._tracks if other is not quake]
                     self._refutations.pop(quake, None)
