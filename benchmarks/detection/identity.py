@@ -22,6 +22,7 @@ NETWORKS = ((30, "citywide"), (80, "citywide"), (200, "citywide"), (400, "citywi
 FRAGMENT_COUNT = 6
 EVALUATION_INTERVAL_S = 0.2
 DURATION_S = 14.0
+WARNING_DELAY_S = 3.0
 
 
 class Outcome(NamedTuple):
@@ -43,11 +44,12 @@ def draw_fragment(rng, city, picks, first_p_time):
     return merge_batches([picks]), is_reachable | (rng.random() < 0.25)
 
 
-def detect_fragment(stations, picks, is_live, end_time):
+def detect_fragment(stations, picks, is_live, known_events, end_time):
     """Return the successive detections of each track."""
     nodes = np.arange(len(is_live))
     detector, tracks = Detector(stations, nodes), {}
     detector.set_live(nodes, is_live)
+    detector.set_known_events(known_events)
     pending = list(iterate_picks(picks))[::-1]
     for now in np.arange(
         picks.received_times.min(initial=end_time), end_time, EVALUATION_INTERVAL_S
@@ -70,14 +72,21 @@ def collect_solutions(seed):
         )
     quake_picks = merge_batches([quake.p_picks, quake.later_picks])
     keys = set(zip(quake_picks.node_indexes.tolist(), quake_picks.arrival_times.tolist(), strict=True))
-    fragments = [draw_fragment(rng, city, picks, quake.first_p_time) for _ in range(FRAGMENT_COUNT)]
-    return case, [
-        (index, detection.solution)
-        for index, fragment in enumerate(fragments)
-        for track in detect_fragment(stations, *fragment, quake.first_p_time + DURATION_S)
-        if np.mean([(item.node_index, item.arrival_time) in keys for item in track[0].observations]) > 0.5
-        for detection in (track[0], track[-1])
-    ]
+    solutions = []
+    for index in range(FRAGMENT_COUNT):
+        received, is_live = draw_fragment(rng, city, picks, quake.first_p_time)
+        # An associator that takes over after the alert has received it.
+        is_warned = received.received_times.min(initial=math.inf) > quake.first_p_time + WARNING_DELAY_S
+        known_events = [solution for _, solution in solutions[:1] if is_warned]
+        for track in detect_fragment(
+            stations, received, is_live, known_events, quake.first_p_time + DURATION_S
+        ):
+            if (
+                np.mean([(item.node_index, item.arrival_time) in keys for item in track[0].observations])
+                > 0.5
+            ):
+                solutions += [(index, track[0].solution), (index, track[-1].solution)]
+    return case, solutions
 
 
 def run_seed(seed):

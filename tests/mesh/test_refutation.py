@@ -55,8 +55,9 @@ def test_one_dissenting_associator_prevents_a_cancellation(monkeypatch, refuting
     refute_at_first_associators(monkeypatch, refuting_count)
     cluster = ScriptedCluster()
     cluster.start_sensors()
+    event_id = cluster.run_until_warned(cluster.gateways[0])
     cluster.run_until(17)
-    assert list(cluster.get_statuses(cluster.gateways[0]).values()) == [expected_status]
+    assert cluster.get_statuses(cluster.gateways[0])[event_id] == expected_status
 
 
 def test_emergency_epoch_does_not_cancel_a_refuted_event(monkeypatch):
@@ -66,11 +67,10 @@ def test_emergency_epoch_does_not_cancel_a_refuted_event(monkeypatch):
         PartitionFault(at_s=8, duration_s=12), [*cluster.ordinary_nodes[::2], cluster.gateways[1]]
     )
     cluster.start_sensors()
+    majority_id, minority_id = map(cluster.run_until_warned, cluster.gateways)
     cluster.run_until(18)
-    assert [list(cluster.get_statuses(gateway).values()) for gateway in cluster.gateways] == [
-        ["cancelled"],
-        ["active"],
-    ]
+    assert cluster.get_statuses(cluster.gateways[0])[majority_id] == "cancelled"
+    assert cluster.get_statuses(cluster.gateways[1])[minority_id] == "active"
 
 
 def test_quake_that_cuts_off_the_nodes_ahead_of_it_is_not_cancelled():

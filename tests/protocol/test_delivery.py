@@ -59,6 +59,14 @@ def test_cancelled_event_does_not_absorb_a_new_quake():
     assert admit_alerts(build_alert(), build_alert(status="cancelled"), new_quake) == ["a", "a", "b"]
 
 
+def test_merged_id_of_a_cancelled_event_does_not_absorb_a_new_quake():
+    merge, new_quake = (
+        build_alert("b", status="merged", merged_into="a"),
+        build_alert("c", solution=build_solution(NOW)),
+    )
+    assert admit_alerts(build_alert(), merge, build_alert(status="cancelled"), new_quake)[-1] == "c"
+
+
 def test_aftershock_starts_its_own_warning():
     aftershock = build_alert("b", evidence=sign_evidence(arrival_time=NOW + 25))
     assert admit_alerts(build_alert(), aftershock, now=NOW + 26) == ["a", "b"]

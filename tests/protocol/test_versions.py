@@ -32,6 +32,15 @@ def test_cancellation_outranks_concurrent_merges_which_outrank_concurrent_update
     assert updates[-1] < merges[0] <= merges[-1] < compute_next_version(0, "cancelled", third)
 
 
+def test_linking_version_outranks_unseen_updates_and_cannot_exhaust_the_revisions():
+    updates = list_versions("active", [10**9 - 1] * 60)
+    version = compute_next_version(updates[0], "active", adds_links=True)
+    assert version > updates[-1]
+    for _ in range(1000):
+        version = compute_next_version(version, "active", adds_links=True)
+    assert is_valid_version(version, "active", emergency=True)
+
+
 def test_concurrent_leaders_issue_different_versions():
     epochs = [Epoch(0, (0, 1, 2)), Epoch(1, (0, 1, 2)), Epoch(0, (0, 1, 2), True), Epoch(0, (0, 1, 3), True)]
     ballots = [Ballot(*fields) for fields in itertools.product(range(4), repeat=3)]

@@ -14,8 +14,6 @@ from quakemesh.simulation.pick_generator.scoring import score_alerts
 from tests.real_data import get_data_directory
 
 SEED = 101
-# Two quakes are one event if the second starts before the S wave of the first has passed it.
-SEPARABLE_CASES = [name for name in QUAKE_CASES if name != "two-quakes"]
 
 
 def replay_case(name, node_count=1000):
@@ -30,7 +28,7 @@ def test_noise_causes_no_alert(name):
 
 
 @pytest.mark.parametrize(
-    ("name", "node_count"), [*((name, 1000) for name in SEPARABLE_CASES), ("foreshock", 4000)]
+    ("name", "node_count"), [*((name, 1000) for name in QUAKE_CASES), ("foreshock", 4000)]
 )
 def test_each_quake_is_one_event_with_a_quorum_and_increasing_versions(name, node_count):
     stations, case, alerts = replay_case(name, node_count)

@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from quakemesh.seismology.quorum import fits_one_footprint, satisfies_quorum, select_quorum
-from quakemesh.seismology.types import Observation
+from quakemesh.seismology.types import Observation, Solution
 from tests.seismology.networks import build_stations
 
 SQUARE = [(0, 0), (3, 0), (0, 3), (3, 3)]
@@ -57,3 +57,14 @@ def test_selection_prefers_picks_beyond_one_footprint():
 def test_footprint_is_the_smallest_enclosing_circle(radius_km, expected):
     azimuths = np.radians([0] * 10 + [120, 240])
     assert fits_one_footprint(radius_km * np.cos(azimuths), radius_km * np.sin(azimuths)) is expected
+
+
+def test_evidence_avoids_a_burst_just_before_the_wave():
+    positions = np.random.default_rng(1).uniform(-6, 6, (40, 2))
+    stations = build_stations(positions.tolist())
+    times = np.hypot(np.hypot(*positions.T), 8.0) / 6.0
+    is_burst = positions[:, 0] < 0
+    times[is_burst] = 0.6
+    observations = [Observation(node, time, 1, 1) for node, time in enumerate(times.tolist())]
+    solution = Solution(0.0, stations.latitude.mean(), stations.longitude.mean(), 8.0, 4.0, 1.0, 1.0, 0.5, 40)
+    assert not any(is_burst[item.node_index] for item in select_quorum(stations, observations, solution))

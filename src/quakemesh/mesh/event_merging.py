@@ -143,6 +143,7 @@ def _merge_group(group: list[KnownEvent], is_emergency: bool) -> Iterator[Alert]
             event.is_delivered,
             event.is_trusted,
             event.alert.status != "merged",
+            event.alert.solution.separation_ms > 0,
             event.alert.solution.site_count,
         ),
     ).alert

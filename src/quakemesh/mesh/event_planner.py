@@ -6,53 +6,29 @@ leader's alerts and take over; `replay` runs one alone and passes each planned a
 
 import math
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from dataclasses import dataclass
-from itertools import filterfalse
-from operator import attrgetter
 
+from cachetools import LRUCache
 from msgspec.structs import replace
 
-from quakemesh.mesh.event_merging import KnownEvent, find_survivor, is_long_expired, match_event, plan_merges
+from quakemesh.mesh.event_merging import KnownEvent, find_survivor, is_long_expired, plan_merges
+from quakemesh.mesh.event_reports import Report, ReportTable
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.event_ids import build_event_id
 from quakemesh.protocol.messages import EventRecord
 from quakemesh.protocol.orders import ORDER_AGE_S_MAX, Cancellation, Drill
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.versions import compute_next_version, get_version_status
-from quakemesh.seismology.events import find_same_quake, is_same_quake, is_significant_change, refine_solution
+from quakemesh.seismology.events import is_same_quake, is_significant_change, refine_solution
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution, StationTable
 
-_REPORT_RETENTION_S = 2 * PICK_AGE_S_MAX
-_REPORT_COUNT_MAX = 256
 _REFINEMENT_REPORT_COUNT_MAX = 24
-_REFUTED_SITE_SHARE_MIN = 0.6
 _ORDER_COUNT_MAX = 16
-_DELIVERY_MARGIN_S = 0.3
 _MERGE_CHECK_INTERVAL_S = 1.0
 _UPDATE_INTERVAL_S_MIN = 0.4
 _UPDATE_INTERVAL_S_MAX = 2.0
 _UPDATE_INTERVAL_AGE_SHARE = 0.25
-
-
-@dataclass(slots=True)
-class _Report:
-    """The latest detection of one quake by one district. `event_id` is set once, to a certified event."""
-
-    district: int
-    detection: Detection
-    evidence: tuple[Pick, ...]
-    received_time: float
-    event_id: str | None
-    is_refined: bool = False
-
-    @property
-    def is_refuted(self) -> bool:
-        return self.detection.solution.is_refuted
-
-    def can_start_warning(self, now: float) -> bool:
-        return not self.is_refuted and all(
-            now - pick.arrival_time < PICK_AGE_S_MAX - _DELIVERY_MARGIN_S for pick in self.evidence
-        )
+_URGENT_MAGNITUDE_RISE = 0.5
+_REFINED_EVENT_COUNT_MAX = 16
 
 
 class EventPlanner:
@@ -62,7 +38,8 @@ class EventPlanner:
         self.stations = stations
         self._events: dict[str, KnownEvent] = {}
         self._versions: list[tuple[str, int]] = []
-        self._reports: list[_Report] = []
+        self._reports = ReportTable()
+        self._refined_times: LRUCache[str, float] = LRUCache(_REFINED_EVENT_COUNT_MAX)
         self._orders: list[Cancellation | Drill] = []
         self._created_count = 0
         self._merge_check_time = -math.inf
@@ -73,8 +50,7 @@ class EventPlanner:
         self._events = {event.alert.event_id: event for event in ordered}
         self._versions = [(event.alert.event_id, event.alert.version) for event in ordered]
         self._merge_check_time = -math.inf
-        for report in self._reports:
-            self._assign_event(report)
+        self._reports.assign_events(self._events)
 
     def add_detection(
         self,
@@ -85,23 +61,10 @@ class EventPlanner:
         event_id: str | None = None,
     ) -> None:
         """Record the latest `detection` of `district`. `event_id` is the event it matched there, if any."""
-        report = _Report(
-            district, detection, evidence, now, event_id, is_refined=detection.solution.is_refuted
-        )
-        previous = {index: other for index, other in enumerate(self._reports) if other.district == district}
-        index = next((index for index, other in previous.items() if other.evidence == evidence), None)
-        if index is None:
-            solutions = [(index, other.detection.solution) for index, other in previous.items()]
-            index = find_same_quake(detection.solution, solutions)
-        if index is None:
-            self._reports = [*self._reports[1 - _REPORT_COUNT_MAX :], report]
-        elif previous[index].detection != detection:
-            report.event_id = previous[index].event_id or event_id
-            self._reports[index] = report
-        self._assign_event(report)
+        self._reports.add_report(Report(district, detection, evidence, now, event_id), self._events)
 
     def remove_detections(self) -> None:
-        self._reports = []
+        self._reports = ReportTable()
 
     def add_order(self, order: Cancellation | Drill) -> None:
         if order not in self._orders:
@@ -181,12 +144,7 @@ class EventPlanner:
         return any(report.event_id is not None and not report.is_refined for report in self._reports)
 
     def _remove_expired(self, now: float) -> None:
-        self._reports = [
-            report for report in self._reports if abs(now - report.received_time) < _REPORT_RETENTION_S
-        ]
-        for report in self._reports:
-            # A new leader must not replace a published estimate with one from reports that it got earlier.
-            report.is_refined |= now - report.received_time > 2 * _UPDATE_INTERVAL_S_MAX
+        self._reports.remove_expired(now)
         self._orders = [
             order for order in self._orders if now - order.issued_time_ms / 1000 < ORDER_AGE_S_MAX
         ]
@@ -204,27 +162,15 @@ class EventPlanner:
         event = None if event_id is None else self._events.get(find_survivor(self._events, event_id))
         return event is not None and event.is_published(is_emergency)
 
-    def _assign_event(self, report: _Report) -> None:
-        for is_delivered in (True, False):
-            candidates = (
-                event
-                for event in self._events.values()
-                if event.is_delivered == is_delivered
-                and (event.is_trusted or event.alert.status == "active")
-                and (is_delivered or event.alert.expiry_time > report.detection.solution.origin_time)
-            )
-            if report.event_id is None and (event := match_event(report.detection.solution, candidates)):
-                report.event_id = event.alert.event_id
-
     def _group_reports(
         self, now: float, issuer_id: int, records: Sequence[EventRecord]
-    ) -> dict[str, list[_Report]]:
+    ) -> dict[str, list[Report]]:
         trusted_ids = {event_id for event_id, event in self._events.items() if event.is_trusted}
         reserved = [
             (record.event_id, record.solution) for record in records if record.event_id not in trusted_ids
         ]
-        groups: dict[str, list[_Report]] = {}
-        for report in filterfalse(attrgetter("is_refuted"), self._reports):
+        groups: dict[str, list[Report]] = {}
+        for report in self._reports:
             solution = report.detection.solution
             matches = (event_id for event_id, other in reserved if is_same_quake(other, solution))
             event_id = report.event_id or next(matches, None)
@@ -235,7 +181,7 @@ class EventPlanner:
             groups.setdefault(find_survivor(self._events, event_id), []).append(report)
         return groups
 
-    def _plan_first_version(self, event_id: str, reports: list[_Report], now: float) -> Iterator[Alert]:
+    def _plan_first_version(self, event_id: str, reports: list[Report], now: float) -> Iterator[Alert]:
         fresh_reports = [report for report in reports if report.can_start_warning(now)]
         if fresh_reports:
             first = fresh_reports[0]
@@ -244,41 +190,36 @@ class EventPlanner:
                 solution = self._refine_solution(solution, reports)
             yield Alert(event_id, 0, "active", 0, solution, first.evidence)
 
-    def _plan_update(self, alert: Alert, reports: list[_Report], now: float) -> Iterator[Alert]:
+    def _plan_update(self, alert: Alert, reports: list[Report], now: float) -> Iterator[Alert]:
         # Every version costs every node a verification, so updates slow down as the estimate settles.
         age_s = now - (alert.expiry_time - PICK_AGE_S_MAX)
         interval_s = min(
             _UPDATE_INTERVAL_S_MAX, max(_UPDATE_INTERVAL_S_MIN, _UPDATE_INTERVAL_AGE_SHARE * age_s)
         )
-        if all(report.is_refined for report in reports) or abs(now - alert.issued_time) < interval_s:
+        magnitudes = [report.detection.solution.magnitude for report in reports if not report.is_refined]
+        if not magnitudes:
             return
+        if max(magnitudes) > alert.solution.magnitude + _URGENT_MAGNITUDE_RISE:
+            interval_s = _UPDATE_INTERVAL_S_MIN
+        if (
+            min(abs(now - alert.issued_time), abs(now - self._refined_times.get(alert.event_id, 0.0)))
+            < interval_s
+        ):
+            return
+        self._refined_times[alert.event_id] = now
         solution = self._refine_solution(alert.solution, reports)
         if alert.status == "active" and is_significant_change(alert.solution, solution):
             yield replace(alert, solution=solution)
 
-    def _refine_solution(self, previous: Solution, reports: list[_Report]) -> Solution:
+    def _refine_solution(self, previous: Solution, reports: list[Report]) -> Solution:
         for report in reports:
             report.is_refined = True
         detections = [report.detection for report in reports[:_REFINEMENT_REPORT_COUNT_MAX]]
         return refine_solution(self.stations, previous, detections)
 
     def _plan_refutations(self) -> Iterator[Alert]:
-        """Cancel each event that every district which detected it has refuted."""
-        for event_id in dict.fromkeys(report.event_id for report in self._reports if report.is_refuted):
-            event = self._events.get(event_id or "")
-            reports = [report for report in self._reports if report.event_id == event_id]
-            site_count = sum(report.detection.solution.site_count for report in reports)
-            if (
-                event is not None
-                and event.alert.status == "active"
-                and all(report.is_refuted for report in reports)
-                # Otherwise the event has evidence that this member has not seen, and that nobody has refuted.
-                and event.is_published(is_emergency=False)
-                and not event.alert.linked_event_ids
-                and site_count >= _REFUTED_SITE_SHARE_MIN * event.alert.solution.site_count
-            ):
-                solution = replace(event.alert.solution, is_refuted=True)
-                yield replace(event.alert, status="cancelled", solution=solution)
+        for alert in self._reports.list_refuted_alerts(self._events):
+            yield replace(alert, status="cancelled", solution=replace(alert.solution, is_refuted=True))
 
     def _plan_orders(self) -> Iterator[Alert]:
         for order in self._orders:

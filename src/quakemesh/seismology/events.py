@@ -32,7 +32,6 @@ _PRECEDENCE_S = 2.0
 _LOCATED_SITE_COUNT = 12
 _SAME_CENTER_KM_MAX = 14.0
 _SAME_NOISE_INTERVAL_S_MAX = 2.0
-_SAME_NOISE_DISTANCE_KM_MAX = 8.0
 
 _JOINT_PICK_COUNT_MAX = 480
 _OUTLIER_INTERVAL_S = 200.0
@@ -54,9 +53,9 @@ def is_same_quake(a: Solution, b: Solution) -> bool:
     first_onset, second_onset = get_onset(first), get_onset(second)
     interval_s = second_onset.time - first_onset.time
     extra_path_km = _compute_onset_distance_km(first, second)
-    if first.is_refuted or second.is_refuted:
-        # Noise does not propagate, so a later or distant onset has another cause.
-        return interval_s <= _SAME_NOISE_INTERVAL_S_MAX and extra_path_km <= _SAME_NOISE_DISTANCE_KM_MAX
+    # Noise has no later phases, so a refuted wave cannot absorb the next quake.
+    if (first.is_refuted or second.is_refuted) and interval_s > _SAME_NOISE_INTERVAL_S_MAX:
+        return False
     if are_marked_separate(first, second):
         return False
     # Two fronts that spread from distant centers, the second before the first can have reached it.

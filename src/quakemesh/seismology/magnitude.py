@@ -42,7 +42,7 @@ _TRIGGER_SIGMA = 0.55
 _OUTLIER_RESIDUAL = 3 * _SITE_SIGMA
 # Near the source, amplitude saturates with magnitude, and the prior keeps a little excess from meaning M8.
 # It is weaker than Gutenberg-Richter's b = 1, because an underestimate is the worse error.
-_PRIOR_B_VALUE = 0.55
+_PRIOR_B_VALUE = 0.6
 _LOG_PRIORS = -np.log(10) * _PRIOR_B_VALUE * np.maximum(_MAGNITUDES, 4.0)
 
 
@@ -77,7 +77,6 @@ def estimate_magnitude(
         np.interp(durations_s, _GROWTH_DURATIONS_S, _GROWTH_SIGMAS),
         (early - late)[:, median_index] / 2,
         _DECAY_EXPONENT_SIGMA * (log_distances - log_distances.mean()),
-        np.log10(1 + source.horizontal_uncertainty_km / 10**log_distances),
     ]
     return _summarize_posterior(residuals, weights, np.array(shared_errors))
 

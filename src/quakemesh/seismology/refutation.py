@@ -5,6 +5,7 @@ protects a wave for good.
 """
 
 import math
+import statistics
 
 import numpy as np
 
@@ -99,7 +100,7 @@ class Refutation:
             and not self._has_second_arrival()
         ):
             return True
-        return bool(np.median(peaks) < _STRONG_PEAK_M_S2) and self._has_stopped(now)
+        return bool(statistics.median(peaks) < _STRONG_PEAK_M_S2) and self._has_stopped(now)
 
     def _has_second_arrival(self) -> bool:
         picks, track = self._picks, self._track
@@ -120,7 +121,7 @@ class Refutation:
         squares_km2 = sum((axis[sample, None] - axis[live_sites]) ** 2 for axis in (east_km, north_km))
         distances_km = np.sqrt(squares_km2)
         neighbors = distances_km.argpartition(_NEIGHBOR_COUNT, axis=1)[:, : _NEIGHBOR_COUNT + 1]
-        picking_count = np.median(track.site_has_pick[live_sites[neighbors]].sum(axis=1)) - 1
+        picking_count = statistics.median(track.site_has_pick[live_sites[neighbors]].sum(axis=1)) - 1
         log_odds = math.log((max(picking_count, 0) + 0.5) / (_NEIGHBOR_COUNT - picking_count + 0.5))
         gaps_km = distances_km.min(axis=0).astype(np.float64)
         due_times = track.site_times[sample][distances_km.argmin(axis=0)] + gaps_km / _SLOWEST_WAVE_KM_S

@@ -34,7 +34,9 @@ _FIT_PICK_COUNT_MAX = 320
 _GLOBAL_SEARCH_PICK_COUNT_MAX = 60
 _REFIT_GROWTH_RATIO = 1.1
 _MAGNITUDE_SITE_COUNT_MAX = 96
-_REPORTED_SITE_COUNT_MAX = 384
+# Only some picks arrive with a signature, so a new detection offers many to select its evidence from.
+_EVIDENCE_SITE_COUNT_MAX = 384
+_EVIDENCE_DURATION_S = 1.0
 _PHASE_MARGIN_S = 0.5
 _EXPLAINED_SHARE_MIN = 0.7
 _BACKLOG_DELAY_S = 2.0
@@ -67,7 +69,7 @@ class Track:
         )
         self._magnitude_max = -math.inf
         self._set_wave(candidate.wave, thin_data(candidate.data))
-        self._set_picks(candidate, ())
+        self._set_picks(candidate, (), _EVIDENCE_SITE_COUNT_MAX)
         self.solution = self._build_solution()
         self._fitted_row_count = self._updated_row_count = len(candidate.rows)
         self._start_time = self.updated_time = now
@@ -113,7 +115,12 @@ class Track:
             self._set_wave(max(fits, key=lambda fit: fit[1])[0], sample)
         candidate = associate_picks(sites, window, self.wave)
         if len(candidate.rows) >= QUORUM_SITE_COUNT:
-            self._set_picks(candidate, other_quakes)
+            needs_evidence = self.is_reported and now - self._start_time < _EVIDENCE_DURATION_S
+            self._set_picks(
+                candidate,
+                other_quakes,
+                _EVIDENCE_SITE_COUNT_MAX if needs_evidence else _MAGNITUDE_SITE_COUNT_MAX,
+            )
             self.solution = replace(self._build_solution(), separation_ms=self.solution.separation_ms)
 
     def try_wave(self, wave: Wave, now: float) -> None:
@@ -162,31 +169,26 @@ class Track:
         rows = np.flatnonzero(is_near & ((picks.claims == UNCLAIMED) | (picks.claims == self._number)))
         return picks.drop_repeats(rows)
 
-    def _set_picks(self, candidate: Candidate, other_quakes: Sequence["Track"]) -> None:
-        picks = self._picks
+    def _set_picks(self, candidate: Candidate, other_quakes: Sequence["Track"], count_max: int) -> None:
+        """Take the picks of `candidate`, and the records of up to `count_max` of its sites."""
         self.site_has_pick, self.site_times = candidate.site_has_pick, np.full(self._sites.site_count, np.inf)
         self.site_times[candidate.sites] = candidate.times
+        rows, sites = (select_evenly(values, count_max) for values in (candidate.rows, candidate.sites))
         # All shaking counts for this quake until another reported one arrives. So a main shock that cannot be
         # separated from its foreshock raises the magnitude.
-        end_times = np.full(len(candidate.sites), np.inf)
+        end_times = np.full(len(sites), np.inf)
         for other in other_quakes:
-            arrivals = other.site_arrivals[candidate.sites] - _PHASE_MARGIN_S
-            np.minimum(end_times, arrivals, out=end_times, where=arrivals > candidate.times)
-        sample = select_evenly(np.arange(len(candidate.rows)), _REPORTED_SITE_COUNT_MAX)
-        records = [
-            picks.join_records(candidate.rows.item(index), end_times.item(index)) for index in sample.tolist()
-        ]
+            arrivals = other.site_arrivals[sites] - _PHASE_MARGIN_S
+            np.minimum(end_times, arrivals, out=end_times, where=arrivals > self.site_times[sites])
+        records = list(map(self._picks.join_records, rows.tolist(), end_times.tolist()))
         self._observations = tuple(sorted(chain.from_iterable(records), key=attrgetter("arrival_time")))
-        is_unmixed = [item.arrival_time + item.duration_s for item, *_ in records] < end_times[
-            sample
-        ] + _PHASE_MARGIN_S
+        record_end_times = np.array([items[0].arrival_time + items[0].duration_s for items in records])
+        is_unmixed = record_end_times < end_times + _PHASE_MARGIN_S
         indexes = select_evenly(np.flatnonzero(is_unmixed), _MAGNITUDE_SITE_COUNT_MAX)
-        if len(indexes) >= QUORUM_SITE_COUNT:
-            self._magnitude = estimate_magnitude(
-                self._source,
-                self._sites.positions[:, candidate.sites[sample[indexes]]],
-                [records[index][0] for index in indexes.tolist()],
-            )
+        if len(indexes) >= QUORUM_SITE_COUNT or not other_quakes:
+            observations = [records[index][0] for index in indexes.tolist()]
+            positions = self._sites.positions[:, sites[indexes]]
+            self._magnitude = estimate_magnitude(self._source, positions, observations)
             self._magnitude_max = max(self._magnitude_max, self._magnitude[0])
 
     def _build_solution(self) -> Solution:

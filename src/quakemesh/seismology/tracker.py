@@ -56,10 +56,10 @@ class Tracker:
 
     def list_waves(self, now: float) -> list[Wave]:
         """Return the waves whose coda can still cause picks."""
-        return [track.wave for track in self._tracks] or [
+        return [track.wave for track in self._tracks if not track.solution.is_refuted] or [
             build_p_wave(self._sites.projection, solution)
             for solution in self.known_events
-            if abs(now - get_onset(solution).time) < _CODA_DURATION_S
+            if abs(now - get_onset(solution).time) < _CODA_DURATION_S and not solution.is_refuted
         ]
 
     def list_detections(self, now: float) -> tuple[list[Detection], float]:

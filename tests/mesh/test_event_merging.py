@@ -1,0 +1,41 @@
+"""The planner alone, given the duplicate IDs of a healed partition."""
+
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.mesh.event_merging import KnownEvent
+from quakemesh.mesh.event_planner import EventPlanner
+from quakemesh.protocol.alerts import LINKED_EVENT_COUNT_MAX
+from quakemesh.seismology.solutions import mark_separation
+from tests.protocol.signing import NOW, build_alert, build_solution
+from tests.seismology.networks import build_stations
+
+
+def merge_alerts(alerts):
+    """Return the latest version of each ID after a minute of planning."""
+    planner, latest = EventPlanner(build_stations([(0, 0)])), {alert.event_id: alert for alert in alerts}
+    for elapsed_s in range(60):
+        planner.set_events(map(KnownEvent, latest.values()))
+        latest |= {alert.event_id: alert for alert in planner.plan_alerts(NOW + elapsed_s)}
+    return latest
+
+
+@pytest.mark.parametrize("id_count", [2, LINKED_EVENT_COUNT_MAX + 1, 14])
+def test_every_id_leads_to_the_earliest_even_if_its_links_do_not_fit(id_count):
+    survivor, *duplicates = merge_alerts(build_alert(f"{index:02}") for index in range(id_count)).values()
+    assert survivor.status == "active"
+    assert len(survivor.linked_event_ids) == min(len(duplicates), LINKED_EVENT_COUNT_MAX)
+    assert {alert.merged_into for alert in duplicates} == {survivor.event_id}
+
+
+def test_rough_solution_of_a_fragment_does_not_join_two_separate_quakes():
+    foreshock = build_solution(
+        onset_time=NOW, onset_latitude=37.8, onset_longitude=-122.2, depth_uncertainty_km=8.0
+    )
+    main_shock = mark_separation(replace(foreshock, onset_time=NOW + 5), NOW)
+    fragment = replace(foreshock, onset_time=NOW + 3.5, onset_latitude=38.0)
+    solutions = {"a": foreshock, "b": fragment, "c": main_shock}
+    latest = merge_alerts(
+        build_alert(event_id, solution=solution) for event_id, solution in solutions.items()
+    )
+    assert [alert.merged_into for alert in latest.values()] == [None, "a", None]
