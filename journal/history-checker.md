@@ -48,8 +48,11 @@ virtual runs, and each has a history in `tests/checker`.
 | Mutually reachable | A pick made during a dropout never counted, though one made across a healed partition did | It counts once the node is back, unless it restarted |
 | Leaving | After healing, the receipt had to be on the former side | The first receipt outside the committee counts if that member stayed connected to the side |
 
+Since the mesh can cancel refuted events, cancelling a true quake without an order is also a violation.
+
 Kept, with the reason:
 
+- **One noise pick among four** passes, because promise 2 asks only that the times fit one wave. Two make a false alert.
 - **A partition that begins between the qualifying pick and the alert** gives each side its own qualifying pick. The first
   quorum may never have exchanged its picks. A side that the alert did not reach must still alert in time.
 - **Fragments** (seeds 42220, 46381, 48793, 4830: 4 to 9 nodes) had a quorum of true P picks beyond one footprint and 45 s

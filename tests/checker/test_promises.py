@@ -206,6 +206,11 @@ class TestOneEvent:
         deliver_alert(history, build_alert(history, "a", 3), 106.0)
         assert list_violations(history) == {"one_event: uncancelled_id"}
 
+    def test_true_quake_cancelled_without_an_order(self):
+        history = build_alerted_history()
+        deliver_alert(history, build_alert(history, "a", 2, "cancelled"), 105.0)
+        assert list_violations(history) == {"one_event: wrong_cancellation"}
+
     def test_catalog_must_merge_too(self):
         history = build_partitioned_history(merge_time=125.0)
         history.catalog_statuses = {"a": "active", "b": "active"}

@@ -136,6 +136,7 @@ class ScriptedCluster(VirtualCluster):
         host.apply_input(lambda node, now: node.submit_order(signed_order, now))
 
     def cancel_event(self, event_id, gateway=None):
+        self.history.cancelled_event_ids.append(event_id)
         self.submit_order(Cancellation(event_id, round(self.wall_time * 1000)), gateway)
 
     def start_drill(self, event_id, gateway=None):

@@ -135,10 +135,12 @@ def _check_warnings(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict) -> 
 
 
 def _check_cancellation(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict) -> None:
-    if set(quake.event_ids).isdisjoint(truth.history.cancelled_event_ids):
-        return
+    is_ordered = not set(quake.event_ids).isdisjoint(truth.history.cancelled_event_ids)
     for alert in get_latest_versions(quake.receipts).values():
-        if alert.status == "active":
+        if alert.status == "cancelled" and not is_ordered:
+            message = f"event {alert.event_id} of a true quake was cancelled without an order"
+            verdict.add_violation("wrong_cancellation", message)
+        elif alert.status == "active" and is_ordered:
             verdict.add_violation(
                 "uncancelled_id", f"event {alert.event_id} is active after its quake was cancelled"
             )
