@@ -17,7 +17,7 @@ from quakemesh.seismology.local_sources import (
 )
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.shaking import GROWING_SHAKING_EVIDENCE
-from quakemesh.seismology.wave_shape import compute_residual_correlation
+from quakemesh.seismology.site_map import LARGE_SITE_COUNT
 from quakemesh.seismology.witnesses import lacks_witnesses
 
 _CORE_PICK_COUNTS = (4, 20)
@@ -34,7 +34,6 @@ _SLOW_FRONT_SHARE_MAX = 0.5
 _S_ONLY_PATH_KM_MIN = 8.0
 _S_ONLY_PICK_PROBABILITY_MIN = 0.5
 _RESIDUAL_CORRELATION_MAX = 0.55
-_LARGE_SITE_COUNT = 500
 _SPREAD_PICK_SHARE = 0.35
 
 
@@ -97,10 +96,10 @@ def _is_slow_front(features: Features, is_patchy: bool) -> bool:
     ):
         return True
     # A weak quake or smooth geology can also fail these tests, but it soon covers more of the network.
-    can_spread = sites.live_site_count > max(_LARGE_SITE_COUNT, features.pick_count / _SPREAD_PICK_SHARE)
+    can_spread = sites.live_site_count > max(LARGE_SITE_COUNT, features.pick_count / _SPREAD_PICK_SHARE)
     if (sites.has_other_districts or can_spread) and (
         (wave.is_s_wave and wave.pick_probability < _S_ONLY_PICK_PROBABILITY_MIN)
-        or compute_residual_correlation(sites, candidate) > _RESIDUAL_CORRELATION_MAX
+        or features.residual_correlation > _RESIDUAL_CORRELATION_MAX
     ):
         return True
     return features.slow_front_share > _SLOW_FRONT_SHARE_MAX

@@ -100,6 +100,10 @@ class Features:
     def slow_front_share(self) -> float:
         return wave_shape.compute_slow_front_share(self.sites, self.candidate)
 
+    @cached_property
+    def residual_correlation(self) -> float:
+        return wave_shape.compute_residual_correlation(self.sites, self.candidate)
+
     @property
     def has_sharp_front(self) -> bool:
         """Thunder can shake as much as a quake, but its picks scatter more than site delays explain."""

@@ -39,6 +39,8 @@ _FRAGMENT_PICK_SHARE_MIN = 0.4
 _TWO_BURST_CLUSTERING_MAX = 0.12
 _TWO_BURST_SLOW_FRONT_SHARE_MAX = 0.2
 _TWO_BURST_GROWTH_EVIDENCE_MIN = -15.0
+_THIRD_BURST_PICK_COUNT = 16
+_IRREGULARITY_MAX = 0.2
 _SATURATED_SHARE_MIN = 0.3
 _WEAK_SATURATED_PICK_COUNT_MIN = 100
 _COMPLETE_PROBABILITY = 0.75
@@ -124,8 +126,15 @@ def _exceeds_two_bursts(features: Features) -> bool:
     """
     sites, candidate, wave = features.sites, features.candidate, features.candidate.wave
     single_count, pair_count = count_uncovered_picks(sites, candidate)
-    if single_count < _UNCOVERED_PICK_COUNT_MIN or pair_count >= _UNCOVERED_PICK_COUNT_MIN:
-        return single_count >= _UNCOVERED_PICK_COUNT_MIN
+    if single_count < _UNCOVERED_PICK_COUNT_MIN:
+        return False
+    if sites.live_site_count > LARGE_SITE_COUNT and pair_count < _THIRD_BURST_PICK_COUNT:
+        # Adjacent bursts can pass each of these tests narrowly, but seldom all of them clearly.
+        irregularity = 2 * features.clustering + features.slow_front_share + features.residual_correlation
+        if irregularity > _IRREGULARITY_MAX and features.shaking_evidence < _LATE_SHAKING_EVIDENCE:
+            return False
+    if pair_count >= _UNCOVERED_PICK_COUNT_MIN:
+        return True
     is_inside = wave.compute_distances_km(sites.positions[:, candidate.sites]).min() < candidate.radius_km
     return bool(
         not (wave.is_s_wave or features.is_in_strong_coda)

@@ -67,7 +67,10 @@ class QuakeSearch:
         rows = (is_inside & (picks.claims == UNCLAIMED)).nonzero()[0]
         count_min = self._compute_unusual_count(focus_time, half_window_s)
         # Picks from before a partition cannot be judged, since their silent neighbors no longer count.
-        if len(rows) < count_min or sites.is_live[picks.sites[rows]].mean() < 0.5:
+        live_rows = rows[sites.is_live[picks.sites[rows]]]
+        if 2 * len(live_rows) < len(rows):
+            rows = live_rows
+        if len(rows) < count_min:
             return None
         if sites.live_site_count >= _DENSE_SITE_COUNT:
             # One burst, or fewer picks than can be forged, needs no fit.
@@ -107,7 +110,7 @@ class QuakeSearch:
                 if not features.is_in_strong_coda and self._confirm_candidate(features) is Verdict.QUAKE:
                     return None
                 # A distant source can join any old burst to the first picks of a quake, which soon suffice.
-                is_old = times[~is_burst].min() - times[is_burst].max() > _OLD_BURST_GAP_S
+                is_old = (features.candidate.times > times[is_burst].max() + _OLD_BURST_GAP_S).all()
                 if is_old and shaking[is_burst].sum() < 0 and now - times.max() < DECISION_DEADLINE_S:
                     return Refusal(Verdict.LOCAL_SOURCES, rows[is_burst])
         return self._test_window(rows, end_time, now)

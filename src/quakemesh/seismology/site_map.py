@@ -8,12 +8,14 @@ import numpy as np
 from quakemesh.seismology.geometry import LocalProjection
 from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, StationTable
 
+LARGE_SITE_COUNT = 500
+"""With more live sites, a quake soon outgrows any doubtful pattern, so the detector can wait for that."""
+
 NEIGHBOR_COUNT = 56
 _BLOCK_SIZE_MAX = 12
 _DISTANCE_COUNT_MAX = 16_384  # In memory at once.
 _REGION_BLOCK_COUNT = 7
 _PARTIAL_VIEW_SHARE = 0.7
-_DISTRICT_SITE_COUNT_MIN = 500
 
 
 def _split_blocks(positions: FloatArray) -> tuple[IndexArray, IndexArray]:
@@ -96,9 +98,7 @@ class SiteMap:
     @property
     def has_other_districts(self) -> bool:
         """Whether this is a mostly reachable part of a larger network, whose other parts detect too."""
-        return self._is_partial_view and self.live_site_count > max(
-            self.site_count / 2, _DISTRICT_SITE_COUNT_MIN
-        )
+        return self._is_partial_view and self.live_site_count > max(self.site_count / 2, LARGE_SITE_COUNT)
 
     def get_site(self, node_index: int) -> int | None:
         """Return None for a node that this detector does not cover."""
