@@ -13,6 +13,7 @@ from quakemesh.seismology.burst_scan import (
 from quakemesh.seismology.features import Features
 from quakemesh.seismology.quorum import fits_one_footprint
 from quakemesh.seismology.shaking import measure_shaking
+from quakemesh.seismology.site_map import LARGE_SITE_COUNT
 from quakemesh.seismology.types import IndexArray
 from quakemesh.seismology.wave_shape import WIDESPREAD_RADIUS_KM
 
