@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from quakemesh.errors import InputError
+from quakemesh.seismology.decision_rule import Verdict
 from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.events import (
     find_same_quake,
@@ -15,6 +17,7 @@ from quakemesh.seismology.events import (
     sample_observations,
 )
 from quakemesh.seismology.ground_motion import P_VERTICAL_SOIL, compute_peak_acceleration
+from quakemesh.seismology.settings import DEFAULT_SETTINGS, SETTING_RANGES, DetectorSettings
 from quakemesh.seismology.types import Detection, Observation
 from tests.seismology.networks import (
     ORIGIN_TIME,
@@ -29,6 +32,10 @@ CITY = draw_stations(600, 37.0)
 NODES = np.arange(600)
 EAST_KM, NORTH_KM, _ = PROJECTION.locate_nodes(CITY, NODES)
 EPICENTER_KM = (2.0, -3.0)
+# The amplitudes (m/s²) at the trigger and after 0.25, 0.5 and 1 s.
+RUPTURE = (0.03, 0.15, 0.3, 0.4)
+BUS = (0.02, 0.04, 0.05, 0.05)
+BUZZER = (0.1, 0.1, 0.1, 0.1)
 
 
 def detect_quakes(stations, observations):
@@ -116,6 +123,104 @@ def test_isolated_bus_route_is_refused_but_a_quake_under_it_is_not():
     observations = observe_wave(stations, (0.7, 0, 8))
     assert detect_quakes(stations, observations[:30]) == []
     assert len(detect_quakes(stations, observations)) == 1
+
+
+def add_growth(observations, amplitudes):
+    """Return the triggers with the first of `amplitudes`, and updates with the others."""
+    return [
+        replace(
+            item,
+            duration_s=duration_s,
+            peak_amplitude=peak,
+            recent_amplitude=peak * (duration_s > 0),
+            frequency_hz=10.0,
+        )
+        for item in observations
+        for duration_s, peak in zip((0.0, 0.25, 0.5, 1.0), amplitudes, strict=True)
+    ]
+
+
+def evaluate_batch(stations, observations, now, settings=DEFAULT_SETTINGS):
+    detector = Detector(stations, np.arange(len(stations.latitude)), settings)
+    for observation in observations:
+        if observation.arrival_time + observation.duration_s <= now:
+            detector.add_observation(observation)
+    return detector.evaluate(now)
+
+
+@pytest.mark.parametrize(("amplitudes", "expected_count"), [(RUPTURE, 1), (BUS, 0)], ids=["rupture", "bus"])
+def test_growing_shaking_confirms_fewer_picks_than_a_burst_has(amplitudes, expected_count):
+    observations = observe_wave(CITY, (18, 18, 4))[:25]
+    evaluation = evaluate_batch(
+        CITY, add_growth(observations, amplitudes), observations[-1].arrival_time + 0.1
+    )
+    assert len(evaluation.detections) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("amplitudes", "expected_count"), [(RUPTURE, 1), (BUZZER, 0)], ids=["rupture", "buzzer"]
+)
+@pytest.mark.parametrize("has_triggers", [True, False], ids=["all versions", "updates only"])
+def test_picks_without_moveout_need_growing_shaking(amplitudes, expected_count, has_triggers):
+    times = np.random.default_rng(2).normal(ORIGIN_TIME, 0.15, 300).tolist()
+    versions = add_growth([Observation(node, time, 0.0, 0.8) for node, time in enumerate(times)], amplitudes)
+    if not has_triggers:
+        versions = [replace(item, first_amplitude=amplitudes[0]) for item in versions if item.duration_s]
+    assert len(detect_quakes(draw_stations(300, 3.5), versions)) == expected_count
+
+
+def test_burst_elsewhere_does_not_delay_a_quake():
+    quake = observe_wave(CITY, (-12, -12, 6))
+    burst = [
+        replace(item, arrival_time=item.arrival_time - 0.5) for item in observe_wave(CITY, (10, 10, 6))[:36]
+    ]
+    observations = add_growth(quake, RUPTURE) + add_growth(burst, BUS)
+    (detection,) = evaluate_batch(CITY, observations, quake[3].arrival_time + 0.5).detections
+    assert get_epicenter_km(detection.solution) == pytest.approx((-12, -12), abs=1.5)
+
+
+@pytest.mark.parametrize("source_km", [(2, -3, 8), (-10, 8, 12), (9, 9, 5)])
+def test_ten_adjacent_nodes_cannot_forge_a_wave_that_their_neighbors_lack(source_km):
+    stations = draw_stations(120, 37.0)
+    observations = observe_wave(stations, source_km)
+    times = observations[0].arrival_time + np.arange(0, 3, 0.05)
+    for count, is_expected in ((10, False), (120, True)):
+        versions = add_growth(observations[:count], RUPTURE)
+        assert (
+            any(evaluate_batch(stations, versions, now).detections for now in times.tolist()) == is_expected
+        )
+
+
+def test_bus_in_a_dense_network_is_reported_as_a_rejection():
+    stations = draw_stations(1000, 6.0)
+    observations = observe_wave(stations, (1, 2, 0), velocity_km_s=2.0)[:30]
+    rejection = evaluate_batch(stations, observations, ORIGIN_TIME + 0.5).rejection
+    assert (rejection.verdict, rejection.site_count) == (Verdict.LOCAL_SOURCES, 30)
+    assert rejection.time == observations[0].arrival_time
+    assert get_epicenter_km(rejection) == pytest.approx((1, 2), abs=0.2)
+    assert 0.2 < rejection.radius_km < 0.7
+
+
+def test_stricter_settings_refuse_what_the_defaults_confirm():
+    square = build_stations([(0, 0), (5, 0), (0, 5), (5, 5)])
+    street = build_stations([(0.05 * index, 0) for index in range(12)])
+    cases = {
+        "evidence_margin": (square, observe_wave(square)),
+        "strong_shaking_m_s2": (street, add_growth(observe_wave(street), RUPTURE)),
+        "magnitude_min": (CITY, add_growth(observe_wave(CITY), (0.002, 0.004, 0.006, 0.008))),
+        "picking_share_min": (CITY, observe_wave(CITY)[::4]),
+    }
+    for name, (stations, observations) in cases.items():
+        strictest = DetectorSettings(**{name: SETTING_RANGES[name][1]})
+        assert evaluate_batch(stations, observations, ORIGIN_TIME + 3.5).detections, name
+        assert not evaluate_batch(stations, observations, ORIGIN_TIME + 3.5, strictest).detections, name
+
+
+@pytest.mark.parametrize("value", [-1.0, 1000.0, float("nan")])
+@pytest.mark.parametrize("name", DetectorSettings.__struct_fields__)
+def test_setting_outside_its_range_is_refused(name, value):
+    with pytest.raises(InputError, match=name):
+        DetectorSettings(**{name: value})
 
 
 def test_magnitude_ignores_a_few_wrong_sensors():
