@@ -20,6 +20,7 @@ from quakemesh.gateway.sources import Source, build_keys_update
 from quakemesh.mesh.effects import Delivery
 from quakemesh.node.environment import Environment, Observer
 from quakemesh.protocol.alerts import Alert, Epoch
+from quakemesh.protocol.explanations import Explanation, sign_explanation
 from quakemesh.protocol.roster import Member, Roster, build_roster
 from quakemesh.protocol.versions import compute_next_version
 from quakemesh.seismology.types import Station
@@ -33,6 +34,7 @@ from tests.protocol.signing import (
 from tests.waiting import TIMEOUT_S, cancel_task, wait_until
 
 LATITUDE, LONGITUDE = 37.8, -122.2
+WEBHOOK_SECRET = "whsec_" + 32 * "A"
 
 
 class Network:
@@ -57,6 +59,10 @@ class Network:
         successor = Epoch(self.epoch.number + 1, members)
         self.epoch_changes.append(sign_epoch_change(self.epoch, successor, get_key=self.keys.__getitem__))
         self.epoch = successor
+
+    def explain_alert(self, event_id="a", age_s=0.0, **texts):
+        issued_time_ms = round((time.time() - age_s) * 1000)
+        return sign_explanation(self.signing_key, Explanation(event_id, issued_time_ms, texts))
 
     def issue_alert(
         self,

@@ -1,13 +1,16 @@
+import asyncio
 import json
+import socket
 import time
 
 import pytest
 from hypothesis import given, settings, strategies
 
 from quakemesh.gateway.api import Area
-from quakemesh.gateway.fanout import AREA_COUNT_MAX, REPLAY_DURATION_S, Fanout, Subscriber
+from quakemesh.gateway.fanout import AREA_COUNT_MAX, BATCH_SIZE, REPLAY_DURATION_S, Fanout, Subscriber
 from quakemesh.gateway.frames import AlertFrames
 from tests.gateway.support import LATITUDE, LONGITUDE, Network
+from tests.waiting import cancel_task, wait_until
 
 
 class Harness:
@@ -16,10 +19,10 @@ class Harness:
     def __init__(self):
         self.network = Network()
         self.clock_offset_s = 0
-        self.fanout = Fanout(lambda: time.time() + self.clock_offset_s, lambda: b"data: {}\n\n")
+        self.fanout = Fanout(lambda: time.time() + self.clock_offset_s)
         self.writes = []
 
-    def add_subscriber(self, name, north_degrees=None, stream_format="json"):
+    def add_subscriber(self, name, north_degrees=None, stream_format="json", is_backup=False):
         def record_write(data):
             for frame in data.split(b"\n\n")[:-1]:
                 record = {} if stream_format == "signed" else json.loads(frame.partition(b"data: ")[2])
@@ -28,7 +31,7 @@ class Harness:
                 )
 
         area = None if north_degrees is None else Area.from_position(LATITUDE + north_degrees, LONGITUDE)
-        subscriber = Subscriber(record_write, area, stream_format)
+        subscriber = Subscriber(record_write, area, stream_format, is_backup)
         self.resume_subscriber(subscriber)
         return subscriber
 
@@ -57,10 +60,43 @@ def test_order_is_chained_gateways_then_distance_then_unknown_areas(harness):
     assert [name for name, _ in harness.drain_queues()] == ["gateway", "near", "middle", "far", "unknown"]
 
 
+def test_backup_streams_follow_all_others_and_precede_updates(harness):
+    harness.add_subscriber("far backup", 0.4, is_backup=True)
+    harness.add_subscriber("near backup", 0.0, is_backup=True)
+    harness.add_subscriber("unknown")
+    harness.queue_alert()
+    harness.fanout.write_next_batch()
+    harness.queue_alert()
+    assert [name for name, _ in harness.drain_queues()] == ["unknown", "near backup", "far backup", "unknown"]
+
+
+def test_what_a_socket_refuses_goes_to_the_write_function(harness):
+    frame, refused = bytes(range(256)) * 4096, []
+    sender, receiver = socket.socketpair()
+    with sender, receiver:
+        sender.setblocking(False)
+        harness.fanout.add_subscriber(Subscriber(refused.append, None, "json", descriptor=sender.fileno()))
+        for _ in range(2):
+            harness.fanout.queue_background(lambda: frame)
+            harness.drain_queues()
+        assert [receiver.recv(len(frame)) + refused[0], refused[1]] == [frame, frame]
+
+
+async def test_write_rate_is_limited():
+    fanout, write_times = Fanout(time.time, writes_per_s_max=10 * BATCH_SIZE), []
+    for _ in range(3 * BATCH_SIZE):
+        fanout.add_subscriber(Subscriber(lambda _: write_times.append(time.monotonic()), None, "json"))
+    fanout.queue_background(bytes)
+    start_time, task = time.monotonic(), asyncio.create_task(fanout.run())
+    await wait_until(lambda: len(write_times) == 3 * BATCH_SIZE)
+    await cancel_task(task)
+    assert write_times[-1] - start_time > 0.15
+
+
 def test_update_and_heartbeat_do_not_delay_a_first_warning(harness):
     harness.add_subscriber("near", 0.0)
     harness.add_subscriber("far", 0.4)
-    harness.fanout.queue_heartbeat()
+    harness.fanout.queue_background(lambda: b"data: {}\n\n")
     harness.queue_alert()
     harness.fanout.write_next_batch()
     harness.queue_alert()

@@ -7,17 +7,19 @@ import aiohttp
 import msgspec
 import pytest
 
+from quakemesh.gateway import silent_test
 from quakemesh.gateway.client import read_events
-from quakemesh.gateway.config import GatewayConfig
+from quakemesh.gateway.config import GatewayConfig, SilentTestConfig, UpstreamConfig, WebhookConfig
 from quakemesh.gateway.server import run_gateway
 from quakemesh.node.config import NodeConfig
-from quakemesh.node.endpoint import MeshConfig
+from quakemesh.node.endpoint import MeshConfig, open_endpoint
 from quakemesh.node.environment import Environment
 from quakemesh.node.runtime import run_node
 from quakemesh.node.siren import SirenConfig
 from quakemesh.protocol.keys import write_signing_key
 from quakemesh.protocol.orders import Cancellation, Drill, sign_order
 from quakemesh.protocol.roster import build_roster
+from tests.gateway.support import WEBHOOK_SECRET
 from tests.ports import find_free_port
 from tests.waiting import TIMEOUT_S, cancel_task, wait_for_port, wait_until
 
@@ -29,26 +31,36 @@ async def wait_for_correct_time(url):
                 return
 
 
-@pytest.mark.parametrize("gateway_clock_error_s", [0, 3600])
-async def test_drill_and_its_cancellation_reach_a_subscriber_and_every_siren(
-    network, connect_client, exit_stack, tmp_path, gateway_clock_error_s
-):
+@pytest.fixture
+def mesh_configs(network, tmp_path):
+    """Those of five nodes, then that of the gateway."""
     members = [
         msgspec.structs.replace(member, address=("127.0.0.1", find_free_port()), is_gateway=index == 5)
         for index, member in enumerate(network.members)
     ]
     (tmp_path / "roster").write_bytes(build_roster(network.signing_key, members))
+    configs = []
+    for index, key in enumerate(network.keys):
+        write_signing_key(key_file := tmp_path / f"{index}.key", key)
+        configs.append(MeshConfig(network.network_key, tmp_path / "roster", key_file, "127.0.0.1"))
+    return configs
+
+
+@pytest.fixture
+def start_service(exit_stack):
+    return lambda service: exit_stack.push_async_callback(cancel_task, asyncio.create_task(service))
+
+
+@pytest.mark.parametrize("gateway_clock_error_s", [0, 3600])
+async def test_drill_and_its_cancellation_reach_a_subscriber_and_every_siren(
+    network, connect_client, mesh_configs, start_service, tmp_path, gateway_clock_error_s
+):
+    for index, mesh in enumerate(mesh_configs[:-1]):
+        siren = SirenConfig(("touch", str(tmp_path / f"{index}.sounded")))
+        start_service(run_node(NodeConfig(mesh, tmp_path / str(index), siren=siren), None))
     port = find_free_port()
-    for index, member in enumerate(members):
-        mesh = MeshConfig(network.network_key, tmp_path / "roster", tmp_path / f"{index}.key", "127.0.0.1")
-        write_signing_key(mesh.key_file, network.keys[index])
-        if member.is_gateway:
-            environment = Environment(get_wall_time=lambda: time.time() + gateway_clock_error_s)
-            service = run_gateway(GatewayConfig(mesh, port=port), environment)
-        else:
-            siren = SirenConfig(("touch", str(tmp_path / f"{index}.sounded")))
-            service = run_node(NodeConfig(mesh, tmp_path / str(index), siren=siren), None)
-        exit_stack.push_async_callback(cancel_task, asyncio.create_task(service))
+    environment = Environment(get_wall_time=lambda: time.time() + gateway_clock_error_s)
+    start_service(run_gateway(GatewayConfig(mesh_configs[-1], port=port), environment))
     await wait_for_port(port)
     await wait_for_correct_time(url := f"http://127.0.0.1:{port}")
     client = await connect_client(url)
@@ -63,3 +75,60 @@ async def test_drill_and_its_cancellation_reach_a_subscriber_and_every_siren(
         (True, "active", True),
         (True, "cancelled", False),
     ]
+
+
+async def test_operator_is_told_when_the_silent_test_fails_and_recovers(
+    network, mesh_configs, start_service, start_receiver, connect_client, exit_stack, monkeypatch
+):
+    async def wait_for_state(failure):
+        async def read_matching_state():
+            async with aiohttp.request("GET", f"{url}/health") as response:
+                state = (await response.json())["silent_test"]
+            return state and str(state["failure"]).startswith(str(failure)) and state
+
+        state = await wait_until(read_matching_state)
+        await wait_until(lambda: list_failing_flags()[-1:] == [failure is not None])
+        return state
+
+    def list_failing_flags():
+        return [msgspec.json.decode(request.body)["failing"] for request in operator.requests]
+
+    def set_sensing(is_sensing):
+        for endpoint in endpoints:
+            endpoint.execute_effects(endpoint.node.set_sensing(is_sensing, endpoint.read_clock()))
+
+    monkeypatch.setattr(silent_test, "STAGE_TIMEOUT_S", 2.0)
+    node_effects, port, chained_port = [], find_free_port(), find_free_port()
+    url, chained_url = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{chained_port}"
+    endpoints = [
+        await exit_stack.enter_async_context(open_endpoint(mesh, Environment(), node_effects.append))
+        for mesh in mesh_configs[:-1]
+    ]
+    operator, residents = await start_receiver(), await start_receiver()
+    config = GatewayConfig(
+        mesh_configs[-1],
+        port=port,
+        worker_count=2,
+        silent_test=SilentTestConfig(1, (chained_url,)),
+        webhook=(
+            WebhookConfig(operator.url, WEBHOOK_SECRET, notifies_operator=True),
+            WebhookConfig(residents.url, WEBHOOK_SECRET),
+        ),
+    )
+    start_service(run_gateway(config))
+    client = await connect_client(url)
+
+    await wait_for_state(f"a subscriber cannot connect to {chained_url}")
+    upstream = UpstreamConfig((url,), network.network_key)
+    start_service(run_gateway(GatewayConfig(port=chained_port, upstream=upstream)))
+    assert (await wait_for_state(None))["latency_s"] > 0
+    set_sensing(False)
+    state = await wait_for_state("no node with a working sensor answered")
+    assert state["success_time"] < state["attempt_time"]
+    set_sensing(True)
+    await wait_for_state(None)
+
+    flags = list_failing_flags()
+    assert len(flags) >= 4 and flags == [index % 2 == 0 for index in range(len(flags))]
+    assert client.alerts == residents.requests == []
+    assert not any(effects.deliveries for effects in node_effects)

@@ -134,7 +134,7 @@ async def test_backup_gateway_covers_an_outage_without_a_second_alarm(page, netw
     )
     await expect(page.get_by_role("alertdialog")).to_contain_text("Magnitude 7.2")
     assert await take_outputs(page) == ALARM_OUTPUTS
-    assert {url.partition("area=")[2] for url in urls} == {"", "38.3,-122.2"}
+    assert {url.partition("area=")[2] for url in urls} == {"", "38.3,-122.2", "38.3,-122.2&backup=true"}
 
     backup.can_warn = False
     await page.reload()
@@ -144,6 +144,43 @@ async def test_backup_gateway_covers_an_outage_without_a_second_alarm(page, netw
     await primary.start()
     await page.get_by_role("button", name="Test the sound").click()
     await expect(page.locator("#status")).to_contain_text("Ready to warn you")
+
+
+async def test_page_holds_one_backup_and_moves_to_another_when_it_fails(page, network, start_gateway):
+    backups = {gateway.url: gateway for gateway in [await start_gateway(), await start_gateway()]}
+    primary = await start_gateway(page=PageConfig(backup_urls=tuple(backups)))
+    urls = []
+    page.on("request", lambda request: urls.append(request.url))
+    await set_up_page(page, primary.url)
+    (held_url,) = {url.partition("/v1/")[0] for url in urls if "backup=true" in url}
+    await primary.stop()
+    await backups.pop(held_url).stop()
+    backups.popitem()[1].publish(network.issue_alert(magnitude=7.0))
+    await expect(page.get_by_role("alertdialog")).to_contain_text("Magnitude 7.0")
+
+
+async def test_quake_just_after_a_cancelled_alert_sounds(page, network, gateway):
+    await set_up_page(page, gateway.url)
+    gateway.publish(false_alert := network.issue_alert("a", magnitude=7.0))
+    await expect(page.get_by_role("alertdialog")).to_be_visible()
+    gateway.publish(network.issue_alert("a", status="cancelled"))
+    await expect(page.get_by_role("alertdialog")).to_have_accessible_name("Warning cancelled")
+    origin_time = false_alert.certificate.alert.solution.origin_time + 2
+    gateway.publish(network.issue_alert("b", magnitude=7.0, origin_time=origin_time))
+    await expect(page.get_by_role("alertdialog")).to_have_accessible_name("Earthquake")
+    assert await take_outputs(page) == 2 * ALARM_OUTPUTS
+
+
+async def test_explanation_is_shown_silently_as_text_in_the_chosen_language(page, network, gateway):
+    await set_up_page(page, gateway.url)
+    section = page.locator("#explanation")
+    gateway.publish(network.explain_alert(age_s=1, en="It was <b>thunder</b>.", es="Fue un trueno."))
+    await expect(section).to_contain_text("About the recent warning It was <b>thunder</b>.")
+    await page.get_by_label("Language").select_option("Español")
+    await expect(section).to_contain_text("Sobre la alerta reciente Fue un trueno.")
+    gateway.publish(network.explain_alert(en="It was a blast."))
+    await expect(section.locator("[lang=en]")).to_have_text("It was a blast.")
+    assert await take_outputs(page) == []
 
 
 async def test_typed_location_and_language_are_remembered_and_the_page_is_installable(page, network, gateway):
@@ -181,7 +218,11 @@ async def test_push_message_from_two_gateways_sounds_once(
     gateway.publish(network.issue_alert(magnitude=7.0))
     await service.wait_for_requests(1)
     gateway.publish(network.issue_alert(status="cancelled"))
-    alarm, cancellation = await service.wait_for_requests(2)
+    await service.wait_for_requests(2)
+    gateway.publish(network.explain_alert(en="It was thunder."))
+    alarm, cancellation, explanation = (
+        device.decrypt_message(request.body) for request in await service.wait_for_requests(3)
+    )
 
     session = await page.context.new_cdp_session(page)
     registrations = []
@@ -192,17 +233,16 @@ async def test_push_message_from_two_gateways_sounds_once(
     await wait_until(lambda: registrations)
     target = {"origin": gateway.url, "registrationId": registrations[0]["registrationId"]}
     (worker,) = page.context.service_workers
-    for request, expected in [
-        (alarm, ["Earthquake", False]),
-        (alarm, ["Earthquake", True]),
-        (cancellation, ["Warning cancelled", True]),
+    for message, expected in [
+        (alarm, [["Earthquake", False]]),
+        (alarm, [["Earthquake", True]]),
+        (cancellation, [cancelled := ["Warning cancelled", True]]),
+        (explanation, [explained := ["About the recent warning", True], cancelled]),
+        (alarm | {"event_id": "b"}, [explained, ["Earthquake", False], cancelled]),
     ]:
-        await session.send(
-            "ServiceWorker.deliverPushMessage",
-            target | {"data": json.dumps(device.decrypt_message(request.body))},
-        )
+        await session.send("ServiceWorker.deliverPushMessage", target | {"data": json.dumps(message)})
         async with asyncio.timeout(TIMEOUT_S):
-            while await worker.evaluate(LIST_NOTIFICATIONS) != [expected]:
+            while sorted(await worker.evaluate(LIST_NOTIFICATIONS)) != expected:
                 await asyncio.sleep(0.05)
 
     await page.get_by_role("button", name="Dismiss").click()

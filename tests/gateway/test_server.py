@@ -125,7 +125,9 @@ async def test_tls_port_drops_plain_requests_and_idle_handshakes(start_gateway, 
     assert await send_request(gateway) == b""
 
 
-@pytest.mark.parametrize("query", ["area=north", "area=1", "area=nan,0", "area=91,0", "format=xml"])
+@pytest.mark.parametrize(
+    "query", ["area=north", "area=1", "area=nan,0", "area=91,0", "format=xml", "backup=1"]
+)
 async def test_invalid_stream_query_is_refused_with_the_cause(gateway, query):
     async with aiohttp.request("GET", f"{gateway.url}/v1/alerts?{query}") as response:
         assert response.status == 400

@@ -2,13 +2,17 @@
 
 import contextlib
 import json
+import logging
 from typing import Annotated
 
 import typer
 
 from quakemesh.formats.timestamps import format_time
 from quakemesh.gateway.client import subscribe
+from quakemesh.protocol.explanations import Explanation
 from quakemesh.service import run_service
+
+_logger = logging.getLogger(__name__)
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -31,7 +35,8 @@ def print_alerts(
 
     async def print_stream() -> None:
         line_count = 0
-        async with contextlib.aclosing(subscribe(urls, network_key, position=position)) as alerts:
+        alerts = subscribe(urls, network_key, position=position, on_explanation=_log_explanation)
+        async with contextlib.aclosing(alerts):
             async for alert in alerts:
                 receipt = {"live": alert.is_live, "received_time": format_time(alert.received_time)}
                 print(json.dumps(alert.record | receipt), flush=True)
@@ -40,3 +45,7 @@ def print_alerts(
                     return
 
     run_service(print_stream())
+
+
+def _log_explanation(explanation: Explanation) -> None:
+    _logger.info("the operator explains event %s: %s", explanation.event_id, explanation.get_text("en"))

@@ -12,6 +12,7 @@ KEYS_PATH = "/v1/keys"
 EPOCHS_PATH = "/v1/epochs"
 PUSH_PATH = "/v1/push"
 ORDERS_PATH = "/v1/orders"
+EXPLANATION_PATH = "/v1/explanation"
 
 HEARTBEAT_INTERVAL_S = 15.0
 EPOCH_PAGE_SIZE = 1000

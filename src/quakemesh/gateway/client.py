@@ -19,6 +19,7 @@ from yarl import URL
 
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway import api
+from quakemesh.gateway.feed import PublishUpdate, Update
 from quakemesh.gateway.frames import build_delivery_record
 from quakemesh.gateway.network_clock import NetworkClock
 from quakemesh.gateway.trust import TrustStore
@@ -26,7 +27,9 @@ from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.certificates import UnknownEpochError
 from quakemesh.protocol.delivery import DeliveryFilter
+from quakemesh.protocol.explanations import Explanation, SignedExplanation
 from quakemesh.protocol.key_chain import NetworkKeyError
+from quakemesh.protocol.silent_test import SilentTestProof
 
 _logger = logging.getLogger(__name__)
 
@@ -37,6 +40,7 @@ _CLOCK_OFFSET_S_MAX = 5.0
 _DOWNLOAD_BYTES_MAX = 64 * 1024 * 1024
 _QUEUE_SIZE = 1024
 _UNVERIFIED_COUNT_MAX = 16
+_RECENT_TEST_COUNT = 64
 _GATEWAY_ERRORS = (
     aiohttp.ClientError,
     HttpProcessingError,
@@ -45,6 +49,8 @@ _GATEWAY_ERRORS = (
     RecursionError,
     msgspec.DecodeError,
 )
+
+_SignedEvent = Certificate | SignedExplanation | SilentTestProof
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,6 +73,7 @@ async def subscribe(
     network_key: str | None = None,
     *,
     on_connected: Callable[[str], object] = lambda _url: None,
+    on_explanation: Callable[[Explanation], object] = lambda _explanation: None,
     position: tuple[float, float] | None = None,
     ssl_context: ssl.SSLContext | None = None,
 ) -> AsyncGenerator[ReceivedAlert, None]:
@@ -74,11 +81,17 @@ async def subscribe(
 
     `on_connected` gets a gateway's URL whenever its stream is open and the keys are loaded. `position`
     (latitude, longitude) is rounded to about 5 km and sets the subscriber's order in the gateway's fan-out.
+    `on_explanation` gets each verified explanation from the operator once.
     Raises InputError if an argument is invalid or every gateway belongs to another network.
     """
+
+    def handle_update(update: Update) -> None:
+        if isinstance(update, SignedExplanation):
+            on_explanation(update.explanation)
+
     trust = TrustStore(network_key)
     subscription = Subscription(
-        [urls] if isinstance(urls, str) else urls, trust, on_connected, position, ssl_context
+        [urls] if isinstance(urls, str) else urls, trust, on_connected, position, ssl_context, handle_update
     )
     async with subscription:
         while True:
@@ -89,7 +102,10 @@ async def subscribe(
 
 
 class Subscription:
-    """An async context manager that keeps the streams open and verifies what they carry."""
+    """An async context manager that keeps the streams open and verifies what they carry.
+
+    `on_update` gets what is not an alert: explanations and silent tests.
+    """
 
     def __init__(
         self,
@@ -98,6 +114,7 @@ class Subscription:
         on_connected: Callable[[str], object],
         position: tuple[float, float] | None = None,
         ssl_context: ssl.SSLContext | None = None,
+        on_update: PublishUpdate = lambda _update: None,
     ) -> None:
         if not urls:
             raise InputError("expected at least one gateway URL")
@@ -106,14 +123,19 @@ class Subscription:
         if position is not None:
             self._query["area"] = "{:.2f},{:.2f}".format(*api.Area.from_position(*position).center)
         self.clock = NetworkClock()
+        self.errors: dict[str, str] = {}
+        """The latest connection error, by URL."""
         self._trust = trust
+        self._on_update = on_update
+        self._explanation: SignedExplanation | None = None
+        self._recent_test_ids: deque[int] = deque(maxlen=_RECENT_TEST_COUNT)
         self._on_connected = on_connected
         self._ssl_context = ssl_context
         self._filter = DeliveryFilter()
         self._queue: asyncio.Queue[tuple[Certificate, float] | Exception] = asyncio.Queue(_QUEUE_SIZE)
         self._heartbeats: dict[str, api.Heartbeat] = {}
         self._has_heartbeat = {url: asyncio.Event() for url in urls}
-        self._unverified: deque[Certificate] = deque(maxlen=_UNVERIFIED_COUNT_MAX)
+        self._unverified: deque[_SignedEvent] = deque(maxlen=_UNVERIFIED_COUNT_MAX)
         self._foreign_urls: set[str] = set()
 
     @property
@@ -173,6 +195,7 @@ class Subscription:
                 reason = str(error)
             except _GATEWAY_ERRORS as error:
                 reason = str(error) or type(error).__name__
+            self.errors[url] = reason
             if self._heartbeats.pop(url, None) is not None:
                 retry_delay_s, logged_reason = _RETRY_DELAY_S_MIN, None
             if reason != logged_reason:
@@ -187,13 +210,12 @@ class Subscription:
             async for event_type, data in read_events(response.content):
                 if event_type == "status":
                     await self._handle_heartbeat(url, msgspec.json.decode(data, type=api.Heartbeat))
-                elif event_type in ("alert", "expired"):
-                    certificate = msgspec.msgpack.decode(base64.b64decode(data), type=Certificate)
+                elif (event := _decode_event(event_type, data)) is not None:
                     try:
-                        await self._accept_certificate(url, certificate)
+                        await self._accept_event(url, event)
                     except VerificationError as error:
-                        _logger.warning("%s: cannot verify an alert: %s", url, error)
-                        self._unverified.append(certificate)
+                        _logger.warning("%s: cannot verify an event of type %s: %s", url, event_type, error)
+                        self._unverified.append(event)
 
     async def _handle_heartbeat(self, url: str, heartbeat: api.Heartbeat) -> None:
         if not heartbeat.network_key:
@@ -223,12 +245,25 @@ class Subscription:
                 if url in self._heartbeats:
                     await self._load_keys(url, self._heartbeats[url])
                 # An alert can overtake the directory that holds its keys.
-                for certificate in list(self._unverified):
+                for event in list(self._unverified):
                     with contextlib.suppress(ValueError):
-                        await self._accept_certificate(url, certificate)
-                        self._unverified.remove(certificate)
+                        await self._accept_event(url, event)
+                        self._unverified.remove(event)
             except _GATEWAY_ERRORS as error:
                 _logger.warning("%s: cannot refresh the keys: %s", url, error)
+
+    async def _accept_event(self, url: str, event: _SignedEvent) -> None:
+        match event:
+            case Certificate():
+                await self._accept_certificate(url, event)
+            case SignedExplanation() if event.replaces(self._explanation):
+                self._trust.verify_explanation(event, self.clock.get_time())
+                self._explanation = event
+                self._on_update(event)
+            case SilentTestProof() if event.test_id not in self._recent_test_ids:
+                self._trust.verify_test_proof(event)
+                self._recent_test_ids.append(event.test_id)
+                self._on_update(event)
 
     async def _accept_certificate(self, url: str, certificate: Certificate) -> None:
         try:
@@ -271,6 +306,18 @@ async def read_events(stream: aiohttp.StreamReader) -> AsyncIterator[tuple[str, 
             event_type = value.strip().decode()
         elif name == b"data" and line.endswith(b"\n"):
             yield event_type, value.strip()
+
+
+def _decode_event(event_type: str, data: bytes) -> _SignedEvent | None:
+    """Return None for a type that this release does not know."""
+    match event_type:
+        case "alert" | "expired":
+            return msgspec.msgpack.decode(base64.b64decode(data), type=Certificate)
+        case "explanation":
+            return msgspec.json.decode(data, type=SignedExplanation)
+        case "test":
+            return msgspec.json.decode(data, type=SilentTestProof)
+    return None
 
 
 def _parse_base_url(url: str) -> str:

@@ -50,7 +50,18 @@ class PageConfig(Table, frozen=True):
     backup_urls: tuple[HttpUrl, ...] = ()
 
 
-class WebhookConfig(Table, frozen=True):
+class SilentTestConfig(Table, frozen=True):
+    """`urls` are tested besides the gateway's own port: its public URL, and gateways chained to it."""
+
+    interval_s: Annotated[float, msgspec.Meta(ge=1, le=86_400)] = 60.0
+    urls: tuple[HttpUrl, ...] = ()
+
+
+class OutputConfig(Table, frozen=True, kw_only=True):
+    notifies_operator: bool = False
+
+
+class WebhookConfig(OutputConfig, frozen=True):
     """`secret` is at least 24 bytes in base64, with an optional `whsec_` prefix."""
 
     url: HttpUrl
@@ -59,8 +70,12 @@ class WebhookConfig(Table, frozen=True):
     ]
     format: Literal["json", "cap"] = "json"
 
+    def __post_init__(self) -> None:
+        if self.notifies_operator and self.format != "json":
+            raise ValueError('notifies_operator needs format = "json"')
 
-class NtfyConfig(Table, frozen=True):
+
+class NtfyConfig(OutputConfig, frozen=True):
     """`url` includes the topic, whose readers are near `latitude` and `longitude`."""
 
     url: HttpUrl
@@ -74,7 +89,7 @@ class NtfyConfig(Table, frozen=True):
         validate_language(self.language)
 
 
-class MqttConfig(Table, frozen=True):
+class MqttConfig(OutputConfig, frozen=True):
     """`port` defaults to 1883, or 8883 with `tls`."""
 
     host: str
@@ -130,6 +145,7 @@ class GatewayConfig(Table, frozen=True):
     under the link's packet rate if that is lower than the gateway's: a dropped packet costs its subscriber
     200 ms or more (journal/gateway-fanout.md)."""
     page: PageConfig = PageConfig()
+    silent_test: SilentTestConfig = SilentTestConfig()
     webhook: tuple[WebhookConfig, ...] = ()
     ntfy: tuple[NtfyConfig, ...] = ()
     mqtt: tuple[MqttConfig, ...] = ()
@@ -138,3 +154,7 @@ class GatewayConfig(Table, frozen=True):
     def __post_init__(self) -> None:
         if (self.mesh is None) == (self.upstream is None):
             raise ValueError("expected exactly one of the tables [mesh] and [upstream]")
+        if self.mesh is None and self.silent_test != SilentTestConfig():
+            raise ValueError(
+                "[silent_test] needs [mesh]; add this gateway to its upstream's silent_test.urls"
+            )

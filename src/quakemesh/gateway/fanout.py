@@ -30,6 +30,7 @@ REPLAY_DURATION_S = 900.0
 """A new subscriber gets an event's newest version for this long after it was issued."""
 
 Write = Callable[[bytes], object]
+EncodeFrame = Callable[[], bytes]
 
 
 class _Audience(NamedTuple):
@@ -100,18 +101,12 @@ class _Event:
 
 
 class Fanout:
-    def __init__(
-        self,
-        get_wall_time: Callable[[], float],
-        encode_heartbeat: Callable[[], bytes],
-        writes_per_s_max: float = math.inf,
-    ) -> None:
+    def __init__(self, get_wall_time: Callable[[], float], writes_per_s_max: float = math.inf) -> None:
         self._writes_per_s_max = writes_per_s_max
         self._get_wall_time = get_wall_time
-        self._encode_heartbeat = encode_heartbeat
         self._batches: dict[_Audience, list[_Batch]] = {}
         self._events: dict[str, _Event] = {}
-        self._heartbeat_queue: OrderedDict[_Batch, None] = OrderedDict()
+        self._background_queue: OrderedDict[tuple[_Batch, EncodeFrame], None] = OrderedDict()
         self._has_work = asyncio.Event()
 
     @property
@@ -156,9 +151,11 @@ class Fanout:
             del self._events[next(iter(self._events))]
         self._has_work.set()
 
-    def queue_heartbeat(self) -> None:
-        for batches in self._batches.values():
-            self._heartbeat_queue.update(dict.fromkeys(batches))
+    def queue_background(self, encode_frame: EncodeFrame, stream_format: StreamFormat | None = None) -> None:
+        """Queue a frame behind all alerts, for the streams in `stream_format` or for all."""
+        for audience, batches in self._batches.items():
+            if stream_format in (None, audience.stream_format):
+                self._background_queue.update({(batch, encode_frame): None for batch in batches})
         self._has_work.set()
 
     async def run(self) -> None:
@@ -169,14 +166,14 @@ class Fanout:
             await asyncio.sleep(start_time + write_count / self._writes_per_s_max - time.monotonic())
 
     def write_next_batch(self) -> int:
-        """Write the most urgent batch: first warnings, then updates, then heartbeats. Return its size."""
+        """Write the most urgent batch: first warnings, then updates, then the rest. Return its size."""
         if events := [event for event in self._events.values() if event.queue]:
             event = max(events, key=_rank_event)
             batch, _ = event.queue.popitem(last=False)
             frame = event.frames.get_frame(batch.audience.stream_format, self._get_wall_time())
-        elif self._heartbeat_queue:
-            batch, _ = self._heartbeat_queue.popitem(last=False)
-            frame = self._encode_heartbeat()
+        elif self._background_queue:
+            (batch, encode_frame), _ = self._background_queue.popitem(last=False)
+            frame = encode_frame()
         else:
             self._has_work.clear()
             return 0

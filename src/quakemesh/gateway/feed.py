@@ -6,10 +6,13 @@ from collections.abc import Callable
 
 import msgspec
 
+from quakemesh.gateway.notices import OperatorNotice
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import EpochChange
+from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.orders import SignedOrder
+from quakemesh.protocol.silent_test import SilentTestProof
 
 EVENT_COUNT_MAX = 32
 """A gateway keeps the newest version of this many events."""
@@ -46,10 +49,21 @@ class LoadUpdate(msgspec.Struct, frozen=True):
     stream_count: int
 
 
-Update = KeysUpdate | EpochsUpdate | StatusUpdate | LoadUpdate | Delivery
+class SilentTestState(msgspec.Struct, frozen=True):
+    """The latest test has either a `latency_s` or a `failure`. `success_time` is that of the last to pass."""
+
+    interval_s: float
+    attempt_time: float
+    success_time: float | None
+    latency_s: float | None
+    failure: str | None
+
+
+_QuietUpdate = SignedExplanation | SilentTestProof | SilentTestState | OperatorNotice
+Update = KeysUpdate | EpochsUpdate | StatusUpdate | LoadUpdate | Delivery | _QuietUpdate
 PublishUpdate = Callable[[Update], None]
-SubmitOrder = Callable[[SignedOrder], None]
-"""Operator orders are the only traffic in the other direction."""
+SubmitOrder = Callable[[SignedOrder | SignedExplanation], None]
+"""The operator's orders and explanations are the only traffic in the other direction."""
 
 
 class FeedState:
@@ -58,6 +72,8 @@ class FeedState:
         self._clock_offset_s = 0.0
         self.keys: KeysUpdate | None = None
         self.load: LoadUpdate | None = None
+        self.silent_test: SilentTestState | None = None
+        self._explanation: SignedExplanation | None = None
         self.epoch_changes: tuple[EpochChange, ...] = ()
         self.deliveries: deque[Delivery] = deque(maxlen=_DELIVERY_COUNT_MAX)
         self._can_warn_until = 0.0
@@ -84,6 +100,11 @@ class FeedState:
         is_clock_wrong = abs(self._clock_offset_s) > CLOCK_TOLERANCE_S
         return self._get_wall_time() + (self._clock_offset_s if is_clock_wrong else 0.0)
 
+    def get_explanation(self) -> SignedExplanation | None:
+        """Return the newest explanation, unless it has expired."""
+        signed = self._explanation
+        return signed if signed is not None and self.get_time() < signed.explanation.expiry_time else None
+
     def get_node_id(self, node_index: int) -> str:
         assert self.keys is not None, "a source publishes the keys before any alert"
         return self.keys.node_ids[node_index]
@@ -99,14 +120,17 @@ class FeedState:
                 self._clock_offset_s = update.clock_offset_s
             case LoadUpdate():
                 self.load = update
+            case SilentTestState():
+                self.silent_test = update
+            case SignedExplanation():
+                self._explanation = update
             case Delivery():
                 self.deliveries.append(update)
 
     def build_snapshot(self) -> list[Update]:
         """Return the updates that bring an empty `FeedState` to this state."""
-        keys = [self.keys] if self.keys else []
         return [
-            *keys,
+            *(update for update in (self.keys, self.silent_test, self._explanation) if update is not None),
             EpochsUpdate(self.epoch_changes),
             StatusUpdate(self.can_warn, self._clock_offset_s),
             *self.deliveries,

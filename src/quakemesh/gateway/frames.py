@@ -10,6 +10,8 @@ from quakemesh.gateway.api import Heartbeat, StreamFormat
 from quakemesh.mesh.effects import Delivery
 from quakemesh.node.alarm import predict_upper_intensity
 from quakemesh.protocol.alerts import build_alert_record
+from quakemesh.protocol.explanations import SignedExplanation
+from quakemesh.protocol.silent_test import SilentTestProof
 from quakemesh.seismology.geometry import KM_PER_DEGREE
 from quakemesh.seismology.ground_motion import predict_shaking
 from quakemesh.seismology.types import Solution
@@ -28,6 +30,14 @@ class ProfileRow(NamedTuple):
 
 def encode_heartbeat(heartbeat: Heartbeat) -> bytes:
     return _encode_event(b"status", msgspec.json.encode(heartbeat))
+
+
+def encode_explanation(explanation: SignedExplanation) -> bytes:
+    return _encode_event(b"explanation", msgspec.json.encode(explanation))
+
+
+def encode_test_proof(proof: SilentTestProof) -> bytes:
+    return _encode_event(b"test", msgspec.json.encode(proof))
 
 
 def build_delivery_record(delivery: Delivery, get_node_id: GetNodeId) -> dict[str, Any]:

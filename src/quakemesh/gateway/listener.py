@@ -15,7 +15,7 @@ from typing import cast, get_args
 from urllib.parse import parse_qsl
 
 from quakemesh.gateway.api import ALERTS_PATH, Area, StreamFormat
-from quakemesh.gateway.fanout import Fanout, Subscriber
+from quakemesh.gateway.fanout import EncodeFrame, Fanout, Subscriber
 from quakemesh.gateway.tls import TlsTransport
 
 REQUEST_HEAD_BYTES_MAX = 16 * 1024
@@ -60,12 +60,14 @@ class Listener:
     def __init__(
         self,
         fanout: Fanout,
-        encode_heartbeat: Callable[[], bytes],
+        encode_heartbeat: EncodeFrame,
+        encode_explanation: EncodeFrame,
         stream_count_max: int,
         tls_context: ssl.SSLContext | None,
     ) -> None:
         self.fanout = fanout
         self.encode_heartbeat = encode_heartbeat
+        self.encode_explanation = encode_explanation
         self.stream_count_max = stream_count_max
         self.tls_context = tls_context
         self.streams: set[Connection] = set()
@@ -170,9 +172,8 @@ class Connection(asyncio.Protocol):
         del listener.request_deadlines[self]
         listener.streams.add(self)
         stream_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
-        self._write(
-            _STREAM_HEAD + listener.encode_heartbeat() + listener.fanout.add_subscriber(self._subscriber)
-        )
+        alert_frames = listener.fanout.add_subscriber(self._subscriber)
+        self._write(_STREAM_HEAD + listener.encode_heartbeat() + alert_frames + listener.encode_explanation())
 
     def _write(self, data: bytes) -> None:
         # uvloop raises on a write between the close of a transport and its `connection_lost`.

@@ -16,6 +16,7 @@ from quakemesh.gateway.config import GatewayConfig
 from quakemesh.gateway.feed import FeedState, KeysUpdate, SubmitOrder
 from quakemesh.gateway.page import add_page_routes
 from quakemesh.gateway.push.routes import add_push_routes
+from quakemesh.protocol.explanations import SignedExplanation, verify_explanation
 from quakemesh.protocol.orders import SignedOrder, verify_order
 
 _REQUEST_BODY_BYTES_MAX = 4096
@@ -27,7 +28,7 @@ _MSGPACK_TYPE = "application/vnd.msgpack"
 def build_application(
     config: GatewayConfig, state: FeedState, count_streams: Callable[[], int], submit_order: SubmitOrder
 ) -> web.Application:
-    handlers = _Handlers(state, count_streams, submit_order if config.mesh else None)
+    handlers = _Handlers(state, count_streams, submit_order, is_mesh_member=config.mesh is not None)
     application = web.Application(
         middlewares=[_close_after_response], client_max_size=_REQUEST_BODY_BYTES_MAX
     )
@@ -38,6 +39,7 @@ def build_application(
             web.get(api.KEYS_PATH, handlers.get_keys, allow_head=False),
             web.get(api.EPOCHS_PATH, handlers.get_epochs),
             web.post(api.ORDERS_PATH, handlers.post_order),
+            web.post(api.EXPLANATION_PATH, handlers.post_explanation),
         ]
     )
     add_cap_routes(application, state)
@@ -60,11 +62,16 @@ async def _close_after_response(request: web.Request, handler: Handler) -> web.S
 
 class _Handlers:
     def __init__(
-        self, state: FeedState, count_streams: Callable[[], int], submit_order: SubmitOrder | None
+        self,
+        state: FeedState,
+        count_streams: Callable[[], int],
+        submit_order: SubmitOrder,
+        is_mesh_member: bool,
     ) -> None:
         self._state = state
         self._count_streams = count_streams
         self._submit_order = submit_order
+        self._is_mesh_member = is_mesh_member
         self._recent_orders: deque[SignedOrder] = deque(maxlen=_RECENT_ORDER_COUNT)
 
     async def get_health(self, _request: web.Request) -> web.Response:
@@ -75,15 +82,18 @@ class _Handlers:
                 "roster_version": self._state.roster_version,
                 "epoch_number": self._state.epoch_number,
                 "stream_count": self._count_streams(),
+                "silent_test": msgspec.to_builtins(self._state.silent_test),
             }
         )
 
     async def get_metrics(self, _request: web.Request) -> web.Response:
-        registry = CollectorRegistry()
+        registry, test = CollectorRegistry(), self._state.silent_test
+        success_time = (test.success_time if test else None) or 0
         for name, description, value in (
             ("can_warn", "1 while the gateway's source reaches the committee.", self._state.can_warn),
             ("streams", "Open alert streams on all workers.", self._count_streams()),
             ("roster_version", "The version of the roster in use.", self._state.roster_version),
+            ("silent_test_success_timestamp_seconds", "When the silent test last passed.", success_time),
         ):
             Gauge(f"quakemesh_gateway_{name}", description, registry=registry).set(value)
         return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
@@ -112,7 +122,7 @@ class _Handlers:
 
     async def post_order(self, request: web.Request) -> web.Response:
         """The order's signature is the authentication."""
-        if self._submit_order is None:
+        if not self._is_mesh_member:
             raise web.HTTPConflict(text="this gateway is not a mesh member; send the order to its upstream")
         try:
             order = msgspec.msgpack.decode(await request.read(), type=SignedOrder)
@@ -123,6 +133,15 @@ class _Handlers:
         if order not in self._recent_orders:
             self._recent_orders.append(order)
             self._submit_order(order)
+        return web.Response(status=web.HTTPAccepted.status_code)
+
+    async def post_explanation(self, request: web.Request) -> web.Response:
+        try:
+            explanation = msgspec.msgpack.decode(await request.read(), type=SignedExplanation)
+            verify_explanation(self._require_keys().current_key, explanation, self._state.get_time())
+        except (msgspec.DecodeError, ValueError) as error:
+            raise web.HTTPBadRequest(text=f"invalid explanation: {error}") from error
+        self._submit_order(explanation)
         return web.Response(status=web.HTTPAccepted.status_code)
 
     def _require_keys(self) -> KeysUpdate:

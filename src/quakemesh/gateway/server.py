@@ -9,17 +9,20 @@ from collections.abc import Iterator
 
 from quakemesh.errors import InputError
 from quakemesh.gateway.config import GatewayConfig
-from quakemesh.gateway.feed import Update
+from quakemesh.gateway.feed import SubmitOrder, Update
 from quakemesh.gateway.outputs.mqtt import MqttOutput
 from quakemesh.gateway.outputs.ntfy import NtfyOutput
 from quakemesh.gateway.outputs.output import Output
 from quakemesh.gateway.outputs.webhook import WebhookOutput
 from quakemesh.gateway.push.vapid import VapidSigner
+from quakemesh.gateway.silent_test import SilentTester
 from quakemesh.gateway.sources import MeshSource, Source, UpstreamSource
 from quakemesh.gateway.tls import load_tls_context
 from quakemesh.gateway.worker import LISTEN_BACKLOG, Worker
 from quakemesh.gateway.worker_pool import PushJob, StreamJob, WorkerPool
 from quakemesh.node.environment import Environment
+from quakemesh.protocol.explanations import SignedExplanation
+from quakemesh.protocol.orders import SignedOrder
 
 _logger = logging.getLogger(__name__)
 
@@ -39,32 +42,47 @@ async def serve_source(
     config: GatewayConfig, source: Source, environment: Environment = _DEFAULT_ENVIRONMENT
 ) -> None:
     """Serve the updates of `source`, which has verified them, until cancelled."""
+    explanation: SignedExplanation | None = None
 
     def report_ready() -> None:
         _logger.info("serving on %s://%s:%d", "https" if config.tls else "http", config.host, config.port)
         environment.observer.on_ready()
 
     def publish_update(update: Update) -> None:
+        nonlocal explanation
+        if isinstance(update, SignedExplanation):
+            # Anyone can repeat one, and every upstream gateway does so at each reconnection.
+            if not update.replaces(explanation):
+                return
+            explanation = update
         workers.publish_update(update)
         for output in outputs:
             # As callbacks, so that the workers' pipes are written first and an exception stops nothing else.
             asyncio.get_running_loop().call_soon(output.publish_update, update)
 
+    def submit_order(order: SignedOrder | SignedExplanation) -> None:
+        if isinstance(order, SignedExplanation):
+            publish_update(order)
+        else:
+            source.submit_order(order)
+
     _validate_key_files(config)
-    outputs = _create_outputs(config, source)
+    outputs = _create_outputs(config, submit_order)
     with _bind_sockets(config) as server_sockets:
         workers: Worker | WorkerPool
         if len(server_sockets) == 1:
-            workers = Worker(config, server_sockets[0], source.submit_order, environment.get_wall_time)
+            workers = Worker(config, server_sockets[0], submit_order, environment.get_wall_time)
         else:
             jobs = [StreamJob(config, server_socket.fileno()) for server_socket in server_sockets]
-            workers = WorkerPool(jobs, source.submit_order)
+            workers = WorkerPool(jobs, submit_order)
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(source.run(publish_update))
                 tasks.create_task(workers.run(report_ready))
                 for output in outputs:
                     tasks.create_task(output.run())
+                if isinstance(source, MeshSource):
+                    tasks.create_task(SilentTester(config, source, publish_update).run())
         except* InputError as errors:
             raise errors.exceptions[0] from None
 
@@ -77,7 +95,7 @@ def _validate_key_files(config: GatewayConfig) -> None:
         VapidSigner(config.push)
 
 
-def _create_outputs(config: GatewayConfig, source: Source) -> list[Output | WorkerPool]:
+def _create_outputs(config: GatewayConfig, submit_order: SubmitOrder) -> list[Output | WorkerPool]:
     outputs: list[Output | WorkerPool] = [
         *map(WebhookOutput, config.webhook),
         *map(NtfyOutput, config.ntfy),
@@ -85,7 +103,7 @@ def _create_outputs(config: GatewayConfig, source: Source) -> list[Output | Work
     ]
     if (push := config.push) is not None:
         shard_indexes = range(push.shard_count) if push.shard_indexes is None else push.shard_indexes
-        outputs.append(WorkerPool([PushJob(push, index) for index in shard_indexes], source.submit_order))
+        outputs.append(WorkerPool([PushJob(push, index) for index in shard_indexes], submit_order))
     return outputs
 
 

@@ -42,7 +42,7 @@ class MeshSource(Source):
         self._catalog_url = catalog_url
         self._config = config
         self._environment = environment
-        self._endpoint: MeshEndpoint | None = None
+        self.endpoint: MeshEndpoint | None = None
         self._deliveries: list[Delivery] = []
         self._has_effects = asyncio.Event()
 
@@ -54,7 +54,7 @@ class MeshSource(Source):
             open_endpoint(config, self._environment, self._handle_effects) as endpoint,
             asyncio.TaskGroup() as tasks,
         ):
-            self._endpoint = endpoint
+            self.endpoint = endpoint
             if catalog_url is not None:
                 tasks.create_task(
                     run_roster_sync(config, catalog_url, endpoint.node.roster, endpoint.replace_roster)
@@ -62,7 +62,7 @@ class MeshSource(Source):
             await self._publish_updates(endpoint, publish)
 
     def submit_order(self, order: SignedOrder) -> None:
-        if (endpoint := self._endpoint) is None:
+        if (endpoint := self.endpoint) is None:
             return super().submit_order(order)
         try:
             endpoint.execute_effects(endpoint.node.submit_order(order, endpoint.read_clock()))
@@ -103,7 +103,7 @@ class UpstreamSource(Source):
             publish(StatusUpdate(subscription.can_warn, subscription.clock.get_time() - time.time()))
 
         trust = TrustStore(self._config.network_key, publish)
-        subscription: Subscription = Subscription(self._config.urls, trust, publish_status)
+        subscription: Subscription = Subscription(self._config.urls, trust, publish_status, on_update=publish)
         async with subscription:
             while True:
                 with contextlib.suppress(TimeoutError):

@@ -7,8 +7,10 @@ from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway.feed import EpochsUpdate, KeysUpdate, PublishUpdate
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.certificates import EpochChain, verify_certificate
+from quakemesh.protocol.explanations import SignedExplanation, verify_explanation
 from quakemesh.protocol.key_chain import NetworkKeyError
 from quakemesh.protocol.key_directory import KeyDirectory
+from quakemesh.protocol.silent_test import SilentTestProof, verify_test_proof
 
 _logger = logging.getLogger(__name__)
 
@@ -78,6 +80,16 @@ class TrustStore:
                 self._chain.add_change(change)
         finally:
             self._on_update(EpochsUpdate(tuple(self._chain.changes)))
+
+    def verify_explanation(self, explanation: SignedExplanation, now: float) -> None:
+        if self._directory is None:
+            raise VerificationError("an explanation arrived before the key directory")
+        verify_explanation(self._directory.key_chain.current_key, explanation, now)
+
+    def verify_test_proof(self, proof: SilentTestProof) -> None:
+        if self._chain is None:
+            raise VerificationError("a silent test arrived before the key directory")
+        verify_test_proof(self._chain, proof)
 
     def verify_certificate(self, certificate: Certificate) -> None:
         if self._chain is None:

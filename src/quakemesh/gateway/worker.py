@@ -13,11 +13,13 @@ from quakemesh.gateway.api import HEARTBEAT_INTERVAL_S, Heartbeat
 from quakemesh.gateway.config import GatewayConfig
 from quakemesh.gateway.fanout import Fanout
 from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, SubmitOrder, Update
-from quakemesh.gateway.frames import AlertFrames, encode_heartbeat
+from quakemesh.gateway.frames import AlertFrames, encode_explanation, encode_heartbeat, encode_test_proof
 from quakemesh.gateway.listener import REQUEST_RESERVE_COUNT, Connection, Listener
 from quakemesh.gateway.routes import build_application
 from quakemesh.gateway.tls import load_tls_context
 from quakemesh.mesh.effects import Delivery
+from quakemesh.protocol.explanations import SignedExplanation
+from quakemesh.protocol.silent_test import SilentTestProof
 
 LISTEN_BACKLOG = 65535
 """The kernel lowers it to net.core.somaxconn."""
@@ -47,13 +49,17 @@ class Worker:
         self._submit_order = submit_order
         self._state = FeedState(get_wall_time)
         writes_per_s_max = config.writes_per_s_max / (config.worker_count or 1)
-        self._fanout = Fanout(self._state.get_time, self._encode_heartbeat, writes_per_s_max)
+        self._fanout = Fanout(self._state.get_time, writes_per_s_max)
         self._announced_status = self._get_status()
         overhead_count = REQUEST_RESERVE_COUNT + _RESERVED_FILE_COUNT
         file_count = raise_open_file_limit(config.worker_connection_count_max + overhead_count)
         tls_context = load_tls_context(config.tls) if config.tls else None
         self._listener = Listener(
-            self._fanout, self._encode_heartbeat, file_count - overhead_count, tls_context
+            self._fanout,
+            self._encode_heartbeat,
+            self._encode_explanation,
+            file_count - overhead_count,
+            tls_context,
         )
 
     @property
@@ -64,6 +70,10 @@ class Worker:
         self._state.apply_update(update)
         if isinstance(update, Delivery):
             self._fanout.queue_alert(AlertFrames(update, self._state.get_node_id))
+        elif isinstance(update, SignedExplanation):
+            self._fanout.queue_background(self._encode_explanation)
+        elif isinstance(update, SilentTestProof):
+            self._fanout.queue_background(functools.partial(encode_test_proof, update), "signed")
         self._announce_status_change()
 
     async def run(self, on_ready: Callable[[], object]) -> None:
@@ -95,7 +105,7 @@ class Worker:
     async def _send_heartbeats(self) -> None:
         while True:
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-            self._fanout.queue_heartbeat()
+            self._fanout.queue_background(self._encode_heartbeat)
 
     async def _check_timeouts(self, listener: Listener) -> None:
         while True:
@@ -113,7 +123,11 @@ class Worker:
     def _announce_status_change(self) -> None:
         if (status := self._get_status()) != self._announced_status:
             self._announced_status = status
-            self._fanout.queue_heartbeat()
+            self._fanout.queue_background(self._encode_heartbeat)
+
+    def _encode_explanation(self) -> bytes:
+        explanation = self._state.get_explanation()
+        return b"" if explanation is None else encode_explanation(explanation)
 
     def _encode_heartbeat(self) -> bytes:
         return encode_heartbeat(Heartbeat(round(self._state.get_time(), 3), *self._get_status()))

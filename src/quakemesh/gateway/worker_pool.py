@@ -21,6 +21,7 @@ from quakemesh.gateway.config import GatewayConfig, PushConfig
 from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, LoadUpdate, SubmitOrder, Update
 from quakemesh.gateway.push.sender import PushSender
 from quakemesh.gateway.worker import Worker
+from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.orders import SignedOrder
 from quakemesh.service import run_service
 
@@ -107,7 +108,7 @@ class WorkerPool:
             while True:
                 async with asyncio.timeout(timeout_s):
                     message = await _read_message(process.stdout)
-                if isinstance(message, SignedOrder):
+                if isinstance(message, SignedOrder | SignedExplanation):
                     self._submit_order(message)
                 else:
                     self._stream_counts[process.stdin] = message
@@ -156,7 +157,7 @@ def _create_worker(job: Job) -> Worker | PushSender:
     return PushSender(job.config, job.shard_index)
 
 
-def _write_to_parent(message: SignedOrder | int) -> None:
+def _write_to_parent(message: SignedOrder | SignedExplanation | int) -> None:
     os.write(sys.stdout.fileno(), _encode_message(message))
 
 

@@ -45,6 +45,9 @@ class Alarm:
         self._alarm_intensity = alarm_intensity
         self._warnings: dict[str, _WarningState] = {}
 
+    def has_sounded(self, warning_id: str) -> bool:
+        return warning_id in self._warnings and self._warnings[warning_id].last_action is not None
+
     def select_action(self, delivery: Delivery) -> AlarmAction | None:
         alert = delivery.certificate.alert
         # The monotonic clock keeps a node with a wrong wall clock sounding.

@@ -13,6 +13,7 @@ from paho.mqtt.properties import Properties
 from quakemesh.formats.timestamps import format_time
 from quakemesh.gateway.config import MqttConfig
 from quakemesh.gateway.feed import STATUS_INTERVAL_S
+from quakemesh.gateway.notices import Notice
 from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, Message, Output
 from quakemesh.node.alarm import Alarm
 from quakemesh.seismology.ground_motion import predict_shaking
@@ -23,7 +24,7 @@ _KEEPALIVE_S = 15
 class MqttOutput(Output):
     def __init__(self, config: MqttConfig) -> None:
         alarm = Alarm(config.latitude, config.longitude, config.alarm_intensity)
-        super().__init__(f"MQTT {config.host}", sends_versions=True, alarm=alarm)
+        super().__init__(f"MQTT {config.host}", config, sends_versions=True, alarm=alarm)
         self._config = config
         self._status_topic = f"{config.topic}/status"
         self._alarm_topic = f"{config.topic}/alarm"
@@ -85,7 +86,12 @@ class MqttOutput(Output):
             with contextlib.suppress(aiomqtt.MqttError):
                 await client.publish(self._status_topic, "offline", retain=True)
 
-    async def _publish_message(self, client: aiomqtt.Client, message: Message) -> None:
+    async def _publish_message(self, client: aiomqtt.Client, message: Message | Notice) -> None:
+        if isinstance(message, Notice):
+            await client.publish(
+                f"{self._config.topic}/{message.type}", json.dumps(message.build_record()), qos=1
+            )
+            return
         config, alert = self._config, message.delivery.certificate.alert
         shaking = predict_shaking(alert.solution, config.latitude, config.longitude)
         record = self._build_record(message.delivery) | {

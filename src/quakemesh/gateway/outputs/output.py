@@ -11,17 +11,22 @@ from typing import Any
 
 import aiohttp
 
+from quakemesh.gateway.config import OutputConfig
 from quakemesh.gateway.fanout import REPLAY_DURATION_S
 from quakemesh.gateway.feed import EVENT_COUNT_MAX, FeedState, Update
 from quakemesh.gateway.frames import build_delivery_record
+from quakemesh.gateway.notices import Notice, OperatorNotice, build_explanation_notice, build_operator_notice
 from quakemesh.mesh.effects import Delivery
 from quakemesh.node.alarm import Alarm, AlarmAction
+from quakemesh.protocol.explanations import SignedExplanation
 
 _logger = logging.getLogger(__name__)
 
 REQUEST_TIMEOUT_S = 3.0
 _RETRY_DELAY_S_MIN = 0.1
 _RETRY_DELAY_S_MAX = 5.0
+
+HttpRequest = tuple[str, Mapping[str, str], bytes]
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,12 +46,15 @@ class Message:
 class Output(ABC):
     """`name` is for the log, and so must not contain a URL's path, which is often the secret."""
 
-    def __init__(self, name: str, *, sends_versions: bool, alarm: Alarm | None = None) -> None:
+    def __init__(
+        self, name: str, config: OutputConfig, *, sends_versions: bool, alarm: Alarm | None = None
+    ) -> None:
         self._name = name
+        self._notifies_operator = config.notifies_operator
         self._sends_versions = sends_versions
         self._alarm = alarm
         self._state = FeedState()
-        self._queue: dict[tuple[str, str], Message] = {}
+        self._queue: dict[tuple[str, str], Message | Notice] = {}
         self._has_new_message = asyncio.Event()
         self._retry_delay_s = _RETRY_DELAY_S_MIN
 
@@ -61,6 +69,10 @@ class Output(ABC):
                 self._queue_message(("alarm", update.warning_id), Message(update, action))
             if self._sends_versions:
                 self._queue_message(("version", update.certificate.alert.event_id), Message(update))
+        elif isinstance(update, SignedExplanation):
+            self._queue_notice(build_explanation_notice(update.explanation))
+        elif isinstance(update, OperatorNotice) and self._notifies_operator:
+            self._queue_notice(build_operator_notice(update))
 
     async def run(self) -> None:
         while True:
@@ -74,7 +86,11 @@ class Output(ABC):
             self._has_new_message.clear()
             self._retry_delay_s = min(2 * self._retry_delay_s, _RETRY_DELAY_S_MAX)
 
-    def _queue_message(self, key: tuple[str, str], message: Message) -> None:
+    def _queue_notice(self, notice: Notice) -> None:
+        if self._state.get_time() <= notice.deadline:
+            self._queue_message((notice.type, notice.key), notice)
+
+    def _queue_message(self, key: tuple[str, str], message: Message | Notice) -> None:
         """A message replaces an unsent one with the same `key`."""
         self._queue[key] = message
         if len(self._queue) > 2 * EVENT_COUNT_MAX:
@@ -82,7 +98,7 @@ class Output(ABC):
         self._retry_delay_s = _RETRY_DELAY_S_MIN
         self._has_new_message.set()
 
-    async def _send_messages(self, send: Callable[[Message], Awaitable[None]]) -> None:
+    async def _send_messages(self, send: Callable[[Message | Notice], Awaitable[None]]) -> None:
         """Send until `send` raises. The message then stays in the queue."""
         while True:
             self._has_new_message.clear()
@@ -94,7 +110,7 @@ class Output(ABC):
             if now <= message.deadline:
                 await send(message)
             else:
-                _logger.error("%s: dropped an expired message for event %s", self._name, key[1])
+                _logger.error("%s: dropped an expired message (%s %s)", self._name, *key)
             if self._queue.get(key) is message:
                 del self._queue[key]
 
@@ -105,12 +121,19 @@ class Output(ABC):
 
 class HttpOutput(Output):
     @abstractmethod
-    def _build_request(self, message: Message) -> tuple[str, Mapping[str, str], bytes]:
+    def _build_request(self, message: Message) -> HttpRequest:
         """Return the URL, headers and body to post."""
 
+    @abstractmethod
+    def _build_notice_request(self, notice: Notice) -> HttpRequest:
+        """Return the same for a message that must sound no alarm."""
+
     async def _run_connection(self) -> None:
-        async def post_message(message: Message) -> None:
-            url, headers, body = self._build_request(message)
+        async def post_message(message: Message | Notice) -> None:
+            if isinstance(message, Notice):
+                url, headers, body = self._build_notice_request(message)
+            else:
+                url, headers, body = self._build_request(message)
             async with session.post(url, headers=headers, data=body, allow_redirects=False) as response:
                 if is_temporary_failure(response.status):
                     response.raise_for_status()
@@ -137,6 +160,8 @@ def describe_error(error: BaseException) -> str:
     return str(error) or type(error).__name__
 
 
-def _rank_message(message: Message, now: float) -> tuple[bool, bool]:
+def _rank_message(message: Message | Notice, now: float) -> tuple[bool, ...]:
     """The highest is sent first. Equal ones keep their order."""
+    if isinstance(message, Notice):
+        return ()
     return message.action == "sound", message.delivery.certificate.alert.is_live(now)

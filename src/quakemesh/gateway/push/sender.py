@@ -17,12 +17,14 @@ from yarl import URL
 from quakemesh.gateway.config import PushConfig
 from quakemesh.gateway.feed import EVENT_COUNT_MAX, FeedState, Update
 from quakemesh.gateway.frames import build_compact_record
+from quakemesh.gateway.notices import build_explanation_notice
 from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, Message, describe_error, is_temporary_failure
 from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore, find_push_service
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.gateway.texts import describe_alert, load_locales, validate_language
 from quakemesh.mesh.effects import Delivery
 from quakemesh.node.alarm import Alarm
+from quakemesh.protocol.explanations import Explanation, SignedExplanation
 from quakemesh.seismology.geometry import compute_distance_km
 
 _logger = logging.getLogger(__name__)
@@ -46,12 +48,13 @@ class _Notification:
     is_alarm: bool
     deadline: float
     payloads: dict[str, bytes]
+    headers: dict[str, str]
 
 
 class _Request(NamedTuple):
     """The first four fields order the queue. `sequence` is unique."""
 
-    is_cancellation: bool
+    is_quiet: bool
     is_drill: bool
     attempt_count: int
     sequence: int
@@ -79,8 +82,12 @@ class PushSender:
 
     def publish_update(self, update: Update) -> None:
         self._state.apply_update(update)
-        if not isinstance(update, Delivery):
-            return
+        if isinstance(update, Delivery):
+            self._queue_alert(update)
+        elif isinstance(update, SignedExplanation):
+            self._queue_explanation(update.explanation)
+
+    def _queue_alert(self, update: Delivery) -> None:
         alert = update.certificate.alert
         if alert.status == "cancelled":
             self._cancelled_ids.append(update.warning_id)
@@ -90,6 +97,20 @@ class PushSender:
                 notification = _build_notification(Message(update, action), area)
                 for service, subscription in self._recipients[area]:
                     priority = (action == "cancel", alert.drill, 1, next(self._sequence))
+                    self._queue_request(service, _Request(*priority, notification, subscription))
+
+    def _queue_explanation(self, explanation: Explanation) -> None:
+        """Send it to the areas in which the event sounded."""
+        warning_ids = {
+            delivery.warning_id
+            for delivery in self._state.deliveries
+            if explanation.event_id in delivery.certificate.alert.related_event_ids
+        }
+        notification = _build_explanation_notification(explanation)
+        for area, alarm in self._alarms.items():
+            if any(map(alarm.has_sounded, warning_ids)):
+                for service, subscription in self._recipients[area]:
+                    priority = (True, True, 1, next(self._sequence))
                     self._queue_request(service, _Request(*priority, notification, subscription))
 
     async def run(self, on_ready: Callable[[], object]) -> None:
@@ -161,9 +182,7 @@ class PushSender:
                 "Authorization": self._signer.get_authorization(str(url.origin())),
                 "Content-Encoding": "aes128gcm",
                 "TTL": str(max(0, math.floor(notification.deadline - self._state.get_time()))),
-                "Topic": notification.warning_id.ljust(16, "_"),
-                "Urgency": "high",
-            }
+            } | notification.headers
             async with session.post(url, data=body, headers=headers, allow_redirects=False) as response:
                 status = response.status
         except (aiohttp.ClientError, TimeoutError, ValueError) as error:
@@ -182,4 +201,14 @@ def _build_notification(message: Message, area: _Position) -> _Notification:
         payloads[language] = msgspec.json.encode(
             build_compact_record(delivery) | {"title": wording.title, "body": wording.body}
         )
-    return _Notification(delivery.warning_id, message.action == "sound", message.deadline, payloads)
+    headers = {"Topic": delivery.warning_id.ljust(16, "_"), "Urgency": "high"}
+    return _Notification(delivery.warning_id, message.action == "sound", message.deadline, payloads, headers)
+
+
+def _build_explanation_notification(explanation: Explanation) -> _Notification:
+    notice = build_explanation_notice(explanation)
+    payloads = {
+        language: msgspec.json.encode({"type": notice.type, "title": wording.title, "body": wording.body})
+        for language, wording in notice.wordings.items()
+    }
+    return _Notification(explanation.event_id, False, notice.deadline, payloads, {"Urgency": "normal"})

@@ -21,11 +21,19 @@ const state = {
   hasLocationFailed: false,
   push: loadValue("push") ?? "off",
   warnings: loadValue("warnings") ?? [],
+  explanation: loadValue("explanation"),
   alarm: null,
 };
-const streams = [".", ...settings.backup_urls].map(
-  (url) => new GatewayStream(url, { getPosition: () => state.position, onAlert: handleAlert, onStatus: renderPage }),
-);
+const handlers = {
+  getPosition: () => state.position,
+  onAlert: handleAlert,
+  onExplanation: handleExplanation,
+  onStatus: renderPage,
+};
+const streams = [new GatewayStream(["."], false, handlers)];
+// All gateways can then share one list.
+const backupUrls = settings.backup_urls.filter((url) => new URL(url).href !== new URL(".", location).href);
+if (backupUrls.length > 0) streams.push(new GatewayStream(backupUrls, true, handlers));
 
 function getStatus() {
   if (!streams.some((stream) => stream.isConnected)) return "disconnected";
@@ -41,6 +49,15 @@ function renderPage() {
   view.renderLocation(state.position, state.hasLocationFailed);
   view.renderPush(state.push);
   view.renderNotice(state.warnings.find((warning) => warning.isShown && isRecent(warning)), state.position);
+  const explanationAgeS = now - state.explanation?.issued_time_ms / 1000;
+  view.renderExplanation(explanationAgeS < settings.explanation_lifetime_s ? state.explanation : null);
+}
+
+function handleExplanation(explanation) {
+  if (explanation.issued_time_ms <= state.explanation?.issued_time_ms) return;
+  state.explanation = explanation;
+  renderPage();
+  saveValue("explanation", explanation);
 }
 
 function handleAlert(alert, isLive, stream) {

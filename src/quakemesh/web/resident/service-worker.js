@@ -24,6 +24,10 @@ async function fetchWithFallback(request) {
 
 /** Two gateways send every message. Browsers require a notification for each, so the second is silent. */
 async function showMessage(message) {
+  if (message.type === "explanation") {
+    const options = { body: message.body, tag: message.type, icon: "icon.png", silent: true };
+    return self.registration.showNotification(message.title, options);
+  }
   const cache = await caches.open(CACHE_NAME);
   const history = (await (await cache.match(HISTORY_KEY))?.json()) ?? [];
   const previous = history.find((known) => isSameQuake(known, message));
@@ -36,7 +40,9 @@ async function showMessage(message) {
     timestamp: current.origin_time * 1000,
     ...(isAlarm ? { requireInteraction: true, vibrate: [400, 100, 400, 100, 400] } : { silent: true }),
   });
-  await cache.put(HISTORY_KEY, new Response(JSON.stringify([current, ...history].slice(0, HISTORY_LENGTH))));
+  // A cancelled alert's active version is dropped, or it would silence a real quake that follows it.
+  const others = history.filter((known) => current.status !== "cancelled" || known.tag !== current.tag);
+  await cache.put(HISTORY_KEY, new Response(JSON.stringify([current, ...others].slice(0, HISTORY_LENGTH))));
 }
 
 self.addEventListener("install", (event) => event.waitUntil(cachePage().then(() => self.skipWaiting())));

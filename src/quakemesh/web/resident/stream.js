@@ -10,16 +10,23 @@ const CLOCK_SAMPLE_COUNT = 3;
 export class GatewayStream {
   isConnected = false;
   canWarn = false;
-  #baseUrl;
+  #baseUrls;
+  #urlIndex;
+  #isBackup;
   #handlers;
   #source = null;
   #timer = null;
   #retryDelayMs = RETRY_DELAY_MS_MIN;
   #clockOffsetsS = [];
 
-  /** `handlers` has getPosition(), onAlert(alert, isLive, stream) and onStatus(). */
-  constructor(baseUrl, handlers) {
-    this.#baseUrl = baseUrl.replace(/\/$/, "");
+  /**
+   * Holds a random one of `baseUrls`, and moves to the next when that fails. `handlers` has getPosition(),
+   * onAlert(alert, isLive, stream), onExplanation(explanation) and onStatus().
+   */
+  constructor(baseUrls, isBackup, handlers) {
+    this.#baseUrls = baseUrls.map((url) => url.replace(/\/$/, ""));
+    this.#urlIndex = Math.floor(Math.random() * baseUrls.length);
+    this.#isBackup = isBackup;
     this.#handlers = handlers;
   }
 
@@ -32,10 +39,14 @@ export class GatewayStream {
     this.#source?.close();
     const position = this.#handlers.getPosition();
     const area = position ? `&area=${roundToArea(position)}` : "";
-    this.#source = new EventSource(`${this.#baseUrl}/v1/alerts?format=compact${area}`);
+    const backup = this.#isBackup ? "&backup=true" : "";
+    this.#source = new EventSource(`${this.#baseUrls[this.#urlIndex]}/v1/alerts?format=compact${area}${backup}`);
     this.#source.addEventListener("status", (event) => this.#handleHeartbeat(JSON.parse(event.data)));
     this.#source.addEventListener("alert", (event) => this.#handleAlert(event));
     this.#source.addEventListener("expired", (event) => this.#handleAlert(event));
+    this.#source.addEventListener("explanation", (event) => {
+      this.#handlers.onExplanation(JSON.parse(event.data).explanation);
+    });
     this.#source.addEventListener("error", () => this.scheduleReconnect());
     this.#setTimer(() => this.scheduleReconnect(), SILENCE_TIMEOUT_MS);
   }
@@ -44,6 +55,7 @@ export class GatewayStream {
   scheduleReconnect() {
     this.#source.close();
     this.isConnected = this.canWarn = false;
+    this.#urlIndex = (this.#urlIndex + 1) % this.#baseUrls.length;
     this.#setTimer(() => this.connect(), this.#retryDelayMs * (0.1 + 0.9 * Math.random()));
     this.#retryDelayMs = Math.min(2 * this.#retryDelayMs, RETRY_DELAY_MS_MAX);
     this.#handlers.onStatus();

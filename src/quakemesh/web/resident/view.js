@@ -72,6 +72,20 @@ export function renderNotice(warning, position) {
   setText("notice-detail", warning.isCancelled ? formatText("cancelled_detail") : describeShaking(alert, position));
 }
 
+export function renderExplanation(explanation) {
+  getElement("explanation").hidden = !explanation;
+  if (!explanation) return;
+  const pageLanguage = document.documentElement.lang;
+  const language = pageLanguage in explanation.texts ? pageLanguage : Object.keys(explanation.texts)[0];
+  const time = new Date(explanation.issued_time_ms).toLocaleString(pageLanguage, {
+    dateStyle: "medium",
+    timeStyle: "short",
+  });
+  getElement("explanation-text").lang = language;
+  setText("explanation-text", explanation.texts[language]);
+  setText("explanation-source", formatText("explanation_source", { time }));
+}
+
 export function renderAlarm(warning, position, now) {
   const alert = getCurrentAlert(warning);
   const remainingS = position ? Math.floor(predictShaking(alert, position).arrivalTime - now) : 0;

@@ -1,0 +1,147 @@
+"""The scheduled silent test: through the mesh, the gateway's workers and a subscriber's connection."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import ssl
+import time
+from collections.abc import AsyncIterator
+
+from yarl import URL
+
+from quakemesh.gateway.client import Subscription
+from quakemesh.gateway.config import GatewayConfig
+from quakemesh.gateway.feed import PublishUpdate, SilentTestState, Update
+from quakemesh.gateway.notices import OperatorNotice
+from quakemesh.gateway.sources import MeshSource
+from quakemesh.gateway.trust import TrustStore
+from quakemesh.mesh.silent_test import RESEND_INTERVAL_S
+from quakemesh.protocol.messages import Role
+from quakemesh.protocol.silent_test import SilentTestProof
+
+_logger = logging.getLogger(__name__)
+
+STAGE_TIMEOUT_S = 20.0
+"""Longer than the mesh's heartbeat interval, within which nodes replace role holders that have failed."""
+
+_POLL_INTERVAL_S = 0.01
+_MESH_FAILURES = {
+    None: "no node with a working sensor answered",
+    Role.MEMBER: "nodes answered, but none reached an aggregator",
+    Role.AGGREGATOR: "aggregators answered, but none reached an associator",
+    Role.ASSOCIATOR: "associators answered, but no committee member signed",
+    Role.COMMITTEE: "less than a majority of the committee signed",
+}
+
+
+class _StageError(Exception):
+    """The message tells the operator where the test stopped."""
+
+
+class SilentTester:
+    """`state` is None until the first test has ended."""
+
+    def __init__(self, config: GatewayConfig, source: MeshSource, publish: PublishUpdate) -> None:
+        assert config.mesh is not None
+        self._interval_s = config.silent_test.interval_s
+        self._source = source
+        self._publish = publish
+        self._trust = TrustStore(config.mesh.network_key)
+        self._tls_contexts = _list_targets(config)
+        self.state: SilentTestState | None = None
+
+    async def run(self) -> None:
+        success_time, was_failing = None, False
+        while True:
+            await asyncio.sleep(self._interval_s)
+            attempt_time, latency_s, failure = time.time(), None, None
+            try:
+                latency_s = await self._run_test()
+                success_time = attempt_time
+            except _StageError as error:
+                failure = str(error)
+                _logger.error("the silent test failed: %s", failure)
+            self.state = SilentTestState(self._interval_s, attempt_time, success_time, latency_s, failure)
+            self._publish(self.state)
+            if (failure is not None) != was_failing:
+                was_failing = not was_failing
+                self._publish(_describe_change(failure))
+
+    async def _run_test(self) -> float:
+        """Return the time from the first datagram to the last subscriber's verification."""
+        test_id = secrets.randbits(53)
+        async with contextlib.AsyncExitStack() as stack:
+            # New connections each time, so that a full gateway or an expired certificate is noticed.
+            receipts = {
+                url: await stack.enter_async_context(self._connect_subscriber(url, test_id))
+                for url in self._tls_contexts
+            }
+            start_time = time.monotonic()
+            self._publish(await self._cross_mesh(test_id))
+            for url, is_received in receipts.items():
+                if not await _wait_for_event(is_received):
+                    raise _StageError(f"a subscriber of {url} did not receive the test, or cannot verify it")
+            return time.monotonic() - start_time
+
+    @contextlib.asynccontextmanager
+    async def _connect_subscriber(self, url: str, test_id: int) -> AsyncIterator[asyncio.Event]:
+        """Yield an event that is set when the subscriber has verified the test."""
+
+        def handle_update(update: Update) -> None:
+            if isinstance(update, SilentTestProof) and update.test_id == test_id:
+                is_received.set()
+
+        is_connected, is_received = asyncio.Event(), asyncio.Event()
+        subscription = Subscription(
+            [url],
+            self._trust,
+            lambda _url: is_connected.set(),
+            ssl_context=self._tls_contexts[url],
+            on_update=handle_update,
+        )
+        async with subscription:
+            if not await _wait_for_event(is_connected):
+                reason = subscription.errors.get(url, "no response")
+                raise _StageError(f"a subscriber cannot connect to {url}: {reason}")
+            yield is_received
+
+    async def _cross_mesh(self, test_id: int) -> SilentTestProof:
+        if (endpoint := self._source.endpoint) is None:
+            raise _StageError("the gateway has no roster yet")
+        origin, resend_time = endpoint.node.silent_test, time.monotonic()
+        deadline = resend_time + STAGE_TIMEOUT_S
+        while (now := time.monotonic()) < deadline:
+            if now >= resend_time:
+                endpoint.execute_effects(endpoint.node.send_silent_test(test_id, endpoint.read_clock()))
+                resend_time = now + RESEND_INTERVAL_S
+            await asyncio.sleep(_POLL_INTERVAL_S)
+            if (proof := origin.get_proof()) is not None:
+                return proof
+        raise _StageError(_MESH_FAILURES[origin.highest_role])
+
+
+def _list_targets(config: GatewayConfig) -> dict[str, ssl.SSLContext | None]:
+    """Return the URLs to subscribe to, each with its TLS context, or None for the default one."""
+    host = "127.0.0.1" if config.host in ("0.0.0.0", "::") else config.host
+    own_url = URL.build(scheme="https" if config.tls else "http", host=host, port=config.port)
+    # The certificate does not name the listening address. The signatures authenticate the content.
+    own_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    own_context.check_hostname = False
+    own_context.verify_mode = ssl.CERT_NONE
+    return {str(own_url): own_context} | dict.fromkeys(config.silent_test.urls)
+
+
+async def _wait_for_event(event: asyncio.Event) -> bool:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(STAGE_TIMEOUT_S):
+            await event.wait()
+    return event.is_set()
+
+
+def _describe_change(failure: str | None) -> OperatorNotice:
+    if failure is None:
+        title, body = "The silent test passes again", "It crossed the mesh and reached a subscriber."
+    else:
+        title, body = "The silent test failed", f"Residents may not be warned: {failure}."
+    return OperatorNotice("silent_test", title, body, failure is not None, time.time())
