@@ -9,7 +9,7 @@ import numpy as np
 
 from quakemesh.protocol.relay_assignment import RelayAssignment
 from quakemesh.protocol.topology import REPLICA_COUNT
-from quakemesh.simulation.scenario import KillFault
+from quakemesh.simulation.scenario import KillFault, PartitionFault
 from tests.nat.city_roster import build_city_roster
 from tests.nat.virtual_homes import build_homes
 
@@ -19,7 +19,7 @@ ROUTER_PATTERNS = {
     "symmetric": ["symmetric"],
     "mixed": ["forwarded", "cone", "symmetric", "cone"],
 }
-FAULTS = ("none", "relay", "aggregator", "associator", "committee")
+FAULTS = ("none", "relay", "aggregator", "associator", "committee", "partition")
 FIRST_P_S = 45.0
 RECOVERY_S_MAX = 120.0
 CITY_NODE_COUNT = 38_000
@@ -34,19 +34,26 @@ def format_values(values):
     return f"median {np.median(values):.2f}, max {max(values):.2f} (n = {len(values)})" if values else "none"
 
 
-def select_failed_members(homes, fault):
-    if fault == "relay":
-        return RelayAssignment(homes.roster).select_relays(homes.committee[0])[:1]
-    return [] if fault == "none" else homes.list_holders(fault)[:REPLICA_COUNT]
+def inject_fault(homes, fault):
+    """Kill one relay or three role holders, or cut the half nearest to the quake off from the gateways."""
+    at_s = FIRST_P_S - 0.1
+    if fault == "partition":
+        nodes = np.argsort(homes.plan.world.true_quakes[0].p_arrival_times).tolist()
+        homes.add_fault(PartitionFault(at_s=at_s), nodes[: len(nodes) // 2])
+    elif fault == "relay":
+        relays = RelayAssignment(homes.roster).select_relays(homes.committee[0])
+        homes.add_fault(KillFault(at_s=at_s), relays[:1])
+    elif fault != "none":
+        homes.add_fault(KillFault(at_s=at_s), homes.list_holders(fault)[:REPLICA_COUNT])
 
 
 def measure_latency(arguments):
-    """Kill one relay or three role holders 0.1 s before first P, and time qualifying pick to alert."""
+    """Inject each fault 0.1 s before first P, and time qualifying pick to alert."""
     for fault, name in itertools.product(arguments.faults, arguments.routers):
         latencies_s, violations = [], {}
         for seed in arguments.seeds:
             homes = build_network(name, seed, arguments)
-            homes.add_fault(KillFault(at_s=FIRST_P_S - 0.1), select_failed_members(homes, fault))
+            inject_fault(homes, fault)
             homes.start_sensors()
             result = homes.run_to_convergence()
             if result.violations:
