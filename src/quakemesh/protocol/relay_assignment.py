@@ -14,7 +14,6 @@ from quakemesh.seismology.types import IndexArray
 
 RELAY_COUNT = 3
 
-_STANDBY_PEER_COUNT = 17
 _CELLS_PER_RELAY = 4
 """The mean number of other cells for which a node is eligible, however few nodes are reachable."""
 _GATEWAY_CLIENT_COUNT_MAX = 1024
@@ -40,14 +39,6 @@ class RelayAssignment:
         """Return at most two gateways, which find a node after all its relays have failed or moved."""
         gateways = self._roster.gateway_indexes if self.needs_relays(node_index) else []
         return tuple(gateways[(node_index + offset) % len(gateways)] for offset in range(len(gateways[:2])))
-
-    def select_standby_peers(self, node_index: int) -> tuple[int, ...]:
-        """Return the successors of the aggregators if no node of the cell is reachable."""
-        topology = self._roster.topology
-        cell = topology.get_cell(node_index)
-        if cell is None or self._roster.is_reachable[topology.rank_aggregators(cell)[0]]:
-            return ()
-        return topology.rank_aggregators(cell)[REPLICA_COUNT : REPLICA_COUNT + _STANDBY_PEER_COUNT]
 
     def _compute_cell_relays(self, cell: int) -> tuple[int, ...]:
         """One relay in the cell survives a partition with it. The others survive its local power cut."""

@@ -90,7 +90,6 @@ class PathMaintainer:
         if not assignment.is_needed:
             return math.inf
         self._look_up_unanswered_peers()
-        self._maintain_standby_paths()
         return MAINTENANCE_INTERVAL_S
 
     def _open_relay_links(self) -> list[Link]:
@@ -121,14 +120,6 @@ class PathMaintainer:
             link.expect_answer(now)
             for address in filter(None, (link.address, link.unconfirmed_address)):
                 self._validator.challenge_address(link, address)
-
-    def _maintain_standby_paths(self) -> None:
-        table, assignment = self._table, self._table.relay_assignment
-        for link in filter(None, map(table.open_link, assignment.select_standby_peers(table.node_index))):
-            if table.clock.monotonic - link.direct_time < PATH_LIFETIME_S:
-                self._send_keepalive(link)
-            else:
-                self._puncher.start_exchange(link, assignment.select_relays(link.peer))
 
     def _look_up_unanswered_peers(self) -> None:
         """Most of them have failed and not moved, so this is paced to protect the gateways."""
