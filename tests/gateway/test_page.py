@@ -163,6 +163,7 @@ async def test_quake_just_after_a_cancelled_alert_sounds(page, network, gateway)
     await set_up_page(page, gateway.url)
     gateway.publish(false_alert := network.issue_alert("a", magnitude=7.0))
     await expect(page.get_by_role("alertdialog")).to_be_visible()
+    gateway.publish(network.issue_alert("duplicate", status="merged", merged_into="a"))
     gateway.publish(network.issue_alert("a", status="cancelled"))
     await expect(page.get_by_role("alertdialog")).to_have_accessible_name("Warning cancelled")
     origin_time = false_alert.certificate.alert.solution.origin_time + 2

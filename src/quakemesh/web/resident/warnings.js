@@ -7,9 +7,13 @@ const WARNING_COUNT_MAX = 32;
 const SAME_QUAKE_INTERVAL_S = 4;
 const SAME_QUAKE_DISTANCE_KM = 30;
 
-export function isSameQuake(a, b) {
+function hasCommonId(a, b) {
   const ids = [a.event_id, ...a.related_ids];
-  if ([b.event_id, ...b.related_ids].some((id) => ids.includes(id))) return true;
+  return [b.event_id, ...b.related_ids].some((id) => ids.includes(id));
+}
+
+export function isSameQuake(a, b) {
+  if (hasCommonId(a, b)) return true;
   return (
     [a, b].every((alert) => !alert.drill && alert.status !== "cancelled") &&
     Math.abs(a.origin_time - b.origin_time) <= SAME_QUAKE_INTERVAL_S &&
@@ -29,7 +33,10 @@ export function getCurrentAlert(warning) {
  */
 export function recordAlert(warnings, alert, { isLive, position, settings }) {
   const hasSameId = (known) => known.event_id === alert.event_id;
-  const related = warnings.filter(({ alerts }) => alerts.some((known) => isSameQuake(known, alert)));
+  // A cancelled warning must not absorb a new quake through one of its merged IDs.
+  const related = warnings.filter(({ alerts, isCancelled }) =>
+    alerts.some((known) => (isCancelled ? hasCommonId : isSameQuake)(known, alert)),
+  );
   const knownAlerts = related.flatMap(({ alerts }) => alerts);
   if (knownAlerts.some((known) => hasSameId(known) && known.version >= alert.version)) return null;
 
