@@ -19,7 +19,7 @@ from quakemesh.seismology.pick_buffer import UNCLAIMED, PickBuffer
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.solutions import Onset, build_solution
-from quakemesh.seismology.types import Detection, IndexArray, Solution
+from quakemesh.seismology.types import BoolArray, Detection, Solution
 from quakemesh.seismology.wave import VP_VS_RATIO, Wave, WaveData
 from quakemesh.seismology.wave_fit import estimate_source, fit_wave
 from quakemesh.seismology.wave_search import search_wave, select_evenly, thin_data
@@ -39,6 +39,9 @@ _EVIDENCE_SITE_COUNT_MAX = 384
 _EVIDENCE_DURATION_S = 1.0
 _PHASE_MARGIN_S = 0.5
 _EXPLAINED_SHARE_MIN = 0.7
+_POOR_SIGMA_S = 0.33
+_POOR_PICK_PROBABILITY = 0.65
+_RELOCATION_EVIDENCE_RATIO = 1.25
 _BACKLOG_DELAY_S = 2.0
 
 
@@ -63,7 +66,7 @@ class Track:
         self._sites = sites
         self._picks = picks
         self.onset = _find_onset(sites, candidate)
-        self.is_reported = self.is_in_coda = self.has_wrong_clocks = False
+        self.is_reported = self.is_in_coda = self.has_wrong_clocks = self._is_fit_poor = False
         self.is_from_backlog = bool(
             picks.delays_s[candidate.rows[:_ONSET_PICK_COUNT]].min() > _BACKLOG_DELAY_S
         )
@@ -99,7 +102,11 @@ class Track:
         """Fit the wave again if it has gained picks, and rebuild the detection."""
         picks, sites = self._picks, self._sites
         self.updated_time, self._updated_revision = now, picks.revision
-        rows = self._find_nearby_rows()
+        is_usable = self._find_usable_picks(other_quakes)
+        if self._is_fit_poor and self.is_reported:
+            self._search_first_arrivals(is_usable, now)
+        is_near = np.abs(picks.times - self.site_arrivals[picks.sites]) < _FIT_MARGIN_S
+        rows = picks.drop_repeats(np.flatnonzero(is_near & is_usable))
         has_grown = len(rows) > _REFIT_GROWTH_RATIO * self._fitted_row_count
         has_changed = picks.has_amplitude_updates or len(rows) > self._updated_row_count
         if len(rows) < QUORUM_SITE_COUNT or not (has_grown or has_changed):
@@ -113,6 +120,9 @@ class Track:
             if len(rows) <= _GLOBAL_SEARCH_PICK_COUNT_MAX:
                 fits.append(search_wave(sample))
             self._set_wave(max(fits, key=lambda fit: fit[1])[0], sample)
+            self._is_fit_poor = (
+                self.wave.sigma_s > _POOR_SIGMA_S and self.wave.pick_probability < _POOR_PICK_PROBABILITY
+            )
         candidate = associate_picks(sites, window, self.wave)
         if len(candidate.rows) >= QUORUM_SITE_COUNT:
             needs_evidence = self.is_reported and now - self._start_time < _EVIDENCE_DURATION_S
@@ -163,11 +173,29 @@ class Track:
             [p_times - limit_s, p_end_times, s_times - s_limit_s, s_times + s_limit_s]
         )
 
-    def _find_nearby_rows(self) -> IndexArray:
-        picks = self._picks
-        is_near = np.abs(picks.times - self.site_arrivals[picks.sites]) < _FIT_MARGIN_S
-        rows = np.flatnonzero(is_near & ((picks.claims == UNCLAIMED) | (picks.claims == self._number)))
-        return picks.drop_repeats(rows)
+    def _find_usable_picks(self, other_quakes: Sequence["Track"]) -> BoolArray:
+        """A reported track may also use the picks of those that only absorb."""
+        claims = self._picks.claims
+        is_usable: BoolArray = (claims == UNCLAIMED) | (claims == self._number) | self.is_reported
+        for other in other_quakes:
+            is_usable &= claims != other._number
+        return is_usable
+
+    def _search_first_arrivals(self, is_usable: BoolArray, now: float) -> None:
+        """Leave a local optimum: a track that began with noise follows only one band of the next quake."""
+        picks, self._is_fit_poor = self._picks, False
+        rows = picks.drop_repeats(np.flatnonzero(is_usable & (picks.times > self.onset.time - _FIT_MARGIN_S)))
+        if len(rows) < _RELOCATION_EVIDENCE_RATIO * self.solution.site_count:
+            return
+        sample = thin_data(
+            build_window(self._sites, picks, rows, picks.noise_rates_hz[rows], now, math.inf).data
+        )
+        wave, evidence = search_wave(sample)
+        if not wave.is_s_wave and evidence > _RELOCATION_EVIDENCE_RATIO * max(
+            fit_wave(sample, self.wave)[1], 0
+        ):
+            self._set_wave(wave, sample)
+            self._fitted_row_count = 0
 
     def _set_picks(self, candidate: Candidate, other_quakes: Sequence["Track"], count_max: int) -> None:
         """Take the picks of `candidate`, and the records of up to `count_max` of its sites."""
