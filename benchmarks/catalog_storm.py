@@ -40,6 +40,7 @@ PICKS_PER_HOUR = 2.5
 NODE_PROCESS_COUNT = 40
 TIMEOUT_S = 120
 CATALOG_CORE, *NODE_CORES = sorted(os.sched_getaffinity(0))
+NODE_CORES = NODE_CORES or [CATALOG_CORE]
 
 
 class MemoryRecorder:

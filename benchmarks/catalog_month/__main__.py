@@ -76,7 +76,7 @@ def main(
                 store_history(database, network, city, pick_count, seed)
             database.write(store_statuses, node_count)
         catalog_process = psutil.Process(start_catalog(stack, network).pid)
-        os.sched_setaffinity(0, NODE_CORES or {CATALOG_CORE})
+        os.sched_setaffinity(0, NODE_CORES)
         asyncio.run(wait_until(network.is_healthy))
         if Step.queries in steps:
             uvloop.run(measure_queries(network))

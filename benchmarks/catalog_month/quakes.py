@@ -108,7 +108,7 @@ class _Uploader:
                 transport, _ = await loop.create_connection(lambda: request, "127.0.0.1", port)
                 with contextlib.closing(transport):
                     return (await request.response).partition(b"\r\n\r\n")[::2]
-        except OSError:
+        except (OSError, asyncio.CancelledError):  # uvloop raises the latter if a new connection is reset.
             return b"", b""
 
 

@@ -30,7 +30,7 @@ _SNAPSHOT_COST = 400  # A snapshot can take the disk space of this many picks.
 # A transaction costs about as much as ten uploads, so under load the uploads must share it.
 _COMMIT_INTERVAL_S_MAX = 0.1
 _COMMIT_INTERVAL_S_PER_UPLOAD = 0.01
-_EXCLUSIVE_COMMIT_S_MAX = 2.0
+_COMMIT_WAIT_S_MAX = 5.0
 
 # Bodies are buffered before they can be authenticated, so only a few large ones are read at a time.
 _LARGE_BODY_BYTES = 16 * 1024
@@ -71,6 +71,8 @@ class UploadService:
         self._queued_cost = 0
         self._upload_queued = asyncio.Event()
         self._large_body_count = 0
+        self._commit: concurrent.futures.Future[dict[int, Receipt]] | None = None
+        self._commit_start_time = 0.0
         registry = catalog.registry
         self._outcomes = Counter(
             "quakemesh_catalog_ingest", "Uploads and their records.", ["kind", "outcome"], registry=registry
@@ -83,7 +85,7 @@ class UploadService:
 
     async def post_upload(self, request: web.Request) -> web.Response:
         body = await self._read_body(request)
-        if self._queued_cost >= QUEUED_COST_MAX:
+        if self._queued_cost >= QUEUED_COST_MAX and not self._wait_for_commit():
             raise self._count_refusal("overloaded", _build_unavailable_error("the upload queue is full"))
         try:
             node_index, upload = decode_upload(self._catalog.roster, body)
@@ -104,18 +106,28 @@ class UploadService:
             while await self._upload_queued.wait():
                 self._upload_queued.clear()
                 uploads, self._queue, self._queued_cost = self._queue, {}, 0
-                commit = executor.submit(self._ingest_group, uploads)
-                # This blocks the event loop on purpose. The commit releases the GIL for every signature and
-                # row, and a busy loop would keep it for 5 ms each time (journal/catalog-scale.md).
-                concurrent.futures.wait([commit], _EXCLUSIVE_COMMIT_S_MAX)
-                receipts = await asyncio.wrap_future(commit)
+                interval_s = min(_COMMIT_INTERVAL_S_MAX, _COMMIT_INTERVAL_S_PER_UPLOAD * len(uploads))
+                self._commit_start_time = time.monotonic()
+                self._commit = executor.submit(self._ingest_group, uploads)
+                receipts = await asyncio.wrap_future(self._commit)
                 for node_index in uploads:
                     sender = self._senders[node_index]
                     sender.receipt = receipts.get(node_index)
                     future, sender.pending_receipt = sender.pending_receipt, None
                     if future is not None and not future.cancelled():
                         future.set_result(sender.receipt)
-                await asyncio.sleep(min(_COMMIT_INTERVAL_S_MAX, _COMMIT_INTERVAL_S_PER_UPLOAD * len(uploads)))
+                await asyncio.sleep(self._commit_start_time + interval_s - time.monotonic())
+
+    def _wait_for_commit(self) -> bool:
+        """Return whether the latest commit has ended, so that the queue is about to be emptied.
+
+        This blocks the event loop on purpose. The commit releases the GIL for every signature and row, and
+        a loop that is busy refusing uploads would keep it for 5 ms each time (journal/catalog-scale.md).
+        """
+        if self._commit is None:
+            return False
+        timeout_s = self._commit_start_time + _COMMIT_WAIT_S_MAX - time.monotonic()
+        return bool(concurrent.futures.wait([self._commit], max(0.0, timeout_s)).done)
 
     def _ingest_group(self, uploads: dict[int, Upload]) -> dict[int, Receipt]:
         try:
