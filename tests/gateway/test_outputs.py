@@ -2,6 +2,7 @@ import asyncio
 import base64
 import hmac
 import json
+import time
 
 import aiohttp
 import aiomqtt
@@ -10,6 +11,7 @@ import pytest
 from lxml import etree
 
 from quakemesh.gateway.config import MqttConfig, NtfyConfig, WebhookConfig
+from quakemesh.gateway.notices import OperatorNotice
 from quakemesh.gateway.outputs import output
 from tests.gateway.support import LATITUDE, LONGITUDE
 from tests.ports import find_free_port
@@ -105,6 +107,29 @@ async def test_ntfy_gets_one_alarm_and_its_cancellation(network, start_gateway, 
     assert (cancellation["title"], cancellation["sequence_id"]) == ("Alerta cancelada", "a")
     async with aiohttp.request("GET", f"{url}/json?poll=1") as response:
         assert [json.loads(line)["title"] async for line in response.content] == ["Alerta cancelada"]
+
+
+async def test_ntfy_tells_only_the_operator_of_a_failure(network, start_gateway, start_program):
+    async def read_messages(topic):
+        async with aiohttp.request("GET", f"{url}/{topic}/json?poll=1") as response:
+            messages = [json.loads(line) async for line in response.content]
+        return [(message["priority"], message["message"]) for message in messages]
+
+    port = find_free_port()
+    await start_program(port, "ntfy", "serve", "--listen-http", f"127.0.0.1:{port}")
+    url = f"http://127.0.0.1:{port}"
+    gateway = await start_gateway(
+        ntfy=(
+            NtfyConfig(f"{url}/operator", LATITUDE, LONGITUDE, notifies_operator=True),
+            NtfyConfig(f"{url}/centro", LATITUDE, LONGITUDE, language="es"),
+        )
+    )
+    gateway.publish(OperatorNotice("silent_test", "Title", "It failed.", True, time.time()))
+    gateway.publish(network.explain_alert(en="Thunder.", es="Tronó."))
+    expected = [[(3, "It failed."), (2, "Thunder.")], [(2, "Tronó.")]]
+    async with asyncio.timeout(TIMEOUT_S):
+        while [await read_messages("operator"), await read_messages("centro")] != expected:
+            await asyncio.sleep(0.2)
 
 
 async def test_mqtt_announces_its_entities_after_a_broker_restart_and_sounds_once(
