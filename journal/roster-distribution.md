@@ -39,3 +39,21 @@ changed the row for 8 KiB to 17, 17, 22 and 187 kB.
 
 A signed request alone would let an eavesdropper read the response or replay the request. The response is
 therefore sealed to the member's key, which needs no nonce and no correct clock.
+
+## Alerts while a roster spreads
+
+Each member used to switch when it polled, so for five minutes some knew a new node and others rejected its
+picks as evidence. That was believed to cost at most one version of an alert. But an event keeps its first evidence.
+In virtual time, with 20 nodes, one quake, and 16 random choices of the 30 to 90% of members that had switched (an
+unknown node was modelled as a revoked one with another key):
+
+| New nodes | Runs with an unwarned member | Runs with no old node or gateway warned |
+|---|---|---|
+| 1 | 1 of 16 | 0 |
+| 4 | 4 of 16 | 2 |
+| 4, gateways switch first | 4 of 16 | 2 |
+| 1 or 4, and no old member or every one has switched | 0 of 64 | 0 |
+
+Faster polling by gateways therefore does not help. A roster now carries the time of its last added or moved
+member, and everyone switches 1.1 polling periods after it. Other changes still apply on download. A rule that
+keeps new nodes out of the evidence was not built: it would cover neither moves nor changed rankings.

@@ -44,6 +44,15 @@ class Pilot:
         await organizer.enroll_machine("gateway", organizer.invite_member("gateway"))
         listener = f"port = {self._http_ports['gateway']}\nworker_count = 1"
         self._edit_config("gateway/gateway.toml", "port = 8470", listener)
+        await self.enroll_nodes(node_ids)
+        await self._start_process("catalog", organizer.directory, *COMMAND, "catalog")
+        await wait_until(lambda: is_healthy(settings.catalog_url))
+        await self._start_process("gateway", organizer.root / "gateway", *COMMAND, "gateway")
+        await self.start_nodes(node_ids)
+        await wait_until(lambda: is_healthy(self.gateway_url))
+
+    async def enroll_nodes(self, node_ids):
+        organizer = self.organizer
         for node_id in node_ids:
             await organizer.enroll_machine(
                 node_id, organizer.invite_member(node_id), "--port", find_free_port()
@@ -53,11 +62,6 @@ class Pilot:
                 f"{node_id}/node.toml", "# [sensor]\n", f"{_SENSOR_TABLE}[monitoring]\nport = {port}\n"
             )
         await wait_until(lambda: "to publish" not in organizer.run_command("list"))
-        await self._start_process("catalog", organizer.directory, *COMMAND, "catalog")
-        await wait_until(lambda: is_healthy(settings.catalog_url))
-        await self._start_process("gateway", organizer.root / "gateway", *COMMAND, "gateway")
-        await self.start_nodes(node_ids)
-        await wait_until(lambda: is_healthy(self.gateway_url))
 
     async def stop(self):
         await self.stop_processes(list(self._processes))

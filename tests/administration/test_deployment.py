@@ -42,9 +42,11 @@ async def test_enrolled_network_issues_a_drill_and_cancels_it(organizer, pilot):
     assert f"order cancellation {event_id}" in organizer.run_command("history")
 
 
-async def test_running_and_offline_members_follow_a_rotation_and_a_quarantine(organizer, pilot):
-    await pilot.start(NODE_IDS)
+async def test_running_and_offline_members_follow_enrollments_a_rotation_and_a_quarantine(organizer, pilot):
+    await pilot.start(NODE_IDS[2:])
     await pilot.start_subscriber()
+    await pilot.enroll_nodes(NODE_IDS[:2])
+    await pilot.start_nodes(NODE_IDS[:2])
     old_directory = shutil.copytree(
         organizer.directory, organizer.root / "old", ignore=shutil.ignore_patterns("catalog")
     )

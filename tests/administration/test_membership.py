@@ -53,6 +53,17 @@ def test_later_versions_keep_indexes_and_the_initial_epoch(organizer):
     assert first.get_member(0).station.site_id == "site-5", "a running node's memory map must not change"
 
 
+def test_only_an_enrollment_or_a_move_advances_the_layout_time(organizer):
+    organizer.register_members("home-0")
+    times = [organizer.publish_roster().layout_time]
+    organizer.register_members("home-1")
+    times.append(organizer.publish_roster().layout_time)
+    for arguments in (("quarantine", "site-1"), ("move", "home-0", *MOVE_OPTIONS)):
+        organizer.run_command(*arguments)
+        times.append(organizer.publish_roster().layout_time)
+    assert 0 == times[0] < times[1] == times[2] < times[3]
+
+
 def test_outdated_spreadsheet_undoes_neither_a_move_nor_a_replacement(organizer):
     organizer.run_command("move", "home-0", *MOVE_OPTIONS)
     organizer.run_command("replace", "home-1", "home-1b")

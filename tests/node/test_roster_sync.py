@@ -1,4 +1,5 @@
 import asyncio
+import time
 import urllib.error
 
 import msgspec
@@ -23,7 +24,7 @@ from quakemesh.protocol.roster_transfer import (
 from quakemesh.simulation.city import generate_city
 from tests.catalog.network import Network
 from tests.protocol.rotation import sign_rotated_roster
-from tests.waiting import wait_until
+from tests.waiting import cancel_task, wait_until
 
 
 @pytest.fixture
@@ -59,6 +60,19 @@ async def test_new_member_waits_for_the_catalog_and_then_follows_each_version(ne
     assert (roster.version, roster.get_member(7).is_revoked) == (2, True)
     assert config.roster_file.read_bytes() == network.config.roster_file.read_bytes()
     assert config.roster_file.stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.parametrize("clock_lag_s", [0, 86_400])
+async def test_member_switches_to_a_new_layout_only_after_everyone_has_polled(network, config, clock_lag_s):
+    config, start_time, rosters = replace(config, roster_poll_interval_s=2), time.time(), []
+    data = build_roster(network.signing_key, network.members, 2, layout_time=start_time + clock_lag_s)
+    replace_file(network.config.roster_file, data, 0o600)
+    async with network.serve_catalog():
+        sync = asyncio.create_task(run_roster_sync(config, network.url, network.roster, rosters.append))
+        await wait_until(lambda: rosters)
+        assert time.time() > start_time + config.roster_poll_interval_s
+        await cancel_task(sync)
+    assert [roster.version for roster in rosters] == [2]
 
 
 async def test_damaged_file_is_an_error_offline_and_is_repaired_online(network, config):

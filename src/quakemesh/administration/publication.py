@@ -1,5 +1,6 @@
 """Builds and signs the next roster version from the registry."""
 
+import time
 from functools import partial
 
 from nacl.signing import SigningKey
@@ -54,7 +55,13 @@ def _build_next_roster(
     build = partial(build_roster, key, members, version, key_chain=key_chain, detector_settings=settings)
     if previous is None:
         return version, build()
-    _validate_successor(network, previous, members)
+    published_members = list(map(previous.get_member, range(len(previous))))
+    _validate_successor(network, published_members, members)
+    is_layout_changed = len(members) > len(previous) or any(
+        member.station != published.station
+        for member, published in zip(members, published_members, strict=True)
+    )
+    build = partial(build, layout_time=time.time() if is_layout_changed else previous.layout_time)
     catalog_url = network.settings.catalog_url
     if reset_committee:
         candidate = Roster(build(), previous.network_key)
@@ -71,9 +78,8 @@ def _read_previous_roster(network: Network, registry: Registry) -> Roster | None
     return roster
 
 
-def _validate_successor(network: Network, previous: Roster, members: list[Member]) -> None:
-    for node_index in range(len(previous)):
-        published = previous.get_member(node_index)
+def _validate_successor(network: Network, published_members: list[Member], members: list[Member]) -> None:
+    for node_index, published in enumerate(published_members):
         if (
             node_index >= len(members)
             or members[node_index].public_key != published.public_key

@@ -4,6 +4,7 @@ import asyncio
 import gc
 import logging
 import random
+import time
 from collections.abc import Callable
 from functools import partial
 
@@ -27,6 +28,7 @@ from quakemesh.protocol.roster_transfer import (
 RecordPoll = Callable[[Exception | None], None]
 """Gets the error of each request to the catalog, or None after a success."""
 
+_SPREAD_POLL_COUNT = 1.1
 _RETRY_DELAY_S_MIN = 1.0
 _RETRY_DELAY_S_MAX = 30.0
 _DOWNLOAD_ERRORS = (OSError, InputError, VerificationError, msgspec.DecodeError)
@@ -74,22 +76,42 @@ async def run_roster_sync(
     """Pass each verified successor of `roster` to `on_new_roster`, until cancelled."""
     # The delays are random because the end of a power cut starts thousands of nodes together.
     await asyncio.sleep(config.roster_poll_interval_s * random.uniform(0, 0.1))
-    while True:
-        try:
-            successor = await run_in_daemon_thread(partial(_poll_catalog, config, catalog_url, roster))
-        except _DOWNLOAD_ERRORS as error:
-            record_poll(error)
-            logger.warning("cannot update the roster", extra={"url": catalog_url, "error": error})
-        else:
-            record_poll(None)
-            if successor is not None:
-                on_new_roster(successor)
-                roster.release_pages()
-                roster = successor
-                # Reference cycles keep the old topology alive, and an idle node rarely collects them.
-                gc.collect()
-                logger.info("updated the roster", extra={"roster_version": roster.version})
-        await asyncio.sleep(config.roster_poll_interval_s * random.uniform(0.8, 1))
+    async with asyncio.TaskGroup() as switches:
+        while True:
+            try:
+                successor = await run_in_daemon_thread(partial(_poll_catalog, config, catalog_url, roster))
+            except _DOWNLOAD_ERRORS as error:
+                record_poll(error)
+                logger.warning("cannot update the roster", extra={"url": catalog_url, "error": error})
+            else:
+                record_poll(None)
+                if successor is not None:
+                    roster = successor
+                    switches.create_task(_switch_roster(roster, config.roster_poll_interval_s, on_new_roster))
+            await asyncio.sleep(config.roster_poll_interval_s * random.uniform(0.8, 1))
+
+
+async def _switch_roster(
+    roster: Roster, poll_interval_s: float, on_new_roster: Callable[[Roster], None]
+) -> None:
+    """Switch to a new layout when every member has had time to download it, so that all switch together.
+
+    A member with the old layout rejects evidence from a new node, and would miss the alert.
+    """
+    spread_s = _SPREAD_POLL_COUNT * poll_interval_s
+    # The upper bound holds for a host whose clock is far behind.
+    delay_s = min(max(0.0, roster.layout_time + spread_s - time.time()), spread_s)
+    deadline = time.monotonic() + delay_s
+    logger.info("downloaded a roster", extra={"roster_version": roster.version, "delay_s": round(delay_s)})
+    # Computed in advance, because it would stall every member at the same time.
+    await run_in_daemon_thread(lambda: roster.topology)
+    roster.release_pages()
+    await asyncio.sleep(deadline - time.monotonic())
+    on_new_roster(roster)
+    logger.info("updated the roster", extra={"roster_version": roster.version})
+    await asyncio.sleep(poll_interval_s * random.uniform(0, 0.1))
+    # Reference cycles keep the old topology alive, and an idle node rarely collects them.
+    gc.collect()
 
 
 def download_roster(config: MeshConfig, catalog_url: str, current: Roster | None) -> Roster:

@@ -96,6 +96,8 @@ class Roster:
         self.version = header.version
         self.initial_epoch = header.initial_epoch
         self.detector_settings = header.build_detector_settings()
+        self.layout_time = header.layout_time
+        """When the last version that added or moved a member was published, or 0."""
         self.stations = _view_stations(self._records)
         self.gateway_indexes: list[int] = np.flatnonzero(self._records["kind"] == _GATEWAY).tolist()
         self.release_pages()
@@ -200,6 +202,7 @@ def build_roster(
     *,
     key_chain: KeyChain | None = None,
     detector_settings: DetectorSettings = DEFAULT_SETTINGS,
+    layout_time: float = 0.0,
 ) -> bytes:
     """Return the content of a roster file.
 
@@ -229,6 +232,7 @@ def build_roster(
         key_chain,
         records.itemsize,
         msgspec.structs.asdict(detector_settings),
+        layout_time,
     )
     content = encode_header(header) + records.tobytes() + ids.tobytes()
     return content + sign_value(network_signing_key, "roster", hashlib.blake2b(content).digest())

@@ -23,6 +23,7 @@ class RosterHeader(msgspec.Struct, frozen=True):
     key_chain: KeyChain
     record_bytes: int
     detector_settings: dict[str, Any]
+    layout_time: float
 
     def build_detector_settings(self) -> DetectorSettings:
         """Ignore the settings of later releases."""

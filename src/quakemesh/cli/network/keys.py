@@ -54,7 +54,7 @@ def rotate_key(
     write_backup(network, actor, backup_file, passphrase)
     roster = network.read_roster()
     print(f"Published roster version {roster.version} with the new key {roster.current_key.hex()}")
-    print("Members follow within 5 minutes. Drills and cancellations can fail until then.")
+    print("Members follow within 6 minutes. Drills and cancellations can fail until then.")
     print(f"Wrote {backup_file}. Keep it away from this machine. Earlier backups can no longer be restored.")
     if code_count:
         print(f"Unused codes cancelled: {code_count}. Next: `quakemesh network invite --output codes.csv`.")

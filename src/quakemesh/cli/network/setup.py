@@ -48,6 +48,7 @@ def publish_changes(
             print(f"Nothing has changed since roster version {registry.get_published_version()}.")
             return
     print(f"Published roster version {version} as {network.roster_file}")
+    print("Running members switch to it within 6 minutes.")
 
 
 def print_history(directory: Directory = Path()) -> None:
