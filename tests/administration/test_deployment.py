@@ -40,6 +40,9 @@ async def test_enrolled_network_issues_a_drill_and_cancels_it(organizer, pilot):
     (event,) = await wait_until(fetch_cancelled_events)
     assert (event["event_id"], event["drill"]) == (event_id, True)
     assert f"order cancellation {event_id}" in organizer.run_command("history")
+    texts = ("en=It was a drill.", "ES=Fue un simulacro.")
+    output = organizer.run_command("explain", event_id, *texts, "--gateway", pilot.gateway_url, "--yes")
+    assert "1 of 1 gateways accepted" in output
 
 
 async def test_running_and_offline_members_follow_enrollments_a_rotation_and_a_quarantine(organizer, pilot):

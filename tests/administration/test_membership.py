@@ -99,6 +99,8 @@ def test_invalid_row_rejects_the_whole_import(organizer):
         (("invite", "--output", "missing/codes.csv"), "No such file or directory"),
         (("cancel", "no such ID", "--yes"), "expected up to 16 letters and digits"),
         (("cancel", "abc", "--yes"), "no gateway"),
+        (("explain", "abc", "It was thunder.", "--yes"), "expected en= or es="),
+        (("explain", "abc", "en=" + "x" * 501, "--yes"), "has 501 characters"),
     ],
 )
 def test_refused_command_changes_nothing(organizer, monkeypatch, arguments, expected_message):

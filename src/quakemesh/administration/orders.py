@@ -38,8 +38,12 @@ def build_drill(latitude: float, longitude: float, depth_km: float, magnitude: f
 
 
 def build_cancellation(event_id: str) -> Cancellation:
+    return Cancellation(parse_event_id(event_id), round(time.time() * 1000))
+
+
+def parse_event_id(event_id: str) -> str:
     try:
-        return Cancellation(msgspec.convert(event_id.strip().lower(), EventId), round(time.time() * 1000))
+        return str(msgspec.convert(event_id.strip().lower(), EventId))
     except msgspec.ValidationError as error:
         raise InputError(f"event_id is {event_id!r}; expected up to 16 letters and digits") from error
 
@@ -51,10 +55,6 @@ async def execute_order(
     # Imported here because aiohttp would slow the start of every `quakemesh network` command.
     from quakemesh.gateway.client import subscribe
 
-    if not gateway_urls:
-        raise InputError(
-            "no gateway to send the order to: pass --gateway, or set gateway_urls in network.toml"
-        )
     body = msgspec.msgpack.encode(sign_order(network.read_signing_key(), order))
     with network.open_registry(actor) as registry:
         registry.log_action(f"order {type(order).__name__.lower()} {order.event_id}")

@@ -2,11 +2,13 @@
 
 import asyncio
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from quakemesh.administration.explanations import build_explanation, send_explanation
 from quakemesh.administration.network import Network
 from quakemesh.administration.orders import (
     UnconfirmedOrderError,
@@ -15,6 +17,7 @@ from quakemesh.administration.orders import (
     execute_order,
 )
 from quakemesh.cli.network.options import Directory, IsConfirmed, get_actor
+from quakemesh.errors import InputError
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.orders import ORDER_AGE_S_MAX, Cancellation, Drill
 
@@ -64,10 +67,38 @@ def cancel_event(
     print(f"The cancellation of {alert.event_id} was signed by the committee and received from a gateway.")
 
 
+def explain_event(
+    event_id: Annotated[str, typer.Argument(help="As shown in the console.")],
+    texts: Annotated[
+        list[str],
+        typer.Argument(metavar="LANGUAGE=TEXT...", help='Such as en="It was thunder." es="Fue un trueno."'),
+    ],
+    gateway_urls: GatewayUrls = None,
+    is_confirmed: IsConfirmed = False,
+    directory: Directory = Path(),
+) -> None:
+    """Tell residents, without a sound, why an alarm was false."""
+    network = Network(directory)
+    explanation = build_explanation(event_id, dict(text.partition("=")[::2] for text in texts))
+    urls = _select_gateways(network, gateway_urls)
+    if not is_confirmed:
+        typer.confirm(f"Show this to every resident, in {', '.join(explanation.texts)}?", abort=True)
+    errors = send_explanation(network, get_actor(), explanation, urls)
+    print(f"{len(urls) - len(errors)} of {len(urls)} gateways accepted the explanation.")
+    if errors:
+        sys.exit("quakemesh: " + "; ".join(f"{url}: {error}" for url, error in errors.items()))
+
+
+def _select_gateways(network: Network, gateway_urls: list[str] | None) -> Sequence[str]:
+    if urls := gateway_urls or network.settings.gateway_urls:
+        return urls
+    raise InputError("no gateway to send the order to: pass --gateway, or set gateway_urls in network.toml")
+
+
 def _run_order(
     network: Network, order: Cancellation | Drill, gateway_urls: list[str] | None, timeout_s: float
 ) -> Alert:
-    urls = gateway_urls or network.settings.gateway_urls
+    urls = _select_gateways(network, gateway_urls)
     try:
         return asyncio.run(execute_order(network, get_actor(), order, urls, timeout_s))
     except UnconfirmedOrderError as error:
