@@ -8,8 +8,9 @@ import socket
 from collections.abc import Iterator
 
 from quakemesh.errors import InputError
+from quakemesh.gateway.catalog_watch import CatalogWatch
 from quakemesh.gateway.config import GatewayConfig
-from quakemesh.gateway.feed import SubmitOrder, Update
+from quakemesh.gateway.feed import PublishUpdate, SubmitOrder, Update
 from quakemesh.gateway.outputs.mqtt import MqttOutput
 from quakemesh.gateway.outputs.ntfy import NtfyOutput
 from quakemesh.gateway.outputs.output import Output
@@ -82,9 +83,18 @@ async def serve_source(
                 for output in outputs:
                     tasks.create_task(output.run())
                 if isinstance(source, MeshSource):
-                    tasks.create_task(SilentTester(config, source, publish_update).run())
+                    tasks.create_task(_run_monitoring(config, source, publish_update))
         except* InputError as errors:
             raise errors.exceptions[0] from None
+
+
+async def _run_monitoring(config: GatewayConfig, source: MeshSource, publish: PublishUpdate) -> None:
+    tester = SilentTester(config, source, publish)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(tester.run())
+        if config.catalog_url is not None:
+            watch = CatalogWatch(config.catalog_url, source, publish)
+            tasks.create_task(watch.run(config.silent_test.interval_s, lambda: tester.state))
 
 
 def _validate_key_files(config: GatewayConfig) -> None:

@@ -23,6 +23,7 @@ from quakemesh.protocol.picks import NodeIndex, Pick, SafeInteger, TimeMs
 from quakemesh.seismology.types import Observation
 
 UPLOAD_PATH = "/v1/uploads"
+COVERAGE_PATH = "/v1/coverage"
 UPLOAD_BYTES_MAX = 512 * 1024
 RECORD_COUNT_MAX = 256
 EPOCH_CHANGE_COUNT_MAX = 16
@@ -30,12 +31,28 @@ SNAPSHOT_COUNT_MAX = 2
 OFFLINE_NODE_COUNT_MAX = 4096
 DETECTOR_INPUT_COUNT_MAX = 2048
 UPSTREAM_PEER_COUNT_MAX = 16
+FAILURE_LENGTH_MAX = 400
 HEALTH_INTERVAL_S = 300.0
 """The longest time between two uploads of a node that can reach the catalog."""
 
 _HEADER = struct.Struct(f">I{SIGNATURE_BYTES}s")  # node_index, signature
 _DETECTOR_INPUT = struct.Struct(f"<Q{OBSERVATION_BYTES}s")  # received_time_ms, observation
 _MessageT = TypeVar("_MessageT")
+
+
+class SilentTestReport(msgspec.Struct, frozen=True):
+    time_ms: TimeMs
+    failure: Annotated[str, msgspec.Meta(max_length=FAILURE_LENGTH_MAX)] | None
+
+
+class CoverageSummary(msgspec.Struct, frozen=True):
+    """The JSON at `COVERAGE_PATH`. A lost area would have better coverage if every node worked."""
+
+    node_count: int
+    working_count: int
+    area_count: int
+    lost_area_count: int
+    partitioned_count: int
 
 
 class Health(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -51,6 +68,8 @@ class Health(msgspec.Struct, frozen=True, omit_defaults=True):
     backlog_count: SafeInteger | None = None
     upstream_peers: Annotated[tuple[NodeIndex, ...], msgspec.Meta(max_length=UPSTREAM_PEER_COUNT_MAX)] = ()
     """The role holders that answer this node's heartbeats. The console finds partitions from these edges."""
+    silent_test: SilentTestReport | None = None
+    """A gateway's latest test. Gateways upload nothing else."""
 
 
 class LivenessSnapshot(msgspec.Struct, frozen=True, omit_defaults=True):

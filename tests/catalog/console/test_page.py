@@ -1,13 +1,18 @@
 """The console in Chromium, against a real catalog."""
 
 import time
+import zipfile
 
 from msgspec.structs import replace
 from playwright.async_api import expect
 
 from quakemesh.catalog.database import open_database
 from quakemesh.catalog.operators import add_operator, revoke_operator
-from quakemesh.protocol.upload import Health
+from quakemesh.catalog.review.rejected_clusters import replace_rejected_clusters
+from quakemesh.catalog.review.windows import WINDOW_S, Window
+from quakemesh.protocol.upload import Health, SilentTestReport
+from quakemesh.seismology.decision_rule import Verdict
+from quakemesh.seismology.detector import Rejection
 from tests.catalog.network import OPERATOR_TOKEN, SOLUTION, Network
 from tests.waiting import wait_until
 
@@ -137,3 +142,47 @@ async def test_demo_button_posts_its_control_with_the_token(page, sqlite_network
     request = await request_info.value
     assert (request.method, request.headers["authorization"]) == ("POST", f"Bearer {OPERATOR_TOKEN}")
     await expect(page.locator("#demo-message")).to_have_text("A bus passes.")
+
+
+async def test_operator_sees_partitions_quarantine_silent_tests_and_rejected_clusters(page, tmp_path):
+    network, now = Network(tmp_path), time.time()
+    network.members[9] = replace(network.members[9], is_quarantined=True)
+    network.members[10:] = [replace(member, is_gateway=True) for member in network.members[10:]]
+    network.write_roster()
+    with open_database(network.config) as database:
+        rejection = Rejection(now - 3600, 37.9, -122.1, 0.5, 7, Verdict.SLOW_FRONT)
+        database.write(
+            replace_rejected_clusters, Window(int(rejection.time // WINDOW_S), 0), [rejection], now
+        )
+    async with network.serve_catalog():
+        for node_index, peer in enumerate((1, 0, 0, 0, 5, 4)):
+            await network.upload_records(
+                node_index, health=Health(is_committee_reachable=False, upstream_peers=(peer,))
+            )
+        for node_index, failure in ((10, None), (11, "no <b>node</b> answered")):
+            await network.upload_records(
+                node_index, health=Health(silent_test=SilentTestReport(round(now * 1000), failure))
+            )
+        await page.goto(f"{network.url}/#token={OPERATOR_TOKEN}")
+        for expected_text in (
+            "A partition of 4 nodes can alert by itself",
+            "A partition of 2 nodes lacks a quorum",
+            "node-10: silent test passed",
+            "no <b>node</b> answered",
+        ):
+            await expect(page.locator("#readiness")).to_contain_text(expected_text)
+        await page.get_by_role("button", name="Quarantined").click()
+        await expect(page.locator("#node-list")).to_have_text("node-9site-9Showing 1 of 1.")
+        await page.get_by_role("button", name="as with thunder").click()
+        await expect(page.locator(".rejected-cluster")).to_be_visible()
+
+
+async def test_only_an_operator_can_download_the_replay_files(page, sqlite_network):
+    await upload_current_event(sqlite_network, "first")
+    assert (await sqlite_network.send_request("/v1/events/first/replay.zip"))[0] == 401
+    await page.goto(f"{sqlite_network.url}/#token={OPERATOR_TOKEN}&event=first")
+    await expect(page.locator("#event-summary")).to_contain_text("Quorum sitessite-0, site-1, site-4, site-5")
+    async with page.expect_download() as download_info:
+        await page.get_by_role("button", name="Download the replay files").click()
+    with zipfile.ZipFile(await (await download_info.value).path()) as archive:
+        assert len(archive.read("picks.csv").splitlines()) == 5

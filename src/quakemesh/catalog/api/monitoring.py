@@ -1,8 +1,9 @@
-"""GET /health and GET /metrics. Both are public and contain only totals."""
+"""GET /health, /metrics and /v1/coverage. They are public and contain only totals."""
 
 import contextlib
 import time
 
+import msgspec
 import sqlalchemy as sa
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, generate_latest
@@ -12,7 +13,7 @@ from quakemesh.catalog.console.snapshot import SNAPSHOTS, Snapshot
 from quakemesh.catalog.context import CATALOG
 from quakemesh.catalog.database import DATABASE_ERRORS
 from quakemesh.catalog.event_store import select_last_epoch_number
-from quakemesh.protocol.upload import HEALTH_INTERVAL_S
+from quakemesh.protocol.upload import COVERAGE_PATH, HEALTH_INTERVAL_S, CoverageSummary
 
 routes = web.RouteTableDef()
 
@@ -23,6 +24,19 @@ async def get_health(request: web.Request) -> web.Response:
     catalog = request.app[CATALOG]
     await catalog.read(select_last_epoch_number)
     return web.json_response({"status": "ok", "roster_version": catalog.roster.version})
+
+
+@routes.get(COVERAGE_PATH)
+async def get_coverage_summary(request: web.Request) -> web.Response:
+    snapshot = await request.app[SNAPSHOTS].get_snapshot()
+    summary = CoverageSummary(
+        node_count=len(snapshot.survey.roster.sensor_indexes),
+        working_count=len(snapshot.survey.working_indexes),
+        area_count=len(snapshot.detailed_grid.areas),
+        lost_area_count=snapshot.lost_area_count,
+        partitioned_count=len(snapshot.survey.problems["partitioned"]),
+    )
+    return web.json_response(body=msgspec.json.encode(summary))
 
 
 @routes.get("/metrics")

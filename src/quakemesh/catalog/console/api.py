@@ -9,6 +9,7 @@ from aiohttp import web
 from quakemesh.catalog.api.events import require_event
 from quakemesh.catalog.api.parameters import Parameters, parse_parameters
 from quakemesh.catalog.console.event_analysis import compute_warnings, find_first_alert, select_arrivals
+from quakemesh.catalog.console.node_health import HealthSurvey
 from quakemesh.catalog.console.snapshot import SNAPSHOTS, Grid
 from quakemesh.catalog.context import CATALOG
 from quakemesh.catalog.event_store import EventQuery, select_events
@@ -108,6 +109,9 @@ async def list_problems(request: web.Request) -> web.Response:
         problems=snapshot.survey.problems,
         partitions=snapshot.partitions,
         lost_area_count=snapshot.lost_area_count,
+        gateways=[
+            _describe_gateway(snapshot.survey, index) for index in snapshot.survey.roster.gateway_indexes
+        ],
     )
 
 
@@ -151,6 +155,15 @@ async def _get_grid(request: web.Request, parameters: _GridParameters) -> Grid:
         await require_operator(request)
     snapshot = await request.app[SNAPSHOTS].get_snapshot()
     return snapshot.detailed_grid if parameters.detailed else snapshot.public_grid
+
+
+def _describe_gateway(survey: HealthSurvey, node_index: int) -> dict[str, object]:
+    status = survey.statuses.get(node_index)
+    return {
+        "node_id": survey.roster.get_node_id(node_index),
+        "contact_time": status and status.contact_time_ms / 1000,
+        "silent_test": status and status.health and status.health.silent_test,
+    }
 
 
 def _describe_nodes(roster: Roster) -> list[dict[str, object]]:

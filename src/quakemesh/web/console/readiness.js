@@ -1,8 +1,10 @@
 // Whether the network could warn now: its coverage, its partitions and the gateways' silent tests.
 
 import { createElement, createSwatch, getElement, renderChildren } from "./dom.js";
-import { formatCount, formatQuantity } from "./format.js";
+import { formatCount, formatQuantity, formatTime } from "./format.js";
 
+// A gateway reports at least once a minute.
+const GATEWAY_TIMEOUT_S = 180;
 const STATE_COLORS = { ok: "#40c057", warning: "#f59f00", failed: "#ff5252" };
 
 /** `report` is the response of `console/problems`. */
@@ -10,6 +12,7 @@ export function renderReadiness(report, network) {
   const checks = [
     describeCoverage(report.lost_area_count, network.coverage.areas),
     ...describePartitions(report.partitions),
+    ...report.gateways.map((gateway) => describeSilentTest(gateway, network.getTime())),
   ];
   getElement("readiness").hidden = false;
   renderChildren(
@@ -31,4 +34,14 @@ function describePartitions(partitions) {
     const subject = `A partition of ${formatQuantity(node_count, "node")}`;
     return has_quorum ? ["warning", `${subject} can alert by itself.`] : ["failed", `${subject} lacks a quorum.`];
   });
+}
+
+function describeSilentTest({ node_id, contact_time, silent_test }, now) {
+  if (!silent_test) return ["warning", `${node_id}: no silent test reported yet.`];
+  if (now - contact_time > GATEWAY_TIMEOUT_S)
+    return ["failed", `${node_id}: no report since ${formatTime(contact_time)}.`];
+  const timeOfDay = formatTime(silent_test.time_ms / 1000).split(" ")[1];
+  return silent_test.failure === null
+    ? ["ok", `${node_id}: silent test passed, ${timeOfDay}.`]
+    : ["failed", `${node_id}: silent test failed, ${timeOfDay}: ${silent_test.failure}.`];
 }

@@ -1,0 +1,112 @@
+"""Reports the silent test to the catalog's console, and notifies the operator of what the catalog sees.
+
+The gateway sends these notices because it has the outputs, and a catalog cannot report its own failure.
+"""
+
+import asyncio
+import logging
+import time
+from collections import Counter
+from collections.abc import Callable
+
+import msgspec
+
+from quakemesh.errors import VerificationError
+from quakemesh.gateway.feed import PublishUpdate, SilentTestState
+from quakemesh.gateway.notices import OperatorNotice
+from quakemesh.gateway.sources import MeshSource
+from quakemesh.node.daemon_thread import run_in_daemon_thread
+from quakemesh.node.http_request import send_request
+from quakemesh.protocol.upload import (
+    COVERAGE_PATH,
+    FAILURE_LENGTH_MAX,
+    UPLOAD_PATH,
+    CoverageSummary,
+    Cursor,
+    Health,
+    SilentTestReport,
+    Upload,
+    decode_receipt,
+    encode_upload,
+)
+
+_CHECK_INTERVAL_S_MAX = 60.0
+# A restart of the catalog or of a few nodes is over by then, and is not worth a notice.
+_CONFIRMING_CHECK_COUNT = 3
+
+_logger = logging.getLogger(__name__)
+
+
+class CatalogWatch:
+    def __init__(self, catalog_url: str, source: MeshSource, publish: PublishUpdate) -> None:
+        self._url = catalog_url.rstrip("/")
+        self._source = source
+        self._publish = publish
+        self._cursor = Cursor()
+        self._failing_keys: set[str] = set()
+        self._change_counts: Counter[str] = Counter()
+
+    async def run(self, test_interval_s: float, get_test_state: Callable[[], SilentTestState | None]) -> None:
+        while True:
+            await asyncio.sleep(min(test_interval_s / 2, _CHECK_INTERVAL_S_MAX))
+            try:
+                coverage = msgspec.json.decode(await self._send_request(COVERAGE_PATH), type=CoverageSummary)
+                self._update_condition(_describe_coverage(coverage))
+                self._update_condition(_describe_partitions(coverage))
+                await self._report_test(get_test_state())
+            except (OSError, VerificationError, msgspec.DecodeError) as error:
+                self._update_condition(_describe_catalog(error))
+            else:
+                self._update_condition(_describe_catalog(None))
+
+    async def _send_request(self, path: str, body: bytes | None = None) -> bytes:
+        return await run_in_daemon_thread(lambda: send_request(self._url + path, body))
+
+    async def _report_test(self, state: SilentTestState | None) -> None:
+        """The first report after a restart only learns the cursor."""
+        if state is None or self._source.endpoint is None:
+            return
+        node, failure = self._source.endpoint.node, state.failure and state.failure[:FAILURE_LENGTH_MAX]
+        health = Health(silent_test=SilentTestReport(round(state.attempt_time * 1000), failure))
+        body = encode_upload(node.key, node.node_index, Upload(self._cursor, None, health=health))
+        self._cursor = decode_receipt(await self._send_request(UPLOAD_PATH, body)).cursor
+
+    def _update_condition(self, notice: OperatorNotice) -> None:
+        """Publish `notice` once consecutive checks have confirmed that its condition has changed."""
+        key = notice.key
+        has_changed = notice.is_failure != (key in self._failing_keys)
+        self._change_counts[key] = self._change_counts[key] + 1 if has_changed else 0
+        if self._change_counts[key] == _CONFIRMING_CHECK_COUNT:
+            self._failing_keys ^= {key}
+            self._change_counts[key] = 0
+            _logger.log(
+                logging.ERROR if notice.is_failure else logging.INFO, "%s: %s", notice.title, notice.body
+            )
+            self._publish(notice)
+
+
+def _describe_coverage(coverage: CoverageSummary) -> OperatorNotice:
+    title, body = (
+        "Coverage is restored",
+        f"{coverage.working_count} of {coverage.node_count} nodes are working.",
+    )
+    if coverage.lost_area_count:
+        title = f"Coverage is lost in {coverage.lost_area_count} of {coverage.area_count} areas"
+    return OperatorNotice("coverage", title, body, coverage.lost_area_count > 0, time.time())
+
+
+def _describe_partitions(coverage: CoverageSummary) -> OperatorNotice:
+    title = "The mesh is partitioned" if coverage.partitioned_count else "The partition has healed"
+    body = f"{coverage.partitioned_count} nodes are online but cut off from the committee."
+    return OperatorNotice("partition", title, body, coverage.partitioned_count > 0, time.time())
+
+
+def _describe_catalog(error: Exception | None) -> OperatorNotice:
+    if error is None:
+        title, body = "The catalog answers again", "The nodes now upload their backlog."
+    else:
+        title, body = (
+            "The catalog does not answer",
+            f"Alerts continue, but coverage is not monitored: {error}",
+        )
+    return OperatorNotice("catalog", title, body, error is not None, time.time())
