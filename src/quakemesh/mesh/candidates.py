@@ -13,6 +13,9 @@ from quakemesh.protocol.topology import REPLICA_COUNT, Ranking
 RESULT_AGE_S_MAX = 0.2
 """A probe is not repeated within this time."""
 
+# With fewer, busy holders and one lost datagram would be enough to start a role on any node.
+_RANK_CHECK_RATIO = 5
+
 
 class Candidates:
     def __init__(self, context: Context, role: Role, ranking: Ranking) -> None:
@@ -48,15 +51,19 @@ class Candidates:
         """Return whether `peer` would hold the role only after more failures than there are holders."""
         return peer not in self._get_candidates(2 * self._holder_count)
 
-    def is_outranked(self) -> bool:
-        """Return whether enough candidates have just answered `probe_near_candidates` to fill the role."""
-        start_time = self._get_cutoff_time(2 * RESULT_AGE_S_MAX)
-        near = takewhile(self._context.node_index.__ne__, self._get_candidates(2 * self._holder_count))
-        return sum(self._peers.has_answered_since(peer, start_time) for peer in near) >= self._holder_count
-
-    def probe_near_candidates(self) -> None:
-        for candidate in self._get_candidates(2 * self._holder_count):
+    def probe_better_candidates(self) -> None:
+        for candidate in self._list_better_candidates():
             self._peers.probe(candidate, RESULT_AGE_S_MAX)
+
+    def list_better_answers(self) -> list[bool]:
+        """Return whether each candidate has just answered `probe_better_candidates`, best first."""
+        start_time = self._get_cutoff_time(2 * RESULT_AGE_S_MAX)
+        return [self._peers.has_answered_since(peer, start_time) for peer in self._list_better_candidates()]
+
+    def get_own_position(self) -> int:
+        """Return this node's index among the holders, or any index if it is not one."""
+        holders, node_index = self.get_holders(), self._context.node_index
+        return holders.index(node_index) if node_index in holders else node_index % self._holder_count
 
     def are_holders_confirmed(self, age_s_max: float) -> bool:
         start_time = self._get_cutoff_time(age_s_max)
@@ -94,6 +101,10 @@ class Candidates:
 
     def _get_candidates(self, count: int) -> list[int]:
         return list(islice(filterfalse(self._peers.suspects.__contains__, self.ranking), count))
+
+    def _list_better_candidates(self) -> list[int]:
+        candidates = self._get_candidates(_RANK_CHECK_RATIO * self._holder_count)
+        return list(takewhile(self._context.node_index.__ne__, candidates))
 
     def _get_cutoff_time(self, age_s_max: float) -> float:
         return self._context.clock.monotonic - age_s_max - 2 * self._context.congestion.penalty_s

@@ -37,6 +37,8 @@ _GATEWAY_HEARTBEAT_INTERVAL_S = 0.5
 _FIRST_HEARTBEAT_DELAY_S_MAX = 2.0
 _SUSPECTS_INTERVAL_S = 0.02
 _PICK_LIFE_AFTER_STEP_S = 3.0
+_LONG_INPUT_DATAGRAM_COUNT = 16
+_LAG_TIMER_S = 0.001
 
 
 class MeshNode:
@@ -72,6 +74,7 @@ class MeshNode:
         self._roles = RoleTable(context, self._routes)
         self._suspects_timer: Timer = context.create_timer(self._handle_suspects_changed)
         self._heartbeat_timer = context.create_timer(self._send_heartbeat)
+        self._lag_timer = context.create_timer(lambda: None)
         self._discard_timer = context.create_timer(self._discard_old_picks)
         self._path_timer: Timer = context.create_timer(lambda: self._path_timer.start(self.paths.run_round()))
         self._restore_chain(epoch_changes)
@@ -227,6 +230,9 @@ class MeshNode:
     def _finish_input(self) -> Effects:
         context = self._context
         self._drain_loopback()
+        if len(context.links.outbox) >= _LONG_INPUT_DATAGRAM_COUNT:
+            # The clock stands still during one input. This timer's lag shows how late the datagrams left.
+            self._lag_timer.start(_LAG_TIMER_S)
         effects, context.effects = context.effects, Effects()
         effects.datagrams, context.links.outbox = context.links.outbox, effects.datagrams
         return effects

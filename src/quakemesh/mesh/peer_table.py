@@ -20,6 +20,8 @@ class Transmission:
     key: Hashable
     message: Message
     sent_time: float
+    departure_time: float
+    """When the datagram leaves a slow uplink. Timeouts count from here."""
     attempt: int = 1
 
 

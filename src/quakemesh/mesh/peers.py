@@ -8,18 +8,20 @@ import heapq
 import math
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable
+from dataclasses import replace
 
 from quakemesh.mesh.congestion import ATTEMPT_COUNT, TIMEOUT_S_MIN, CongestionEstimator
 from quakemesh.mesh.links import Links
 from quakemesh.mesh.peer_table import PeerState, PeerTable, Transmission
 from quakemesh.mesh.timers import Scheduler, Timer
-from quakemesh.protocol.messages import Ack, Heartbeat, Message, Ping
+from quakemesh.protocol.messages import Ack, Announcement, Heartbeat, Message, Ping
 from quakemesh.protocol.roster import Address
 
 _SCAN_INTERVAL_S = 0.02
 _ATTEMPT_COUNT_MAX = 12
 _TRANSMISSION_COUNT_MAX = 32
-_BACKLOG_S_MIN = 0.05
+_ANNOUNCEMENT_S = 0.007  # 900 bytes at 1 Mbit/s
+_UPLINK_QUEUE_S_MAX = 0.5
 _LAG_S_MIN = 0.01
 _PAUSE_INTERVAL_S_MIN = 5.0
 _OUTAGE_S_MIN = 1.0
@@ -51,7 +53,7 @@ class Peers(PeerTable):
         self._select_relays = select_relays
         self._unanswered_count, self._isolation_time = 0, math.inf
         self._timeout_count = 0
-        self._resume_time = -math.inf
+        self._resume_time = self._uplink_free_time = -math.inf
         self._last_ack_time = self._outage_start_time = self._outage_end_time = -math.inf
         self._scan_timer = Timer(scheduler, self._scan_pending)
         self.loopback: deque[Message] = deque()
@@ -73,6 +75,7 @@ class Peers(PeerTable):
         if peer == self._node_index:
             self.loopback.append(message)
         else:
+            self._reserve_uplink(message)
             self._links.send_message(peer, message, needs_ack=False)
 
     def send_reliably(self, peer: int, key: Hashable, message: Message) -> None:
@@ -82,15 +85,15 @@ class Peers(PeerTable):
             return
         state = self._get_state(peer)
         if not state.pending:
-            state.waiting_since = self._clock.monotonic
+            state.waiting_since = max(self._clock.monotonic, self._uplink_free_time)
             self._waiting_peers[peer] = state
             self._unanswered_count += 1
             if self._unanswered_count == _ISOLATION_PEER_COUNT:
                 self._isolation_time = self._clock.monotonic
             self._scan_timer.start(TIMEOUT_S_MIN / ATTEMPT_COUNT)
-        if key in state.pending and max(self.get_wait_s(peer), state.round_trip_s) > _BACKLOG_S_MIN:
-            # The peer is behind, so the newer message waits for its acknowledgement or the retransmission.
-            state.pending[key] = Transmission(key, message, state.pending[key].sent_time, attempt=0)
+        if key in state.pending:
+            # The newer message waits for the acknowledgement or the retransmission, which paces a slow peer.
+            state.pending[key] = replace(state.pending[key], message=message, attempt=0)
         else:
             self._transmit(peer, state, key, message)
 
@@ -145,16 +148,26 @@ class Peers(PeerTable):
             self.suspects.clear()
             self._on_change()
 
+    def _reserve_uplink(self, message: Message) -> float:
+        """Return when `message` leaves the slowest supported uplink. Only certificates are sent in bulk."""
+        now = self._clock.monotonic
+        departure_time = max(now, self._uplink_free_time)
+        if isinstance(message, Announcement):
+            self._uplink_free_time = min(departure_time + _ANNOUNCEMENT_S, now + _UPLINK_QUEUE_S_MAX)
+        return departure_time
+
     def _transmit(
         self, peer: int, state: PeerState, key: Hashable, message: Message, attempt: int = 1
     ) -> None:
-        transmission = state.pending[key] = Transmission(key, message, self._clock.monotonic, attempt)
+        departure_time = self._reserve_uplink(message)
+        transmission = Transmission(key, message, self._clock.monotonic, departure_time, attempt)
+        state.pending[key] = transmission
         self._send_datagram(peer, state, transmission)
         if state.relay is not None:
             self._send_datagram(peer, state, transmission, state.relay)
         if attempt > 1 + (state.relay is not None) and key == next(iter(state.pending)):
             for relay in self._select_relays(peer):
-                self._send_datagram(peer, state, Transmission(Ping, _PING, transmission.sent_time), relay)
+                self._send_datagram(peer, state, replace(transmission, key=Ping, message=_PING), relay)
 
     def _send_datagram(
         self, peer: int, state: PeerState, transmission: Transmission, relay: int | None = None
@@ -187,7 +200,8 @@ class Peers(PeerTable):
         if self._timeout_count >= _OWN_OUTAGE_TIMEOUT_COUNT:
             self._outage_start_time, self._outage_end_time = self._last_ack_time, now
         self._timeout_count = 0
-        self._last_ack_time = state.ack_time = state.waiting_since = now
+        self._last_ack_time = state.ack_time = now
+        state.waiting_since = max(now, state.waiting_since)
         pending = state.pending.get(transmission.key)
         if pending is not None and pending.message is transmission.message:
             self._remove_pending(peer, state, transmission.key)
@@ -218,7 +232,7 @@ class Peers(PeerTable):
                 continue
             is_still_down = peer in self.suspects and due_time - state.waiting_since >= timeout_s / 2
             for transmission in list(state.pending.values()):
-                is_due = due_time - transmission.sent_time >= timeout_s / ATTEMPT_COUNT
+                is_due = due_time - transmission.departure_time >= timeout_s / ATTEMPT_COUNT
                 if is_due and transmission.attempt >= _ATTEMPT_COUNT_MAX:
                     # The peer acknowledges other messages, so the path probably drops this one's size.
                     self._remove_pending(peer, state, transmission.key)

@@ -2,6 +2,8 @@
 
 The committee sends to gateways and districts, a district to other districts and its cells, and a cell to
 its members. Each step is a ranked route, so the path adapts to failures and partitions.
+
+The three holders of a role form three separate paths, because a home uplink needs 7 ms for each copy.
 """
 
 from collections.abc import Iterable
@@ -10,6 +12,7 @@ from quakemesh.mesh.context import Context
 from quakemesh.mesh.event_table import TableEntry
 from quakemesh.mesh.routing import Routes
 from quakemesh.protocol.messages import Announcement, Role
+from quakemesh.protocol.topology import REPLICA_COUNT
 
 _DISTRICT_TREE_DEGREE = 8
 
@@ -31,9 +34,7 @@ class Relay:
         if Role.ASSOCIATOR in roles:
             self._relay_from_district(entry, district)
         if Role.AGGREGATOR in roles:
-            members = self._context.roster.topology.cell_members[cell].tolist()
-            # Each member gets an update from three aggregators, which makes acknowledgements redundant.
-            self.announce_entry(members, Role.MEMBER, entry, needs_ack=entry.is_first_delivery)
+            self._relay_from_cell(entry, cell)
 
     def announce_entry(
         self, peers: Iterable[int], role: Role, entry: TableEntry, needs_ack: bool = True
@@ -64,12 +65,25 @@ class Relay:
         # The tree bounds the hop count; the adjacent districts route around a failed branch.
         first_child = district * _DISTRICT_TREE_DEGREE + 1
         children = range(len(topology.district_cells))[first_child : first_child + _DISTRICT_TREE_DEGREE]
-        self._announce_to_districts([*children, *topology.get_adjacent_districts(district)], entry)
+        position = self._routes.get_district_route(district).get_own_position()
+        self._announce_to_districts([*children, *topology.get_adjacent_districts(district)], entry, position)
+        self._announce_to_districts([district], entry)
         announcement = self._build_announcement(Role.AGGREGATOR, entry)
         for cell in topology.district_cells[district]:
-            self._routes.get_cell_route(cell).publish(entry.alert.event_id, announcement)
+            self._routes.get_cell_route(cell).publish(entry.alert.event_id, announcement, position=position)
 
-    def _announce_to_districts(self, districts: Iterable[int], entry: TableEntry) -> None:
+    def _relay_from_cell(self, entry: TableEntry, cell: int) -> None:
+        """Each aggregator begins with another third of the members."""
+        members = self._context.roster.topology.cell_members[cell].tolist()
+        start = self._routes.get_cell_route(cell).get_own_position() * len(members) // REPLICA_COUNT
+        # Each member gets an update from three aggregators, which makes acknowledgements redundant.
+        self.announce_entry(members[start:] + members[:start], Role.MEMBER, entry, entry.is_first_delivery)
+
+    def _announce_to_districts(
+        self, districts: Iterable[int], entry: TableEntry, position: int | None = None
+    ) -> None:
         announcement = self._build_announcement(Role.ASSOCIATOR, entry)
         for district in dict.fromkeys(districts):
-            self._routes.get_district_route(district).publish(entry.alert.event_id, announcement)
+            self._routes.get_district_route(district).publish(
+                entry.alert.event_id, announcement, position=position
+            )

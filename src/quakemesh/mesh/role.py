@@ -15,7 +15,6 @@ from quakemesh.mesh.timers import Timer
 IDLE_TIMEOUT_S = 2.5 * HEARTBEAT_INTERVAL_S
 
 _RECHECK_INTERVAL_S = 2.0
-_WIDESPREAD_FAILURE_RATIO = 3
 
 
 class RoleMachine:
@@ -72,20 +71,23 @@ class RoleMachine:
 
     def _start_rank_check(self) -> None:
         if not self._own_route.is_holder(self._context.node_index):
-            self._own_route.probe_near_candidates()
+            self._own_route.probe_better_candidates()
             self._rank_timer.start(self._context.congestion.answer_delay_s)
         elif self._context.node_index not in self._own_route.default_holders:
             self._recheck_timer.start(_RECHECK_INTERVAL_S)
 
     def _finish_rank_check(self) -> None:
-        is_outranked = self._own_route.is_outranked()
+        answers, holder_count = self._own_route.list_better_answers(), len(self._own_route.default_holders)
+        is_outranked = sum(answers) >= holder_count
         if not is_outranked:
-            self._recheck_timer.start(_RECHECK_INTERVAL_S)
-            route, node_index = self._own_route, self._context.node_index
-            failure_ratio = [*route.ranking, node_index].index(node_index) / len(route.default_holders)
-            if not self._is_active and failure_ratio >= _WIDESPREAD_FAILURE_RATIO:
-                # So many failures at once suggest that the other tiers are unreachable too.
-                self._context.mark_degraded(0.5 / failure_ratio)
+            # A second look, once lost probes have been repeated, soon stops a role that started needlessly.
+            timeout_s = self._context.congestion.timeout_s
+            self._recheck_timer.start(_RECHECK_INTERVAL_S if self._is_active else timeout_s)
+            # The first candidates may only be busy with the role. If the others are silent too, so are
+            # probably the other tiers.
+            others = answers[2 * holder_count :]
+            if not self._is_active and len(others) >= holder_count and 2 * sum(others) < len(others):
+                self._context.mark_degraded(sum(answers) / len(answers))
         self._set_active(not is_outranked)
 
     def _set_active(self, is_active: bool) -> None:

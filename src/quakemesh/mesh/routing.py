@@ -5,6 +5,7 @@ the best responders without waiting for the timeout.
 """
 
 import math
+import statistics
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 from itertools import islice
@@ -15,6 +16,7 @@ from quakemesh.protocol.messages import Heartbeat, Message, Role
 from quakemesh.protocol.topology import COMMITTEE_CANDIDATE_COUNT, Ranking
 
 _SEARCH_GROWTH = 4
+_RESULT_DELAY_SHARE = 0.7
 _OUTSIDE_WIDTH_MAX = 256
 _ISOLATED_BATCH_SIZE = 32
 _MONITOR_INTERVAL_S = 0.15
@@ -28,6 +30,7 @@ class _Publication:
     message: Message
     created_time: float
     expiry_time: float
+    position: int | None
     recipients: set[int] = field(default_factory=set)
 
 
@@ -68,11 +71,20 @@ class Route(Candidates):
         for holder in self.get_holders():
             self._peers.send(holder, message)
 
-    def publish(self, key: Hashable, message: Message, lifetime_s: float = _PUBLICATION_LIFETIME_S) -> None:
-        """Deliver the latest `message` for `key` to whoever holds the role during the next `lifetime_s`."""
+    def publish(
+        self,
+        key: Hashable,
+        message: Message,
+        lifetime_s: float = _PUBLICATION_LIFETIME_S,
+        position: int | None = None,
+    ) -> None:
+        """Deliver the latest `message` for `key` to whoever holds the role during the next `lifetime_s`.
+
+        With `position`, only the holder at that index gets it, unless that holder is overdue.
+        """
         self._publications.pop(key, None)
         now = self._context.clock.monotonic
-        self._publications[key] = _Publication(message, now, now + lifetime_s)
+        self._publications[key] = _Publication(message, now, now + lifetime_s, position)
         if len(self._publications) > _PUBLICATION_COUNT_MAX:
             del self._publications[next(iter(self._publications))]
         if self.role is Role.COMMITTEE and len(self.get_holders()) < self._holder_count:
@@ -107,11 +119,21 @@ class Route(Candidates):
                 del self._publications[key]
                 continue
             publication.recipients = publication.recipients - self._peers.suspects
-            for target in targets:
+            for target in self._select_targets(publication, targets):
                 if target not in publication.recipients:
                     publication.recipients.add(target)
                     self._peers.send_reliably(target, (self.role, key), publication.message)
                     self._watch_timer.start(self._context.congestion.answer_delay_s)
+
+    def _select_targets(self, publication: _Publication, targets: list[int]) -> list[int]:
+        if (
+            publication.position is not None
+            and len(targets) == self._holder_count
+            and not any(map(self._peers.is_overdue, publication.recipients))
+        ):
+            return [targets[publication.position]]
+        publication.position = None
+        return targets
 
     def _monitor_holders(self) -> None:
         context = self._context
@@ -177,11 +199,14 @@ class Route(Candidates):
             self._search = None
 
     def _continue_search(self, search: _Search) -> None:
-        context = self._context
+        context, probed = self._context, self._get_candidates(search.width)
+        waits_s = [wait_s for wait_s in map(self._peers.get_wait_s, probed) if wait_s > -math.inf]
+        if waits_s and statistics.median(waits_s) < _RESULT_DELAY_SHARE * context.congestion.answer_delay_s:
+            # This process ran late, so the answers are probably waiting unread.
+            return
         search.has_results = True
         if self._peers.is_isolated:
             return
-        probed = self._get_candidates(search.width)
         if any(map(self._peers.is_overdue, self._get_responders())):
             # More peers have failed since the search began, so its answers are stale.
             search.cutoff_time = self._get_cutoff_time(context.congestion.answer_delay_s)
