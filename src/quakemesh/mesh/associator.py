@@ -12,6 +12,7 @@ from quakemesh.mesh.routing import Routes
 from quakemesh.protocol.messages import Proposal, Summary
 from quakemesh.protocol.observations import pack_observation
 from quakemesh.protocol.picks import Pick
+from quakemesh.protocol.topology import REPLICA_COUNT
 from quakemesh.seismology.events import find_same_quake, sample_observations
 from quakemesh.seismology.quorum import select_quorum
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution
@@ -50,6 +51,7 @@ class Associator(RoleMachine):
         self._district_count = len(topology.district_cells)
         self._is_refining = district % math.ceil(self._district_count / _REFINING_DISTRICT_COUNT) == 0
         self._view = DistrictView(context, routes, district)
+        context.congestion.sender_count = REPLICA_COUNT * len(topology.get_covered_cells(district))
         self._poller = Poller(context, routes, self._view, self._create_timer)
         self._tracks: list[_Track] = []
         self._known_events: list[KnownEvent] = []
@@ -59,6 +61,10 @@ class Associator(RoleMachine):
         self._heartbeat_timer = self._create_timer(self._send_heartbeat)
         self._heartbeat_timer.start()
         self.handle_events_changed()
+
+    def stop(self) -> None:
+        super().stop()
+        self._context.congestion.sender_count = 0
 
     def handle_summary(self, sender: int, summary: Summary) -> None:
         self._view.add_summary(sender, summary)

@@ -13,6 +13,11 @@ TIMEOUT_S_MIN = 0.24
 ATTEMPT_COUNT = 4
 """Transmissions of one message within a timeout."""
 
+ROUND_TRIP_S_MAX = 0.4
+"""One peer, or a prediction, extends a timeout only up to this round trip."""
+
+_DATAGRAM_COST_S_MIN = 20e-6
+_COST_STEP_RATIO = 1.1
 _TIMEOUT_S_MAX = 10.0
 _ROUND_TRIP_COUNT = 7
 _LAG_RATIO = 3.0
@@ -28,14 +33,21 @@ class CongestionEstimator:
         self._penalty_time = 0.0
         self._penalty_s_max = 0.0
         self._limit_time = -math.inf
+        self._datagram_cost_s = _DATAGRAM_COST_S_MIN
+        self.sender_count = 0
+        """How many peers address this node at once in a quake."""
+
+    @property
+    def backlog_s(self) -> float:
+        """The time to answer one datagram from each sender. Half of it goes to the detector."""
+        return 2 * self.sender_count * self._datagram_cost_s
 
     @property
     def penalty_s(self) -> float:
-        """The part of the timeout that is due to recent congestion."""
-        half_life_s = 0.5 + self._penalty_s
-        return self._penalty_s and self._penalty_s * math.exp2(
-            (self._penalty_time - self._clock.monotonic) / half_life_s
-        )
+        """The part of the timeout that is due to recent or predicted congestion."""
+        half_life_count = (self._clock.monotonic - self._penalty_time) / (0.5 + self._penalty_s)
+        predicted_s = ATTEMPT_COUNT * min(self.backlog_s, ROUND_TRIP_S_MAX) - TIMEOUT_S_MIN
+        return max(self._penalty_s * math.exp2(-half_life_count), predicted_s)
 
     @property
     def timeout_s(self) -> float:
@@ -64,6 +76,11 @@ class CongestionEstimator:
         if ATTEMPT_COUNT * round_trip_s > TIMEOUT_S_MIN:
             median_s = statistics.median_low(self._round_trips_s.values())
             self._raise_penalty(ATTEMPT_COUNT * min(median_s, round_trip_s) - TIMEOUT_S_MIN)
+
+    def add_datagram_cost(self, duration_s: float) -> None:
+        """Move the estimate one step towards `duration_s`, so that it settles at the median."""
+        step = _COST_STEP_RATIO if duration_s > self._datagram_cost_s else 1 / _COST_STEP_RATIO
+        self._datagram_cost_s = max(_DATAGRAM_COST_S_MIN, self._datagram_cost_s * step)
 
     def add_lag(self, lag_s: float) -> None:
         """This process ran `lag_s` late, so its peers probably do too."""

@@ -153,6 +153,10 @@ class MeshNode:
             self._handle_message(*received)
         return self._finish_input()
 
+    def record_datagram_cost(self, duration_s: float) -> None:
+        """Report how long one datagram took to handle, from which a slow board predicts its backlog."""
+        self._context.congestion.add_datagram_cost(duration_s)
+
     def report_trigger(self, trigger: Trigger, sequence: int, now: Instant) -> tuple[Pick, Effects]:
         """Sign a pick for the caller to log, and send it to the mesh unless it is too old."""
         self._begin_input(now)

@@ -5,12 +5,11 @@ from collections.abc import Hashable
 from dataclasses import dataclass, field
 
 from quakemesh.mesh.clock import Clock
-from quakemesh.mesh.congestion import ATTEMPT_COUNT, CongestionEstimator
+from quakemesh.mesh.congestion import ATTEMPT_COUNT, ROUND_TRIP_S_MAX, CongestionEstimator
 from quakemesh.mesh.links import PEER_COUNT_MAX
 from quakemesh.protocol.messages import Message
 
 _OVERDUE_TIMEOUT_SHARE = 0.45
-_ROUND_TRIP_S_MAX = 0.4
 _ROUND_TRIP_AGE_S_MAX = 2.0
 _ROUND_TRIP_DECAY = 0.7
 
@@ -34,6 +33,7 @@ class PeerState:
     waiting_since: float = math.inf
     relay: int | None = None
     round_trip_s: float = 0.0
+    backlog_s: float = 0.0
     sample_sent_time: float = -math.inf
     pending: dict[Hashable, Transmission] = field(default_factory=dict)
     transmissions: dict[int, Transmission] = field(default_factory=dict)
@@ -81,9 +81,10 @@ class PeerTable:
         return [peer for peer in self._peers if self.has_answered_since(peer, start_time)]
 
     def _get_timeout_s(self, state: PeerState) -> float:
-        """A peer that has just answered slowly is busy, and gets more time than the others."""
+        """A peer that has just answered slowly, or predicts that it will, gets more time than the others."""
         is_recent = state.waiting_since - state.ack_time < _ROUND_TRIP_AGE_S_MAX
-        return max(self._congestion.timeout_s, ATTEMPT_COUNT * state.round_trip_s * is_recent)
+        round_trip_s = max(state.round_trip_s * is_recent, state.backlog_s)
+        return max(self._congestion.timeout_s, ATTEMPT_COUNT * min(round_trip_s, ROUND_TRIP_S_MAX))
 
     def _get_state(self, peer: int) -> PeerState:
         state = self._peers.get(peer)
@@ -108,6 +109,6 @@ class PeerTable:
         if sent_time >= state.sample_sent_time:
             state.sample_sent_time, round_trip_s = sent_time, self._clock.monotonic - sent_time
             self._congestion.add_round_trip(peer, round_trip_s)
-            state.round_trip_s = min(
-                _ROUND_TRIP_S_MAX, max(round_trip_s, _ROUND_TRIP_DECAY * state.round_trip_s)
+            state.round_trip_s = max(
+                round_trip_s, _ROUND_TRIP_DECAY * min(state.round_trip_s, ROUND_TRIP_S_MAX)
             )

@@ -127,7 +127,7 @@ class Peers(PeerTable):
             self._handle_ack(peer, state, message, source)
             return None
         if needs_ack:
-            ack = Ack(counter, round(self._clock.host_wall * 1000))
+            ack = Ack(counter, round(self._clock.host_wall * 1000), round(self._congestion.backlog_s * 1000))
             self._links.send_message(peer, ack, needs_ack=False, via=self._links.received_via)
         if peer in self.suspects:
             self.probe(peer)
@@ -187,7 +187,7 @@ class Peers(PeerTable):
         transmission = state.transmissions.pop(ack.counter, None)
         if transmission is None:
             return
-        now = self._clock.monotonic
+        now, state.backlog_s = self._clock.monotonic, ack.backlog_ms / 1000
         if self._links.received_via is None:
             state.relay, round_trip_s = None, now - transmission.sent_time
             self._links.confirm_address(peer, source)

@@ -163,12 +163,18 @@ class Route(Candidates):
             is_failure_likely
             and self._context.is_urgent
             and self._search is None
-            and not self.are_holders_confirmed(RESULT_AGE_S_MAX)
+            and not self._are_most_holders_sending()
         ):
             share = max(self._context.reachable_share / 2, _SEARCH_GROWTH**-2)
-            self._widen_search(round(self._holder_count / share))
+            # An associator has dozens of cell routes, so their searches start narrow.
+            is_outside_cell = self.role is Role.AGGREGATOR and self._context.node_index not in self.ranking
+            self._widen_search(round(self._holder_count * (_SEARCH_GROWTH if is_outside_cell else 1 / share)))
             self._watch_timer.cancel()
         self._watch_timer.start(self._context.congestion.answer_delay_s)
+
+    def _are_most_holders_sending(self) -> bool:
+        holders, silence_s_max = self.get_holders(), self._context.congestion.timeout_s
+        return 2 * sum(self._peers.get_silence_s(holder) < silence_s_max for holder in holders) > len(holders)
 
     def _widen_search(self, width: int) -> None:
         context = self._context

@@ -77,7 +77,9 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         if data.startswith(PROBE_PREFIX):
             self.reachability_monitor.handle_probe(data)
         else:
+            start_time = time.monotonic()
             self._receive(data, addr)
+            self.node.record_datagram_cost(time.monotonic() - start_time)
 
     def replace_roster(self, roster: Roster) -> None:
         self.execute_effects(self.node.replace_roster(roster, self.read_clock()))

@@ -50,10 +50,14 @@ class Ping(_Record, frozen=True, tag=0):
 
 
 class Ack(_Record, frozen=True, tag=1):
-    """Acknowledges the datagram numbered `counter`, with the uncorrected wall time of its receipt."""
+    """Acknowledges the datagram numbered `counter`, with the uncorrected wall time of its receipt.
+
+    `backlog_ms` is the round trip that the sender expects to need in a quake.
+    """
 
     counter: int
     wall_time_ms: int
+    backlog_ms: int = 0
 
 
 class Heartbeat(_Record, frozen=True, tag=2):
