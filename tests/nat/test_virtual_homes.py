@@ -1,6 +1,7 @@
 """The whole mesh behind modelled routers, in virtual time. The history checker verifies every promise."""
 
 import pytest
+from msgspec.structs import replace
 
 from quakemesh.protocol import frames
 from quakemesh.simulation.scenario import KillFault, LinkSpec
@@ -116,3 +117,20 @@ def test_network_of_reachable_nodes_sends_no_transport_frame():
     assert counters["sent.Announcement"] > 0
     assert not any(counters["sent." + frame_type.__name__] for frame_type in frames.Frame.__args__)
     assert not any(cluster.get_node(member).paths.export_addresses() for member in cluster.members)
+
+
+@pytest.mark.parametrize(("forwarded_count", "first_p_s"), [(2, 45), (8, 20)])
+def test_committee_moves_to_nodes_that_have_become_reachable(forwarded_count, first_p_s):
+    homes = build_homes(PILOTS["cone"], first_p_s)
+    members = list(map(homes.roster.get_member, homes.members))
+    for node in homes.ordinary_nodes[:forwarded_count]:
+        homes.routers[node].kind = "forwarded"
+        address = homes.routers[node].host, members[node].address[1]
+        members[node] = replace(members[node], address=address, is_reachable=True)
+    roster = homes.build_roster(members, version=2)
+    for host in homes.hosts:
+        homes.schedule_call(homes.network.rng.uniform(10, 17), host.replace_roster, roster)
+    assert_all_warned(homes)
+    homes.run_until(100)
+    (epoch,) = {homes.get_node(gateway).chain.current for gateway in homes.gateways}
+    assert roster.is_reachable[list(epoch.members)].sum() == epoch.number == min(forwarded_count, 5)

@@ -19,7 +19,7 @@ class Membership:
         self._endorsements: dict[int, tuple[float, Endorsement]] = {}
 
     def build_endorsement(self) -> Endorsement | None:
-        """Return this member's vote to replace one failed member, or to fill one vacancy."""
+        """Return this member's vote to fill a vacancy, or to replace a failed or unreachable member."""
         context, epoch = self._context, self._context.chain.current
         members = list(epoch.members)
         failed = [member for member in members if context.peers.get_outage_s(member) >= REPLACEMENT_OUTAGE_S]
@@ -27,11 +27,13 @@ class Membership:
             members.remove(failed[0])
         route = self._routes.get_committee_route()
         candidates = [holder for holder in route.get_holders() if holder not in epoch.members]
-        if (
-            len(members) == COMMITTEE_SIZE
-            or not candidates
-            or not route.are_holders_confirmed(_ENDORSEMENT_AGE_S_MAX)
-        ):
+        if len(members) == COMMITTEE_SIZE:
+            unreachable = [member for member in members if not context.roster.is_reachable[member]]
+            if not unreachable:
+                return None
+            members.remove(unreachable[-1])
+            candidates = self._probe_reachable_candidates(members)
+        if not candidates or not route.are_holders_confirmed(_ENDORSEMENT_AGE_S_MAX):
             return None
         successor = Epoch(epoch.number + 1, (*members, candidates[0]))
         return Endorsement(
@@ -57,3 +59,17 @@ class Membership:
         if len(votes) < epoch.majority:
             return None
         return Succession(endorsement.successor, tuple(votes[: epoch.majority]))
+
+    def _probe_reachable_candidates(self, members: list[int]) -> list[int]:
+        """Return the best reachable nodes that answer and that share no site with `members`."""
+        context, roster = self._context, self._context.roster
+        sites = roster.stations.site_index
+        candidates = [
+            node
+            for node in roster.topology.committee_ranking[: 2 * COMMITTEE_SIZE]
+            if roster.is_reachable[node] and sites[node] not in sites[members]
+        ]
+        for candidate in candidates:
+            context.peers.probe(candidate, REPLACEMENT_OUTAGE_S if candidate in context.peers.suspects else 0)
+        start_time = context.clock.monotonic - _ENDORSEMENT_AGE_S_MAX
+        return [node for node in candidates if context.peers.has_answered_since(node, start_time)]
