@@ -124,11 +124,17 @@ def _write_backlog(host: Host, member: int, spec: OfflineFault, instrumentation:
 
 
 async def _run_gateway(host: Host, member: int) -> None:
-    from quakemesh.gateway.config import GatewayConfig
+    from quakemesh.gateway.config import GatewayConfig, SilentTestConfig
     from quakemesh.gateway.server import run_gateway
 
     advertised_host, port = host.addresses.gateways[member - host.plan.node_count]
     config = GatewayConfig(_prepare_mesh_config(host, member), host.get_listen_host(advertised_host), port)
+    if host.options.is_interactive:
+        config = msgspec.structs.replace(
+            config,
+            catalog_url=format_url(host.addresses.catalog),
+            silent_test=SilentTestConfig(_DEMO_HEALTH_INTERVAL_S),
+        )
     await host.state.boot_allowed.wait()
     await run_gateway(config, Instrumentation(host, member).build_environment())
 
