@@ -12,12 +12,12 @@ from quakemesh.protocol.observations import unpack_observation
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S, S_VELOCITY_KM_S
 from quakemesh.simulation.checker.reachability import Reachability
 from quakemesh.simulation.cluster import records
-from quakemesh.simulation.cluster.tracer import TRACE_S_MAX
+from quakemesh.simulation.cluster.tracer import EARLY_ARRIVAL_S_MAX, TRACE_S_MAX
 from quakemesh.simulation.waveforms import SAMPLE_RATE_HZ
 
 ALERT_WINDOW_S = 20.0
 
-_TRACED_TYPES = (records.Reported, records.Hop, records.Sent, records.Delivered)
+_TRACED_TYPES = (records.Reported, records.Hop, records.Delivered)
 _get_time = attrgetter("time")
 
 
@@ -38,12 +38,17 @@ class RunTrace:
         times = self._find_delivery_times(first_p_time)
         if "subscriber" not in times:
             return None
-        reports = self._select(records.Reported, first_p_time, times["subscriber"])
+        reports = [
+            report
+            for report in self._select(records.Reported, first_p_time, times["subscriber"])
+            if _read_observation(report).arrival_time > first_p_time - EARLY_ARRIVAL_S_MAX
+        ]
         floor_time = self._find_floor_time(reports, first_p_time, times["subscriber"])
         total_s, floor_s = times["subscriber"] - first_p_time, floor_time - first_p_time + self._links_s
         picker_s, transport_s = self._measure_pick_delays(quake, reports, floor_time)
         proposal_time, accept_time = (
-            self._find_send_time(name, first_p_time, times["any"]) for name in ("Proposal", "Accept")
+            self._find_send_time(name, first_p_time, times["any"])
+            for name in ("proposal_sent", "accept_sent")
         )
         travel_s = np.array(quake.p_arrival_times) - quake.origin_time
         warning_s = quake.origin_time + travel_s * P_VELOCITY_KM_S / S_VELOCITY_KM_S - times["subscriber"]
@@ -79,9 +84,9 @@ class RunTrace:
                 times.setdefault(self._run.plan.roles[item.member], item.time)
         return times
 
-    def _find_send_time(self, message_type, start_time, end_time):
-        sent = self._select(records.Sent, start_time, end_time)
-        return next((item.time for item in sent if item.message_type == message_type), math.nan)
+    def _find_send_time(self, name, start_time, end_time):
+        sent = self._select(records.Hop, start_time, end_time)
+        return next((item.time for item in sent if item.name == name), math.nan)
 
     def _find_floor_time(self, reports, first_p_time, alert_time):
         plan = self._run.plan
@@ -100,7 +105,7 @@ class RunTrace:
         end_time = min(alert_time, first_p_time + TRACE_S_MAX)
         time = find_confirmation_time(plan.roster, inputs, offline_nodes, end_time)
         # A live associator with part of the picks can confirm first, which then bounds the floor.
-        time = np.fmin(time, self._find_send_time("Proposal", first_p_time, end_time))
+        time = np.fmin(time, self._find_send_time("proposal_sent", first_p_time, end_time))
         return time if time < math.inf else math.nan
 
     def _get_sample_time(self, report):

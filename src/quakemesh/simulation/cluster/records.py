@@ -9,7 +9,7 @@ import msgspec
 
 from quakemesh.simulation.checker.history import AlertRecord, PickRecord
 
-HopName = Literal["report_received", "summary_sent", "summary_received"]
+HopName = Literal["report_received", "summary_sent", "summary_received", "proposal_sent", "accept_sent"]
 
 _PIPE_BYTES = 1024 * 1024
 
@@ -71,7 +71,10 @@ class Reported(BaseRecord, frozen=True):
 
 
 class Hop(BaseRecord, frozen=True):
-    """The pick of `node_index` passed this member. A summary counts as received from its second sender."""
+    """A message passed this member. For a report or summary, it held the pick of `node_index`.
+
+    A summary counts as received when a second aggregator has sent that pick.
+    """
 
     name: HopName
     node_index: int

@@ -172,7 +172,7 @@ def open_supervisor(plan: Plan, options: HostOptions) -> Iterator[Supervisor]:
             addresses = assign_addresses(options.hosts, options.base_port, plan.node_count)
         else:
             addresses = stack.enter_context(reserve_loopback_addresses(plan.node_count))
-        host = Host(plan, options, addresses, _create_data_directory(options, stack))
+        host = Host(plan, options, addresses, _create_data_directory(plan, options, stack))
         stack.callback(host.pipe.close)
         supervisor = Supervisor(host)
         stack.callback(supervisor.record_file.close)
@@ -180,14 +180,13 @@ def open_supervisor(plan: Plan, options: HostOptions) -> Iterator[Supervisor]:
         yield supervisor
 
 
-def _create_data_directory(options: HostOptions, stack: contextlib.ExitStack) -> Path:
+def _create_data_directory(plan: Plan, options: HostOptions, stack: contextlib.ExitStack) -> Path:
     if options.data_directory is None:
         return Path(
             stack.enter_context(tempfile.TemporaryDirectory(prefix="data-", dir=options.output_directory))
         )
     # A host that restarts has the same start time, and so finds its data again.
-    directory = (
-        options.data_directory / f"run-{options.start_time or time.time():.3f}-host-{options.host_index}"
-    )
+    name = f"run-{options.start_time or time.time():.3f}-seed-{plan.settings.seed}-host-{options.host_index}"
+    directory = options.data_directory / name
     create_directory(directory)
     return directory

@@ -5,6 +5,7 @@ import contextlib
 import math
 import time
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -12,15 +13,19 @@ from quakemesh.errors import VerificationError
 from quakemesh.mesh.effects import Datagram
 from quakemesh.node.environment import Environment, ReceiveDatagram, SendDatagram
 from quakemesh.protocol import wire
-from quakemesh.protocol.messages import Announcement, Message, PickReport, Summary
+from quakemesh.protocol.messages import Accept, Announcement, Message, PickReport, Proposal, Summary
 from quakemesh.protocol.observations import pack_report, read_node_index, split_records
+from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Address
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.sensor import Sensor
 
 TRACE_S_MAX = 3.0
+EARLY_ARRIVAL_S_MAX = 0.5
+"""A pick that precedes the first P arrival by more than this has another cause."""
 
+_TRACED_MESSAGE_TYPES = frozenset({"PickReport", "Summary", "Proposal", "Accept"})
 _HOP_SAMPLE_NODE_COUNT = 500
 _AGREEMENT_COUNT = 2
 
@@ -59,12 +64,16 @@ class Tracer:
 
     def _send_datagram(self, send: SendDatagram, datagram: Datagram) -> None:
         send(datagram)
-        if datagram.message_type in ("PickReport", "Summary") and self._is_tracing():
+        if datagram.message_type in _TRACED_MESSAGE_TYPES and self._is_tracing():
             match _decode_direct_message(datagram.payload):
                 case PickReport() as report if report not in self._reports:
                     self._record_report(report)
                 case Summary() as summary:
                     self._record_summary("summary_sent", self._member, summary)
+                case Proposal(evidence=evidence) if self._is_of_traced_quake(evidence):
+                    self._record_hop("proposal_sent", self._member)
+                case Accept(alert=alert) if self._is_of_traced_quake(alert.evidence):
+                    self._record_hop("accept_sent", self._member)
 
     def _receive_datagram(self, receive: ReceiveDatagram, payload: bytes, source: Address) -> None:
         if self._is_tracing():
@@ -78,10 +87,13 @@ class Tracer:
                 self._record_hop("report_received", sender, sender)
             case Summary():
                 self._record_summary("summary_received", sender, message)
-            case Announcement():
-                issued_s = message.certificate.alert.issued_time - self._host.state.start_time
-                if issued_s > self._end_s - TRACE_S_MAX:
-                    self._end_s = issued_s
+            case Announcement() if self._is_of_traced_quake(message.certificate.alert.evidence):
+                self._end_s = -math.inf
+
+    def _is_of_traced_quake(self, evidence: Sequence[Pick]) -> bool:
+        """Updates of the previous quake can still be in progress."""
+        first_p_time = self._host.state.start_time + self._end_s - TRACE_S_MAX
+        return any(pick.arrival_time > first_p_time - EARLY_ARRIVAL_S_MAX for pick in evidence)
 
     def _record_report(self, report: PickReport) -> None:
         self._reports.add(report)
@@ -94,7 +106,7 @@ class Tracer:
         for record in split_records(summary.observations):
             self._record_hop(name, sender, read_node_index(record))
 
-    def _record_hop(self, name: records.HopName, sender: int, node_index: int) -> None:
+    def _record_hop(self, name: records.HopName, sender: int, node_index: int = 0) -> None:
         if node_index % self._sample_stride or (name, sender, node_index) in self._hops:
             return
         self._hops.add((name, sender, node_index))
