@@ -1,6 +1,6 @@
 """Runs random fault schedules in virtual time and judges each history.
 
-python benchmarks/virtual_campaign.py FIRST_SEED SEED_COUNT [--workers N]
+python benchmarks/virtual_campaign.py FIRST_SEED SEED_COUNT [--seed-file FILE] [--workers N]
 """
 
 import argparse
@@ -10,6 +10,7 @@ import traceback
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import numpy as np
 
@@ -77,13 +78,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("first_seed", type=int)
     parser.add_argument("seed_count", type=int)
+    parser.add_argument("--seed-file", type=Path, help="further seeds, separated by white space")
     parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
+    seeds = list(range(arguments.first_seed, arguments.first_seed + arguments.seed_count))
+    if arguments.seed_file is not None:
+        seeds += map(int, arguments.seed_file.read_text().split())
     outcomes = []
     with ProcessPoolExecutor(arguments.workers) as pool:
-        for outcome in pool.map(
-            run_seed, range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
-        ):
+        for outcome in pool.map(run_seed, seeds):
             outcomes.append(outcome)
             if outcome.violations:
                 print(f"seed {outcome.seed} {outcome.fault_names}: {outcome.violations[0]}", file=sys.stderr)

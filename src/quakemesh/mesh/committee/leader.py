@@ -138,4 +138,7 @@ class Leader:
             context.peers.broadcast(peers, EpochUpdate, update)
 
     def _broadcast(self, request: LeaderRequest, event_id: str | None = None) -> None:
-        self._context.peers.broadcast(self.epoch.members, (type(request), event_id), request)
+        peers = self._context.peers
+        peers.broadcast(
+            sorted(self.epoch.members, key=peers.get_silence_s), (type(request), event_id), request
+        )

@@ -70,7 +70,9 @@ class CommitteeMember(RoleMachine):
             self._probe_urgently()
         if (district := self._context.roster.topology.get_district(sender)) is not None:
             route = self._routes.get_district_route(district)
-            if not route.is_holder(sender):
+            if heartbeat.is_urgent:
+                route.verify_claim(sender)
+            elif not route.is_holder(sender):
                 route.probe_holders()
 
     def handle_message(self, sender: int, message: CommitteeMessage) -> None:
