@@ -12,11 +12,12 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from nacl.signing import SigningKey
 
-from quakemesh.gateway.client import read_events, subscribe
+from quakemesh.gateway.client import subscribe
 from quakemesh.gateway.config import GatewayConfig, UpstreamConfig
 from quakemesh.gateway.feed import StatusUpdate
 from quakemesh.gateway.server import serve_source
 from quakemesh.gateway.sources import Source, build_keys_update
+from quakemesh.gateway.subscription import read_events
 from quakemesh.mesh.effects import Delivery
 from quakemesh.node.environment import Environment, Observer
 from quakemesh.protocol.alerts import Alert, Epoch

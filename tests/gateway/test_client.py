@@ -6,9 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from quakemesh.errors import InputError
-from quakemesh.gateway.client import Subscription, subscribe
+from quakemesh.gateway.client import subscribe
 from quakemesh.gateway.feed import EpochsUpdate
 from quakemesh.gateway.sources import build_keys_update
+from quakemesh.gateway.subscription import Subscription
 from quakemesh.mesh.effects import Delivery
 from tests.gateway.support import Client, Network
 from tests.ports import find_free_port

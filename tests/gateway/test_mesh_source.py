@@ -8,9 +8,9 @@ import msgspec
 import pytest
 
 from quakemesh.gateway import silent_test
-from quakemesh.gateway.client import read_events
 from quakemesh.gateway.config import GatewayConfig, SilentTestConfig, UpstreamConfig, WebhookConfig
 from quakemesh.gateway.server import run_gateway
+from quakemesh.gateway.subscription import read_events
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.endpoint import MeshConfig, open_endpoint
 from quakemesh.node.environment import Environment

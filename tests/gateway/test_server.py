@@ -13,8 +13,8 @@ import trustme
 
 from quakemesh.errors import InputError
 from quakemesh.gateway import feed, listener
-from quakemesh.gateway.client import read_events
 from quakemesh.gateway.config import TlsConfig
+from quakemesh.gateway.subscription import read_events
 from quakemesh.node.endpoint import MeshConfig
 from quakemesh.protocol.orders import Cancellation, sign_order
 from tests.gateway.support import Network, open_stream

@@ -10,11 +10,11 @@ from collections.abc import AsyncIterator
 
 from yarl import URL
 
-from quakemesh.gateway.client import Subscription
 from quakemesh.gateway.config import GatewayConfig
 from quakemesh.gateway.feed import PublishUpdate, SilentTestState, Update
 from quakemesh.gateway.notices import OperatorNotice
 from quakemesh.gateway.sources import MeshSource
+from quakemesh.gateway.subscription import Subscription
 from quakemesh.gateway.trust import TrustStore
 from quakemesh.mesh.silent_test import RESEND_INTERVAL_S
 from quakemesh.protocol.messages import Role
@@ -59,8 +59,8 @@ class SilentTester:
             try:
                 latency_s = await self._run_test()
                 success_time = attempt_time
-            except _StageError as error:
-                failure = str(error)
+            except Exception as error:  # No failure of the test may stop the gateway.
+                failure = str(error) or type(error).__name__
                 _logger.error("the silent test failed: %s", failure)
             self.state = SilentTestState(self._interval_s, attempt_time, success_time, latency_s, failure)
             self._publish(self.state)
@@ -123,7 +123,7 @@ class SilentTester:
 
 def _list_targets(config: GatewayConfig) -> dict[str, ssl.SSLContext | None]:
     """Return the URLs to subscribe to, each with its TLS context, or None for the default one."""
-    host = "127.0.0.1" if config.host in ("0.0.0.0", "::") else config.host
+    host = "127.0.0.1" if config.host in ("", "0.0.0.0", "::") else config.host
     own_url = URL.build(scheme="https" if config.tls else "http", host=host, port=config.port)
     # The certificate does not name the listening address. The signatures authenticate the content.
     own_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

@@ -7,9 +7,9 @@ import time
 from abc import ABC, abstractmethod
 
 from quakemesh.errors import VerificationError
-from quakemesh.gateway.client import Subscription
 from quakemesh.gateway.config import UpstreamConfig
 from quakemesh.gateway.feed import STATUS_INTERVAL_S, EpochsUpdate, KeysUpdate, PublishUpdate, StatusUpdate
+from quakemesh.gateway.subscription import Subscription
 from quakemesh.gateway.trust import TrustStore
 from quakemesh.mesh.effects import Delivery, Effects
 from quakemesh.node.endpoint import MeshConfig, MeshEndpoint, open_endpoint

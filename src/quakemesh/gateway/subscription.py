@@ -1,0 +1,280 @@
+"""The streams of one subscriber or chained gateway: reconnection, key downloads and verification."""
+
+import asyncio
+import base64
+import contextlib
+import logging
+import random
+import ssl
+import time
+from collections import deque
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+
+import aiohttp
+import msgspec
+from aiohttp.http import HttpProcessingError
+from yarl import URL
+
+from quakemesh.errors import InputError, VerificationError
+from quakemesh.gateway import api
+from quakemesh.gateway.feed import PublishUpdate
+from quakemesh.gateway.network_clock import NetworkClock
+from quakemesh.gateway.trust import TrustStore
+from quakemesh.mesh.effects import Delivery
+from quakemesh.protocol.alerts import Certificate, EpochChange
+from quakemesh.protocol.certificates import UnknownEpochError
+from quakemesh.protocol.delivery import DeliveryFilter
+from quakemesh.protocol.explanations import SignedExplanation
+from quakemesh.protocol.key_chain import NetworkKeyError
+from quakemesh.protocol.silent_test import SilentTestProof
+
+_logger = logging.getLogger(__name__)
+
+_RETRY_DELAY_S_MIN = 0.5
+_RETRY_DELAY_S_MAX = 8.0
+_CONNECT_TIMEOUT_S = 10.0
+_CLOCK_OFFSET_S_MAX = 5.0
+_DOWNLOAD_BYTES_MAX = 64 * 1024 * 1024
+_QUEUE_SIZE = 1024
+_UNVERIFIED_COUNT_MAX = 16
+_RECENT_TEST_COUNT = 64
+_GATEWAY_ERRORS = (
+    aiohttp.ClientError,
+    HttpProcessingError,
+    OSError,
+    ValueError,
+    RecursionError,
+    msgspec.DecodeError,
+)
+
+_SignedEvent = Certificate | SignedExplanation | SilentTestProof
+
+
+class Subscription:
+    """An async context manager that keeps the streams open and verifies what they carry.
+
+    `on_update` gets what is not an alert: explanations and silent tests.
+    """
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        trust: TrustStore,
+        on_connected: Callable[[str], object],
+        position: tuple[float, float] | None = None,
+        ssl_context: ssl.SSLContext | None = None,
+        on_update: PublishUpdate = lambda _update: None,
+    ) -> None:
+        if not urls:
+            raise InputError("expected at least one gateway URL")
+        self._base_urls = {url: _parse_base_url(url) for url in urls}
+        self._query = {"format": "signed"}
+        if position is not None:
+            self._query["area"] = "{:.2f},{:.2f}".format(*api.Area.from_position(*position).center)
+        self.clock = NetworkClock()
+        self.errors: dict[str, str] = {}
+        """The latest connection error, by URL."""
+        self._trust = trust
+        self._on_update = on_update
+        self._explanation: SignedExplanation | None = None
+        self._recent_test_ids: deque[int] = deque(maxlen=_RECENT_TEST_COUNT)
+        self._on_connected = on_connected
+        self._ssl_context = ssl_context
+        self._filter = DeliveryFilter()
+        self._queue: asyncio.Queue[tuple[Certificate, float] | Exception] = asyncio.Queue(_QUEUE_SIZE)
+        self._heartbeats: dict[str, api.Heartbeat] = {}
+        self._has_heartbeat = {url: asyncio.Event() for url in urls}
+        self._unverified: deque[_SignedEvent] = deque(maxlen=_UNVERIFIED_COUNT_MAX)
+        self._foreign_urls: set[str] = set()
+
+    @property
+    def can_warn(self) -> bool:
+        """Whether any connected gateway reaches the committee."""
+        return any(heartbeat.can_warn for heartbeat in self._heartbeats.values())
+
+    async def __aenter__(self) -> None:
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=self._ssl_context or True),
+            timeout=aiohttp.ClientTimeout(
+                connect=_CONNECT_TIMEOUT_S, sock_read=2.5 * api.HEARTBEAT_INTERVAL_S
+            ),
+            raise_for_status=True,
+        )
+        self._tasks = [
+            asyncio.create_task(self._forward_exception(job, url))
+            for url in self._base_urls
+            for job in (self._follow_gateway, self._refresh_keys)
+        ]
+
+    async def __aexit__(self, *_exception_info: object) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await self._session.close()
+        await asyncio.wait(self._tasks)
+
+    async def receive_delivery(self) -> tuple[Delivery, float]:
+        """Return the next alert and the time at which it was verified."""
+        while True:
+            item = await self._queue.get()
+            if isinstance(item, Exception):
+                raise item
+            certificate, received_time = item
+            # Filtered here and not on arrival, because an alert can expire while a slow consumer is busy.
+            if (warning_id := self._filter.admit(certificate.alert, self.clock.get_time())) is not None:
+                return Delivery(certificate, warning_id), received_time
+
+    async def _forward_exception(self, job: Callable[[str], Awaitable[None]], url: str) -> None:
+        try:
+            await job(url)
+        except Exception as error:
+            await self._queue.put(error)
+
+    async def _follow_gateway(self, url: str) -> None:
+        retry_delay_s = _RETRY_DELAY_S_MIN
+        logged_reason = None
+        while True:
+            try:
+                await self._read_stream(url)
+                reason = "the gateway closed the stream"
+            except NetworkKeyError as error:
+                self._foreign_urls.add(url)
+                self.clock.clear_samples(url)
+                if len(self._foreign_urls) == len(self._base_urls) and self._trust.roster_version < 0:
+                    raise InputError(f"{url}: {error}") from error
+                reason = str(error)
+            except _GATEWAY_ERRORS as error:
+                reason = str(error) or type(error).__name__
+            self.errors[url] = reason
+            if self._heartbeats.pop(url, None) is not None:
+                retry_delay_s, logged_reason = _RETRY_DELAY_S_MIN, None
+            if reason != logged_reason:
+                _logger.warning("%s: %s; reconnecting", url, reason)
+                logged_reason = reason
+            # The jitter spreads out the subscribers of a gateway that has died.
+            await asyncio.sleep(retry_delay_s * random.uniform(0.1, 1.0))
+            retry_delay_s = min(2 * retry_delay_s, _RETRY_DELAY_S_MAX)
+
+    async def _read_stream(self, url: str) -> None:
+        async with self._session.get(self._base_urls[url] + api.ALERTS_PATH, params=self._query) as response:
+            async for event_type, data in read_events(response.content):
+                if event_type == "status":
+                    await self._handle_heartbeat(url, msgspec.json.decode(data, type=api.Heartbeat))
+                elif (event := _decode_event(event_type, data)) is not None:
+                    try:
+                        await self._accept_event(url, event)
+                    except VerificationError as error:
+                        _logger.warning("%s: cannot verify an event of type %s: %s", url, event_type, error)
+                        self._unverified.append(event)
+
+    async def _handle_heartbeat(self, url: str, heartbeat: api.Heartbeat) -> None:
+        if not heartbeat.network_key:
+            return
+        self._trust.verify_network_key(bytes.fromhex(heartbeat.network_key))
+        previous = self._heartbeats.get(url)
+        if previous is None or not previous.can_warn:
+            # A gateway that was cut off from the network may have corrected its time since.
+            self.clock.clear_samples(url)
+        self.clock.add_sample(url, heartbeat.time)
+        if previous is None and abs(offset_s := time.time() - heartbeat.time) > _CLOCK_OFFSET_S_MAX:
+            _logger.warning("%s: the local clock differs from the gateway's by %+.0f s", url, offset_s)
+        if self._trust.roster_version < 0:
+            await self._load_keys(url, heartbeat)
+        self._heartbeats[url] = heartbeat
+        self._has_heartbeat[url].set()
+        if previous is None or previous.can_warn != heartbeat.can_warn:
+            _logger.info("%s: connected; the network %s warn", url, "can" if heartbeat.can_warn else "cannot")
+        if previous is None:
+            self._on_connected(url)
+
+    async def _refresh_keys(self, url: str) -> None:
+        """Follow roster and epoch changes beside the stream, so that a download never delays an alert."""
+        while await self._has_heartbeat[url].wait():
+            self._has_heartbeat[url].clear()
+            try:
+                if url in self._heartbeats:
+                    await self._load_keys(url, self._heartbeats[url])
+                # An alert can overtake the directory that holds its keys.
+                for event in list(self._unverified):
+                    with contextlib.suppress(ValueError):
+                        await self._accept_event(url, event)
+                        self._unverified.remove(event)
+            except _GATEWAY_ERRORS as error:
+                _logger.warning("%s: cannot refresh the keys: %s", url, error)
+
+    async def _accept_event(self, url: str, event: _SignedEvent) -> None:
+        match event:
+            case Certificate():
+                await self._accept_certificate(url, event)
+            case SignedExplanation() if event.replaces(self._explanation):
+                self._trust.verify_explanation(event, self.clock.get_time())
+                self._explanation = event
+                self._on_update(event)
+            case SilentTestProof() if event.test_id not in self._recent_test_ids:
+                self._trust.verify_test_proof(event)
+                self._recent_test_ids.append(event.test_id)
+                self._on_update(event)
+
+    async def _accept_certificate(self, url: str, certificate: Certificate) -> None:
+        try:
+            self._trust.verify_certificate(certificate)
+        except UnknownEpochError:
+            await self._load_epochs(url, certificate.epoch.number)
+            self._trust.verify_certificate(certificate)
+        await self._queue.put((certificate, time.time()))
+
+    async def _load_keys(self, url: str, heartbeat: api.Heartbeat) -> None:
+        if heartbeat.roster_version > self._trust.roster_version:
+            body = await self._download(url, api.KEYS_PATH)
+            self._trust.load_directory(body, bytes.fromhex(heartbeat.network_key))
+        await self._load_epochs(url, heartbeat.epoch_number)
+
+    async def _load_epochs(self, url: str, epoch_number: int) -> None:
+        while self._trust.epoch_number < epoch_number:
+            previous_number = self._trust.epoch_number
+            body = await self._download(url, f"{api.EPOCHS_PATH}?after={previous_number}")
+            self._trust.add_epoch_changes(msgspec.msgpack.decode(body, type=list[EpochChange]))
+            if self._trust.epoch_number == previous_number:
+                raise VerificationError(f"the gateway has no epoch change after epoch {previous_number}")
+
+    async def _download(self, url: str, path: str) -> bytes:
+        body = bytearray()
+        async with self._session.get(self._base_urls[url] + path) as response:
+            async for chunk in response.content.iter_any():
+                body += chunk
+                if len(body) > _DOWNLOAD_BYTES_MAX:
+                    raise VerificationError(f"{path} exceeds {_DOWNLOAD_BYTES_MAX} bytes")
+        return bytes(body)
+
+
+async def read_events(stream: aiohttp.StreamReader) -> AsyncIterator[tuple[str, bytes]]:
+    """Yield the type and data of each event. A gateway's events have one `data` line, after `event`."""
+    event_type = ""
+    async for line in stream:
+        name, _, value = line.partition(b":")
+        if name == b"event":
+            event_type = value.strip().decode()
+        elif name == b"data" and line.endswith(b"\n"):
+            yield event_type, value.strip()
+
+
+def _decode_event(event_type: str, data: bytes) -> _SignedEvent | None:
+    """Return None for a type that this release does not know."""
+    match event_type:
+        case "alert" | "expired":
+            return msgspec.msgpack.decode(base64.b64decode(data), type=Certificate)
+        case "explanation":
+            return msgspec.json.decode(data, type=SignedExplanation)
+        case "test":
+            return msgspec.json.decode(data, type=SilentTestProof)
+    return None
+
+
+def _parse_base_url(url: str) -> str:
+    """Accept a gateway's root URL or that of its stream."""
+    try:
+        parsed_url = URL(url.strip())
+    except ValueError as error:
+        raise InputError(f"gateway URL {url!r}: {error}") from error
+    if parsed_url.scheme not in ("http", "https") or not parsed_url.host:
+        raise InputError(f"gateway URL {url!r}: expected http://HOST[:PORT] or https://HOST[:PORT]")
+    return str(parsed_url.with_query(None).with_fragment(None)).rstrip("/").removesuffix(api.ALERTS_PATH)
