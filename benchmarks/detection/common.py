@@ -50,7 +50,7 @@ def list_districts(stations, is_live=None, district_size_max=DISTRICT_SIZE_MAX):
     return list(map(topology.get_covered_nodes, sorted(districts)))
 
 
-def find_decision_time(stations, districts, picks, is_live=None):
+def find_decision_time(stations, districts, picks, is_live=None, end_time=math.inf):
     """Return when the first detector of `districts` (arrays of nodes) confirms a quake, or infinity."""
     decision_time = math.inf
     for nodes in districts:
@@ -62,7 +62,7 @@ def find_decision_time(stations, districts, picks, is_live=None):
         if is_live is not None:
             detector.set_live(nodes, is_live[nodes])
         now = pending[-1].received_time
-        while now < decision_time:
+        while now < min(decision_time, end_time):
             while pending and pending[-1].received_time <= now:
                 detector.add_observation(pending.pop().observation)
             evaluation = detector.evaluate(now)

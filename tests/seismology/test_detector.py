@@ -102,6 +102,19 @@ def test_four_nodes_need_three_sites(sites, expected_count):
     assert len(detect_quakes(stations, observe_wave(stations))) == expected_count
 
 
+@pytest.mark.parametrize(
+    ("third_site_km", "delay_s"), [((0, 5), 0.6), ((5.5, 0), 0.0)], ids=["late sensor", "adjacent sites"]
+)
+def test_second_node_of_a_site_completes_the_smallest_quorum(third_site_km, delay_s):
+    stations = build_stations([(0, 0), (0, 0), (5, 0), third_site_km], [0, 0, 1, 2])
+    observations = [
+        replace(item, arrival_time=item.arrival_time + delay_s * (item.node_index == 1))
+        for item in observe_wave(stations)
+    ]
+    (detection,) = detect_quakes(stations, observations)
+    assert len(detection.observations) == 4
+
+
 def test_burst_with_the_exact_moveout_of_a_quake_is_refused():
     assert detect_quakes(CITY, observe_wave(CITY, (18, 18, 4))[:30]) == []
 

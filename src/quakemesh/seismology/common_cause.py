@@ -24,6 +24,8 @@ _FLAT_PICK_SHARE_MIN = 0.7
 _PARTIAL_MOVEOUT_EVIDENCE = 1.0
 _TINY_NETWORK_SITE_COUNT = 24
 _GROWTH_EVIDENCE_MIN = 3.0
+_LATE_GROWTH_EVIDENCE_MIN = 10.0
+_LATE_SHAKING_ALLOWANCE = 8.0
 
 _UNEXPLAINED_LEAD_S = 1.0
 _UNEXPLAINED_AREAS_PER_PICK_MAX = 0.55
@@ -60,6 +62,8 @@ def _is_growing_rupture(features: Features) -> bool:
         return True
     # Machines that start can grow like that, but they do not start within a fraction of a second.
     excess = features.shaking_evidence - GROWING_SHAKING_EVIDENCE
+    if not features.earliness and features.growth_evidence >= _LATE_GROWTH_EVIDENCE_MIN:
+        excess += _LATE_SHAKING_ALLOWANCE
     return (
         excess >= 0
         and (features.has_sharp_front or not is_wide_burst_plausible(features.sites))

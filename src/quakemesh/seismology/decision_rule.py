@@ -58,10 +58,8 @@ def judge_candidate(features: Features) -> Verdict:
         return Verdict.FEW_SITES_PICKED
     is_patchy = pick_count >= _CLUSTERING_PICK_COUNT_MIN and features.clustering > _CLUSTERING_MAX
     # Dead nodes that are believed live also leave gaps, but separate sources do not line up along a wave.
-    if is_patchy and (
-        pick_count < WIDESPREAD_PICK_COUNT
-        or (pick_count < _CONCLUSIVE_PICK_COUNT and not features.is_widespread)
-    ):
+    is_conclusive = pick_count >= _CONCLUSIVE_PICK_COUNT and features.has_sharp_front
+    if is_patchy and not (is_conclusive or (pick_count >= WIDESPREAD_PICK_COUNT and features.is_widespread)):
         return Verdict.LOCAL_SOURCES
     if not features.is_widespread and _is_slow_front(features, is_patchy):
         return Verdict.SLOW_FRONT

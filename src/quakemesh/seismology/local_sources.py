@@ -11,7 +11,7 @@ from quakemesh.seismology.burst_scan import (
     scan_bursts,
 )
 from quakemesh.seismology.features import Features
-from quakemesh.seismology.quorum import fits_one_footprint
+from quakemesh.seismology.quorum import QUORUM_SITE_COUNT, fits_one_footprint
 from quakemesh.seismology.shaking import measure_shaking
 from quakemesh.seismology.site_map import LARGE_SITE_COUNT
 from quakemesh.seismology.types import IndexArray
@@ -21,6 +21,7 @@ WIDESPREAD_PICK_COUNT = 150
 
 _EARLY_EVIDENCE_MARGIN = 30.0
 _EARLY_EVIDENCE_MARGIN_MIN = 8.0
+_SECOND_NODE_EVIDENCE = 6.0
 _SHAKING_WEIGHT = 2.0
 _FRAGMENT_EVIDENCE_RANGE = (-1.5, 7.0)
 _EVIDENCE_PER_UNCOVERED_PICK = 2.0
@@ -36,6 +37,8 @@ COMPACT_RADIUS_KM = 1.2
 _COMPACT_PICK_COUNT_MIN = 12
 _UNCOVERED_PICK_COUNT_MIN = 4
 _FRAGMENT_SITE_COUNT_MIN = 16
+_FRAGMENT_LIVE_SHARE_MAX = 0.8
+_FRAGMENT_SHAKING_ALLOWANCE_PER_PICK = 0.45
 _FRAGMENT_PICK_SHARE_MIN = 0.4
 _TWO_BURST_CLUSTERING_MAX = 0.12
 _TWO_BURST_SLOW_FRONT_SHARE_MAX = 0.2
@@ -62,7 +65,8 @@ def excludes_local_sources(features: Features) -> bool:
     evidence_min = math.inf if is_compact else features.evidence_floor
     is_shaken = _is_widely_shaken(features)
     scan = scan_bursts(sites, candidate, evidence_min, allows_wide_bursts=not is_shaken)
-    if scan.evidence < evidence_min:
+    evidence = scan.evidence + _compute_second_node_evidence(features, scan.strongest_sites)
+    if evidence < evidence_min:
         return _is_saturated(features, scan.strongest_sites)
     if is_shaken:
         return True
@@ -70,10 +74,7 @@ def excludes_local_sources(features: Features) -> bool:
     margin = max(
         _EARLY_EVIDENCE_MARGIN * features.strictness, _EARLY_EVIDENCE_MARGIN_MIN * features.earliness
     )
-    if (
-        scan.evidence + _SHAKING_WEIGHT * features.earliness * features.shaking_evidence
-        < evidence_min + margin
-    ):
+    if evidence + _SHAKING_WEIGHT * features.earliness * features.shaking_evidence < evidence_min + margin:
         return False
     return (
         _exceeds_two_bursts(features)
@@ -92,6 +93,15 @@ def is_shaken_throughout(features: Features) -> bool:
     )
 
 
+def _compute_second_node_evidence(features: Features, burst_sites: IndexArray) -> float:
+    """The smallest quorum has three sites. It must alert if two of its nodes lie outside any one burst."""
+    candidate = features.candidate
+    if features.pick_count > QUORUM_SITE_COUNT or not len(burst_sites):
+        return 0.0
+    rows = candidate.rows[(candidate.sites[:, None] != burst_sites).all(axis=1)]
+    return _SECOND_NODE_EVIDENCE * (len(features.picks.get_all_observations(rows)) > len(rows))
+
+
 def _is_widely_shaken(features: Features) -> bool:
     """Return whether the shaking grows over more than a footprint, as that of no single burst does."""
     candidate, evidence_min = features.candidate, _LATE_SHAKING_EVIDENCE
@@ -99,6 +109,12 @@ def _is_widely_shaken(features: Features) -> bool:
         if not features.has_sharp_front:
             return False
         evidence_min += (_EARLY_SHAKING_EVIDENCE - _LATE_SHAKING_EVIDENCE) * features.strictness
+        # A fragment may see only the weak side of a quake, and lasts too briefly to meet many bursts.
+        is_fragment = features.sites.live_site_count < _FRAGMENT_LIVE_SHARE_MAX * features.sites.site_count
+        if is_fragment and not features.earliness and features.has_clear_moveout:
+            evidence_min -= _FRAGMENT_SHAKING_ALLOWANCE_PER_PICK * min(
+                features.pick_count, _FRAGMENT_SITE_COUNT_MIN
+            )
     return candidate.radius_km > _SHAKEN_RADIUS_KM_MIN and features.shaking_evidence >= evidence_min
 
 

@@ -14,7 +14,7 @@ RETENTION_S = PICK_AGE_S_MAX + 5.0
 UNCLAIMED = 0
 
 _EXPIRY_INTERVAL_S = 10.0
-_SITE_COINCIDENCE_S = 0.4
+_SITE_COINCIDENCE_S = 0.85  # A noisy sensor picks a weak onset this much later than a good one.
 _CLOCK_LEAD_S_MAX = 2.0
 _CHANCE_REPEAT_COUNT_MAX = 3
 _ROWS_PER_SITE = 5

@@ -6,7 +6,7 @@ from quakemesh.seismology.pick_buffer import PickBuffer
 from quakemesh.seismology.types import FloatArray, IndexArray
 
 SUSTAINED_DURATION_S = 0.45
-GROWING_SHAKING_EVIDENCE = 4.0
+GROWING_SHAKING_EVIDENCE = 3.0
 """More shaking evidence than glitches, buzzers or anything else that starts at its full amplitude reach."""
 
 _SUSTAINED_AMPLITUDE_RATIO = 0.25
