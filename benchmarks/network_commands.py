@@ -41,20 +41,24 @@ class Run:
 
     @contextlib.contextmanager
     def start_service(self, label, command_line, is_ready):
-        start_time, command = time.perf_counter(), [*COMMAND, *command_line.split()]
+        command = [*COMMAND, *command_line.split()]
         with subprocess.Popen(command, cwd=self.directory, stderr=subprocess.DEVNULL) as process:
             try:
-                while True:
-                    with contextlib.suppress(OSError):
-                        if is_ready():
-                            break
-                    assert time.perf_counter() < start_time + STARTUP_TIMEOUT_S, f"{label} timed out"
-                    time.sleep(0.02)
-                self.results[f"{label} (s)"].append(time.perf_counter() - start_time)
-                self.results[f"{label} (MiB)"].append(psutil.Process(process.pid).memory_info().rss / 2**20)
-                yield
+                self.measure_wait(label, process, is_ready)
+                yield process
             finally:
                 process.terminate()
+
+    def measure_wait(self, label, process, is_ready):
+        start_time = time.perf_counter()
+        while True:
+            with contextlib.suppress(OSError):
+                if is_ready():
+                    break
+            assert time.perf_counter() < start_time + STARTUP_TIMEOUT_S, f"{label} timed out"
+            time.sleep(0.02)
+        self.results[f"{label} (s)"].append(time.perf_counter() - start_time)
+        self.results[f"{label} (MiB)"].append(psutil.Process(process.pid).memory_info().rss / 2**20)
 
 
 def measure_network(run, stations):
@@ -76,23 +80,30 @@ def measure_network(run, stations):
         run.run_command(f"network {arguments}")
     assert len(network.read_roster()) == len(stations)
 
-    config_file = run.directory / "node/node.toml"
-    monitoring_table = f"[monitoring]\nport = {find_free_port()}\n"
-    with run.start_service(
-        "catalog start", "catalog", lambda: send_request(f"{network.settings.catalog_url}/health")
-    ):
-        for label, table in (
-            ("first start", ""),
-            ("restart", ""),
-            ("restart with monitoring", monitoring_table),
-        ):
-            config_file.write_text(config_file.read_text() + table)
-            with run.start_service(
-                f"node {label}",
-                "node --config node/node.toml",
-                lambda: fetch_status(run.directory / "node/data").health,
-            ):
-                pass
+    health_url = f"{network.settings.catalog_url}/health"
+    with run.start_service("catalog start", "catalog", lambda: send_request(health_url)):
+        measure_node(run, network)
+
+
+def measure_node(run, network):
+    def has_latest_roster():
+        health = fetch_status(run.directory / "node/data").health
+        return health is not None and health.roster_version == version
+
+    config_file, command_line = run.directory / "node/node.toml", "node --config node/node.toml"
+    config_file.write_text(config_file.read_text().replace("[mesh]", "[mesh]\nroster_poll_interval_s = 1"))
+    version = network.read_roster().version
+    with run.start_service("node first start", command_line, has_latest_roster):
+        pass
+    with run.start_service("node restart", command_line, has_latest_roster) as process:
+        for command in ("release", "quarantine") * 2:
+            run.run_command(f"network {command} new")
+            run.run_command("network publish")
+            version += 1
+            run.measure_wait("node update", process, has_latest_roster)
+    config_file.write_text(config_file.read_text() + f"[monitoring]\nport = {find_free_port()}\n")
+    with run.start_service("node restart with monitoring", command_line, has_latest_roster):
+        pass
 
 
 def main(nodes: int = 38_000, seed: int = 1, runs: int = 3):
