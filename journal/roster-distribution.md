@@ -57,3 +57,6 @@ unknown node was modelled as a revoked one with another key):
 Faster polling by gateways therefore does not help. A roster now carries the time of its last added or moved
 member, and everyone switches 1.1 polling periods after it. Other changes still apply on download. A rule that
 keeps new nodes out of the evidence was not built: it would cover neither moves nor changed rankings.
+
+The topology is now computed in a thread before the switch. After four updates a node's anonymous memory was
+33.1 MiB, against 28.9 at its start. `MALLOC_ARENA_MAX=1`, which the unit sets, gave 30.3 (one run each).
