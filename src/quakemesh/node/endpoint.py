@@ -88,7 +88,12 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         self._schedule_timer()
         for delivery in effects.deliveries:
             self._environment.observer.on_delivery(delivery)
-        if effects.deliveries or effects.certificates_to_upload or effects.epoch_changes:
+        if (
+            effects.deliveries
+            or effects.certificates_to_upload
+            or effects.epoch_changes
+            or effects.liveness_snapshots
+        ):
             self._handle_effects(effects)
         for datagram in effects.datagrams:
             self._send(datagram)
