@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Self
 
 from quakemesh.errors import VerificationError
+from quakemesh.mesh.candidates import SUSPECT_PROBE_INTERVAL_S
 from quakemesh.mesh.congestion import TIMEOUT_S_MIN
 from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, SMALL_NETWORK_SIZE, Context, ExpiringFlag
 from quakemesh.mesh.role import IDLE_TIMEOUT_S, RoleMachine
@@ -96,10 +97,14 @@ class Aggregator(RoleMachine):
             interval_s * (_INTERVAL_RATIO_AFTER_WARNING if context.has_warned else 1)
         )
 
-    def handle_poll(self, poll: Poll) -> None:
+    def handle_poll(self, sender: int, poll: Poll) -> None:
         if poll.is_fragment:
             self._is_in_fragment.set()
-        if poll.is_degraded and not self._context.congestion.is_congested:
+        # One distant candidate with a wrong view must not make a whole district probe all its members.
+        is_credible = self._context.is_degraded or not all(
+            route.is_distant_candidate(sender) for route in self._list_district_routes()
+        )
+        if poll.is_degraded and is_credible and not self._context.congestion.is_congested:
             self._probe_members(self._members, TIMEOUT_S_MIN / 2)
         elif not self._is_polled:
             self._probe_sample()
@@ -160,7 +165,8 @@ class Aggregator(RoleMachine):
         peers = self._context.peers
         for member in self._members if self._context.is_degraded else members:
             if peers.get_silence_s(member) >= silence_s_min:
-                peers.probe(member, silence_s_min)
+                is_suspect = member in peers.suspects
+                peers.probe(member, max(silence_s_min, SUSPECT_PROBE_INTERVAL_S * is_suspect))
 
     def _send_heartbeats(self) -> None:
         self._heartbeat_timer.start(self._context.add_jitter(HEARTBEAT_INTERVAL_S))

@@ -13,6 +13,8 @@ from quakemesh.protocol.topology import REPLICA_COUNT, Ranking
 RESULT_AGE_S_MAX = 0.2
 """A probe is not repeated within this time."""
 
+SUSPECT_PROBE_INTERVAL_S = 0.8
+
 # With fewer, busy holders and one lost datagram would be enough to start a role on any node.
 _RANK_CHECK_RATIO = 5
 
@@ -97,7 +99,7 @@ class Candidates:
         suspects = [candidate for candidate in self.ranking[:end] if candidate in self._peers.suspects]
         best, others = suspects[: self._holder_count], suspects[self._holder_count :]
         for suspect in best + self._context.rng.sample(others, min(len(others), self._holder_count)):
-            self._peers.probe(suspect, RESULT_AGE_S_MAX)
+            self._peers.probe(suspect, SUSPECT_PROBE_INTERVAL_S)
 
     def _get_candidates(self, count: int) -> list[int]:
         return list(islice(filterfalse(self._peers.suspects.__contains__, self.ranking), count))

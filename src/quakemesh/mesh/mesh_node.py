@@ -259,7 +259,7 @@ class MeshNode:
                 case messages.Heartbeat():
                     self._handle_heartbeat(sender, message)
                 case messages.Poll():
-                    self._roles.request_role(Aggregator).handle_poll(message)
+                    self._roles.request_role(Aggregator).handle_poll(sender, message)
                 case messages.SilentTest():
                     self._test_relay.handle_test(message)
                 case messages.SilentTestReply():

@@ -32,6 +32,7 @@ class PeerState:
     suspected_since: float = math.inf
     waiting_since: float = math.inf
     relay: int | None = None
+    detour_time: float = -math.inf
     round_trip_s: float = 0.0
     backlog_s: float = 0.0
     sample_sent_time: float = -math.inf

@@ -22,6 +22,7 @@ _ATTEMPT_COUNT_MAX = 12
 _TRANSMISSION_COUNT_MAX = 32
 _ANNOUNCEMENT_S = 0.007  # 900 bytes at 1 Mbit/s
 _UPLINK_QUEUE_S_MAX = 0.5
+_SUSPECT_DETOUR_INTERVAL_S = 0.5
 _LAG_S_MIN = 0.01
 _PAUSE_INTERVAL_S_MIN = 5.0
 _OUTAGE_S_MIN = 1.0
@@ -53,7 +54,7 @@ class Peers(PeerTable):
         self._select_relays = select_relays
         self._unanswered_count, self._isolation_time = 0, math.inf
         self._timeout_count = 0
-        self._resume_time = self._uplink_free_time = -math.inf
+        self._recovery_time = self._resume_time = self._uplink_free_time = -math.inf
         self._last_ack_time = self._outage_start_time = self._outage_end_time = -math.inf
         self._scan_timer = Timer(scheduler, self._scan_pending)
         self.loopback: deque[Message] = deque()
@@ -61,9 +62,8 @@ class Peers(PeerTable):
     @property
     def is_isolated(self) -> bool:
         """True if many peers were addressed since anything was last received: the Wi-Fi is probably down."""
-        return (
-            self._clock.monotonic - self._isolation_time >= self._congestion.answer_delay_s - _SCAN_INTERVAL_S
-        )
+        now, delay_s = self._clock.monotonic, self._congestion.answer_delay_s - _SCAN_INTERVAL_S
+        return now - self._isolation_time >= delay_s or now < self._recovery_time
 
     @property
     def has_just_resumed(self) -> bool:
@@ -122,7 +122,7 @@ class Peers(PeerTable):
         (peer, counter, needs_ack), message = received
         state = self._get_state(peer)
         state.received_time = self._clock.monotonic
-        self._unanswered_count, self._isolation_time = 0, math.inf
+        self._end_isolation()
         if isinstance(message, Ack):
             self._handle_ack(peer, state, message, source)
             return None
@@ -137,16 +137,30 @@ class Peers(PeerTable):
         """Account for this process having run `lag_s` late: its peers' answers may be waiting unread."""
         if lag_s < _LAG_S_MIN:
             return
+        # The timeout already allows for a lag that keeps recurring.
+        unexpected_s = max(0.0, lag_s - self._congestion.penalty_s / 2)
         is_pause = lag_s >= 2 * self._congestion.timeout_s
         # One pause says nothing about the peers' speed, but repeated ones mean overload.
         if not is_pause or self._clock.monotonic - lag_s - self._resume_time < _PAUSE_INTERVAL_S_MIN:
             self._congestion.add_lag(lag_s)
         for state in self._waiting_peers.values():
-            state.waiting_since += lag_s
+            state.waiting_since += unexpected_s
         if is_pause:
             self._resume_time = self._clock.monotonic
             self.suspects.clear()
             self._on_change()
+
+    def _end_isolation(self) -> None:
+        now = self._clock.monotonic
+        if now - self._isolation_time >= _OUTAGE_S_MIN:
+            # If a few recent suspects answer, all suspicions are dropped before anything acts on them.
+            self._recovery_time = now + self._congestion.timeout_s / 2
+            for peer in heapq.nlargest(_RECOVERY_PROBE_COUNT, self.suspects, self._get_timeout_time):
+                self.probe(peer)
+        self._unanswered_count, self._isolation_time = 0, math.inf
+
+    def _get_timeout_time(self, peer: int) -> float:
+        return self._peers[peer].timeout_time
 
     def _reserve_uplink(self, message: Message) -> float:
         """Return when `message` leaves the slowest supported uplink. Only certificates are sent in bulk."""
@@ -165,7 +179,12 @@ class Peers(PeerTable):
         self._send_datagram(peer, state, transmission)
         if state.relay is not None:
             self._send_datagram(peer, state, transmission, state.relay)
-        if attempt > 1 + (state.relay is not None) and key == next(iter(state.pending)):
+        interval_s = _SUSPECT_DETOUR_INTERVAL_S if peer in self.suspects else _SCAN_INTERVAL_S
+        if (
+            attempt > 1 + (state.relay is not None)
+            and transmission.sent_time - state.detour_time > interval_s
+        ):
+            state.detour_time = transmission.sent_time
             for relay in self._select_relays(peer):
                 self._send_datagram(peer, state, replace(transmission, key=Ping, message=_PING), relay)
 
@@ -216,6 +235,8 @@ class Peers(PeerTable):
             ):
                 # Nobody answered meanwhile, so it was this node's own link that failed.
                 self.suspects.clear()
+                for other in self._waiting_peers.values():
+                    other.waiting_since = now
             elif self.get_outage_s(peer) >= _OUTAGE_S_MIN:
                 self._probe_suspects()
             self.suspects.discard(peer)
@@ -236,7 +257,7 @@ class Peers(PeerTable):
                 if is_due and transmission.attempt >= _ATTEMPT_COUNT_MAX:
                     # The peer acknowledges other messages, so the path probably drops this one's size.
                     self._remove_pending(peer, state, transmission.key)
-                elif is_due and not (transmission.key is Ping and (is_isolated or is_still_down)):
+                elif is_due and not (is_still_down or is_isolated):
                     self._transmit(
                         peer, state, transmission.key, transmission.message, max(2, transmission.attempt + 1)
                     )
@@ -256,7 +277,5 @@ class Peers(PeerTable):
     def _probe_suspects(self) -> None:
         """Probe a few suspects. Each recovery repeats this, so a partition heals exponentially fast."""
         idle_suspects = (peer for peer in self.suspects if peer not in self._waiting_peers)
-        for peer in heapq.nsmallest(
-            _RECOVERY_PROBE_COUNT, idle_suspects, lambda peer: self._peers[peer].timeout_time
-        ):
+        for peer in heapq.nsmallest(_RECOVERY_PROBE_COUNT, idle_suspects, self._get_timeout_time):
             self.probe(peer, TIMEOUT_S_MIN)
