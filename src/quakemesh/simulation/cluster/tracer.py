@@ -14,7 +14,7 @@ from quakemesh.mesh.effects import Datagram
 from quakemesh.node.environment import Environment, ReceiveDatagram, SendDatagram
 from quakemesh.protocol import wire
 from quakemesh.protocol.messages import Accept, Announcement, Message, PickReport, Proposal, Summary
-from quakemesh.protocol.observations import pack_report, read_node_index, split_records
+from quakemesh.protocol.observations import pack_report, read_node_index, split_records, unpack_observation
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Address
 from quakemesh.simulation.cluster import records
@@ -83,14 +83,14 @@ class Tracer:
 
     def _trace_message(self, sender: int, message: Message | None) -> None:
         match message:
-            case PickReport():
+            case PickReport() if self._is_of_traced_quake([message.pick]):
                 self._record_hop("report_received", sender, sender)
             case Summary():
                 self._record_summary("summary_received", sender, message)
             case Announcement() if self._is_of_traced_quake(message.certificate.alert.evidence):
                 self._end_s = -math.inf
 
-    def _is_of_traced_quake(self, evidence: Sequence[Pick]) -> bool:
+    def _is_of_traced_quake(self, evidence: Sequence[Pick | Observation]) -> bool:
         """Updates of the previous quake can still be in progress."""
         first_p_time = self._host.state.start_time + self._end_s - TRACE_S_MAX
         return any(pick.arrival_time > first_p_time - EARLY_ARRIVAL_S_MAX for pick in evidence)
@@ -104,7 +104,11 @@ class Tracer:
 
     def _record_summary(self, name: records.HopName, sender: int, summary: Summary) -> None:
         for record in split_records(summary.observations):
-            self._record_hop(name, sender, read_node_index(record))
+            # Decoding every record would slow the associators that are being timed.
+            if read_node_index(record) % self._sample_stride == 0:
+                observation = unpack_observation(record, summary.reference_time_ms)
+                if self._is_of_traced_quake([observation]):
+                    self._record_hop(name, sender, observation.node_index)
 
     def _record_hop(self, name: records.HopName, sender: int, node_index: int = 0) -> None:
         if node_index % self._sample_stride or (name, sender, node_index) in self._hops:
