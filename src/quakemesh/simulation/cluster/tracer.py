@@ -17,6 +17,7 @@ from quakemesh.protocol.messages import Accept, Announcement, Message, PickRepor
 from quakemesh.protocol.observations import pack_report, read_node_index, split_records, unpack_observation
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Address
+from quakemesh.seismology.types import Observation
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.sensor import Sensor
