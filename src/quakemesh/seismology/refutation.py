@@ -57,7 +57,8 @@ class Refutation:
         self._live_site_count = sites.live_site_count
         self._end_time = now + _LAST_CHECK_DELAY_S
         self._contradiction_count = 0
-        self.next_check_time = now + _FIRST_CHECK_DELAY_S
+        # A backlog may be incomplete, so its missing picks are not silence.
+        self.next_check_time = math.inf if track.is_from_backlog else now + _FIRST_CHECK_DELAY_S
 
     @property
     def needs_poll(self) -> bool:
