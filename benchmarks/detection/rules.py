@@ -5,13 +5,12 @@ from unittest.mock import patch
 import numpy as np
 import typer
 
-from benchmarks.detection.common import FIRST_SEED, build_city, format_percentiles, map_seeds
+from benchmarks.detection.common import FIRST_SEED, build_city, format_percentiles, list_picks, map_seeds
 from quakemesh.replay.engine import replay_picks
 from quakemesh.seismology.burst_scan import BURST_SITE_COUNT_MAX, scan_bursts
 from quakemesh.seismology.decision_rule import Verdict, judge_candidate
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.seismology.types import StationTable
-from quakemesh.simulation.pick_generator.batch import iterate_picks
 from quakemesh.simulation.pick_generator.cases import generate_case
 
 THRESHOLDS = {
@@ -33,7 +32,7 @@ def delete_neighborhoods(sites, candidate):
     return evidence.sum()
 
 
-def record_scores(name, node_count, layout, seed):
+def record_scores(name, node_count, layout, has_updates, seed):
     """Return one row per fitted wave: the time since the first P, then the score of each rule."""
     city = build_city(node_count, layout, seed)
     picks, quakes = generate_case(name, city, seed)
@@ -53,22 +52,26 @@ def record_scores(name, node_count, layout, seed):
             rows.append((features.now - start_time, *scores))
         return Verdict.BACKGROUND
 
-    if quakes:
-        picks = picks.select_rows(picks.received_times < start_time + TIMEOUT_S)
+    received = [
+        pick
+        for pick in list_picks(picks, has_updates, seed)
+        if not quakes or pick.received_time < start_time + TIMEOUT_S
+    ]
     with patch("quakemesh.seismology.quake_search.judge_candidate", record_candidate):
-        list(replay_picks(StationTable.from_stations(city.stations), iterate_picks(picks)))
+        list(replay_picks(StationTable.from_stations(city.stations), received))
     return np.array(rows).reshape(-1, 1 + len(THRESHOLDS))
 
 
 def main(
     nodes: int = 1000,
     layout: str = "citywide",
+    updates: bool = False,
     first_seed: int = FIRST_SEED,
     seeds: int = 100,
     workers: int = 2,
 ):
     records = {
-        name: map_seeds(record_scores, (name, nodes, layout), first_seed, seeds, workers).values()
+        name: map_seeds(record_scores, (name, nodes, layout, updates), first_seed, seeds, workers).values()
         for name in ("quake", *NOISE_CASES)
     }
     print(f"rule | threshold | p50/p99 s | missed in {TIMEOUT_S} s |", " | ".join(NOISE_CASES))

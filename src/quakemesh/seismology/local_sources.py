@@ -24,6 +24,7 @@ _EARLY_EVIDENCE_MARGIN_MIN = 8.0
 _SECOND_NODE_EVIDENCE = 6.0
 _SHAKING_WEIGHT = 2.0
 _FRAGMENT_EVIDENCE_RANGE = (-1.5, 7.0)
+_FRAGMENT_MOVEOUT_EVIDENCE_MAX = 3.5
 _EVIDENCE_PER_UNCOVERED_PICK = 2.0
 _EARLY_SHAKING_EVIDENCE = 10.0
 _LATE_SHAKING_EVIDENCE = 4.0
@@ -169,9 +170,11 @@ def _is_burst_in_fragment(features: Features) -> bool:
         return False
     uncovered_count = count_uncovered_picks(sites, features.candidate)[0]
     if features.picks.has_amplitude_updates:
+        # A burst can imitate any moveout, which therefore only decides a close case at the deadline.
+        moveout_max = 0.0 if features.earliness else _FRAGMENT_MOVEOUT_EVIDENCE_MAX
         evidence = (
             features.shaking_evidence
-            + max(features.moveout.evidence, 0)
+            + min(max(features.moveout.evidence, 0), moveout_max)
             + _EVIDENCE_PER_UNCOVERED_PICK * uncovered_count**2
         )
         return (
