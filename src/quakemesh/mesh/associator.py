@@ -105,10 +105,10 @@ class Associator(RoleMachine):
         self._evaluation_timer.start_throttled(interval_s)
 
     def _finish_evaluation(self) -> None:
-        """On a slow board, leave as much time for reading summaries as the evaluation took."""
+        """On a slow board, leave time to read every sender's summary, or as much as the evaluation took."""
         now = self._context.clock.monotonic
         duration_s = min(_EVALUATION_S_MAX, now - self._evaluation_time - _FINISH_DELAY_S)
-        self._next_evaluation_time = now + duration_s
+        self._next_evaluation_time = now + max(duration_s, self._context.congestion.backlog_s / 2)
 
     def _evaluate(self) -> None:
         clock = self._context.clock

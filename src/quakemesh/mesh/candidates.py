@@ -49,6 +49,12 @@ class Candidates:
                 break
         return False
 
+    def is_substitute(self, peer: int) -> bool:
+        """Return whether `peer` would hold the role if overloaded candidates counted as failed."""
+        better = takewhile(peer.__ne__, self.ranking)
+        responsive = islice(filterfalse(self._peers.is_unresponsive, better), self._holder_count)
+        return len(list(responsive)) < self._holder_count
+
     def is_distant_candidate(self, peer: int) -> bool:
         """Return whether `peer` would hold the role only after more failures than there are holders."""
         return peer not in self._get_candidates(2 * self._holder_count)

@@ -70,6 +70,14 @@ class PeerTable:
             state is not None and self.get_wait_s(peer) >= _OVERDUE_TIMEOUT_SHARE * self._get_timeout_s(state)
         )
 
+    def is_unresponsive(self, peer: int) -> bool:
+        """Return whether `peer` would be suspected if it were given no more time than the others."""
+        state, timeout_s = self._peers.get(peer), self._congestion.timeout_s
+        if state is None:
+            return False
+        is_slow = state.round_trip_s >= timeout_s and self._clock.monotonic - state.ack_time < timeout_s
+        return is_slow or peer in self.suspects or self.get_wait_s(peer) >= timeout_s
+
     def get_silence_s(self, peer: int) -> float:
         state = self._peers.get(peer)
         return math.inf if state is None else self._clock.monotonic - state.received_time

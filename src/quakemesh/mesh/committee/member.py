@@ -56,6 +56,7 @@ class CommitteeMember(RoleMachine):
         self._is_rechecking_majority = ExpiringFlag(context.clock, _EMERGENCY_DELAY_S)
         self._has_alerted_candidates = ExpiringFlag(context.clock, 2 * _HEARTBEAT_INTERVAL_S)
         self._step_timer = self._create_timer(self._run_step)
+        self._review_timer = self._create_timer(self.handle_suspects_changed)
         self._heartbeat_timer = self._create_timer(self._send_heartbeats)
         self._heartbeat_timer.start()
         self.handle_events_changed()
@@ -133,6 +134,8 @@ class CommitteeMember(RoleMachine):
                 # If the partition has just healed, the probe's answers prevent a second event ID.
                 self._is_rechecking_majority.set()
             self._has_recent_proposal.set()
+            # A substitute is believed once the holders have left a probe unanswered for a timeout.
+            self._review_timer.start(self._context.congestion.timeout_s + _BUSY_INTERVAL_S)
         self._proposals.add_proposal(sender, proposal)
 
     def _probe_urgently(self) -> None:

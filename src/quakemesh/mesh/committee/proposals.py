@@ -102,7 +102,7 @@ class ProposalTable:
         agreeing = {
             other.sender: other
             for other in self._districts[district]
-            if route.is_holder(other.sender) and is_same_quake(other.proposal.solution, solution)
+            if route.is_substitute(other.sender) and is_same_quake(other.proposal.solution, solution)
         }
         # A refutation needs two associators, even if only one is reachable, and no other that disagrees.
         standing = {
