@@ -77,7 +77,8 @@ class Tracer:
                     self._record_hop("accept_sent", self._member)
 
     def _receive_datagram(self, receive: ReceiveDatagram, payload: bytes, source: Address) -> None:
-        if self._is_tracing():
+        # A throttled node would be charged ten times for the tracer's own decoding.
+        if self._is_tracing() and self._host.state.cpu_cores.item(self._member) >= 1:
             with contextlib.suppress(VerificationError):
                 self._trace_message(wire.decode_header(payload).sender, _decode_direct_message(payload))
         receive(payload, source)
