@@ -42,7 +42,7 @@ _BLOCK_S = 0.04
 _TIMEOUT_S = 180
 _POLL_INTERVAL_S = 0.25
 _SENSOR_TABLE = '\n[sensor]\nkind = "stdin"\nsample_rate_hz = 100\ncounts_per_m_s2 = 1\n'
-_ALERT_PATTERN = re.compile(rb"event (\w+) version \d+: active")
+_ALERT_PATTERN = re.compile(rb"event_id=(\w+) .*status=active")
 # The UDP header and the datagram's header take 22 bytes. The frame's tag follows one byte of array header.
 _RELAY_COUNTER_RULES = f"""
 table ip server {{
