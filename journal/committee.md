@@ -24,8 +24,25 @@ majority protocol alone gives the first and forbids the second.
 | Ten keys could set any clock by provoking acknowledgements. | Only heartbeat targets count. |
 | A member that could send but not receive started a new ballot every 60 ms (seed 4052). | No ballot while most members are overdue, two ballots in two timeouts at most, and counters that follow the clock. |
 
-## A changed test
+## Leaders that fail in turn
 
 The random campaign can kill each successive leader at its first `Accept`. Five such failures took 2.5-3.1 s, because each
-is visible only after a timeout. The limit for three or more serial committee failures is now 1.5 s plus 0.5 s for each
-beyond the second. The first version of this exception allowed any delay; the independent review refused it.
+is visible only after a timeout. The test was first given 0.5 s for each failure beyond the second, on the belief that no
+protocol could do better. An independent review refused that, rightly, and the allowance is gone.
+
+| Option | Outcome |
+|---|---|
+| No leader: the next ID is agreed in quiet time, and any member proposes it | Not built. Two simultaneous quakes compete for that ID, which needs Paxos after all. |
+| Deputies that propose under the leader's ballot | Not built. It fails when no leader can be prepared. |
+| Each vote carries the request to all members, and all count | Kept. A leader's failure after one datagram costs one hop. It takes up to 20 more datagrams for each version. |
+| Replace a leader that is overdue (120 ms) instead of suspected (240 ms) | Kept, during a quake only |
+| Candidates outside the regular epoch promise an emergency ballot before their own probe ends | Dropped. It would save about 40 ms, and let any key raise their ballots. |
+
+Leaders that each fail before any request leaves still cost about 0.2 s each.
+
+## Links that are not transitive
+
+With two members unreachable and a third that loses some pairs, nobody reached a majority, while most receivers did and so
+refused emergency certificates. Alerts took 3-9 s, until the links recovered. Letting members vote in an emergency epoch
+after a deadline would not have helped those receivers. Members now find a path through other candidates; all nine sampled
+seeds passed with that.

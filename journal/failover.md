@@ -50,3 +50,61 @@ are the median seconds from the qualifying pick, and the mean datagram count; va
 Probing suspects and the committee less often gave 7.1 s against 7.8 s, and 2.5 s against 2.6 s with 90 nodes: within the
 noise, and one virtual seed (20969) then produced a second ID, so it was dropped. The profile is flat. About 40 nodes start
 the associator role and 30 the committee role where 6 and 10 are needed, so the next thing to try is starting fewer.
+
+That guess was only partly right: see "Saturated cores" below.
+
+## The 79 late runs of seeds 40000-49999
+
+Each was compared with the detector alone, given true liveness. About 22 had one-way or non-transitive links between
+committee members, 20 had leaders failing in turn, 20 had a partition that began during detection, 10 were the detector's,
+and 3 had a fragment that no district covered. The first two groups are in `committee.md`.
+
+| Change | Late of those 79 |
+|---|--:|
+| Committee changes, monitoring holders while a warning is awaited, restarting a search whose answers are stale, repeating picks for 3 s. Measured together. | 35 |
+| Detours, fragments reporting to other districts, signed picks from one aggregator, and the new decision rule. Measured together; detours alone fixed 9 of 9 sampled. | 8 |
+
+Wrong guess: "adjacent" districts, defined by coverage, seemed enough for fragments. The relation is not symmetric, and
+2 of 3 constructed cases never alerted. The six nearest districts fixed them.
+
+## Weak boards
+
+The experiments below used virtual time with each role holder's measured CPU time multiplied by ten, a 1 Mbit/s uplink and
+5% loss: 1,000 dense nodes, an M5, one to three seeds. Counts include the second after the alert.
+
+| Step | Alert, s | Associators started | Pings |
+|---|--:|--:|--:|
+| Before (stopped at the alert) | 1.5, over 2.5 | 68 | 100,000 |
+| A timeout for each peer, and half of the time left for reading | 0.9-1.7 | 208-253 | 430,000-530,000 |
+| One unacknowledged summary at a time; a random sample decides whether the network is degraded | 0.8-0.9 | 129-148 | 59,000-77,000 |
+| The rank check probes 15 candidates instead of 6, without that sample; three separate paths down; timeouts allow for the uplink | 0.7-1.0 | 8-14 | 22,000-36,000 |
+| The associator announces its expected backlog | 0.9 | 5-13 | 23,000-36,000 |
+
+The cause of the cascade was the rank check. With three holders busy, all of the next three had to answer within 60 ms, or
+any addressed node started the role and polled the district. The last step gains nothing at 1,000 nodes. At 3,000, where a
+district has the city's size, it took the alert from 1.6 s to 1.15 s and the starts from 183 to 14.
+
+It also caused a fault. On real processes the substitutes proposed after 0.5 s, but the committee gave the overloaded holders
+their announced 1.6 s, and the alert took 1.9 s. A claim is now judged by the ordinary timeout.
+
+Not built: a summary interval that grows with the district's size. It would cost strong boards about 70 ms.
+
+## Saturated cores
+
+A model of 130 nodes sharing 2 cores reproduced the slow partition (14 seeds, median seconds from the first P).
+
+| Step | Median | Worst |
+|---|--:|--:|
+| Before | 4.5 | 7.5 |
+| Probe suspects every 0.8 s instead of 0.2 s, and retransmit to them only once | 3.2 | 8.0 |
+| Do not count recurring lag twice | 2.2 | 3.2 |
+| Half as many retransmissions under congestion (not kept: within the noise, and riskier under loss) | 2.0 | 3.2 |
+
+Lag both lengthened the timeout and was subtracted from the waiting time, so under constant lag timeouts hardly ever expired.
+With twice the CPU cost, half of the runs still take over 15 s, before and after.
+
+## Nodes that return from a dropout
+
+An offline node walks down each ranking until it reaches itself, and on its return polled the district as its associator. On
+3,900 real nodes that was half of a quake's datagrams. It now first probes four recent suspects. With 600 virtual nodes and
+four times the usual dropouts, starts fell from 12 to 2, and datagrams by 40%.
