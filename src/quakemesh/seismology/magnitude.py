@@ -39,11 +39,14 @@ _DECAY_EXPONENT_SIGMA = 0.3
 _GROWTH_DURATIONS_S = (0.0, 0.25, 0.5, 1.0, 3.0)
 _GROWTH_SIGMAS = (0.0, 0.2, 0.12, 0.06, 0.0)
 _TRIGGER_SIGMA = 0.55
+_TRIGGER_FIT_SIGMA = 0.07
+_TRIGGER_MAGNITUDE_SIGMA = 0.9
 _OUTLIER_RESIDUAL = 3 * _SITE_SIGMA
 # Near the source, amplitude saturates with magnitude, and the prior keeps a little excess from meaning M8.
-# It is weaker than Gutenberg-Richter's b = 1, because an underestimate is the worse error.
-_PRIOR_B_VALUE = 0.6
-_LOG_PRIORS = -np.log(10) * _PRIOR_B_VALUE * np.maximum(_MAGNITUDES, 4.0)
+# It is weaker than Gutenberg-Richter's, and flat up to the corner, since an underestimate is the worse error.
+_PRIOR_B_VALUE = 0.8
+_PRIOR_CORNER_MAGNITUDE = 5.0
+_LOG_PRIORS = -np.log(10) * _PRIOR_B_VALUE * np.maximum(_MAGNITUDES, _PRIOR_CORNER_MAGNITUDE)
 
 
 def estimate_magnitude(
@@ -70,6 +73,11 @@ def estimate_magnitude(
     median_index = np.abs(np.sign(residuals).sum(axis=0)).argmin()
     deviations = residuals[:, median_index] - np.sort(residuals[:, median_index])[len(residuals) // 2]
     weights = (np.abs(deviations) < _OUTLIER_RESIDUAL) / (_SITE_SIGMA**2 + is_trigger * _TRIGGER_SIGMA**2)
+    if is_trigger.all():
+        # With errors this wide the prior would decide, and a picks file would never show a large quake.
+        shared_error = np.full((1, len(weights)), _TRIGGER_FIT_SIGMA)
+        magnitude, _ = _summarize_posterior(residuals, (weights > 0) / _TRIGGER_FIT_SIGMA**2, shared_error)
+        return magnitude, _TRIGGER_MAGNITUDE_SIGMA
     log_distances = np.log10(np.hypot(distances_km, source.wave.depth_km))
     shared_errors = [
         np.full(len(weights), _SOURCE_SIGMA),
