@@ -197,7 +197,7 @@ async def run_benchmark(directory, city, sensor_kind, idle_s, quake_count, seed)
             generator = WaveformGenerator(city, node.index, quakes, [], seed)
             stack.push_async_callback(cancel_task, tasks.create_task(node.feed_sensor(generator, start_time)))
         await asyncio.sleep(start_time + START_UP_S - time.time())
-        assert all(node.has_logged("updated to roster version 2") for node in nodes)
+        assert all(node.has_logged("updated the roster") for node in nodes)
         with measure_phase("idle", nodes, peers, proxy):
             await asyncio.sleep(idle_s)
         for number, quake in enumerate(quakes, start=1):
@@ -230,6 +230,7 @@ def main(
         # pip compiles the bytecode of an installed node. Compiling at start-up would add to its memory.
         os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
         os.environ["PYTHONPYCACHEPREFIX"] = directory
+        os.environ["MALLOC_ARENA_MAX"] = "1"  # As in deploy/quakemesh-node.service.
         subprocess.run(
             [sys.executable, "-c", "import encodings.idna, numpy.ma, quakemesh.cli.node, runpy, tomllib"],
             check=True,

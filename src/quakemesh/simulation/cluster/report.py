@@ -18,6 +18,7 @@ from quakemesh.simulation.scenario import OfflineFault
 Report = dict[str, Any]
 
 _SATURATED_CPU_SHARE = 0.95
+_COMMITTEE_HOPS = ("proposal_sent", "accept_sent")
 
 
 def build_report(run: RecordedRun, result: CheckResult, process_count: int, block_s: float) -> Report:
@@ -102,10 +103,9 @@ def _trace_stages(run: RecordedRun, quake: QuakeTruth) -> dict[str, float]:
         "qualifying_pick": quake.p_picks[node_index].true_arrival_time,
         "qualifying_pick_emitted": quake.p_picks[node_index].emitted_time,
     }
-    for sent in run.select_records(records.Sent):
-        if quake.first_p_time <= sent.time <= quake.receipts[0].received_time:
-            name = f"{sent.message_type.lower()}_sent"
-            times[name] = min(times.get(name, math.inf), sent.time)
+    for hop in run.select_records(records.Hop):
+        if hop.name in _COMMITTEE_HOPS and quake.first_p_time <= hop.time <= quake.receipts[0].received_time:
+            times[hop.name] = min(times.get(hop.name, math.inf), hop.time)
     times["certified"] = quake.receipts[0].received_time
     for receipt in quake.receipts:
         if receipt.receiver_kind != "node":
