@@ -55,4 +55,42 @@ Counts are from tuning seeds. Several fixes were often made together, so a count
 | Only a solution with 100 sites could be a mislocated passing wave | Districts 25 km away located 55 and 76 picks near themselves, and started a second event | An onset within 0.4 s of a known P wave is that quake |
 | Widening the association when a fragment lacks a quorum | Did not rescue the case that prompted it | Removed |
 
+## Amplitude as evidence
+
+With 0.2 s site delays at 38,000 nodes, the decision took 0.73/0.96 s (p50/p99 of 120) after the first P. In traces, every test but
+one had passed at 40 to 80 picks: the moveout test needed 200 to 470. The earliest picks are the tail of the site delays, which
+grows exponentially, like a blurred power dip. In sparse networks of 400 nodes the obstacle was another: a burst is 6 km wide
+there, and outgrowing it took until the deadline.
+
+Both need evidence other than time. Logistic regressions of generated P waves against generated buses, at 0.5 s:
+
+| Feature | Log loss (chance is 1.39) |
+|---|---|
+| Amplitude | 1.20 |
+| Growth since the trigger | 1.15 |
+| Both | 1.10 |
+| Both, and the recent amplitude over the peak | 1.10 |
+| Amplitude over the root sum square of a constant and the trigger amplitude (fewer distant sites in this sample) | 1.04 |
+| The same, with the sensor's noise estimated from the pick's quality | 1.06 |
+
+One site says little, and at 0.25 s almost nothing (1.29). Amplitude alone is confounded because a noisy sensor only ever reports
+strong signals. The sum over 32 sites is decisive.
+
+| Change, on tuning seeds | Effect |
+|---|---|
+| Shaking evidence replaces moveout against abrupt causes | 38,000 nodes: 0.73/0.96 to 0.54/0.76 s |
+| It rules out bursts wider than a footprint (measured together with setting a burst aside) | 400 nodes and their fragments: median 0.73 to 0.51 s after the qualifying pick; over 1 s in 28 of 698 instead of 61 |
+| Common causes blurred like site delays, in a city | Sirens alerted in 0 of 30 picks files of 6,000 nodes. A picks file at 38,000 nodes now takes 0.81/1.02 s |
+| A flat front needs 70% of the sites, in a picks file | Power dips alerted in 28 and 10 of 60 at 100 and 400 dense nodes, instead of 46 and 26. At 100 nodes, quakes that 40% pick are missed in 55% instead of 40% |
+| Ten nodes wait for four more, predicted by the fitted wave | Little: 26 of 30 forgeries passed at 100 nodes and 15 at 200, since the fit explains the silence with a slow wave |
+| The same, also predicted by distance from the picks | 9 and 0 of 30. It costs 0.1 s at 80 nodes. At 40 nodes a longer wait still passed 23 of 30, and made a real quake 1.5 s late at 30 |
+| A limit on the sum of three shape statistics | Adjacent pairs and triples of bursts at 1,000 nodes: 3 of 7,200 and 10 of 2,800 to none. The p99 with site delays in a picks file rose from 1.26 to 1.46 s. Requiring 12 picks beyond two bursts did the same for 1.66 s |
+| Picks of one building merge within 0.85 s, not 0.4 s | Three fragments that never alerted: their fourth node was a noisy sensor, 0.44 s late |
+
+| Wrong guess | Result | Change |
+|---|---|---|
+| Growing, strong shaking means a quake | Thunder passed in 3 of 200 at 1,000 nodes | It also needs a sharp front: 0 of 700 |
+| Strong, sustained shaking rules out a common cause | Sirens alerted in 34 of 48 dense districts | It must grow: 0 of 40 |
+| Moveout can make up for weak shaking in a fragment | 10 of 1,260 bursts alerted | Only at the deadline, and by 3.5 at most: 4, and one M4.0 at 37 km is missed |
+
 Dominant frequency is not used: real P onsets (5 to 19 Hz) overlap the synthetic buses (8 to 16 Hz).

@@ -47,8 +47,19 @@ picks from 1,500 spikes and 1,500 steps of 3 to 30 times the noise.
 | yes | 1.75 at 50 ms only | 94.7% | 0 | 0 |
 | yes | 1.6 at 50 ms only | 96.0% | 1 | 0 |
 
-The choice is 1.7 at 50 ms only, with a sudden step. No setting confirmed every pick in 50 ms: a marginal crossing
+The first choice was 1.7 at 50 ms only, with a sudden step. No setting confirmed every pick in 50 ms: a marginal crossing
 has no more energy than noise with a spike. Such a pick waits for evidence and keeps its onset time.
+
+That left a p99 of 110 and 160 ms on seeds 8 and 8861. The test at 50 ms averaged the last 10 samples, so it omitted half of those
+that had caused the crossing. It now averages all of them, which is steady enough to repeat at 90 ms. With 3,000 glitches of each kind:
+
+| Multiples at 50 and 90 ms | p99 on both seeds | Within 50 ms | Spike, double spike and step picks |
+|---|---|---|---|
+| 1.65, 1.55 | 90 ms | 96-97% | 2, 9, 1 |
+| 1.75, 1.65 | 90 ms | 94-96% | 0, 4, 1 |
+| 1.85, 1.75 | 90 ms | 93-95% | 0, 1, 1 |
+
+The picker uses 1.7 and 1.6.
 
 What failed on the way:
 
