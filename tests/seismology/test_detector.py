@@ -115,6 +115,17 @@ def test_second_node_of_a_site_completes_the_smallest_quorum(third_site_km, dela
     assert len(detection.observations) == 4
 
 
+def test_earlier_noise_at_unreachable_sites_does_not_hide_a_quake_from_a_fragment():
+    stations, nodes = build_stations([(0, 0), (5, 0), (0, 5), (5, 5), (9, 9), (9, 9.5)]), np.arange(6)
+    detector = Detector(stations, nodes)
+    detector.set_live(nodes, nodes < 4)
+    observations = [
+        item if item.node_index < 4 else replace(item, arrival_time=ORIGIN_TIME - 2.5)
+        for item in observe_wave(stations)
+    ]
+    assert len(stream_observations(detector, observations)) == 1
+
+
 def test_burst_with_the_exact_moveout_of_a_quake_is_refused():
     assert detect_quakes(CITY, observe_wave(CITY, (18, 18, 4))[:30]) == []
 

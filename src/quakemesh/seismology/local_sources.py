@@ -47,6 +47,7 @@ _FRAGMENT_LIVE_SHARE_MAX = 0.8
 _FRAGMENT_SHAKING_ALLOWANCE_PER_PICK = 0.45
 _FRAGMENT_EVIDENCE_RANGE = (-1.5, 7.0)
 _FRAGMENT_MOVEOUT_EVIDENCE_MAX = 3.5
+_DECAYING_GROWTH_EVIDENCE_PER_PICK = -0.5
 _EVIDENCE_PER_UNCOVERED_PICK = 2.0
 
 _SATURATED_SHARE_MIN = 0.3
@@ -173,6 +174,8 @@ def _is_burst_in_fragment(features: Features) -> bool:
         return False
     uncovered_count = count_uncovered_picks(sites, features.candidate)[0]
     if features.picks.has_amplitude_updates:
+        if features.growth_evidence < _DECAYING_GROWTH_EVIDENCE_PER_PICK * features.pick_count:
+            return uncovered_count < _UNCOVERED_PICK_COUNT_MIN
         # A burst can imitate any moveout, which therefore only decides a close case at the deadline.
         moveout_max = 0.0 if features.earliness else _FRAGMENT_MOVEOUT_EVIDENCE_MAX
         evidence = (

@@ -35,7 +35,8 @@ def compute_precursor_rates(sites: SiteMap, picks: PickBuffer, rows: IndexArray)
     end_bins = ((end_times - start_time) / _BIN_S).astype(np.int64) - 1
     bin_count, block_count = int(end_bins.max()) + 1, len(sites.regions)
     bins = (picks.times - start_time) / _BIN_S
-    counted = np.flatnonzero((bins >= 0) & (bins < bin_count) & (picks.claims == UNCLAIMED))
+    is_counted = (picks.claims == UNCLAIMED) & sites.is_live[picks.sites]
+    counted = np.flatnonzero((bins >= 0) & (bins < bin_count) & is_counted)
     cells = sites.blocks[picks.sites[counted]] * bin_count + bins[counted].astype(np.int64)
     totals = np.bincount(cells, minlength=block_count * bin_count).cumsum()
     regions = sites.regions[blocks]
