@@ -1,0 +1,34 @@
+"""Slow or briefly offline nodes must not start roles that nobody needs."""
+
+import pytest
+
+from quakemesh.simulation.scenario import OfflineFault, PauseFault
+from tests.mesh.harness import FIRST_P_S, ScriptedCluster
+
+
+def list_started_associators(cluster):
+    return [node for node in cluster.nodes if cluster.get_node(node).counters["started.Associator"]]
+
+
+@pytest.mark.parametrize(("datagram_cost_s", "expects_failover"), [(1e-5, True), (0.1, False)])
+def test_senders_wait_for_associators_that_announced_a_backlog(datagram_cost_s, expects_failover):
+    cluster = ScriptedCluster(duration_s=15)
+    associators = cluster.list_holders("associator")
+    cluster.run_until(0)
+    for associator in associators * 100:
+        cluster.get_node(associator).record_datagram_cost(datagram_cost_s)
+    cluster.add_fault(PauseFault(at_s=FIRST_P_S, duration_s=0.45), associators)
+    cluster.start_sensors()
+    cluster.assert_promises()
+    assert (list_started_associators(cluster) != sorted(associators)) == expects_failover
+
+
+def test_nodes_that_return_from_a_dropout_do_not_become_associators():
+    cluster = ScriptedCluster(duration_s=30, node_count=100)
+    last_candidates = cluster.roster.topology.rank_associators(0)[20:]
+    nodes = [node for node in cluster.select_neighbors(20) if node in last_candidates][:5]
+    cluster.add_fault(OfflineFault(at_s=FIRST_P_S - 1, duration_s=12), nodes)
+    cluster.start_sensors()
+    cluster.assert_promises()
+    assert not set(list_started_associators(cluster)) & set(nodes)
+    assert cluster.get_warning_counts(nodes) == {1}
