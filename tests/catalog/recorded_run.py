@@ -2,11 +2,15 @@
 
 from collections import defaultdict
 
+import sqlalchemy as sa
+
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.database import open_database
 from quakemesh.catalog.ingest import ingest_uploads
+from quakemesh.catalog.schema import nodes
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.protocol.upload import Cursor, Upload
+from quakemesh.simulation.virtual.host import START_TIME
 
 
 def record_uploads(monkeypatch):
@@ -36,4 +40,6 @@ def store_uploads(directory, roster, uploads):
     config.roster_file.write_bytes(roster.data)
     with open_database(config) as database:
         ingest_uploads(database, roster, uploads)
+        # Virtual time is unrelated to the catalog's clock, by which the nodes could seem long absent.
+        database.write(sa.Connection.execute, nodes.update().values(contact_time_ms=round(START_TIME * 1000)))
     return config

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from quakemesh.errors import InputError
 from quakemesh.node.environment import Environment, Observer
 from quakemesh.node.pick_log import PickLog
+from quakemesh.node.recorder import Recorder
 from quakemesh.node.runtime import run_node
 from quakemesh.node.siren import SirenConfig
 from quakemesh.protocol.keys import write_signing_key
@@ -67,6 +68,14 @@ async def test_every_node_is_warned_once_and_keeps_its_pick_without_any_server(t
         assert len({delivery.warning_id for delivery in observer.deliveries}) == 1
         with contextlib.closing(PickLog(config.data_directory)) as log:
             assert list(log.read_batch(None).picks) == observer.saved_picks == observer.emitted_picks
+
+
+async def test_associators_log_the_input_of_their_decision(tmp_path, monkeypatch):
+    snapshots = []
+    monkeypatch.setattr(Recorder, "save_snapshot", lambda _, snapshot: snapshots.append(snapshot))
+    async with run_quake(write_network(tmp_path)[:NODE_COUNT]):
+        await wait_until(lambda: snapshots)
+    assert len({observation.node_index for _, observation in snapshots[0].unpack_inputs()}) >= 4
 
 
 async def test_sirens_sound_although_every_disk_has_failed(tmp_path):

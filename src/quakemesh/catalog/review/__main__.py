@@ -17,6 +17,7 @@ from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.database import DATABASE_ERRORS, Database, create_engine
 from quakemesh.catalog.review.reviewer import Reviewer
 from quakemesh.catalog.roster_file import RosterFile
+from quakemesh.service import configure_logging
 
 _POLL_INTERVAL_S = 2.0
 _NICENESS = 19
@@ -31,6 +32,7 @@ def _exit_with_parent() -> None:
 
 def main() -> None:
     os.nice(_NICENESS)
+    configure_logging()
     line = sys.stdin.buffer.readline()
     threading.Thread(target=_exit_with_parent, daemon=True).start()
     config = msgspec.json.decode(line, type=CatalogConfig, dec_hook=lambda _, value: Path(value))

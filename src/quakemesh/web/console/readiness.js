@@ -11,7 +11,7 @@ const STATE_COLORS = { ok: "#40c057", warning: "#f59f00", failed: "#ff5252" };
 export function renderReadiness(report, network) {
   const checks = [
     describeCoverage(report.lost_area_count, network.coverage.areas),
-    ...describePartitions(report.partitions),
+    ...describePartitions(report.partitions, report.problems.offline.length),
     ...report.gateways.map((gateway) => describeSilentTest(gateway, network.getTime())),
   ];
   getElement("readiness").hidden = false;
@@ -28,8 +28,10 @@ function describeCoverage(lostCount, areas) {
   return [coveredCount ? "ok" : "failed", `A quorum in ${formatCount(coveredCount)} of ${total}.`];
 }
 
-function describePartitions(partitions) {
-  if (!partitions.length) return [["ok", "No partition among the online nodes."]];
+function describePartitions(partitions, offlineCount) {
+  if (!partitions.length && !offlineCount) return [["ok", "No partition."]];
+  if (!partitions.length)
+    return [["warning", `${formatQuantity(offlineCount, "node")} down or cut off. The others are connected.`]];
   return partitions.map(({ node_count, has_quorum }) => {
     const subject = `A partition of ${formatQuantity(node_count, "node")}`;
     return has_quorum ? ["warning", `${subject} can alert by itself.`] : ["failed", `${subject} lacks a quorum.`];

@@ -35,7 +35,8 @@ export function showRejectedClusters({ map, layers, signal }) {
         createElement("span", {}, cluster.reason),
       ),
     );
-    renderChildren("rejected-clusters", ...(rows.length ? rows : [createNote("None in the last week.")]));
+    const note = createNote("No cluster of 4 or more sites in the last week.");
+    renderChildren("rejected-clusters", ...(rows.length ? rows : [note]));
   }
 
   async function refreshClusters() {
