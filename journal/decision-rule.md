@@ -91,6 +91,7 @@ strong signals. The sum over 32 sites is decisive.
 |---|---|---|
 | Growing, strong shaking means a quake | Thunder passed in 3 of 200 at 1,000 nodes | It also needs a sharp front: 0 of 700 |
 | Strong, sustained shaking rules out a common cause | Sirens alerted in 34 of 48 dense districts | It must grow: 0 of 40 |
+| 150 widespread picks with moveout need no burst scan | Eight bursts alerted in 5 of 150 | Only if adjacent sites do not pick together |
 | Moveout can make up for weak shaking in a fragment | 10 of 1,260 bursts alerted | Only at the deadline, and by 3.5 at most: 4, and one M4.0 at 37 km is missed |
 
 Dominant frequency is not used: real P onsets (5 to 19 Hz) overlap the synthetic buses (8 to 16 Hz).

@@ -16,9 +16,9 @@ from tests.real_data import get_data_directory
 SEED = 101
 
 
-def replay_case(name, node_count=1000):
-    city = generate_city(node_count, "citywide", SEED, site_delay_s=0.2)
-    stations, case = StationTable.from_stations(city.stations), generate_case(name, city, SEED)
+def replay_case(name, node_count=1000, seed=SEED):
+    city = generate_city(node_count, "citywide", seed, site_delay_s=0.2)
+    stations, case = StationTable.from_stations(city.stations), generate_case(name, city, seed)
     return stations, case, list(replay_picks(stations, iterate_picks(case.picks)))
 
 
@@ -40,6 +40,11 @@ def test_each_quake_is_one_event_with_a_quorum_and_increasing_versions(name, nod
         assert satisfies_quorum(stations, [pick.to_observation() for pick in versions[0].evidence])
         final = versions[-1].solution
         assert compute_error_km(final, truth.quake) < 1 + 3 * final.horizontal_uncertainty_km
+
+
+@pytest.mark.parametrize("seed", [21, 145])
+def test_eight_bursts_that_line_up_along_a_wave_cause_no_alert(seed):
+    assert replay_case("8-bursts", seed=seed)[2] == []
 
 
 def test_scoring_reports_missed_and_extra_events():

@@ -21,6 +21,7 @@ COMPACT_RADIUS_KM = 1.2
 _COMPACT_PICK_COUNT_MIN = 12
 WIDESPREAD_PICK_COUNT = 150
 _CONCLUSIVE_MOVEOUT_EVIDENCE = 20.0
+_CONCLUSIVE_CLUSTERING_MAX = 0.12
 
 _EARLY_EVIDENCE_MARGIN = 30.0
 _EARLY_EVIDENCE_MARGIN_MIN = 8.0
@@ -62,6 +63,7 @@ def excludes_local_sources(features: Features) -> bool:
         features.pick_count >= WIDESPREAD_PICK_COUNT
         and candidate.radius_km > WIDESPREAD_RADIUS_KM
         and features.moveout.evidence > _CONCLUSIVE_MOVEOUT_EVIDENCE
+        and features.clustering < _CONCLUSIVE_CLUSTERING_MAX
     ):
         return True
     if fits_one_footprint(*sites.positions[:2, candidate.sites]):
