@@ -1,0 +1,53 @@
+# Magnitude from short records
+
+## Problem
+
+The target is an error under 0.3 by 3 s. The first estimator, a weighted median of each site's own magnitude, had a p90
+of 0.47. It was 1.7 too low for large quakes at that time while stating a much smaller uncertainty. It also ignored a
+site's later triggers, so a main shock could stay behind its foreshock's magnitude, and a foreshock with its own ID
+ended over 1.3 too high in 6 of 15 cases.
+
+## Saturation
+
+Plain inversion gave M8.0 for an M6.5 under a small network, because amplitude saturates near the source. A
+Gutenberg-Richter prior with a source scatter of 0.12 log units gave 5.6 to 6.1 in three such cases, and 0.07 gave 5.9
+to 7.1. Picks without updates still use 0.07.
+
+## Options
+
+Tuning seeds, waveforms through the picker. "Joint" is one posterior for all sites, with a rise time that depends on
+magnitude and with each site's successive triggers joined into one record.
+
+| Estimator | Typical, p90 at 3 s | M5.5-7.5, bias at 3 s (30) | 3 km network, final bias and p90 (30) |
+|---|---|---|---|
+| Median of sites | 0.33 (60) | -1.69 | +0.22, 1.05 |
+| Joint, full likelihood, b = 0.4 from M4 | 0.24 (60) | -1.09 | +0.96, 2.53 |
+| Joint, mean residual only, b = 0.4 | 0.37 (60) | -1.33 | +0.20, 1.02 |
+| The same, b = 1 | 0.37 (60) | -1.74 | -0.13, 0.58 |
+| b = 0.55, and a decayed record counts as complete | 0.30 (60) | -1.47 | +0.06, 0.79 |
+| b = 0.6 | 0.42 (200) | -1.48 | +0.22, 0.88 |
+| b = 0.6, full likelihood | 0.40 (200) | -1.34 | +0.73, 2.03 |
+| **b = 0.8 from M5** | 0.39 (200) | -1.47 | +0.26, 0.66 |
+
+The full likelihood reads growth from the differences between sites. But only sites whose peak grew send late updates,
+which probably looks like growth too, and it failed in small networks. Its 0.24 did not survive 200 seeds.
+
+## Result
+
+On new seeds (from 20,000), first estimator against the final one:
+
+| | Median of sites | Joint |
+|---|---|---|
+| Typical, p50/p90 at 3 s (100) | 0.16/0.37 | 0.16/0.44 |
+| Large, p50/p90 at 3 s (40) | 1.39/2.32 | 1.14/2.08 |
+| Large, within 2σ at 3 s and at the end | 25%, 88% | 48%, 100% |
+| 3 km network, p50/p90 at 3 s, and within 2σ at the end (30) | 0.29/1.00, 70% | 0.44/0.95, 93% |
+| Main shock after a foreshock, worst final underestimate (40) | 0.98 | 0.65 |
+
+**The p90 at 3 s did not improve.** The generator's source term alone, 0.12 log units, is about 0.2 in magnitude, or a
+p90 of 0.33, and a tenth of the quakes are above M5 and still growing. The joint estimator was kept for large quakes and
+for its uncertainties. The dominant frequency would help on synthetic data, but only because the generator gives it no
+scatter per quake, so it is not used.
+
+A wrong guess: one posterior would also serve picks without updates. Their errors are so wide that the prior gave M5.4
+for an M7. They are now inverted sharply, with a fixed σ of 0.9.
