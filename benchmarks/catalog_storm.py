@@ -79,6 +79,7 @@ async def save_backlog(stack, directory, picks):
 
 async def run_nodes(network, backlogs, node_disks, barrier):
     os.sched_setaffinity(0, NODE_CORES)
+    os.nice(19)  # On one core, the node processes would otherwise leave the catalog a fortieth of it.
     # A thread waiting for the GIL wakes once per switch interval, which for 8,000 threads is a livelock.
     sys.setswitchinterval(5)
     signal.alarm(2 * TIMEOUT_S)

@@ -5,13 +5,14 @@ import { formatCount, formatQuantity, formatTime } from "./format.js";
 
 // A gateway reports at least once a minute.
 const GATEWAY_TIMEOUT_S = 180;
+const USUAL_OFFLINE_SHARE_MAX = 0.1;
 const STATE_COLORS = { ok: "#40c057", warning: "#f59f00", failed: "#ff5252" };
 
 /** `report` is the response of `console/problems`. */
 export function renderReadiness(report, network) {
   const checks = [
     describeCoverage(report.lost_area_count, network.coverage.areas),
-    ...describePartitions(report.partitions, report.problems.offline.length),
+    ...describePartitions(report.partitions, report.problems.offline.length, network.coverage.node_count),
     ...report.gateways.map((gateway) => describeSilentTest(gateway, network.getTime())),
   ];
   getElement("readiness").hidden = false;
@@ -28,10 +29,12 @@ function describeCoverage(lostCount, areas) {
   return [coveredCount ? "ok" : "failed", `A quorum in ${formatCount(coveredCount)} of ${total}.`];
 }
 
-function describePartitions(partitions, offlineCount) {
-  if (!partitions.length && !offlineCount) return [["ok", "No partition."]];
-  if (!partitions.length)
-    return [["warning", `${formatQuantity(offlineCount, "node")} down or cut off. The others are connected.`]];
+function describePartitions(partitions, offlineCount, nodeCount) {
+  if (!partitions.length) {
+    return offlineCount <= USUAL_OFFLINE_SHARE_MAX * nodeCount
+      ? [["ok", "No partition among the online nodes."]]
+      : [["warning", `${formatQuantity(offlineCount, "node")} offline: a power cut or a partition.`]];
+  }
   return partitions.map(({ node_count, has_quorum }) => {
     const subject = `A partition of ${formatQuantity(node_count, "node")}`;
     return has_quorum ? ["warning", `${subject} can alert by itself.`] : ["failed", `${subject} lacks a quorum.`];

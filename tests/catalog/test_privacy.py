@@ -1,0 +1,37 @@
+"""No route reveals a member's position, site or address without a token, including routes added later."""
+
+import time
+
+from msgspec.structs import replace
+
+from quakemesh.catalog.context import Catalog
+from quakemesh.catalog.server import build_app
+from tests.catalog.network import OPERATOR_TOKEN, SOLUTION, Network
+
+PATH_VALUES = {"event_id": "e1", "node_index": 0, "magnitude": "all", "period": "day", "name": "catalog"}
+QUERY_PATHS = [
+    f"/fdsnws/event/1/query?eventid=e1&{query}"
+    for query in ("format=text", "format=geojson", "includeallorigins=true", "includearrivals=true")
+]
+
+
+async def test_no_public_response_holds_a_members_position_site_or_address(tmp_path):
+    network = Network(tmp_path)
+    network.members = [replace(member, address=("127.9.9.9", 8460)) for member in network.members]
+    network.write_roster()
+    certificate = network.build_certificate("e1", solution=replace(SOLUTION, origin_time=time.time() - 5))
+    network.ingest_records(certificate.alert.evidence, [certificate])
+    stations = network.roster.stations
+    private_texts = {"127.9.9.9", "site-"}
+    for value in (*stations.latitude, *stations.longitude):
+        private_texts |= {f"{value:.4f}", f"{value:.6f}"[:-2]}
+    routes = build_app(Catalog(network.config, network.roster, None)).router.routes()
+    paths = [route.resource.canonical.format(**PATH_VALUES) for route in routes if route.method == "GET"]
+
+    async def list_revealing_paths(token):
+        bodies = {path: (await network.send_request(path, token=token))[1] for path in paths + QUERY_PATHS}
+        return [path for path, body in bodies.items() if any(text.encode() in body for text in private_texts)]
+
+    async with network.serve_catalog():
+        assert await list_revealing_paths(None) == []
+        assert "/console/nodes" in await list_revealing_paths(OPERATOR_TOKEN)
