@@ -58,7 +58,11 @@ def judge_candidate(features: Features) -> Verdict:
         return Verdict.FEW_SITES_PICKED
     is_patchy = pick_count >= _CLUSTERING_PICK_COUNT_MIN and features.clustering > _CLUSTERING_MAX
     # Dead nodes that are believed live also leave gaps, but separate sources do not line up along a wave.
-    is_conclusive = pick_count >= _CONCLUSIVE_PICK_COUNT and features.has_sharp_front
+    is_conclusive = (
+        pick_count >= _CONCLUSIVE_PICK_COUNT
+        and features.has_sharp_front
+        and not features.candidate.wave.is_s_wave
+    )
     if is_patchy and not (is_conclusive or (pick_count >= WIDESPREAD_PICK_COUNT and features.is_widespread)):
         return Verdict.LOCAL_SOURCES
     if not features.is_widespread and _is_slow_front(features, is_patchy):

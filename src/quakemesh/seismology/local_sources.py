@@ -118,7 +118,12 @@ def _is_widely_shaken(features: Features) -> bool:
         evidence_min += (_EARLY_SHAKING_EVIDENCE - _LATE_SHAKING_EVIDENCE) * features.strictness
         # A fragment may see only the weak side of a quake, and lasts too briefly to meet many bursts.
         is_fragment = features.sites.live_site_count < _FRAGMENT_LIVE_SHARE_MAX * features.sites.site_count
-        if is_fragment and not features.earliness and features.has_clear_moveout:
+        if (
+            is_fragment
+            and not features.earliness
+            and features.has_clear_moveout
+            and features.growth_evidence > 0
+        ):
             evidence_min -= _FRAGMENT_SHAKING_ALLOWANCE_PER_PICK * min(
                 features.pick_count, _FRAGMENT_SITE_COUNT_MIN
             )
