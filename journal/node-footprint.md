@@ -29,11 +29,24 @@ One run each, in MiB.
 - `malloc_trim` returned 0.7 MiB.
 - The unused sensor modules cost 0.1 MiB. OpenSSL costs about 5 MiB, but `asyncio` and `hashlib` both load it.
 
-## What remains
+## The associator in a quake
 
-An associator grows by 15 to 19 MiB in a large quake. `tracemalloc` attributes about half to the observations and
-signed picks that it keeps separately for each of a cell's three aggregators. Sharing equal ones would save an
-estimated 6 MiB, which does not reach 64 MiB and adds comparisons to the alert's path. It was not built.
+It peaked at 80 MiB. `tracemalloc` found 4.3 MiB of signed picks and 3.9 MiB of decoded observations, each kept separately
+for a cell's three aggregators; 2.9 MiB of state for probed peers; and a detector that had outlived a roster update.
+Single runs, with other work landing in between, so the steps are not exact gains.
+
+| After | Idle | Peak |
+|---|--:|--:|
+| A smaller pick buffer, and neighbor searches in chunks | 62.5 | 76.1 |
+| Packed records and fewer signed picks per cell; the roster's IDs in their own section | 58.3 | 67.0 |
+| Further mesh changes, new features and `MALLOC_ARENA_MAX=1` | 61.0 | 66.5 |
+| The same with `MALLOC_MMAP_THRESHOLD_=65536` (not kept) | 58.6 | 65.1 |
+| The same with `PYTHONOPTIMIZE=2` instead (not kept) | 58.2 | 63.8 |
+
+- Moving the IDs cut the resident part of the roster from 6.1 to 2.6 MiB in every role. A district's members are
+  scattered over the file, so reading them had touched every page.
+- The last two settings would help only a node that the service unit starts. The second also removes assertions, and was not
+  tried with ObsPy.
 
 ## Standard input
 

@@ -1,0 +1,71 @@
+# Many quakes at city scale
+
+## Problem
+
+A p99 needs 100 quakes. At `baseline`, 15 quakes took 10 minutes on 448 cores, the records nearly filled what one transfer
+could collect, and one lost machine made a run uncheckable. Nothing showed which stage was slower than it had to be.
+
+## Quakes per core-hour
+
+Single runs on 8-core virtual machines, with 81 nodes of each city per core. A city had 3,900 nodes on 6 machines unless
+stated. The layout was `citywide`, because the share of nodes that pick in each second is then that of the full city.
+Latencies are from the first P to a subscriber, with site delays.
+
+| Cities on the same cores | Interval in each | Mean CPU | Latency, s | Ratio to the floor, p50 | Outcome |
+|---|--:|--:|---|--:|---|
+| 3 of 8,450 nodes, before `909402c` | 33 s | 96% | p50 2.8, worst 16.8 of 4 | | Collapse: 718 associator starts |
+| 2 | 30 s | 86% | p50 1.38, worst 1.47 of 5 | 1.87 | Ordinary nodes starved for up to 97 s; nodes unwarned |
+| 2, ordinary nodes at nice 5 | 30 s | 75% | p50 0.79, worst 0.96 of 5 | 1.35 | No starvation, but one alert of the other city took 1.83 s |
+| 1 | 18 s | 37% | p50 1.03, worst 1.59 of 9 | 1.55 | All checks pass; the first quake took 0.68 s |
+| 2 | 40 s | 61% | p50 0.68, worst 0.69 of 4 | 1.12 | All checks pass. Chosen. |
+
+The first guess was that the picker's re-arming limits the interval. Picks end 12 s after the first P, but the detector
+treats a site as being in a strong coda for 26 s after its S-wave. At 18 s, association alone took 0.28 s, against 0.05 s at
+40 s. One city therefore cannot use its cores, and a second one fills the gaps.
+
+The second guess, from the CPU time of one process, was that three cities would fit. It ignored that the mesh sends more
+when it is slow. Counting pings by call stack showed that polls marked as degraded made aggregators probe all their
+members for 40 s after each quake, while 123 nodes started as associators. `909402c` keeps a node that returns from a
+dropout from starting roles.
+
+At a tenth of their size and the same nodes per core, `city-storm` alerted in 0.53 s and `city-reconnect` in 0.36 and 0.37 s.
+
+## Cost of the simulation itself
+
+| Change | Gain by itself |
+|---|---|
+| Synthesize and scout 2-3 s at a time, and split only where the picker has output | 443-822 µs per second of signal before, 186-303 after (three alternating runs); the same picks at the same times |
+| Skip the CPU clock of a node that is not throttled | 18% of the profile samples of a 45-node process: the call visits all 50 threads |
+| Keep aggregators and failover candidates out of the ordinary nodes' processes | Not measured alone. A replacement associator had shared a thread and the idle priority with 44 other nodes. |
+| No nodes on the catalog's host | Not measured alone. With nodes on that 4-core host, a run sent 640 datagrams per node and quake, and the next one without them 390. |
+
+The remaining time is mostly the product's: the picker, the mesh and the socket calls.
+
+## Records
+
+Measured on the 824,316 catalogued picks of a `baseline` run.
+
+| Option | Result |
+|---|---|
+| Columns of differences by node, in byte planes, with LZMA | Kept: 8.4 bytes per saved pick and 8.1 per catalogued one |
+| Omit a node's deliveries that only raise the version | Kept: about one delivery per node and quake instead of 5 to 19. A test checks that those which can break a promise remain. |
+| Judge each host's records on that host, or compare digests | Not built: the checker would be split, and a mismatch could not be examined afterwards |
+
+Checking those 15 quakes took 67 s on shared cores, 29% of it listing the reachable nodes again for each early pick.
+
+## Mistakes in the measurements
+
+- The first trace attributed the previous quake's updates and coda picks to the new one, and gave negative stages. It now
+  selects messages by the arrival times of their picks.
+- Votes appeared to precede their request. The machines' clocks had drifted from -20 to +55 ms in 27 minutes. Every figure
+  above contains such an error, and so may those of `baseline`. Hosts must be synchronized during the run.
+- Two runs with one start time shared their data directories. The name now includes the seed.
+
+## Growth
+
+The first virtual run at 38,000 nodes found an idle committee member at 415 datagrams/s, against 42 at 3,800. Every few
+seconds, all five probed over a hundred candidates although none had failed. After the fix the figure was 104 (another
+seed), and 239 at 380,000 nodes.
+
+One process would have needed over 100 minutes for 380,000 nodes, so the benchmark divides the cells among processes that
+exchange datagrams every 5 ms of virtual time.
