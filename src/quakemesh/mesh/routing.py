@@ -139,6 +139,9 @@ class Route(Candidates):
         context = self._context
         if self._is_monitored and not context.has_warned and not context.congestion.is_congested:
             self.probe_holders(_MONITOR_INTERVAL_S / 2)
+            # If a partition has just healed, the receivers no longer believe the substitutes.
+            for holder in self.default_holders if self.role is not Role.AGGREGATOR else ():
+                self._peers.probe(holder, _MONITOR_INTERVAL_S / 2)
             self._monitor_timer.start(_MONITOR_INTERVAL_S * context.congestion.slowdown)
 
     def _is_alone(self) -> bool:

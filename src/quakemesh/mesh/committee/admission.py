@@ -1,5 +1,6 @@
 """Passes a leader's requests to the acceptor once this node's own probes and proposals support them."""
 
+import math
 from collections.abc import Hashable
 
 from quakemesh.errors import VerificationError
@@ -13,6 +14,7 @@ _DEFERRAL_S_MAX = 2.0
 _DEFERRED_COUNT_MAX = 32
 _PROBE_AGE_S_MAX = 0.1
 _FAILURE_AGE_S_MAX = 1.0
+_STALL_TIMEOUT_COUNT = 2
 
 
 class Admission:
@@ -21,6 +23,7 @@ class Admission:
         self._acceptor = acceptor
         self._planner = planner
         self._deferred: dict[Hashable, tuple[float, LeaderRequest]] = {}
+        self._waiting_since = math.inf
 
     @property
     def has_deferred_requests(self) -> bool:
@@ -48,7 +51,10 @@ class Admission:
         ):
             self._deferred[key] = (context.clock.monotonic + _DEFERRAL_S_MAX, request)
 
-    def retry_requests(self) -> None:
+    def retry_requests(self, is_quake_waiting: bool) -> None:
+        self._waiting_since = (
+            min(self._waiting_since, self._context.clock.monotonic) if is_quake_waiting else math.inf
+        )
         for key, (deadline, request) in list(self._deferred.items()):
             if self._context.clock.monotonic > deadline:
                 del self._deferred[key]
@@ -58,7 +64,14 @@ class Admission:
 
     def _can_answer(self, request: LeaderRequest) -> bool:
         context, epoch = self._context, request.epoch
-        if not (context.is_majority_missing() if epoch.emergency else epoch == context.chain.current):
+        # A majority can answer and still be unable to vote, for example while a revocation spreads.
+        is_stalled = (
+            context.clock.monotonic - self._waiting_since
+            > _STALL_TIMEOUT_COUNT * context.congestion.timeout_s
+        )
+        if not (
+            is_stalled or context.is_majority_missing() if epoch.emergency else epoch == context.chain.current
+        ):
             return False
         if isinstance(request, Prepare) and request.ballot.leader != self._acceptor.promised_ballot.leader:
             # The leader that has just prepared gets time for one round before another preempts it.

@@ -35,7 +35,7 @@ from quakemesh.protocol.orders import verify_order
 _HEARTBEAT_INTERVAL_S = 1.0
 _BUSY_INTERVAL_S = 0.04
 _URGENT_PROBE_AGE_S_MAX = 0.1
-_EMERGENCY_DELAY_S = 0.08
+_EMERGENCY_DELAY_S = 0.055
 _BALLOT_COUNTER_MARGIN = 2**42
 
 
@@ -210,9 +210,9 @@ class CommitteeMember(RoleMachine):
         self._step_timer.start()
 
     def _run_step(self) -> None:
-        self._admission.retry_requests()
         is_emergency = self._context.is_majority_missing()
         is_quake_waiting = self._planner.has_unpublished_quake(self._context.clock.wall, is_emergency)
+        self._admission.retry_requests(is_quake_waiting)
         if is_quake_waiting:
             self._probe_urgently()
         self._election.update_leadership(is_quake_waiting)
@@ -220,6 +220,8 @@ class CommitteeMember(RoleMachine):
             leader.finish_preparation()
             if not (is_emergency and self._is_rechecking_majority):
                 leader.propose_alerts(self._planner)
+            else:
+                self._step_timer.start(_BUSY_INTERVAL_S / 4)
         if (
             is_quake_waiting
             or self._admission.has_deferred_requests
