@@ -1,10 +1,13 @@
 """Ten stolen keys of ordinary members raise no alert at a member that reaches its committee's majority."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
 from quakemesh.protocol import messages
 from quakemesh.protocol.alerts import Ballot, Epoch
+from quakemesh.protocol.certificates import sign_vote
 from quakemesh.protocol.messages import Announcement, Heartbeat, Role
 from quakemesh.protocol.observations import pack_observation
 from quakemesh.protocol.orders import Drill, sign_order
@@ -181,3 +184,39 @@ def test_refused_certificate_does_not_sound_at_a_later_dropout(cluster, keys):
     keys.broadcast_message(Announcement(Role.MEMBER, keys.forge_certificate(keys.forge_alert())))
     cluster.run_for(8)
     assert cluster.history.receipts == []
+
+
+def forge_votes(cluster, alert, epoch, ballot):
+    """Return the vote of the first member of `epoch` on a request that `ballot.leader` never sent."""
+    voter = epoch.members[0]
+    vote = sign_vote(cluster.plan.derive_key(voter), voter, epoch, ballot, alert)
+    return messages.Accepted(messages.Accept(epoch, ballot, alert), (vote,))
+
+
+def test_forged_votes_do_not_exhaust_the_committees_rate_limit_at_a_gateway(cluster, keys):
+    gateway, alert = cluster.gateways[0], keys.forge_alert()
+    announcement = Announcement(Role.MEMBER, keys.forge_certificate(alert))
+    votes = {
+        (impostor, member): [
+            forge_votes(cluster, alert, Epoch(7, (impostor.member, member, gateway)), Ballot(n, gateway, 1))
+            for n in (1, 2)
+        ]
+        for impostor, member in itertools.product(keys.impostors, cluster.committee[:3])
+    }
+    for step in range(400):
+        for (impostor, member), pair in votes.items():
+            impostor.send_message([member], pair[step % 2])
+        if step % 40 == 0:
+            keys.impostors[0].send_message([gateway], announcement)
+        cluster.run_for(0.005)
+    assert cluster.get_node(gateway).counters["dropped.rate_limited"] == 0
+    assert cluster.history.receipts == []
+
+
+def test_forged_votes_do_not_depose_the_leader(cluster, keys):
+    alert, ballot_count = keys.forge_alert(), cluster.sum_counters()["ballots.regular"]
+    for member, leader in itertools.permutations(cluster.committee, 2):
+        epoch = Epoch(0, (*keys.members[:3], member, leader), emergency=True)
+        keys.impostors[0].send_message([member], forge_votes(cluster, alert, epoch, Ballot(1, leader, 1)))
+    cluster.run_for(2)
+    assert cluster.sum_counters()["ballots.regular"] == ballot_count

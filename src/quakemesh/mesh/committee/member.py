@@ -92,6 +92,7 @@ class CommitteeMember(RoleMachine):
                 if sender != message.ballot.leader:
                     raise VerificationError(f"node {sender} sent a ballot of node {message.ballot.leader}")
                 self._verify_request(sender, message)
+                self._election.record_request(message)
                 self._handle_request(message)
         self._step_timer.start()
 
@@ -161,7 +162,6 @@ class CommitteeMember(RoleMachine):
             raise VerificationError(f"the nodes {participants} are not all in {request.epoch}")
 
     def _handle_request(self, request: LeaderRequest) -> None:
-        self._election.record_request(request)
         # After a pause, the others have probably decided without this node.
         if not isinstance(request, Accept) or not (
             self._tally.has_own_vote(request) or self._context.peers.has_just_resumed
@@ -171,6 +171,9 @@ class CommitteeMember(RoleMachine):
     def _handle_votes(self, sender: int, accepted: Accepted) -> None:
         context, request = self._context, accepted.request
         self._verify_request(sender, request)
+        if not request.epoch.emergency and request.epoch != context.chain.current:
+            # `sender` can name any leader, so a reply would let it exhaust this node's rate limit there.
+            return
         if is_superseded(request, context.events.versions) or context.peers.has_just_resumed:
             return
         if not self._tally.add_votes(accepted):
