@@ -56,6 +56,15 @@ def test_nobody_is_warned_late_or_twice_when_the_committee_majority_fails(fault_
     assert cluster.get_warning_counts(cluster.ordinary_nodes) == {1}
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_alert_is_timely_when_every_member_fails_at_its_first_request_or_vote(seed):
+    fault = KillFault(at_s=FIRST_P_S, role="committee", count=5, after_sending=("Accept", "Accepted"))
+    cluster = ScriptedCluster(duration_s=16, faults=[fault], seed=seed)
+    cluster.start_sensors()
+    cluster.assert_promises()
+    assert len(cluster.history.outages) >= 3
+
+
 def test_accept_that_reaches_one_member_needs_no_new_ballot():
     cluster = ScriptedCluster(duration_s=15, links=replace(LINKS, loss=0))
     cluster.add_fault(KillFault(at_s=FIRST_P_S, after_sending=("Accept",)), cluster.committee[:1])

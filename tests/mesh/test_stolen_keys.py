@@ -63,6 +63,25 @@ def test_forged_report_is_believed_only_from_two_real_holders(cluster, keys, rol
     assert cluster.history.receipts
 
 
+@pytest.mark.parametrize(
+    ("role", "forge_message"), [("aggregator", forge_summary), ("associator", forge_proposal)]
+)
+def test_silent_substitute_does_not_make_room_for_an_accomplice(cluster, keys, role, forge_message):
+    topology = cluster.roster.topology
+    ranking = (topology.rank_associators if role == "associator" else topology.rank_aggregators)(0)
+    existing = {impostor.member: impostor for impostor in keys.impostors}
+    impostors = [existing.get(node) or Impostor(cluster, node) for node in ranking[3:5]]
+    impostors[0].unacknowledged_types = (object,)
+    cluster.add_fault(OfflineFault(at_s=cluster.network.now, duration_s=5), ranking[:1])
+    receivers = cluster.list_holders("committee" if role == "associator" else "associator")
+    for _ in range(6):
+        message = forge_message(cluster, keys)
+        for impostor in impostors:
+            impostor.send_message(set(receivers) - {impostor.member}, message)
+        cluster.run_for(0.5)
+    assert cluster.history.receipts == []
+
+
 @pytest.mark.parametrize("kind", ["regular", "successor", "emergency"])
 def test_claimed_leader_gets_no_promise_and_no_vote(cluster, keys, kind):
     impostor = keys.impostors[0]

@@ -3,6 +3,7 @@
 Senders use this to choose their recipients, and receivers to decide whose role claim to accept.
 """
 
+from collections.abc import Callable, Collection
 from itertools import filterfalse, islice, takewhile
 
 from quakemesh.mesh.context import Context
@@ -49,11 +50,21 @@ class Candidates:
                 break
         return False
 
-    def is_substitute(self, peer: int) -> bool:
-        """Return whether `peer` would hold the role if overloaded candidates counted as failed."""
-        better = takewhile(peer.__ne__, self.ranking)
-        responsive = islice(filterfalse(self._peers.is_unresponsive, better), self._holder_count)
-        return len(list(responsive)) < self._holder_count
+    def select_holders(self, senders: Collection[int], has_failed: Callable[[int], bool]) -> list[int]:
+        """Return the `senders` whose reports count. One that has failed since it reported still does."""
+        selected: list[int] = []
+        last_holder: list[int] = []
+        better_count = 0
+        for candidate in self.ranking:
+            if candidate in senders and better_count < self._holder_count - 1:
+                selected.append(candidate)
+            elif candidate in senders:
+                # By withholding acknowledgements, the last holder must not make room for an accomplice.
+                last_holder = [candidate]
+            better_count += not has_failed(candidate)
+            if better_count == self._holder_count:
+                break
+        return selected + last_holder
 
     def is_distant_candidate(self, peer: int) -> bool:
         """Return whether `peer` would hold the role only after more failures than there are holders."""

@@ -84,7 +84,7 @@ class CellView:
     def collect_changes(self) -> tuple[list[Observation], BoolArray | None]:
         """Return the newly agreed observations, and the members' liveness if that has changed."""
         self._remove_expired()
-        holders = [peer for peer in self._replicas if self.route.is_holder(peer)]
+        holders = self.route.select_holders(self._replicas, self._context.peers.suspects.__contains__)
         replicas = [self._replicas[holder] for holder in holders]
         required_agreement = self.route.get_required_agreement()
         if (holders, required_agreement) != (self._holders, self._required_agreement):

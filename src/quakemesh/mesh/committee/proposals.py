@@ -99,11 +99,14 @@ class ProposalTable:
         """Pass the quake of `entry` to the planner if enough holders have proposed it."""
         route = self._routes.get_district_route(district)
         solution = replace(entry.proposal.solution, is_refuted=False)
-        agreeing = {
+        matching = {
             other.sender: other
             for other in self._districts[district]
-            if route.is_substitute(other.sender) and is_same_quake(other.proposal.solution, solution)
+            if is_same_quake(other.proposal.solution, solution)
         }
+        # An overloaded holder counts as failed, so that its substitute is believed.
+        holders = route.select_holders(matching, self._context.peers.is_unresponsive)
+        agreeing = {sender: matching[sender] for sender in holders}
         # A refutation needs two associators, even if only one is reachable, and no other that disagrees.
         standing = {
             sender: other for sender, other in agreeing.items() if not other.proposal.solution.is_refuted

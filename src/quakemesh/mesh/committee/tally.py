@@ -28,6 +28,8 @@ class Tally:
         if not self._issue_certificate(request):
             accepted = Accepted(request, tuple(votes.values()))
             others = [member for member in request.epoch.members if member != context.node_index]
+            # Those who can still add a vote come first, in case this process fails midway.
+            others.sort(key=lambda member: member in votes or member == request.ballot.leader)
             context.peers.broadcast(others, (Accepted, request.alert.event_id), accepted)
 
     def add_votes(self, accepted: Accepted) -> bool:
