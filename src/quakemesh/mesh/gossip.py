@@ -102,6 +102,10 @@ class Gossip:
             except VerificationError:
                 entry.is_verifiable = False
                 self._on_events_changed()
+            if entry.is_verifiable and not entry.is_trusted:
+                # The majority that answered may have included a member that is now revoked.
+                entry.announced_time = context.clock.monotonic
+                self._consult_committee(entry)
 
     def retry_deliveries(self) -> None:
         """Deliver the alerts that looked expired on a wrong clock."""
