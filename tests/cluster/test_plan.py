@@ -1,3 +1,5 @@
+from collections import Counter
+
 import pytest
 
 from quakemesh.errors import InputError
@@ -77,6 +79,14 @@ def test_every_member_of_several_hosts_has_its_own_address():
     addresses = assign_addresses(["127.0.0.1", "127.0.0.2", "127.0.0.3"], 9000, 10)
     assert len({*addresses.mesh, addresses.catalog}) == 13
     assert [host for host, _ in addresses.gateways] == ["127.0.0.1", "127.0.0.3"]
+
+
+def test_the_first_of_many_hosts_has_only_servers():
+    addresses = assign_addresses([f"127.0.0.{number}" for number in range(1, 9)], 9000, 14)
+    assert Counter(host for host, _ in addresses.mesh[:14]) == {
+        f"127.0.0.{number}": 2 for number in range(2, 9)
+    }
+    assert addresses.catalog[0] == addresses.gateways[0][0] == "127.0.0.1"
 
 
 def test_records_continue_after_a_partial_write(tmp_path):
