@@ -13,7 +13,7 @@ implementation is right on both. Signature checks, about 70% of the work, happen
 
 `VACUUM INTO` and `pg_dump` would be faster, but are two procedures, and neither moves a catalog between the
 databases. Copying the tables of one snapshot into a SQLite file is one tested path. It was not timed on a database
-larger than memory.
+larger than memory. A SQLite catalog was later given a page copy as well (`catalog-scale.md`).
 
 ## Archived keys stay
 

@@ -32,3 +32,17 @@ then over two minutes old, and a power cut never appeared. The cost is now the t
 An area is judged by the working nodes within 7.5 km of its center, since any two of those are within the
 quorum's 15 km. That avoids a clique search and errs toward less coverage. Showing only the cells next to a node
 left unexplained holes in a network of 60 nodes, so the grid now extends to about the same radius.
+
+## Partitions
+
+Lists of suspected peers were rejected on paper: they go stale, and a rebooted peer looks like a broken link. Nodes
+report the role holders that answer them, and the console takes the connected components. Reports differ in age, so
+a component counts only if one of its nodes has lost the committee and none reaches it.
+
+The first version showed amber whenever a node was offline. In the screenshot of 38,000 nodes that was permanent, so
+the limit is now a tenth.
+
+## Notices
+
+The gateway, not the catalog, notifies the operator. It already has the outputs, and it can report a dead catalog.
+It sends its silent test to the console as an ordinary signed upload, which needs neither a token nor a table.

@@ -1,0 +1,57 @@
+# The catalog with a month of picks, and a quake's 38,000 uploads
+
+Current figures are in `docs/catalog.md` and `docs/durability.md`. "Before" is commit 77327ba.
+
+## Queries by time
+
+With 65 million picks in SQLite, a page of one hour's picks took 5.6 s, the console's live picks (polled twice a
+second) 6.4 s, and an event's arrivals 13 s. Pages are in commit order, and the time followed the position in the
+table, not the size of the range: the planner scanned by `pick_id` and ignored the index by arrival time.
+
+| Option | Result |
+|---|---|
+| Force that index | Not built: each page of a wide range would sort the whole range. |
+| Page in arrival order | Not built: a poller would miss backlog. |
+| A minimum and maximum time per block of IDs | Not built: one pick of backlog makes a block match every range. |
+| A table of (2-minute interval, block of 4,096 IDs), in place of the index | Chosen. By itself: 34 ms, 3 ms and 1.0 s. |
+
+Formatting by column then took a CSV of 540,000 picks from 12.3 to 7.3 s. QuakeML with 38,000 arrivals (2.4 s) was left.
+
+## Backup
+
+SQLite to SQLite now copies pages and checks the copy: 43 s. The former row copy was not timed at this size. The row
+copy that remains between the two databases builds its indexes last, and takes 598 s.
+
+## Ingest after a quake
+
+In a run of 38,000 nodes the catalog fell to 250 uploads a second. The commit thread releases the GIL for each
+signature and row, and waited for an event loop that was busy refusing retries. A profile without overload was flat:
+about 0.6 ms per upload, a fifth of it in signatures. So the lever is the number of uploads.
+
+Three quakes, 228,000 picks, one core for the catalog and one for the clients, on a quiet machine, alternating. The
+p99 from arrival to receipt in each run, in s:
+
+| | Without slots | With slots | With slots, PostgreSQL |
+|---|---|---|---|
+| Before | 90, 50, 96 | 46, 38, 53 | client error, 42, 69 |
+| 977c56f: multi-row inserts, spaced commits, loop blocked during every commit | 74, 107, 68 | 38, 43, client error | 41, 40, 39 |
+
+Slots are the gain. Without them 18,000 to 30,000 requests got no response, and the console's status took up to 18 s.
+The catalog's own changes only cut its CPU per quake, from 33-36 s to 24-28 s with slots. The client error was a
+`CancelledError` in the benchmark, which now counts it as a failed request.
+
+## Blocking the loop: a failed first version
+
+At 977c56f all nine reconnect storms timed out at 120 s. Two causes are possible, and they were not separated:
+
+- The loop accepted uploads for only 0.1 s per commit, so a slow fsync limited the rate. It now blocks only when the
+  queue is full, which makes every blocked commit a large one.
+- Three storms ran at once on one machine. Repeated after that fix, all nine failed with "can't start new thread":
+  a catalog that delays uploads, instead of refusing them, keeps one thread per node alive.
+
+A storm with everything on one core then stalled in three of five runs, with 40 node processes competing with the
+catalog. With the nodes at the lowest priority it passed (54 s with two kills, no refusal). The final code has not run
+a storm with node disks or on PostgreSQL, nor with the catalog on two cores, where the GIL collapse was seen.
+
+Before, with three cores for the nodes, a storm took 23 to 30 s; 35 to 45 s with two kills; and 49 to 61 s with two
+kills on PostgreSQL (six runs each). With test suites on the same cores it had taken 56 to 126 s.
