@@ -4,7 +4,7 @@
 
 99% of 2.1 million subscribers within 1 s on 64 cores needs 33,000 deliveries a second per core. The aim was also twice
 the rate of the better of Mosquitto and nats-server. All figures are for one server core, 18,000 loopback connections
-and a busy 32-core EPYC virtual machine. The comparison with the brokers is in `docs/gateway.md`.
+and a busy 32-core EPYC virtual machine. The comparison with the brokers is in `docs/fanout.md`.
 
 ## The floor
 
@@ -13,20 +13,25 @@ A bare Python loop of `socket.send` with 470 bytes, with no event loop, took 238
 and `tcp_ack`: on loopback the sender also pays for the receiver's side. Congestion control made no difference beyond the
 noise (Reno 232-310 ms, CUBIC 242-265 ms, against BBR above).
 
-Twice nats-server is about 66,000 a second, which is the floor itself. **The aim was missed: the gateway reaches 1.5 times
-nats-server, and 1.1 to 1.5 times with TLS.** Batching system calls with io_uring was not tried.
+Twice nats-server is about 66,000 a second, which is the floor itself. **The aim was missed.** Batching system calls with
+io_uring was not tried: system call entry is not among the gateway's 49 costliest symbols.
 
 ## Options
 
 | Write path | Deliveries/s, three alternating runs (medians of 7) |
 |---|---|
-| A Python method that checks `is_closing`, then `transport.write` (chosen) | 48,500, 53,300, 47,900 |
+| A Python method that checks `is_closing`, then `transport.write` (chosen at first) | 48,500, 53,300, 47,900 |
 | The bound `transport.write` | 53,600, 49,300, 46,300 |
 | `os.write` on the descriptor, bypassing the transport | 57,100, 56,600, 58,600 |
 
 Wrong guess: that the Python-level wrapper mattered. It is lost in the noise. `os.write` gains 15% by itself, but that
-one-line experiment handled no partial write, does nothing for TLS, which residents use, and can write to a reused
-descriptor between the transport's close and `connection_lost`. It was not committed.
+one-line experiment handled no partial write, and seemed able to write to a reused descriptor between the transport's
+close and `connection_lost`. That was wrong too: uvloop's source closes the socket only after `connection_lost`.
+
+The second attempt (chosen) keeps only descriptors in a batch, and gives the transport what a socket refuses. In two alternating
+runs it made 66,900 and 63,600 a second, against 55,600 and 56,300 before and nats-server's 42,100 and 36,400. The same bypass
+under TLS made 40,500, 40,500 and 37,300 against 38,300, 36,900 and 36,900 (9,000 connections). Those 1-10% were not worth a
+second copy of the partial-write logic.
 
 An aiohttp handler per stream was measured beforehand at 55,000-68,000 a second and 9.7 KiB a connection, against
 73,000-75,000 and 1.3 KiB for a bare protocol (15,000 connections, a quieter machine). So the listener reads the request
@@ -51,15 +56,54 @@ Handshakes ran at only about 220 a second. The first guess, the event loop, was 
 loop at all, and both brokers were nearly as slow. The machine's OpenSSL configuration prefers P-384. The choice of
 curves is left to the system.
 
+That blamed the server, but the server takes the client's key share, and only the load generator sent P-384. With the load
+generator alone changed to X25519, which the system allows too and browsers send, the server's part of a handshake in memory
+fell from 2.1-2.6 ms to 0.32-0.33 ms, and a core accepted about 1,700 streams a second. The gateway itself did not get faster.
+Issuing no session tickets, which only the issuing worker could resume, gave 0.22-0.29 ms in memory and no gain that shows over
+sockets (1,540-1,730 a second, against one run of 1,790).
+
+A queue that holds handshakes back during an alert was considered and not built. While 9,000 TLS clients connected at once,
+the p99 of 9,000 established subscribers went from 0.21-0.25 s to 0.34-0.57 s (9 alerts), and the doubled audience alone explains
+0.39-0.49 s. Only the alert that met the first burst of handshakes started late, by 0.3 s.
+
 ## A wrong result from the benchmark
 
 The first run with a killed gateway showed reconnections taking over 9 s and subscribers missing alerts. The load
 generator was making 18,000 connections from one address to one port, which leaves `connect()` searching for free
 ports. With eight source addresses and an unchanged gateway, the same run took 1.3 s and nobody missed one.
 
-## Two attempts at 2.1 million
+## Attempts at 2.1 million
 
 Eight 8-core gateway machines with 262,500 connections each, over user-space tunnels, gave a p99 of 27-62 s on the one
 client machine whose results were kept. The suspected cause is packet loss in the tunnels followed by TCP back-off; it was
 not verified. With one gateway core on each of 56 machines and loopback clients, the same code gave 0.77-0.89 s. So the
-CPU budget holds, and the network path is unproven.
+CPU budget holds. Killing 7 of those 112 gateways raised p99 to 1.93 s, because each subscriber held only one and had to
+reconnect.
+
+### Backup streams
+
+With two equal streams, both gateways serve a subscriber at the same point of their order, so everyone waits twice as long
+(18,000 subscribers on two cores: p99 0.33-0.36 s against 0.19 s). Now the second stream is marked as a backup and written after all
+first ones. It then costs no time while both gateways live, and the dead gateway's subscribers wait at most one more pass.
+
+### The tunnels
+
+`plain_tcp.py` confirmed the suspicion, from one machine to two. Up to 120,000 writes a second nothing was lost, and the tunnel
+process used 8-12 µs for each message and its acknowledgement: all of one core. Unpaced, the sender's tunnel device dropped 13,043
+of 32,000 packets. TCP gives no back-pressure here, because each connection has one packet in flight.
+
+Across machines the sender no longer pays for the receiver, so even one gateway core overran the tunnel: 99,000 drops in five
+alerts to 65,000 streams and their heartbeats, and p99 0.53-0.98 s. Hence `writes_per_s_max`. At 100,000 a second, a run with as many streams
+dropped 13,700 packets, although it also killed a gateway.
+
+Wrong guess: that 120,000 a second would hold in a large cluster. All rows have 32 gateway machines, 32 subscriber machines and
+4.2 million streams.
+
+| Peers per machine | Gateway cores | Writes/s per machine | Drops per gateway machine | p50 | p99, none killed | p99, some killed |
+|--:|--:|--:|--:|--:|--:|---|
+| 32 | 64 | 90,000 | 297,000-672,000 | 0.79-1.18 s | 4.1-14.7 s | 8-17% unserved when the run ended |
+| 2 | 64 | 88,000 | 19,000-282,000 | 0.47-0.49 s | 1.78-1.95 s | 4 of 256: 1.90 s. 12 more: 3.05 s, and 455 unserved after 6 s |
+| 2 | 32 | 70,000 | 0-85,000 | 0.55-0.57 s | 1.34-1.84 s | 4 of 256: 1.73 s |
+
+The last row also left one core of each machine to the tunnel. A lower rate cannot finish 65,625 first streams in 1 s, so the next
+step is more machines. A cluster of 129 could not be started.
