@@ -117,7 +117,7 @@ class RecordedRun:
             for host_index in self.lost_hosts
             for member in list_host_members(plan, host_index, self.host_count)
         }
-        history.outages += [Outage(member_id, "offline", -math.inf, math.inf) for member_id in lost_ids]
+        history.outages += [Outage(member_id, "kill", -math.inf, math.inf) for member_id in lost_ids]
         for subscriber_id in lost_ids & history.subscriber_gateways.keys():
             del history.subscriber_gateways[subscriber_id]
         alerts = {receipt.alert for receipt in history.receipts}
