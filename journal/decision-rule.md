@@ -87,11 +87,16 @@ strong signals. The sum over 32 sites is decisive.
 | A limit on the sum of three shape statistics | Adjacent pairs and triples of bursts at 1,000 nodes: 3 of 7,200 and 10 of 2,800 to none. The p99 with site delays in a picks file rose from 1.26 to 1.46 s. Requiring 12 picks beyond two bursts did the same for 1.66 s |
 | Picks of one building merge within 0.85 s, not 0.4 s | Three fragments that never alerted: their fourth node was a noisy sensor, 0.44 s late |
 
+On 60 new seeds at commit 6f8d82c, `benchmarks.detection.rules` gives the complete rule 0.73/1.23 s without updates and 0.54/0.95 s
+with them, and no false alert. The fastest other rules that refuse three bursts are the burst scan at 55 (0.63/1.17 s) and deletion at 22
+(0.65/1.20 s); they alert on 36 and 38 of 60 power dips.
+
 | Wrong guess | Result | Change |
 |---|---|---|
 | Growing, strong shaking means a quake | Thunder passed in 3 of 200 at 1,000 nodes | It also needs a sharp front: 0 of 700 |
 | Strong, sustained shaking rules out a common cause | Sirens alerted in 34 of 48 dense districts | It must grow: 0 of 40 |
 | 150 widespread picks with moveout need no burst scan | Eight bursts alerted in 5 of 150 | Only if adjacent sites do not pick together |
+| A fragment can accept shaking evidence just under 0 | Bursts without any update have exactly 0, and alerted in virtual seeds 21360 and 70546 | The growth must be positive |
 | Moveout can make up for weak shaking in a fragment | 10 of 1,260 bursts alerted | Only at the deadline, and by 3.5 at most: 4, and one M4.0 at 37 km is missed |
 
 Dominant frequency is not used: real P onsets (5 to 19 Hz) overlap the synthetic buses (8 to 16 Hz).
