@@ -18,9 +18,6 @@ from quakemesh.simulation.cluster.links import UDP_IP_HEADER_BYTES, Link
 from quakemesh.simulation.observations import convert_certificate, convert_pick
 from quakemesh.simulation.scenario import SignalFault
 
-_TRACED_MESSAGE_TYPES = frozenset({"Proposal", "Accept", "Accepted"})
-_TRACE_INTERVAL_S = 1.0
-
 
 def record_receipt(
     host: Host, member: int, received_time: float, certificate: Certificate, warning_id: str
@@ -39,7 +36,6 @@ class Instrumentation(Observer):
         self._sent_counts: Counter[str] = Counter()
         self._sent_bytes = 0
         self._pick_peer_counts: Counter[int] = Counter()
-        self._trace_times: dict[str, float] = {}
         self._triggers = {
             index: spec
             for index, spec in enumerate(host.plan.scenario.faults)
@@ -100,12 +96,6 @@ class Instrumentation(Observer):
         self._sent_bytes += len(datagram.payload) + UDP_IP_HEADER_BYTES
         if message_type == "PickReport":
             self._pick_peer_counts[datagram.peer] += 1
-        if (
-            message_type in _TRACED_MESSAGE_TYPES
-            and now - self._trace_times.get(message_type, 0) > _TRACE_INTERVAL_S
-        ):
-            self._trace_times[message_type] = now
-            self._write_record(records.Sent(self._member, now, message_type))
         for index, spec in self._triggers.items():
             if message_type in spec.after_sending and now >= self._host.state.start_time + spec.at_s:
                 self._fire_trigger(index, send, datagram)

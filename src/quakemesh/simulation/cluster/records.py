@@ -57,12 +57,6 @@ class CancelOrdered(BaseRecord, frozen=True):
     event_id: str
 
 
-class Sent(BaseRecord, frozen=True):
-    """The first message of a run of messages of one type."""
-
-    message_type: str
-
-
 class Reported(BaseRecord, frozen=True):
     """A node sent the packed `observation`, `lag_s` after its sensor completed the sample block."""
 
@@ -163,7 +157,6 @@ Record = (
     | Redelivered
     | AlertLine
     | CancelOrdered
-    | Sent
     | Reported
     | Hop
     | Stopped
