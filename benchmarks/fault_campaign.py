@@ -35,8 +35,10 @@ from quakemesh.simulation.scenario import (
     list_built_in_scenarios,
     load_scenario,
 )
+from quakemesh.simulation.virtual.sensors import compute_picker_outputs
 
 FIRST_P_S = 14.0
+PICK_DELAY_S_MAX = 0.3
 
 Cases = Iterator[tuple[str, Scenario]]
 Report = dict[str, Any]
@@ -116,13 +118,20 @@ def list_age_cases() -> Cases:
             yield f"clock/{role}{offset_s:+}", build_scenario(fault)
 
 
+def has_prompt_p_pick(plan: Plan, node: int) -> bool:
+    arrival_s = plan.world.true_quakes[0].p_arrival_times[node]
+    outputs = compute_picker_outputs(plan, node)
+    return any(abs(output.value.arrival_time - arrival_s) < PICK_DELAY_S_MAX for output in outputs)
+
+
 def build_oldest_pick_scenario(age_s: float, offset_s: float, node_count: int, seed: int) -> Scenario:
     """Only four sensors work. One picks at once, and three later picks are held until it is `age_s` old."""
     # From M4 the checker would expect an alert from the reachable nodes whose sensors are stalled.
     quake = QuakeSpec(FIRST_P_S, 3.9, CITY_PROJECTION.latitude, CITY_PROJECTION.longitude, depth_km=2)
     plan = Plan(RunSettings(Scenario(60, quakes=(quake,)), node_count, "citywide", seed))
     geometry, times_s = Geometry(plan.world.stations), plan.world.true_quakes[0].p_arrival_times
-    nodes = sorted(range(node_count), key=times_s.__getitem__)
+    picking_nodes = (node for node in range(node_count) if has_prompt_p_pick(plan, node))
+    nodes = sorted(picking_nodes, key=times_s.__getitem__)
     quorums = (
         geometry.find_quorum(
             node,
@@ -140,7 +149,7 @@ def build_oldest_pick_scenario(age_s: float, offset_s: float, node_count: int, s
         PauseFault(at_s=FIRST_P_S, duration_s=pause_s, node_indexes=tuple(later)),
         ClockFault(at_s=0, offset_s=offset_s, node_indexes=(first,)),
     )
-    stalled = BoardSpec(sensor="stalled", node_indexes=tuple(set(nodes) - {first, *later}))
+    stalled = BoardSpec(sensor="stalled", node_indexes=tuple(set(range(node_count)) - {first, *later}))
     return Scenario(60, LinkSpec(dropouts_per_hour=0), (quake,), faults=faults, boards=(stalled,))
 
 
