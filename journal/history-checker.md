@@ -87,3 +87,43 @@ stretched, has passed, while its datagrams in transit still arrive on time.
 The first disk faults overrode methods of the pick log, and four cases passed with no fault applied: the recorder calls
 those methods through the base class. A build that acknowledges before writing also passed, which exposed it. The faults
 now sit at the SQLite connection, and that build is a test.
+
+## Review of the mesh with stolen keys
+
+Reading the mesh for what an ordinary member can make others do found four faults that no campaign covers, since all
+their members are honest. The first three are fixed and in `tests/mesh/test_stolen_keys.py`.
+
+| Keys | Effect | Cause |
+|---|---|---|
+| Ten | A connected gateway delivered a forged alert after 1.3 s | A vote could name the gateway as the leader of an unknown epoch. Members answered each with a heartbeat to it and exhausted their rate limit there, so the majority seemed to be missing. |
+| One | 115 ballots in 5 s | A vote could name the real leader as that of an emergency epoch, which disqualified it. |
+| Ranks 4 and 5 of a role, while one holder is offline | A false regular alert | Rank 4 withheld acknowledgements. It was still believed, and its suspicion made rank 5 a holder too. |
+| Ten adjacent, sending random picks | A false alert, or none for a true M5.5 | **Not fixed.** Random picks fit a wave by chance. In the suppressions examined, that wave lacked signed evidence and was not issued, but the detector kept it and did not report the true one. |
+
+`uv run python -m benchmarks.forged_picks --nodes N` measures the last, on 40 seeds citywide:
+
+| Nodes | 40 | 100 | 200 | 400 | 1,000 |
+|---|--:|--:|--:|--:|--:|
+| False alert within 4 s | 23 | 9 | 11 | 1 | 0 |
+| No alert 8 s after the first P | 11 | 5 | 1 | 0 | 0 |
+
+A longer attack was not tried. Limiting each member to one pick a second at the aggregator looked like the fix. On 40 other
+runs with 40 or 100 nodes it took the suppressions from 8 to 0, but the false alerts from 16 to 27.
+
+Two suspicions were not confirmed. No true quake of M3.2 to M4.1 was cancelled in 64 runs with restarted role holders, a
+roster change, a clock step or silent sensors. Revoking a node of the evidence neither blocked nor undid a cancellation.
+
+## Review of the test changes
+
+Between `77327ba` and `0295de2`, no existing assertion, limit or seed was weakened. These changes made a workload or a
+measurement kinder:
+
+- `examples/many-quakes.toml` spaces its quakes 40 s apart instead of 35 s, because those in a coda were slower. The late
+  alert of `aftershock/12s` is the same weakness.
+- With eight or more hosts, the catalog's host runs no nodes. Role holders share a process with fewer nodes.
+- `cpu_saturated_s` is the mean over hosts instead of the sum, and the picks of a lost host are believed.
+- The pick generator has amplitude updates, which the rule uses. Only those of bursts and quakes follow the waveform generator.
+
+`oldest-pick` chose its four nodes from true arrival times. With seed 9173 one of them never triggered, also when its waveform
+was replayed alone, so the case demanded an alert from three picks. A stale case could have passed for the same reason. The
+nodes are now chosen among those that trigger; the seeds, ages and expected results are unchanged.
