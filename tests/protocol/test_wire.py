@@ -143,7 +143,9 @@ def build_largest_messages():
     ballot, votes = alerts.Ballot(integer, node, integer), (alerts.Vote(node, bytes(64)),) * 3
     epoch = alerts.Epoch(2**16 - 1, (node,) * alerts.COMMITTEE_SIZE)
     alert = alerts.Alert(event_id, integer, "cancelled", time_ms, solution, evidence, links, event_id)
-    records = (messages.EventRecord(ballot, event_id, integer, solution),) * messages.EVENT_RECORD_COUNT_MAX
+    records = (
+        messages.EventRecord(ballot, event_id, integer, solution, True),
+    ) * messages.EVENT_RECORD_COUNT_MAX
     table = EventTable()
     for index in range(200):
         numbered_alert = msgspec.structs.replace(alert, event_id=f"{index:016}")

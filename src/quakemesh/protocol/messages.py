@@ -118,6 +118,7 @@ class EventRecord(_Record, frozen=True):
     event_id: EventId
     version: SafeInteger
     solution: Solution
+    is_emergency: bool = False
 
 
 EventRecords = Annotated[tuple[EventRecord, ...], Meta(max_length=EVENT_RECORD_COUNT_MAX)]

@@ -3,9 +3,11 @@
 import math
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from quakemesh.mesh.committee.tally import Tally
 from quakemesh.mesh.context import Context
-from quakemesh.protocol.alerts import Epoch
+from quakemesh.protocol.alerts import Ballot, Epoch
 from quakemesh.protocol.certificates import NULL_BALLOT, sign_vote, verify_majority, verify_solution
 from quakemesh.protocol.messages import (
     EVENT_RECORD_COUNT_MAX,
@@ -43,17 +45,17 @@ class Acceptor:
         self.leader_message_time = -math.inf
 
     def get_records(self) -> tuple[EventRecord, ...]:
-        """Return the records of the latest quakes, highest ballot first."""
+        """Return the records of the latest quakes, highest priority first."""
         cutoff = self._context.clock.wall - _RECORD_RETENTION_S
         records = [record for record in self._records.values() if record.solution.origin_time > cutoff]
-        return tuple(sorted(records, key=lambda record: record.ballot, reverse=True))
+        return tuple(sorted(records, key=_get_priority, reverse=True))
 
     def add_records(self, records: Iterable[EventRecord]) -> None:
         for record in records:
             verify_solution(record.solution)
-            known = self._records.get(record.event_id)
-            if known is None or (known.ballot, known.version) < (record.ballot, record.version):
-                self._records[record.event_id] = record
+            known = self._records.get(record.event_id, record)
+            best = max(known, record, key=_get_priority)
+            self._records[record.event_id] = replace(best, version=max(known.version, record.version))
             if len(self._records) > EVENT_RECORD_COUNT_MAX:
                 oldest = min(self._records.values(), key=lambda record: record.solution.origin_time)
                 del self._records[oldest.event_id]
@@ -66,6 +68,13 @@ class Acceptor:
             return
         self.leader_message_time = self._context.clock.monotonic
         if request.ballot > self.promised_ballot:
+            if (
+                self.promised_epoch
+                and self.promised_epoch.emergency
+                and self.promised_ballot.leader != leader
+            ):
+                # Two emergency epochs can share only a minority, so the older leader must be told at once.
+                peers.send_reliably(self.promised_ballot.leader, Reject, Reject(request.ballot))
             self.promised_ballot, self.promised_epoch = request.ballot, request.epoch
             self.promised_time = self.leader_message_time
         match request:
@@ -124,4 +133,11 @@ def build_records(request: Accept) -> list[EventRecord]:
     alert = request.alert
     if alert.status != "active" or alert.drill:
         return []
-    return [EventRecord(request.ballot, alert.event_id, alert.version, alert.solution)]
+    return [
+        EventRecord(request.ballot, alert.event_id, alert.version, alert.solution, request.epoch.emergency)
+    ]
+
+
+def _get_priority(record: EventRecord) -> tuple[bool, Ballot, int]:
+    """An emergency ballot has read no regular majority, so it never outranks a regular vote."""
+    return not record.is_emergency, record.ballot, record.version
