@@ -1,4 +1,4 @@
-"""A fixed sample of the seeds that benchmarks/virtual_campaign.py runs."""
+"""A fixed sample of the seeds that benchmarks/virtual_campaign.py runs. CI also runs regression_seeds.txt."""
 
 import pytest
 
