@@ -32,3 +32,18 @@ def test_nodes_that_return_from_a_dropout_do_not_become_associators():
     cluster.assert_promises()
     assert not set(list_started_associators(cluster)) & set(nodes)
     assert cluster.get_warning_counts(nodes) == {1}
+
+
+def test_node_that_missed_many_old_events_catches_up_a_few_at_a_time():
+    cluster = ScriptedCluster(duration_s=500, quakes=(), node_count=20)
+    node = cluster.ordinary_nodes[-1]
+    cluster.add_fault(OfflineFault(at_s=5, duration_s=195), [node])
+    for index in range(12):
+        cluster.schedule_call(10 + index, cluster.start_drill, f"drill{index}")
+    cluster.run_until(218)
+    counters = cluster.get_node(node).counters
+    assert 0 < counters["received.Announcement"] < 12
+    cluster.run_until(440)
+    inventory_count = counters["received.Inventory"]
+    cluster.run_until(500)
+    assert counters["received.Inventory"] == inventory_count

@@ -1,5 +1,6 @@
 """Receives, verifies and delivers certificates, and repairs gaps by comparing inventories with peers."""
 
+import heapq
 import math
 from collections.abc import Callable, Iterable
 
@@ -27,6 +28,7 @@ from quakemesh.protocol.messages import (
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 _REPAIR_INTERVAL_S = 0.4
+_RECENT_AGE_S_MAX = 120.0
 _CACHE_SIZE = 64
 _PROBE_AGE_S_MAX = 0.1
 _FAILURE_AGE_S_MAX = 1.5
@@ -232,9 +234,16 @@ class Gossip:
         if context.clock.monotonic - self._repair_times.get(sender, -math.inf) < _REPAIR_INTERVAL_S:
             return
         versions = {(entry.event_id, entry.is_emergency): entry.version for entry in inventory.entries}
+        old_entries = []
         for entry in context.events:
             if not is_superseded(entry.certificate, versions):
                 self._repair_times[sender] = context.clock.monotonic
-                self._relay.announce_entry([sender], Role.MEMBER, entry)
+                if context.clock.wall - entry.alert.issued_time < _RECENT_AGE_S_MAX:
+                    self._relay.announce_entry([sender], Role.MEMBER, entry)
+                else:
+                    old_entries.append(entry)
+        # An overloaded peer falls behind, and would fall further if its repair traffic grew with the gap.
+        for entry in heapq.nlargest(1, old_entries, lambda entry: entry.alert.issued_time):
+            self._relay.announce_entry([sender], Role.MEMBER, entry, needs_ack=False)
         if inventory.needs_reply:
             self.send_inventory(sender, needs_reply=False)
