@@ -69,3 +69,22 @@ seed), and 239 at 380,000 nodes.
 
 One process would have needed over 100 minutes for 380,000 nodes, so the benchmark divides the cells among processes that
 exchange datagrams every 5 ms of virtual time.
+
+## The full run
+
+Two cities of 38,000 nodes on 62 machines, 50 quakes each. The rehearsal at a tenth of the size and a few quakes had used 61% of
+the cores; this used 91% from the start, and should have been cut to one city at once.
+
+| Quake | 1 | 5 | 10 | 20 | 30 | 40 | 50 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Reachable nodes without the alert (seed 9102) | 0 | 120 | 374 | 1,338 | 10,216 | 28,459 | 31,138 |
+| First P to subscriber, s | 0.63 | 0.63 | 0.74 | 0.97 | 0.93 | 1.22 | 3.13 |
+
+For each node and quake, it sent 137 announcements and 40 inventories; the 3,800-node run sent 31 and 3. The guess is a feedback
+loop: a starved node misses events, each aggregator then resends all that it lacks (up to 24, with retransmissions), and verifying
+those starves it further. Repair now sends one certificate older than 120 s for each exchange. In virtual time, that cut the first
+burst to a node that had missed 12 events from 36 announcements to under 12. It has **not** been tested at this size.
+
+There were also 1,900 associator starts for each quake, for 120 seats, so failover under saturation is a second suspect. The
+committee's CPU time for a quake grows about threefold as its table fills to 24 events (30 virtual nodes), partly in `plan_merges`.
+The 8.3 s of quake 18 (an M4.3 near the city's edge, 40 s after an M4.8) came before the collapse, and is unexplained.

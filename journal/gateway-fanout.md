@@ -107,3 +107,8 @@ Wrong guess: that 120,000 a second would hold in a large cluster. All rows have 
 
 The last row also left one core of each machine to the tunnel. A lower rate cannot finish 65,625 first streams in 1 s, so the next
 step is more machines. A cluster of 129 could not be started.
+
+## Twice the machines
+
+With 32 gateway machines at 70,000 writes a second each, 19 tunnels still dropped packets: p50 0.55-0.57 s, p99 1.34-1.84 s, and
+1.73 s with four gateways killed. With 64 machines at 50,000, p99 was 0.90, 0.99, 0.78 and 0.85 s, and 1.12 s with the kill (one run).
