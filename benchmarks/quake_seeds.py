@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
-from fault_campaign import Report, format_latency, run_case
+from fault_campaign import Report, format_latency, read_report, run_case
 
 from quakemesh.simulation.scenario import load_scenario
 
@@ -63,7 +63,8 @@ def run_seeds(
             f"--seed={seed}",
             f"--site-delay={site_delay_s}",
         ]
-        report = run_case(name, load_scenario("quake"), output_directory / name, options)
+        run_case(name, load_scenario("quake"), output_directory, options)
+        report = read_report(name, [output_directory])
         group_reports[layout, site_delay_s].append(report)
         print_row(layout, site_delay_s, seed, *describe_run(report))
     print("\nLatencies are median / worst (count).\n")

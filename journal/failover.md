@@ -87,6 +87,8 @@ district has the city's size, it took the alert from 1.6 s to 1.15 s and the sta
 It also caused a fault. On real processes the substitutes proposed after 0.5 s, but the committee gave the overloaded holders
 their announced 1.6 s, and the alert took 1.9 s. A claim is now judged by the ordinary timeout.
 
+The model is too kind. On real processes, 1,000 dense nodes took 2.2 and 2.4 s with all these steps; the gap was not profiled.
+
 Not built: a summary interval that grows with the district's size. It would cost strong boards about 70 ms.
 
 ## Saturated cores
