@@ -127,3 +127,9 @@ measurement kinder:
 `oldest-pick` chose its four nodes from true arrival times. With seed 9173 one of them never triggered, also when its waveform
 was replayed alone, so the case demanded an alert from three picks. A stale case could have passed for the same reason. The
 nodes are now chosen among those that trigger; the seeds, ages and expected results are unchanged.
+
+## The campaign at twice the concurrency
+
+At commit `728462f`, with `--seed 9311 --jobs 16` on 32 cores, 129 of 138 cases passed. Nine were late, at 1.7 to 7.9 s, and no other
+check failed. Six of the nine started together, so their quakes coincided. CPU use peaked at 91 to 95% in all nine, although
+`cpu_saturated_s` was 0. Contention is the likely cause, but they were not rerun alone.
