@@ -3,6 +3,7 @@ import sys
 
 import pytest
 
+from quakemesh.simulation.checker.geometry import Geometry
 from quakemesh.simulation.checker.ground_truth import GroundTruth
 from quakemesh.simulation.checker.history import Outage, Partition
 from quakemesh.simulation.checker.measurements import measure_latencies, summarize_values
@@ -16,6 +17,22 @@ def list_qualifying_nodes(history):
 def test_qualifying_pick_is_the_first_to_complete_three_sites():
     assert list_qualifying_nodes(build_silent_history()) == [3]
     assert list_qualifying_nodes(build_silent_history(range(8), "aaaabbcd")) == [6]
+
+
+@pytest.mark.parametrize(("delay_s", "expected"), [(0.7, [3]), (0.8, [4])])
+def test_qualifying_pick_fits_one_wave_with_the_other_three(delay_s, expected):
+    history = build_silent_history([0, 3, 4, 0.6, 14])
+    history.quakes[0].p_arrival_times[3] += 0.3
+    history.picks[3].true_arrival_time += 0.3 + delay_s
+    assert list_qualifying_nodes(history) == expected
+
+
+def test_third_node_of_a_site_can_complete_the_quorum():
+    geometry = Geometry(build_silent_history([0, 0, 0, 0.6, 3, 9], "aaabcd").stations)
+    arrival_times = dict(enumerate([0.0, 0.0, 1.0, 1.2, 1.2, 1.3]))
+    assert geometry.find_quorum(5, range(5), arrival_times) == [5, 0, 1, 4]
+    arrival_times[4] = 1.6
+    assert geometry.find_quorum(5, range(5), arrival_times) == [5, 2, 3, 4]
 
 
 def test_unreachable_nodes_do_not_qualify():

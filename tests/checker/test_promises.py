@@ -135,6 +135,17 @@ class TestTimely:
         deliver_alert(history, build_alert(history), 102.5, "n11")
         assert list_violations(history) == expected
 
+    @pytest.mark.parametrize(("time", "expected"), [(102.5, set()), (102.7, {"timely: late_alert"})])
+    def test_alert_of_a_side_that_is_all_committee_leaves_to_a_rejoined_node(self, time, expected):
+        history = build_silent_history(range(7, 12))
+        committee = ("n1", "n2", "n3", "n4")
+        history.partitions.append(Partition([list(committee)], 50.0, 101.2))
+        alert = build_alert(history, nodes=range(1, 5), committee=committee)
+        deliver_alert(history, alert, 101.3, "n1")
+        assert list_violations(history) == {"timely: no_alert"}
+        deliver_alert(history, alert, time, "n0")
+        assert list_violations(history) == expected
+
     def test_side_that_is_cut_off_before_the_alert_reaches_it_must_alert_too(self):
         history = build_alerted_history()
         history.partitions.append(Partition([EAST], 101.0, 120.0))

@@ -2,18 +2,13 @@
 
 from collections.abc import Sequence
 from functools import cache
-from itertools import combinations
 
 from quakemesh.simulation.checker.durability import SAVE_TIMEOUT_S, is_genuine_pick
-from quakemesh.simulation.checker.geometry import QUORUM_NODE_COUNT, Geometry
+from quakemesh.simulation.checker.geometry import Geometry
 from quakemesh.simulation.checker.ground_truth import GroundTruth
 from quakemesh.simulation.checker.history import PickRecord
 from quakemesh.simulation.checker.reachability import Side
 from quakemesh.simulation.checker.verdict import Verdict
-
-_P_VELOCITY_KM_S = 6.0
-# Real arrivals scatter by up to 0.5 s either way about a uniform crust.
-_ARRIVAL_DIFFERENCE_TOLERANCE_S = 1.0
 
 
 def contains_quorum(geometry: Geometry, evidence: Sequence[PickRecord]) -> bool:
@@ -23,15 +18,7 @@ def contains_quorum(geometry: Geometry, evidence: Sequence[PickRecord]) -> bool:
         for pick in evidence
         if pick.node_id in geometry.node_indexes
     }
-
-    def fits_one_wave(node: int, other: int) -> bool:
-        travel_time_s = geometry.get_distance_km(node, other) / _P_VELOCITY_KM_S
-        return abs(arrivals[node] - arrivals[other]) <= travel_time_s + _ARRIVAL_DIFFERENCE_TOLERANCE_S
-
-    return any(
-        geometry.has_quorum(nodes) and all(fits_one_wave(*pair) for pair in combinations(nodes, 2))
-        for nodes in combinations(arrivals, QUORUM_NODE_COUNT)
-    )
+    return geometry.has_quorum(list(arrivals), arrivals)
 
 
 def check_quorum(truth: GroundTruth) -> Verdict:

@@ -1,7 +1,6 @@
 """The geometry of promise 2. It deliberately shares no code with the detector that it judges."""
 
-from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -15,6 +14,12 @@ NOISE_FOOTPRINT_RADIUS_KM = 1.0
 
 _EARTH_RADIUS_KM = 6371.0
 _ENCLOSING_CIRCLE_ITERATION_COUNT = 300
+_P_VELOCITY_KM_S = 6.0
+# Real arrivals scatter by up to 0.5 s either way about a uniform crust.
+_ARRIVAL_DIFFERENCE_TOLERANCE_S = 1.0
+
+ArrivalTimes = Mapping[int, float] | None
+"""The times, by node, that must fit one wave. With None, only nodes, sites and distances count."""
 
 
 def compute_positions_km(latitude: ArrayLike, longitude: ArrayLike) -> FloatArray:
@@ -42,25 +47,27 @@ class Geometry:
     def get_distance_km(self, node: int, other: int) -> float:
         return float(compute_distances_km(self.positions_km[node], self.positions_km[other]))
 
-    def select_neighbors(self, node: int, candidates: Sequence[int]) -> list[int]:
-        """Return the other `candidates` within the quorum distance of `node`."""
+    def select_neighbors(
+        self, node: int, candidates: Sequence[int], arrival_times: ArrivalTimes = None
+    ) -> list[int]:
+        """Return the other `candidates` that can be in one quorum with `node`."""
         indexes = np.array(candidates, dtype=np.int64)
         distances_km = compute_distances_km(self.positions_km[indexes], self.positions_km[node])
-        return list(indexes[(distances_km <= QUORUM_DISTANCE_KM_MAX) & (indexes != node)].tolist())
+        is_neighbor = (distances_km <= QUORUM_DISTANCE_KM_MAX) & (indexes != node)
+        if arrival_times is not None:
+            intervals_s = np.abs([arrival_times[other] - arrival_times[node] for other in candidates])
+            is_neighbor &= intervals_s <= distances_km / _P_VELOCITY_KM_S + _ARRIVAL_DIFFERENCE_TOLERANCE_S
+        return list(indexes[is_neighbor].tolist())
 
-    def find_quorum(self, node: int, candidates: Sequence[int]) -> list[int] | None:
-        """Return `node` and three `candidates` that meet the node, site and distance limits of promise 2."""
-        # No quorum of four needs more than two nodes of one site, which bounds the search in a school.
-        site_counts: Counter[str] = Counter()
-        representatives = []
-        for candidate in self.select_neighbors(node, candidates):
-            site_counts[self._site_ids[candidate]] += 1
-            if site_counts[self._site_ids[candidate]] <= 2:
-                representatives.append(candidate)
-        return self._extend_quorum([node], representatives)
+    def find_quorum(
+        self, node: int, candidates: Sequence[int], arrival_times: ArrivalTimes = None
+    ) -> list[int] | None:
+        """Return `node` and three `candidates` that meet promise 2."""
+        neighbors = self.select_neighbors(node, candidates, arrival_times)
+        return self._extend_quorum([node], neighbors, arrival_times)
 
-    def has_quorum(self, nodes: Sequence[int]) -> bool:
-        return any(self.find_quorum(node, nodes[:count]) for count, node in enumerate(nodes))
+    def has_quorum(self, nodes: Sequence[int], arrival_times: ArrivalTimes = None) -> bool:
+        return any(self.find_quorum(node, nodes[:count], arrival_times) for count, node in enumerate(nodes))
 
     def exceeds_noise_footprint(self, quorum: Sequence[int], candidates: Sequence[int]) -> bool:
         """Return whether `quorum` and the `candidates` that could join it fit in no noise footprint."""
@@ -78,16 +85,17 @@ class Geometry:
             center += (points[distances_km.argmax()] - center) / step
         return True
 
-    def _extend_quorum(self, chosen: list[int], candidates: list[int]) -> list[int] | None:
-        repeated_site_count = len(chosen) - len({self._site_ids[node] for node in chosen})
-        if repeated_site_count > QUORUM_NODE_COUNT - QUORUM_SITE_COUNT:
+    def _extend_quorum(
+        self, chosen: list[int], candidates: list[int], arrival_times: ArrivalTimes
+    ) -> list[int] | None:
+        site_ids = {self._site_ids[node] for node in chosen}
+        new_site_ids = {self._site_ids[node] for node in candidates} - site_ids
+        if len(site_ids) + min(len(new_site_ids), QUORUM_NODE_COUNT - len(chosen)) < QUORUM_SITE_COUNT:
             return None
         if len(chosen) == QUORUM_NODE_COUNT:
             return chosen
         for index, node in enumerate(candidates):
-            quorum = self._extend_quorum(
-                [*chosen, node], self.select_neighbors(node, candidates[index + 1 :])
-            )
-            if quorum is not None:
+            neighbors = self.select_neighbors(node, candidates[index + 1 :], arrival_times)
+            if quorum := self._extend_quorum([*chosen, node], neighbors, arrival_times):
                 return quorum
         return None

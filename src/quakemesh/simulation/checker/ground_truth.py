@@ -98,26 +98,31 @@ class GroundTruth:
         return first if self.reachability.is_on_side(local.receiver_id, first_side) else local
 
     def _find_side_receipt(self, truth: QuakeTruth, side: Side) -> Receipt | None:
-        """Return the first receipt on `side` outside the committee, or inside if there is no other node."""
-        receipts = (
-            receipt
-            for receipt in truth.receipts
-            if receipt.receiver_kind != "subscriber"
-            and self.reachability.is_on_side(receipt.receiver_id, side)
-        )
-        first = next(receipts, None)
+        """Return the first receipt on `side` outside the committee, or inside if it reaches no other node."""
+        is_on_side = partial(self.reachability.is_on_side, side=side)
+        receipts = (receipt for receipt in truth.receipts if receipt.receiver_kind != "subscriber")
+        first = next((receipt for receipt in receipts if is_on_side(receipt.receiver_id)), None)
         if first is None or first.receiver_id not in first.alert.committee:
             return first
         interval = (first.received_time, first.received_time + ALERT_LATENCY_S_MAX)
-        has_other_node = any(
-            node_id not in first.alert.committee
-            and self.reachability.is_reachable(node_id, first.receiver_id, *interval)
+        other_ids = {
+            node_id
             for node_id in self.geometry.node_ids
-        )
-        if not has_other_node:
+            if node_id not in first.alert.committee
+            and self.reachability.is_reachable(node_id, first.receiver_id, *interval)
+        }
+        if not other_ids:
             return first
+        # If the committee is all of `side`, the alert can leave only to nodes that have rejoined it since.
+        rejoined_ids = set() if any(map(is_on_side, other_ids)) else other_ids
         return next(
-            (receipt for receipt in receipts if receipt.receiver_id not in receipt.alert.committee), None
+            (
+                receipt
+                for receipt in receipts
+                if receipt.receiver_id not in receipt.alert.committee
+                and (receipt.receiver_id in rejoined_ids or is_on_side(receipt.receiver_id))
+            ),
+            None,
         )
 
     def _analyze_quake(self, quake: TrueQuake) -> QuakeTruth:
@@ -151,7 +156,7 @@ class GroundTruth:
                 side_nodes |= self._group_by_side(nodes, time, deadline)
             is_reachable = partial(self._stays_reachable, arrival_times, time, deadline)
             arrived = side_nodes[side][: bisect_right(side_nodes[side], time, key=arrival_times.__getitem__)]
-            quorum = self.geometry.find_quorum(node, list(filter(is_reachable, arrived)))
+            quorum = self.geometry.find_quorum(node, list(filter(is_reachable, arrived)), arrival_times)
             if quorum is not None and self.geometry.exceeds_noise_footprint(
                 quorum, list(filter(is_reachable, side_nodes[side]))
             ):
