@@ -1,17 +1,20 @@
 """Runs random fault schedules in virtual time and judges each history.
 
-python benchmarks/virtual_campaign.py FIRST_SEED SEED_COUNT [--seed-file FILE] [--workers N]
+python benchmarks/virtual_campaign.py FIRST_SEED SEED_COUNT [--seed-file FILE] [--workers N] [--output FILE]
+python benchmarks/virtual_campaign.py FIRST_SEED SEED_COUNT --results FILE...
 """
 
 import argparse
+import gc
 import os
 import sys
 import traceback
 from collections import defaultdict
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from quakemesh.simulation.checker.uniqueness import measure_merge_delays
@@ -28,6 +31,8 @@ class Outcome:
 
 
 def run_seed(seed: int) -> Outcome:
+    # Workers collect only between runs: a run creates almost no cyclic garbage before it ends.
+    gc.collect()
     cluster, trial = build_random_cluster(seed)
     try:
         result = cluster.run_scenario()
@@ -41,9 +46,9 @@ def run_seed(seed: int) -> Outcome:
     for quake in result.truth.quakes:
         for qualification in quake.qualifications:
             if receipt := result.truth.find_leaving_receipt(quake, qualification.side):
-                outcome.latencies_s.append(receipt.received_time - qualification.time)
+                outcome.latencies_s.append(float(receipt.received_time - qualification.time))
         if delays_s := measure_merge_delays(result.truth, quake):
-            outcome.merge_delays_s.append(max(delays_s.values()))
+            outcome.merge_delays_s.append(float(max(delays_s.values())))
     return outcome
 
 
@@ -74,22 +79,52 @@ def print_table(outcomes: list[Outcome]) -> None:
         print(f"{kind} ({len(seeds)}): {' '.join(map(str, seeds))}")
 
 
+def run_seeds(seeds: list[int], worker_count: int, output_file: Path) -> list[Outcome]:
+    """Each outcome is written at once, so an interrupted campaign keeps its results."""
+    outcomes = []
+    with (
+        ProcessPoolExecutor(worker_count, initializer=gc.disable) as pool,
+        output_file.open("wb", buffering=0) as output,
+    ):
+        for future in as_completed(pool.submit(run_seed, seed) for seed in seeds):
+            outcomes.append(outcome := future.result())
+            output.write(msgspec.json.encode(outcome) + b"\n")
+            if outcome.violations:
+                print(f"seed {outcome.seed} {outcome.fault_names}: {outcome.violations[0]}", file=sys.stderr)
+    return sorted(outcomes, key=lambda outcome: outcome.seed)
+
+
+def read_outcomes(seeds: list[int], result_files: list[Path]) -> list[Outcome]:
+    """A seed without exactly one result has failed."""
+    seed_outcomes = defaultdict(list)
+    for path in result_files:
+        for outcome in msgspec.json.Decoder(Outcome).decode_lines(path.read_bytes()):
+            seed_outcomes[outcome.seed].append(outcome)
+    return [
+        outcomes[0]
+        if len(outcomes := seed_outcomes[seed]) == 1
+        else Outcome(seed, [], [f"result_count: {len(outcomes)}"])
+        for seed in seeds
+    ]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("first_seed", type=int)
     parser.add_argument("seed_count", type=int)
     parser.add_argument("--seed-file", type=Path, help="further seeds, separated by white space")
     parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
+    files = parser.add_mutually_exclusive_group()
+    files.add_argument("--output", type=Path, default=os.devnull, help="write one JSON line for each seed")
+    files.add_argument("--results", type=Path, nargs="+", help="run nothing, and read these output files")
     arguments = parser.parse_args()
     seeds = list(range(arguments.first_seed, arguments.first_seed + arguments.seed_count))
     if arguments.seed_file is not None:
         seeds += map(int, arguments.seed_file.read_text().split())
-    outcomes = []
-    with ProcessPoolExecutor(arguments.workers) as pool:
-        for outcome in pool.map(run_seed, seeds):
-            outcomes.append(outcome)
-            if outcome.violations:
-                print(f"seed {outcome.seed} {outcome.fault_names}: {outcome.violations[0]}", file=sys.stderr)
+    if arguments.results:
+        outcomes = read_outcomes(seeds, arguments.results)
+    else:
+        outcomes = run_seeds(seeds, arguments.workers, arguments.output)
     print_table(outcomes)
     sys.exit(any(outcome.violations for outcome in outcomes))
 

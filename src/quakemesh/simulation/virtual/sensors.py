@@ -3,12 +3,14 @@
 from typing import NamedTuple
 
 from quakemesh.seismology.picker import Picker
-from quakemesh.seismology.types import AmplitudeUpdate, Trigger
+from quakemesh.seismology.types import AmplitudeUpdate, SampleBlock, Trigger
 from quakemesh.simulation.plan import Plan
 
 PICKER_WARM_UP_S = 5.0
 
 _BLOCK_S = 0.04
+# The picker's outputs do not depend on the block length, and long blocks cost half as much.
+_BATCH_S = 25 * _BLOCK_S
 _LEAD_S = PICKER_WARM_UP_S + 5.0
 _SHAKING_S = 25.0
 
@@ -24,9 +26,18 @@ def compute_picker_outputs(plan: Plan, node_index: int) -> list[PickerOutput]:
     start_s = max(0.0, min(arrivals_s, default=0.0) - _LEAD_S)
     end_s = min(plan.scenario.duration_s, max(arrivals_s, default=plan.scenario.duration_s) + _SHAKING_S)
     picker, outputs = Picker(), []
-    for block in plan.world.generate_blocks(node_index, start_s, _BLOCK_S, lambda: ([], [])):
-        emitted_s = block.start_time + len(block.vertical) / block.sample_rate_hz
-        if emitted_s > end_s:
+    for batch in plan.world.generate_blocks(node_index, start_s, _BATCH_S, lambda: ([], [])):
+        if batch.start_time >= end_s:
             break
-        outputs += [PickerOutput(emitted_s, value) for value in picker.process_block(block)]
+        for sample_count, value in picker.iterate_outputs(batch):
+            if (emitted_s := _compute_block_end_s(batch, sample_count)) <= end_s:
+                outputs.append(PickerOutput(emitted_s, value))
     return outputs
+
+
+def _compute_block_end_s(batch: SampleBlock, sample_count: int) -> float:
+    """Return when a sensor with blocks of `_BLOCK_S` has delivered `sample_count` samples of `batch`."""
+    rate_hz = batch.sample_rate_hz
+    block_length = round(_BLOCK_S * rate_hz)
+    start_sample = round(batch.start_time * rate_hz) + (sample_count - 1) // block_length * block_length
+    return start_sample / rate_hz + block_length / rate_hz
