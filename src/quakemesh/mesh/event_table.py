@@ -13,6 +13,7 @@ import msgspec
 
 from quakemesh.protocol.alerts import Alert, Certificate
 from quakemesh.protocol.messages import Accept, InventoryEntry, Role
+from quakemesh.protocol.picks import Pick
 
 _RETENTION_S = 24 * 3600.0
 # Keyed by `Epoch.emergency`. Together, the entries fit one Inventory datagram.
@@ -31,6 +32,7 @@ class TableEntry:
     predates_clock_step: bool = False
     is_expired: bool = False
     is_first_delivery: bool = False
+    is_delivery_pending: bool = False
     requested_roles: set[Role] = field(default_factory=set)
     relayed_roles: set[Role] = field(default_factory=set)
 
@@ -42,14 +44,18 @@ class TableEntry:
     def is_emergency(self) -> bool:
         return self.certificate.epoch.emergency
 
+    def can_start_warning(self, now: float) -> bool:
+        return self.alert.is_live(now) and not (self.is_expired or self.predates_clock_step)
+
 
 def is_superseded(certificate: Certificate | Accept, versions: dict[tuple[str, bool], int]) -> bool:
     """Return whether `versions`, keyed by event ID and emergency flag, makes `certificate` obsolete."""
     alert = certificate.alert
-    return alert.version <= max(
-        versions.get((alert.event_id, False), 0),
-        versions.get((alert.event_id, certificate.epoch.emergency), 0),
-    )
+    return alert.version <= _get_known_version(versions, alert.event_id, certificate.epoch.emergency)
+
+
+def _get_known_version(versions: dict[tuple[str, bool], int], event_id: str, is_emergency: bool) -> int:
+    return max(versions.get((event_id, False), 0), versions.get((event_id, is_emergency), 0))
 
 
 class EventTable:
@@ -65,6 +71,25 @@ class EventTable:
         """Return the entry that holds the same version as `certificate`."""
         entry = self._entries.get((certificate.alert.event_id, certificate.epoch.emergency))
         return entry if entry is not None and entry.alert.version == certificate.alert.version else None
+
+    def is_missing(self, item: InventoryEntry) -> bool:
+        return item.version > _get_known_version(self.versions, item.event_id, item.is_emergency)
+
+    def is_too_old(self, certificate: Certificate, now: float) -> bool:
+        """Return whether `add_certificate` would evict `certificate` at once."""
+        alert, is_emergency = certificate.alert, certificate.epoch.emergency
+        if alert.is_live(now) or any((alert.event_id, flag) in self._entries for flag in (False, True)):
+            return False
+        later_count = sum(
+            entry.is_emergency == is_emergency and entry.alert.issued_time_ms > alert.issued_time_ms
+            for entry in self
+        )
+        return later_count >= _ENTRY_COUNTS_MAX[is_emergency] or now - alert.issued_time > _RETENTION_S
+
+    def get_verified_evidence(self, certificate: Certificate) -> tuple[Pick, ...]:
+        """Return the evidence of the stored version that `certificate` would replace."""
+        entry = self._entries.get((certificate.alert.event_id, certificate.epoch.emergency))
+        return entry.alert.evidence if entry is not None and entry.is_verifiable else ()
 
     def add_certificate(self, certificate: Certificate, now: float) -> TableEntry | None:
         """Store a verified certificate that is not superseded. Return None if it is too old to keep."""

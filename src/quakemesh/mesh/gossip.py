@@ -1,23 +1,25 @@
-"""Receives, verifies and delivers certificates, and repairs gaps by comparing inventories with peers."""
+"""Receives, verifies and delivers certificates."""
 
-import heapq
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 from cachetools import LRUCache
 
 from quakemesh.errors import VerificationError
+from quakemesh.mesh.announcements import announce_entry
 from quakemesh.mesh.clock_monitor import ClockMonitor
+from quakemesh.mesh.committee.tally import Tally
 from quakemesh.mesh.context import Context
 from quakemesh.mesh.effects import Delivery
 from quakemesh.mesh.event_table import TableEntry, is_superseded
 from quakemesh.mesh.relay import Relay
+from quakemesh.mesh.repair import Repair
 from quakemesh.mesh.routing import Routes
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.certificates import UnknownEpochError, verify_certificate
 from quakemesh.protocol.delivery import DeliveryFilter
 from quakemesh.protocol.messages import (
-    EPOCH_CHANGE_COUNT_MAX,
+    Accepted,
     Announcement,
     EpochUpdate,
     GossipMessage,
@@ -27,11 +29,11 @@ from quakemesh.protocol.messages import (
 )
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 
-_REPAIR_INTERVAL_S = 0.4
-_RECENT_AGE_S_MAX = 120.0
 _CACHE_SIZE = 64
 _PROBE_AGE_S_MAX = 0.1
 _FAILURE_AGE_S_MAX = 1.5
+_SIGNER_DELIVERY_DELAY_S = 0.001
+_RESTORE_DELAY_S = 4.0
 
 
 class Gossip:
@@ -47,36 +49,48 @@ class Gossip:
         self._clock_monitor = clock_monitor
         self._relay = Relay(context, routes)
         self._rejected: LRUCache[tuple[Certificate, int], None] = LRUCache(_CACHE_SIZE)
-        self._repair_times: LRUCache[int, float] = LRUCache(_CACHE_SIZE)
+        self._repair = Repair(context)
+        self._gateway_tally = Tally(context)
         self._on_events_changed = on_events_changed
         self._on_epoch_changed = on_epoch_changed
         self._delivery_filter = DeliveryFilter()
+        self._delivery_timer = context.create_timer(self._emit_pending_deliveries)
 
     def handle_message(self, sender: int, message: GossipMessage) -> None:
         match message:
             case Announcement():
                 self._handle_announcement(sender, message)
             case Inventory():
-                self._handle_inventory(sender, message)
+                self._repair.handle_inventory(sender, message)
             case EpochUpdate():
-                if self.add_epoch_changes(message.changes):
-                    self.send_inventory(sender)
+                if self._add_epoch_changes(message.changes):
+                    self._repair.send_inventory(sender)
+
+    def handle_votes(self, sender: int, accepted: Accepted) -> None:
+        """Assemble a certificate at a gateway, one hop sooner than a committee member can send it."""
+        context, request = self._context, accepted.request
+        if sender not in request.epoch.members or request.epoch.emergency:
+            raise VerificationError(f"node {sender} cannot send a gateway the votes of {request.epoch}")
+        if request.epoch == context.chain.current and not is_superseded(request, context.events.versions):
+            self._gateway_tally.add_votes(accepted)
 
     def compare_digest(self, sender: int, heartbeat: Heartbeat) -> None:
-        context = self._context
-        if (heartbeat.epoch_number, heartbeat.event_digest) != (
-            context.chain.current.number,
-            context.events.digest,
-        ):
-            self.send_inventory(sender)
+        self._repair.compare_digest(sender, heartbeat)
 
-    def send_inventory(self, peer: int, needs_reply: bool = True) -> None:
-        context = self._context
-        if peer != context.node_index:
-            inventory = Inventory(context.chain.current.number, context.events.list_inventory(), needs_reply)
-            context.peers.send_reliably(peer, Inventory, inventory)
+    def restore_certificates(self, certificates: Sequence[Certificate]) -> None:
+        """Add the certificates of an earlier boot, so that an ID outlives a crash of all its holders.
 
-    def add_epoch_changes(self, changes: Iterable[EpochChange]) -> bool:
+        They start no warning, since the clock may have stopped. So peers first get time to supply a live one.
+        """
+
+        def announce_certificates() -> None:
+            for certificate in certificates:
+                announcement = Announcement(Role.MEMBER, certificate, is_expired=True)
+                self._context.peers.send(self._context.node_index, announcement)
+
+        self._context.create_timer(announce_certificates).start(_RESTORE_DELAY_S)
+
+    def _add_epoch_changes(self, changes: Iterable[EpochChange]) -> bool:
         """Extend the chain, and return whether it grew."""
         has_grown = False
         for change in changes:
@@ -88,6 +102,7 @@ class Gossip:
 
     def handle_suspects_changed(self) -> None:
         """Trust the stored emergency certificates if the regular majority has just proved unreachable."""
+        self._relay.handle_suspects_changed()
         untrusted = [
             entry for entry in self._context.events if not entry.is_trusted and self._may_trust(entry)
         ]
@@ -140,6 +155,8 @@ class Gossip:
             return
         if not announcement.is_expired and not context.clock.is_fresh(certificate.alert.issued_time):
             self._clock_monitor.request_samples()
+        if context.events.is_too_old(certificate, context.clock.wall):
+            return
         if not self._verify_certificate(sender, certificate):
             return
         # A later version of an alert is as old as the evidence that they share.
@@ -182,9 +199,10 @@ class Gossip:
             context.counters["dropped.invalid"] += 1
             return False
         try:
-            verify_certificate(context.chain, certificate, context.roster.stations)
+            verified_evidence = context.events.get_verified_evidence(certificate)
+            verify_certificate(context.chain, certificate, context.roster.stations, verified_evidence)
         except UnknownEpochError:
-            self.send_inventory(sender)
+            self._repair.send_inventory(sender)
             return False
         except VerificationError:
             self._rejected[key] = None
@@ -203,7 +221,7 @@ class Gossip:
         context, alert = self._context, entry.alert
         if context.cell is None:
             # A gateway may reach both sides of a partition, so it passes the certificate on.
-            self._relay.announce_entry(context.chain.current.members, Role.MEMBER, entry)
+            announce_entry(context, context.chain.current.members, Role.MEMBER, entry)
         elif alert.is_live(context.clock.wall) or any(
             map(self._delivery_filter.get_warning_id, alert.related_event_ids)
         ):
@@ -213,6 +231,26 @@ class Gossip:
         context, alert = self._context, entry.alert
         entry.is_trusted = True
         entry.is_first_delivery = self._delivery_filter.get_warning_id(alert.event_id) is None
+        is_signer = context.node_index in entry.certificate.epoch.members
+        if is_signer:
+            entry.requested_roles.add(Role.COMMITTEE)
+        if is_signer and entry.is_first_delivery and entry.can_start_warning(context.clock.wall):
+            # The copies leave first. Otherwise a crash could leave an ID that only a siren or a log has seen.
+            entry.is_delivery_pending = True
+            self._delivery_timer.start(_SIGNER_DELIVERY_DELAY_S)
+        else:
+            self._emit_delivery(entry)
+        self._relay.relay_entry(entry)
+
+    def _emit_pending_deliveries(self) -> None:
+        for entry in self._context.events:
+            if entry.is_delivery_pending:
+                self._emit_delivery(entry)
+        self._on_events_changed()
+
+    def _emit_delivery(self, entry: TableEntry) -> None:
+        context, alert = self._context, entry.alert
+        entry.is_delivery_pending = False
         is_expired = entry.is_expired or entry.predates_clock_step
         warning_id = self._delivery_filter.admit(alert, math.inf if is_expired else context.clock.wall)
         if warning_id is not None:
@@ -222,28 +260,3 @@ class Gossip:
         entry.warning_id = self._delivery_filter.get_warning_id(alert.event_id)
         if context.node_index in entry.certificate.epoch.members:
             context.effects.certificates_to_upload.append(entry.certificate)
-            entry.requested_roles.add(Role.COMMITTEE)
-        self._relay.relay_entry(entry)
-
-    def _handle_inventory(self, sender: int, inventory: Inventory) -> None:
-        context = self._context
-        if changes := context.chain.get_changes_after(inventory.epoch_number)[:EPOCH_CHANGE_COUNT_MAX]:
-            # The sender answers with a new inventory, and can then verify the certificates.
-            context.peers.send_reliably(sender, EpochUpdate, EpochUpdate(tuple(changes)))
-            return
-        if context.clock.monotonic - self._repair_times.get(sender, -math.inf) < _REPAIR_INTERVAL_S:
-            return
-        versions = {(entry.event_id, entry.is_emergency): entry.version for entry in inventory.entries}
-        old_entries = []
-        for entry in context.events:
-            if not is_superseded(entry.certificate, versions):
-                self._repair_times[sender] = context.clock.monotonic
-                if context.clock.wall - entry.alert.issued_time < _RECENT_AGE_S_MAX:
-                    self._relay.announce_entry([sender], Role.MEMBER, entry)
-                else:
-                    old_entries.append(entry)
-        # An overloaded peer falls behind, and would fall further if its repair traffic grew with the gap.
-        for entry in heapq.nlargest(1, old_entries, lambda entry: entry.alert.issued_time):
-            self._relay.announce_entry([sender], Role.MEMBER, entry, needs_ack=False)
-        if inventory.needs_reply:
-            self.send_inventory(sender, needs_reply=False)

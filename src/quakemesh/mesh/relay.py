@@ -8,11 +8,12 @@ The three holders of a role form three separate paths, because a home uplink nee
 
 from collections.abc import Iterable
 
+from quakemesh.mesh.announcements import announce_entry, build_announcement
+from quakemesh.mesh.cell_relay import CellRelay
 from quakemesh.mesh.context import Context
 from quakemesh.mesh.event_table import TableEntry
 from quakemesh.mesh.routing import Routes
-from quakemesh.protocol.messages import Announcement, Role
-from quakemesh.protocol.topology import REPLICA_COUNT
+from quakemesh.protocol.messages import Role
 
 _DISTRICT_TREE_DEGREE = 8
 
@@ -21,11 +22,11 @@ class Relay:
     def __init__(self, context: Context, routes: Routes) -> None:
         self._context = context
         self._routes = routes
+        self._cell_relay = CellRelay(context, routes)
 
     def relay_entry(self, entry: TableEntry) -> None:
         """Relay a trusted `entry` once in each role in which that was requested."""
-        cell, district = self._context.cell, self._context.district
-        if not entry.is_trusted or cell is None or district is None:
+        if not entry.is_trusted or (district := self._context.district) is None:
             return
         roles = entry.requested_roles - entry.relayed_roles
         entry.relayed_roles |= roles
@@ -34,27 +35,15 @@ class Relay:
         if Role.ASSOCIATOR in roles:
             self._relay_from_district(entry, district)
         if Role.AGGREGATOR in roles:
-            self._relay_from_cell(entry, cell)
+            self._cell_relay.relay_entry(entry)
 
-    def announce_entry(
-        self, peers: Iterable[int], role: Role, entry: TableEntry, needs_ack: bool = True
-    ) -> None:
-        announcement = self._build_announcement(role, entry)
-        if needs_ack:
-            key = (role, entry.alert.event_id, entry.is_emergency)
-            self._context.peers.broadcast(peers, key, announcement)
-        else:
-            for peer in peers:
-                self._context.peers.send(peer, announcement)
-
-    def _build_announcement(self, role: Role, entry: TableEntry) -> Announcement:
-        is_expired = entry.is_expired or self._context.clock.wall > entry.alert.expiry_time
-        return Announcement(role, entry.certificate, is_expired or entry.predates_clock_step)
+    def handle_suspects_changed(self) -> None:
+        self._cell_relay.handle_suspects_changed()
 
     def _relay_from_committee(self, entry: TableEntry, own_district: int) -> None:
         roster = self._context.roster
-        self.announce_entry(roster.gateway_indexes, Role.MEMBER, entry)
-        self.announce_entry(entry.certificate.epoch.members, Role.COMMITTEE, entry)
+        announce_entry(self._context, roster.gateway_indexes, Role.MEMBER, entry)
+        announce_entry(self._context, entry.certificate.epoch.members, Role.COMMITTEE, entry)
         # The districts of the evidence are shaken first; district 0 is the root of the tree.
         shaken = [roster.topology.get_district(pick.node_index) for pick in entry.alert.evidence]
         districts = [district for district in shaken if district is not None]
@@ -68,21 +57,14 @@ class Relay:
         position = self._routes.get_district_route(district).get_own_position()
         self._announce_to_districts([*children, *topology.get_adjacent_districts(district)], entry, position)
         self._announce_to_districts([district], entry)
-        announcement = self._build_announcement(Role.AGGREGATOR, entry)
+        announcement = build_announcement(self._context, Role.AGGREGATOR, entry)
         for cell in topology.district_cells[district]:
             self._routes.get_cell_route(cell).publish(entry.alert.event_id, announcement, position=position)
-
-    def _relay_from_cell(self, entry: TableEntry, cell: int) -> None:
-        """Each aggregator begins with another third of the members."""
-        members = self._context.roster.topology.cell_members[cell].tolist()
-        start = self._routes.get_cell_route(cell).get_own_position() * len(members) // REPLICA_COUNT
-        # Each member gets an update from three aggregators, which makes acknowledgements redundant.
-        self.announce_entry(members[start:] + members[:start], Role.MEMBER, entry, entry.is_first_delivery)
 
     def _announce_to_districts(
         self, districts: Iterable[int], entry: TableEntry, position: int | None = None
     ) -> None:
-        announcement = self._build_announcement(Role.ASSOCIATOR, entry)
+        announcement = build_announcement(self._context, Role.ASSOCIATOR, entry)
         for district in dict.fromkeys(districts):
             self._routes.get_district_route(district).publish(
                 entry.alert.event_id, announcement, position=position

@@ -38,6 +38,7 @@ _ENVIRONMENT_ERROR_CODES = (
     sqlite3.SQLITE_PROTOCOL,
 )
 _WAL_FILE_NAME = f"{LOG_FILE_NAME}-wal"
+_LATEST_ENTRY_COUNT = 512
 _SCHEMA_VERSION = 1
 # `entry_id` is random because a disk restored from an old image assigns the same `position` again.
 _SCHEMA = f"""
@@ -128,6 +129,16 @@ class PickLog:
         rows = self._connection.execute("SELECT CAST(frame AS BLOB) FROM epoch_changes ORDER BY number")
         records = [_decode_stored_frame(frame) for (frame,) in rows.fetchall()]
         return [record for record in records if isinstance(record, EpochChange)]
+
+    def read_latest_certificates(self) -> list[Certificate]:
+        """Return the last stored certificate of each event among the latest entries."""
+        query = "SELECT CAST(frame AS BLOB) FROM entries ORDER BY position DESC LIMIT ?"
+        certificates: dict[str, Certificate] = {}
+        with contextlib.closing(self._connection.execute(query, (_LATEST_ENTRY_COUNT,))) as rows:
+            for (frame,) in rows:
+                if isinstance(record := _decode_stored_frame(frame), Certificate):
+                    certificates.setdefault(record.alert.event_id, record)
+        return list(certificates.values())
 
     def read_batch(self, after_entry_id: int | None) -> Batch:
         """Return the entries that follow `after_entry_id`, or the first ones if it is not in the log."""

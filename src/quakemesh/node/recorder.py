@@ -47,6 +47,8 @@ class Recorder:
         self.dropped_record_count = 0
         self.entry_saved = asyncio.Event()
         """Set when a pick, certificate or snapshot becomes durable. The forwarder clears it."""
+        self.stored_certificates: list[Certificate] = []
+        """The latest certificates of earlier boots."""
         self._data_directory = data_directory
         self._on_pick_saved = on_pick_saved
         self._open_pick_log = open_pick_log
@@ -97,10 +99,12 @@ class Recorder:
             self.is_disk_ok |= not self._unsaved
 
     async def open(self) -> None:
-        """Load the stored epoch changes. If the disk does not supply them in time, the mesh does."""
+        """Load the stored epoch changes and certificates. If the disk is too slow, the mesh supplies them."""
         with contextlib.suppress(*LOG_ERRORS):
-            changes = await asyncio.wait_for(self._call_log(PickLog.read_epoch_changes), _OPEN_TIMEOUT_S)
-            self._epoch_changes = {change.successor.number: change for change in changes}
+            async with asyncio.timeout(_OPEN_TIMEOUT_S):
+                changes = await self._call_log(PickLog.read_epoch_changes)
+                self._epoch_changes = {change.successor.number: change for change in changes}
+                self.stored_certificates = await self._call_log(PickLog.read_latest_certificates)
 
     async def close(self) -> None:
         self._closing.set()

@@ -22,7 +22,7 @@ NULL_BALLOT = Ballot(0, 0, 0)
 _ORIGIN_ERROR_S_MAX = 10.0
 _TRAVEL_TIME_S_MAX = 600.0
 
-# Every version of an event repeats the same evidence. Only successful verifications are cached.
+# Proposals and alerts share picks. Only successful verifications are cached.
 _verify_evidence_pick = lru_cache(maxsize=64)(verify_pick)
 # A committee member checks each vote when it arrives, and again in the certificate.
 _verify_signed_value = lru_cache(maxsize=16)(verify_value)
@@ -120,8 +120,17 @@ def verify_evidence(keys: KeySource, evidence: Sequence[Pick], stations: Station
         raise VerificationError("the sites, distances or arrival times of the evidence do not form a quorum")
 
 
-def verify_alert(keys: KeySource, alert: Alert, epoch: Epoch, stations: StationTable | None) -> None:
-    """Raise VerificationError unless `alert` is self-consistent and `epoch` may issue it."""
+def verify_alert(
+    keys: KeySource,
+    alert: Alert,
+    epoch: Epoch,
+    stations: StationTable | None,
+    verified_evidence: tuple[Pick, ...] = (),
+) -> None:
+    """Raise VerificationError unless `alert` is self-consistent and `epoch` may issue it.
+
+    `verified_evidence` has passed with the same `keys` and `stations`, usually in an earlier version.
+    """
     if epoch.emergency and (alert.status == "cancelled" or alert.drill):
         raise VerificationError("an emergency epoch cannot cancel an event or start a drill")
     if epoch.emergency and sum(keys.is_revoked(pick.node_index) for pick in alert.evidence) > 1:
@@ -132,13 +141,17 @@ def verify_alert(keys: KeySource, alert: Alert, epoch: Epoch, stations: StationT
         raise VerificationError(f"status {alert.status!r} contradicts merged_into={alert.merged_into!r}")
     verify_solution(alert.solution)
     if alert.evidence or not alert.drill:
-        verify_evidence(keys, alert.evidence, stations)
+        if not verified_evidence or alert.evidence != verified_evidence:
+            verify_evidence(keys, alert.evidence, stations)
         if alert.solution.origin_time > alert.evidence[0].arrival_time + _ORIGIN_ERROR_S_MAX:
             raise VerificationError("origin_time is later than the arrival times of the evidence")
 
 
 def verify_certificate(
-    chain: EpochChain, certificate: Certificate, stations: StationTable | None = None
+    chain: EpochChain,
+    certificate: Certificate,
+    stations: StationTable | None = None,
+    verified_evidence: tuple[Pick, ...] = (),
 ) -> None:
     """Raise VerificationError unless a majority of the certificate's epoch signed an alert with a quorum.
 
@@ -150,4 +163,4 @@ def verify_certificate(
         error_type = UnknownEpochError if epoch.number > chain.current.number else VerificationError
         raise error_type(f"epoch {epoch.number} with members {epoch.members} is not in the signed chain")
     verify_majority(chain.keys, certificate.votes, epoch, certificate.ballot, alert)
-    verify_alert(chain.keys, alert, epoch, stations)
+    verify_alert(chain.keys, alert, epoch, stations, verified_evidence)

@@ -40,6 +40,10 @@ def compute_next_version(
     return revision * _ISSUER_COUNT + issuer_id
 
 
+def get_revision(version: int) -> int:
+    return version // _ISSUER_COUNT % _REVISION_COUNT
+
+
 def get_version_status(version: int) -> Status | None:
     rank = version // _ISSUER_COUNT // _REVISION_COUNT
     return _STATUSES[rank] if rank < len(_STATUSES) else None
@@ -47,5 +51,5 @@ def get_version_status(version: int) -> Status | None:
 
 def is_valid_version(version: int, status: Status, emergency: bool) -> bool:
     """An emergency epoch has only the lower half of the revisions, so a regular one can always follow it."""
-    revision = version // _ISSUER_COUNT % _REVISION_COUNT
+    revision = get_revision(version)
     return get_version_status(version) == status and (not emergency or revision < _REVISION_COUNT // 2)

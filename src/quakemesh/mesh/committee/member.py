@@ -106,7 +106,7 @@ class CommitteeMember(RoleMachine):
                 entry.alert,
                 entry.is_emergency,
                 entry.is_trusted and entry.is_verifiable,
-                entry.warning_id is not None,
+                entry.warning_id is not None or entry.is_delivery_pending,
             )
             for entry in self._context.events
         )
