@@ -29,7 +29,8 @@ from quakemesh.simulation.pick_generator.quakes import Crust, generate_quake_pic
 from quakemesh.simulation.plan import Plan, RunSettings
 from quakemesh.simulation.quake import Quake
 from quakemesh.simulation.scenario import Scenario
-from quakemesh.simulation.virtual.host import START_TIME, VirtualHost
+from quakemesh.simulation.virtual.host import START_TIME
+from quakemesh.simulation.virtual.metered_host import MeteredHost
 from quakemesh.simulation.virtual.network import build_address
 
 IDLE_SECONDS = range(15, 30)
@@ -100,7 +101,7 @@ def run_shard(city, shard, queues, results):
     network = NetworkShard(plan.scenario.links, plan.settings.seed, shard, member_shards, queues)
     history = History(stations=[], end_time=START_TIME)
     hosts = {
-        member: VirtualHost(network, history, roster, member, plan.derive_key(member))
+        member: MeteredHost(network, history, roster, member, plan.derive_key(member))
         for member in range(len(roster))
         if member_shards[member] == shard
     }

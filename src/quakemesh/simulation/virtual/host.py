@@ -1,10 +1,7 @@
 """The virtual process of one member: it can be killed, restarted and paused, and has its own clock."""
 
 import math
-import time
-from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass, field
 from functools import partial
 
 from msgspec.structs import replace
@@ -26,19 +23,6 @@ START_TIME = 1_800_000_000.0
 _PAUSED_INPUT_COUNT_MAX = 2000
 
 NodeInput = Callable[[MeshNode, Instant], Effects]
-
-
-@dataclass
-class Load:
-    """Traffic in both directions, and CPU time in the state machines, for each second of virtual time."""
-
-    datagram_counts: Counter[int] = field(default_factory=Counter)
-    byte_counts: Counter[int] = field(default_factory=Counter)
-    cpu_ns: Counter[int] = field(default_factory=Counter)
-
-    def add_datagram(self, now: float, payload: bytes) -> None:
-        self.datagram_counts[int(now)] += 1
-        self.byte_counts[int(now)] += len(payload)
 
 
 class VirtualHost:
@@ -63,7 +47,6 @@ class VirtualHost:
         self.clock_offset_s = 0.0
         self.stored_changes: list[EpochChange] = []
         self.send_hooks: list[Callable[[Datagram], None]] = []
-        self.load = Load()
         network.receivers[member] = self.receive_datagram
 
     def start(self) -> None:
@@ -90,7 +73,6 @@ class VirtualHost:
         self.apply_input(lambda node, now: node.replace_roster(roster, now))
 
     def receive_datagram(self, payload: bytes, source: Address) -> None:
-        self.load.add_datagram(self._network.now, payload)
         self.apply_input(lambda node, now: node.receive_datagram(payload, source, now))
 
     def report_picker_output(self, output: Trigger | AmplitudeUpdate) -> None:
@@ -117,14 +99,15 @@ class VirtualHost:
             if len(self._paused_inputs) < _PAUSED_INPUT_COUNT_MAX:
                 self._paused_inputs.append(node_input)
             return
-        start_ns = time.perf_counter_ns()
-        effects = node_input(node, Instant(now, START_TIME + now + self.clock_offset_s))
-        self.load.cpu_ns[int(now)] += time.perf_counter_ns() - start_ns
+        effects = self._run_input(node_input, node, Instant(now, START_TIME + now + self.clock_offset_s))
         deadline = node.get_next_deadline()
         if deadline < self._timer_deadline:
             self._timer_deadline = deadline
             self._network.schedule_call(deadline, partial(self._run_timers, deadline))
         self._execute_effects(effects)
+
+    def _run_input(self, node_input: NodeInput, node: MeshNode, now: Instant) -> Effects:
+        return node_input(node, now)
 
     def _run_timers(self, deadline: float) -> None:
         if deadline == self._timer_deadline:
@@ -138,7 +121,6 @@ class VirtualHost:
             member_id, now = self._roster.get_node_id(self._member), START_TIME + self._network.now
             self._history.receipts.append(Receipt(member_id, self._kind, now, alert, delivery.warning_id))
         for index, datagram in enumerate(effects.datagrams):
-            self.load.add_datagram(self._network.now, datagram.payload)
             self._network.transmit_datagram(self._member, self._address, datagram)
             # A hook can kill or pause the process between any two datagrams.
             for hook in self.send_hooks.copy():
