@@ -117,6 +117,32 @@ def test_picker_rearms_without_picking_the_coda(first_wave, second_wave):
     assert pick_arrival_times(blocks) == pytest.approx([first_wave[0], second_wave[0]], abs=0.05)
 
 
+def build_coda(sample_rate_hz=100.0):
+    """Return slow shaking from 5 s on, which is 0.7 m/s² on a horizontal axis at 20 s."""
+    signal = Signal(40, sample_rate_hz).add_wave(5.0, 2.0, 15.0, 1.5, axis=0)
+    return signal.add_wave(5.0, 0.8, 15.0, 1.3)
+
+
+@pytest.mark.parametrize("sample_rate_hz", SAMPLE_RATES_HZ)
+def test_aftershock_weaker_than_the_coda_is_picked_for_any_block_size(sample_rate_hz):
+    signal = build_coda(sample_rate_hz).add_wave(20.0, 0.1, frequency_hz=8.0)
+    for sample_count in (1, 37):
+        assert pick_arrival_times(signal.build_blocks(sample_count)) == pytest.approx([5.0, 20.0], abs=0.07)
+
+
+def test_aftershock_does_not_inherit_the_amplitude_of_the_coda():
+    updates = select_updates(build_coda().add_wave(20.0, 0.1, frequency_hz=8.0), 20.0)
+    assert [update.peak_amplitude for update in updates] == pytest.approx(5 * [0.1], rel=0.3)
+
+
+@pytest.mark.parametrize("size", (0.08, 0.3, 1.0))
+@pytest.mark.parametrize("sample_count", (1, 2, 5000), ids=("spike", "double spike", "step"))
+def test_glitch_in_a_coda_is_not_picked_and_does_not_hide_an_aftershock(sample_count, size):
+    signal = build_coda().add_wave(20.0, 0.1, frequency_hz=8.0)
+    signal.samples[2, 1850 : 1850 + sample_count] += size
+    assert pick_arrival_times(signal.build_blocks()) == pytest.approx([5.0, 20.0], abs=0.07)
+
+
 def add_spikes(samples, size):
     samples[1, 500:1500:97] += size
 

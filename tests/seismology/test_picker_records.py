@@ -59,6 +59,15 @@ def test_pleasant_hill_p_is_the_first_pick_and_matches_an_offline_picker(station
     assert len(picks) <= 2
 
 
+def test_small_aftershock_in_the_pleasant_hill_coda_is_picked_with_the_moveout_of_the_main_shock():
+    delays_s = []
+    for station_code in STATION_CODES:
+        p_time, *later_times = pick_arrival_times(read_pleasant_hill_blocks(station_code, 1.0))
+        delays_s += [time - p_time for time in later_times if 10 < time - p_time < 45]
+    assert len(delays_s) >= 6
+    assert np.ptp(delays_s) < 0.5
+
+
 @pytest.mark.parametrize("station_code", ("NC.CRH", "NP.1691"))
 @pytest.mark.parametrize("block_length", (1, 37, 500))
 def test_sta_lta_agrees_with_obspy(station_code, block_length):

@@ -1,6 +1,7 @@
 """The node's trigger: three-axis samples in, onsets and amplitude updates out.
 
 1. The STA crosses the threshold: `TRIGGER_RATIO` times the LTA, and during shaking the `RetriggerThreshold`.
+   During shaking, the STA of the high band can cross its own threshold instead.
 2. `CONFIRMATION_S` later the crossing becomes a `Trigger`, unless spikes or steps explain it. If so, the
    test repeats until `GLITCH_TIMEOUT_S`, and then the glitch is removed from the filter and the averages.
 3. An `AmplitudeTracker` follows each trigger.
@@ -20,8 +21,9 @@ from quakemesh.seismology.picker_onset import (
     measure_deglitched_energy,
     measure_frequency_hz,
     measure_peak,
+    measure_sustained_energy,
 )
-from quakemesh.seismology.picker_rearm import RetriggerThreshold
+from quakemesh.seismology.picker_rearm import NOISE_FLOOR_M_S2, RetriggerThreshold
 from quakemesh.seismology.sta_lta import StaLta
 from quakemesh.seismology.types import AmplitudeUpdate, SampleBlock, Trigger
 
@@ -33,9 +35,6 @@ CONFIRMATION_S = 0.03
 GLITCH_TIMEOUT_S = 0.3
 GAP_S_MAX = 0.25
 """A longer gap or clock step restarts the filter. Shaking that began inside it has no known onset."""
-
-NOISE_FLOOR_M_S2 = 5e-4
-"""A quieter sensor is treated as having this RMS noise, so that it ignores motion far below a felt quake."""
 
 # A shorter STA would fluctuate up to the threshold on sensor noise at low sample rates.
 _STA_LENGTH_MIN = 8
@@ -58,6 +57,7 @@ class _Crossing:
     due_count: int
     background_energy: float
     previous_lta: float
+    is_high_band: bool
 
 
 class Picker:
@@ -108,7 +108,7 @@ class _StreamPicker:
                 self._handle_gap()
             previous_count = sta_lta.sample_count
             run = islice(samples, self._get_due_count() - previous_count)
-            index += sta_lta.consume_samples(run, TRIGGER_RATIO, self._get_sta_min())
+            index += sta_lta.consume_samples(run, TRIGGER_RATIO, *self._get_thresholds())
             if accepted_count := sta_lta.sample_count - previous_count:
                 self._latest_time = sample_time + (accepted_count - 1) / block.sample_rate_hz
                 self._advance_state(outputs)
@@ -124,10 +124,12 @@ class _StreamPicker:
             due_count = min(due_count, tracker.due_count)
         return due_count if self._crossing is None else min(due_count, self._crossing.due_count)
 
-    def _get_sta_min(self) -> float:
-        if self._crossing is not None:
-            return math.inf
-        return max(self._retrigger.sta_min, TRIGGER_RATIO * NOISE_FLOOR_M_S2**2)
+    def _get_thresholds(self) -> tuple[float, float]:
+        """Return those of the STA and the high-band STA. A crossing of the STA takes precedence."""
+        sta_min = max(self._retrigger.sta_min, TRIGGER_RATIO * NOISE_FLOOR_M_S2**2)
+        if self._crossing is None:
+            return sta_min, self._retrigger.high_band_sta_min
+        return sta_min if self._crossing.is_high_band else math.inf, math.inf
 
     def _get_background_energy(self, lta: float) -> float:
         return max(lta, self._retrigger.shaking_energy, NOISE_FLOOR_M_S2**2)
@@ -162,21 +164,28 @@ class _StreamPicker:
     def _handle_crossing(self) -> None:
         sample_count, previous_lta = self._sta_lta.sample_count, self._sta_lta.previous_lta
         due_count = sample_count + self._confirmation_length
-        self._crossing = _Crossing(
-            sample_count, due_count, self._get_background_energy(previous_lta), previous_lta
+        is_high_band = self._sta_lta.sta <= max(TRIGGER_RATIO * self._sta_lta.lta, self._get_thresholds()[0])
+        energy = (
+            self._retrigger.high_band_energy if is_high_band else self._get_background_energy(previous_lta)
+        )
+        self._crossing = _Crossing(sample_count, due_count, energy, previous_lta, is_high_band)
+
+    def _is_ground_motion(self, crossing: _Crossing, elapsed_count: int) -> bool:
+        energy_min = _DEGLITCHED_RATIO * crossing.background_energy
+        if crossing.is_high_band:
+            samples = self._sta_lta.get_high_band(self._sta_length + self._confirmation_length)
+            return measure_sustained_energy(samples) > energy_min
+        raw_samples = self._sta_lta.get_raw(2 * self._sta_length + elapsed_count)
+        deadline_ratio = self._deadline_ratios.get(elapsed_count)
+        return measure_deglitched_energy(raw_samples, self._sta_length) > energy_min or (
+            deadline_ratio is not None
+            and measure_deglitched_energy(raw_samples, self._sta_length + elapsed_count)
+            > deadline_ratio * crossing.background_energy
         )
 
     def _confirm_crossing(self, crossing: _Crossing) -> list[Trigger]:
         elapsed_count = self._sta_lta.sample_count - crossing.sample_count
-        raw_samples = self._sta_lta.get_raw(2 * self._sta_length + elapsed_count)
-        deadline_ratio = self._deadline_ratios.get(elapsed_count)
-        if measure_deglitched_energy(
-            raw_samples, self._sta_length
-        ) > _DEGLITCHED_RATIO * crossing.background_energy or (
-            deadline_ratio is not None
-            and measure_deglitched_energy(raw_samples, self._sta_length + elapsed_count)
-            > deadline_ratio * crossing.background_energy
-        ):
+        if self._is_ground_motion(crossing, elapsed_count):
             self._crossing = None
             self._retrigger.start_holdoff(TRIGGER_RATIO * crossing.background_energy)
             is_warm = crossing.sample_count >= self._count_samples(WARM_UP_S)
@@ -191,12 +200,19 @@ class _StreamPicker:
 
     def _remove_glitch(self, crossing: _Crossing) -> None:
         self._crossing = None
-        self._sta_lta.restart_filter()
-        self._sta_lta.sta = self._sta_lta.sta_peak = self._sta_lta.lta = crossing.previous_lta
+        self._sta_lta.high_band_sta = self._sta_lta.high_band_sta_peak = 0.0
+        if not crossing.is_high_band:
+            self._sta_lta.restart_filter()
+            self._sta_lta.sta = self._sta_lta.sta_peak = self._sta_lta.lta = crossing.previous_lta
 
     def _emit_trigger(self, crossing: _Crossing) -> Trigger:
         sta_lta = self._sta_lta
-        history = sta_lta.get_filtered(self._count_samples(_ONSET_SEARCH_S))
+        get_history, sta, coda_peak = (
+            (sta_lta.get_high_band, sta_lta.high_band_sta, self._retrigger.shaking_peak)
+            if crossing.is_high_band
+            else (sta_lta.get_filtered, sta_lta.sta, 0.0)
+        )
+        history = get_history(self._count_samples(_ONSET_SEARCH_S))
         crossing_index = len(history) - 1 - (sta_lta.sample_count - crossing.sample_count)
         signal = history[find_onset_index(history, crossing.background_energy, crossing_index) :]
         # Rounding removes the floating-point error, which depends on the block boundaries.
@@ -206,8 +222,10 @@ class _StreamPicker:
             # An S wave, or a rupture that is still growing, belongs to them.
             self._trackers = [tracker for tracker in self._trackers if not tracker.is_decaying]
         onset_count = sta_lta.sample_count - len(signal)
-        self._trackers.append(AmplitudeTracker(sta_lta, self.sample_rate_hz, arrival_time, onset_count))
-        ratio = min(max(sta_lta.sta / crossing.background_energy, TRIGGER_RATIO), _FULL_QUALITY_RATIO)
+        self._trackers.append(
+            AmplitudeTracker(sta_lta, self.sample_rate_hz, arrival_time, onset_count, coda_peak)
+        )
+        ratio = min(max(sta / crossing.background_energy, TRIGGER_RATIO), _FULL_QUALITY_RATIO)
         quality = math.log(ratio, _FULL_QUALITY_RATIO)
         frequency_hz = measure_frequency_hz(signal, self.sample_rate_hz)
         return Trigger(arrival_time, measure_peak(signal), quality, frequency_hz)

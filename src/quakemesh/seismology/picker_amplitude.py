@@ -3,7 +3,7 @@
 import math
 
 from quakemesh.seismology.picker_onset import measure_frequency_hz, measure_peak
-from quakemesh.seismology.sta_lta import StaLta
+from quakemesh.seismology.sta_lta import StaLta, Vector
 from quakemesh.seismology.types import AmplitudeUpdate
 
 UPDATE_DURATIONS_S = (0.25, 0.5, 1.0, 2.0, 3.0)
@@ -21,8 +21,14 @@ _CHECK_DURATIONS_S = (*UPDATE_DURATIONS_S, *range(int(UPDATE_DURATIONS_S[-1]) + 
 class AmplitudeTracker:
     """Follows one trigger. Call `measure_update` when the `StaLta.sample_count` reaches `due_count`."""
 
-    def __init__(self, sta_lta: StaLta, sample_rate_hz: float, arrival_time: float, onset_count: int) -> None:
-        """`onset_count` is the number of samples that precede the onset."""
+    def __init__(
+        self, sta_lta: StaLta, sample_rate_hz: float, arrival_time: float, onset_count: int, coda_peak: float
+    ) -> None:
+        """`onset_count` is the number of samples that precede the onset.
+
+        Shaking up to `coda_peak` (m/s²) may be that of an earlier quake.
+        """
+        self._coda_peak = coda_peak
         self._sta_lta = sta_lta
         self._sample_rate_hz = sample_rate_hz
         self._arrival_time = arrival_time
@@ -37,9 +43,16 @@ class AmplitudeTracker:
         self.is_finished = False
         self._schedule_check()
 
+    def get_samples(self, sample_count: int) -> list[Vector]:
+        """Return the latest samples, or only their high band while the coda may be the stronger part."""
+        samples = self._sta_lta.get_filtered(sample_count)
+        if self._coda_peak and measure_peak(samples) <= self._coda_peak:
+            return min(samples, self._sta_lta.get_high_band(sample_count), key=measure_peak)
+        return samples
+
     def measure_update(self) -> AmplitudeUpdate | None:
         duration_s, sample_count = self._duration_s, self.due_count - self._onset_count
-        samples = self._sta_lta.get_filtered(sample_count - self._measured_count)
+        samples = self.get_samples(sample_count - self._measured_count)
         self._measured_count = sample_count
         self._interval_peaks.append(measure_peak(samples))
         peak = max(self._interval_peaks)

@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 from itertools import accumulate, chain, pairwise
 from operator import add, mul
-from statistics import fmean, median
+from statistics import fmean, median, median_low
 
 from quakemesh.seismology.sta_lta import Vector, compute_energy
 
@@ -12,6 +12,7 @@ from quakemesh.seismology.sta_lta import Vector, compute_energy
 _SEGMENT_LENGTH_MIN = 3
 _SPIKE_COUNT_MAX = 2
 _ISOLATED_JUMP_RATIO = 3.0
+_MEDIAN_PER_MEAN_ENERGY_MIN = 0.15
 
 
 def measure_peak(samples: Sequence[Vector]) -> float:
@@ -31,6 +32,13 @@ def measure_deglitched_energy(raw_samples: Sequence[Vector], recent_count: int) 
     # A spike can attract the least-squares step, and is then explained better without it.
     candidates = {jump_indexes, jump_indexes.union(_find_small_step(raw_samples))}
     return min(_measure_residual_energy(raw_samples, sorted(indexes), recent_count) for indexes in candidates)
+
+
+def measure_sustained_energy(samples: Sequence[Vector]) -> float:
+    """Return the median energy of high-band `samples`, or 0 if a few hold nearly all, as after a glitch."""
+    energies = list(map(compute_energy, samples)) or [0.0]
+    energy = median_low(energies)
+    return energy if energy >= _MEDIAN_PER_MEAN_ENERGY_MIN * fmean(energies) else 0.0
 
 
 def find_onset_index(samples: Sequence[Vector], background_energy: float, index_max: int) -> int:

@@ -2,6 +2,7 @@
 
 After a trigger, the STA must exceed `RETRIGGER_RATIO` times its own largest value of the last seconds. A coda
 only decays and never gets there; a stronger arrival does. There is no fixed dead time beyond `HOLDOFF_S`.
+The same rule applies to the high band, in which an aftershock can exceed a coda that is 20 times stronger.
 """
 
 import math
@@ -12,6 +13,9 @@ from quakemesh.seismology.sta_lta import StaLta
 RETRIGGER_RATIO = 4.0
 HOLDOFF_S = 1.25
 
+NOISE_FLOOR_M_S2 = 5e-4
+"""A quieter sensor is treated as having this RMS noise, so that it ignores motion far below a felt quake."""
+
 _INTERVAL_S = 0.25
 _WINDOW_S = 3.0
 # The latest intervals may already hold the beginning of an emergent arrival.
@@ -20,23 +24,40 @@ _EXCLUDED_INTERVAL_COUNT = 2
 _GROWTH_S = 3.0
 # Shaking that lasts longer is the new background.
 _SHAKING_S_MAX = 120.0
+_STA_PEAK_PER_MEAN = 2.0
+
+
+def _find_earlier_peak(sta_peaks: deque[float]) -> float:
+    return max(list(sta_peaks)[:-_EXCLUDED_INTERVAL_COUNT])
 
 
 class RetriggerThreshold:
     """Call `close_interval` when the `StaLta.sample_count` reaches `due_count`.
 
     `sta_min` is the threshold and `shaking_energy` the mean energy of the shaking. Both are 0 in quiet.
+    `high_band_sta_min` and `high_band_energy` are those of the high band, which never triggers in quiet.
     """
 
     def __init__(self, sta_lta: StaLta, sample_rate_hz: float) -> None:
         self._sta_lta = sta_lta
         self._interval_length = math.ceil(_INTERVAL_S * sample_rate_hz)
         self._sta_peaks: deque[float] = deque(maxlen=round(_WINDOW_S / _INTERVAL_S))
+        self._high_band_sta_peaks = self._sta_peaks.copy()
         self._shaking_s: float | None = None
         self._quiet_sta = 0.0
         self.due_count = self._interval_length
         self.sta_min = 0.0
         self.shaking_energy = 0.0
+        self.high_band_energy = math.inf
+
+    @property
+    def high_band_sta_min(self) -> float:
+        return RETRIGGER_RATIO * _STA_PEAK_PER_MEAN * self.high_band_energy
+
+    @property
+    def shaking_peak(self) -> float:
+        """The amplitude (m/s²) that the present shaking is not expected to exceed."""
+        return math.sqrt(RETRIGGER_RATIO * _STA_PEAK_PER_MEAN * self.shaking_energy)
 
     @property
     def is_shaking(self) -> bool:
@@ -47,7 +68,8 @@ class RetriggerThreshold:
         if not self.is_shaking:
             self._quiet_sta = quiet_sta
         self._shaking_s = 0.0
-        self.sta_min = math.inf
+        self.sta_min = self.high_band_energy = math.inf
+        self._sta_lta.is_high_band_enabled = True
         self.due_count = self._sta_lta.sample_count + self._interval_length
 
     def skip_interval(self) -> None:
@@ -57,7 +79,8 @@ class RetriggerThreshold:
         sta_lta = self._sta_lta
         self.due_count += self._interval_length
         self._sta_peaks.append(sta_lta.sta_peak)
-        sta_lta.sta_peak = 0.0
+        self._high_band_sta_peaks.append(sta_lta.high_band_sta_peak)
+        sta_lta.sta_peak = sta_lta.high_band_sta_peak = 0.0
         window_peak = max(self._sta_peaks)
         # An unconstrained LTA would remember strong shaking for minutes and hide the aftershocks.
         sta_lta.lta = min(sta_lta.lta, window_peak)
@@ -67,8 +90,11 @@ class RetriggerThreshold:
         if self._shaking_s > (_WINDOW_S if window_peak < self._quiet_sta else _SHAKING_S_MAX):
             self._shaking_s = None
             self.sta_min = self.shaking_energy = 0.0
+            self.high_band_energy, sta_lta.is_high_band_enabled = math.inf, False
         elif self._shaking_s >= HOLDOFF_S:
-            level = max(list(self._sta_peaks)[:-_EXCLUDED_INTERVAL_COUNT])
+            level = _find_earlier_peak(self._sta_peaks)
             self.sta_min = RETRIGGER_RATIO * max(1.0, _GROWTH_S / self._shaking_s) * level
-            # The peaks of an STA are about twice its mean.
-            self.shaking_energy = level / 2
+            self.shaking_energy = level / _STA_PEAK_PER_MEAN
+            if self._shaking_s >= _GROWTH_S:
+                high_band_level = _find_earlier_peak(self._high_band_sta_peaks)
+                self.high_band_energy = max(high_band_level / _STA_PEAK_PER_MEAN, NOISE_FLOOR_M_S2**2)

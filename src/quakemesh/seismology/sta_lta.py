@@ -2,6 +2,9 @@
 
 The averages are those of ObsPy's `recursive_sta_lta`, applied to the length of the filtered acceleration
 vector. The one difference is that the LTA starts as a plain mean, so it is unbiased from the start.
+
+During shaking, a second STA follows the high band: the second difference of the vertical axis. A coda is
+slow and mostly horizontal, whereas the P wave of the next quake is fast and mostly vertical.
 """
 
 import math
@@ -12,6 +15,8 @@ from itertools import islice
 Vector = tuple[float, float, float]
 
 HIGH_PASS_HZ = 1.0
+# A second difference with this lag has a gain of 1 at 8 Hz, and of 1/16 at 2 Hz.
+_HIGH_BAND_LAG_S = 0.02
 # 100 g is beyond any accelerometer that records ground motion.
 _ENERGY_MAX = 1000.0**2
 
@@ -22,7 +27,10 @@ def compute_energy(vector: Vector) -> float:
 
 
 class StaLta:
-    """`sta` and `lta` are mean energies in (m/s²)². `sta_peak` is the largest STA since it was last reset."""
+    """`sta` and `lta` are mean energies in (m/s²)². `sta_peak` is the largest STA since it was last reset.
+
+    `high_band_sta` and its peak are updated only while `is_high_band_enabled`.
+    """
 
     def __init__(self, sample_rate_hz: float, sta_length: int, lta_length: int, history_length: int) -> None:
         """The lengths are in samples."""
@@ -30,6 +38,9 @@ class StaLta:
         self.lta = 0.0
         self.previous_lta = 0.0
         self.sta_peak = 0.0
+        self.high_band_sta = 0.0
+        self.high_band_sta_peak = 0.0
+        self.is_high_band_enabled = False
         self.sample_count = 0
         self.is_above_threshold = False
         self._baseline_weight = 1 - math.exp(-math.tau * HIGH_PASS_HZ / sample_rate_hz)
@@ -38,6 +49,8 @@ class StaLta:
         self._baseline: Vector | None = None
         self._raw: deque[Vector] = deque(maxlen=history_length)
         self._filtered: deque[Vector] = deque(maxlen=history_length)
+        self._high_band: deque[float] = deque(maxlen=history_length)
+        self._lag_length = max(1, round(_HIGH_BAND_LAG_S * sample_rate_hz))
 
     def get_raw(self, sample_count: int) -> list[Vector]:
         """Return up to `sample_count` of the latest accepted samples, oldest first."""
@@ -47,19 +60,30 @@ class StaLta:
         """Return up to `sample_count` of the latest high-passed samples, oldest first."""
         return list(islice(reversed(self._filtered), sample_count))[::-1]
 
+    def get_high_band(self, sample_count: int) -> list[Vector]:
+        """Return up to `sample_count` of the latest high-band samples, oldest first."""
+        return [(0.0, 0.0, value) for value in islice(reversed(self._high_band), sample_count)][::-1]
+
     def restart_filter(self) -> None:
         """Take the next sample as the constant offset, so that a changed offset leaves no transient."""
         self._baseline = None
         self._raw.clear()
         self._filtered.clear()
+        self._high_band.clear()
 
-    def consume_samples(self, samples: Iterator[Vector], trigger_ratio: float, sta_min: float) -> int:
+    def consume_samples(
+        self,
+        samples: Iterator[Vector],
+        trigger_ratio: float,
+        sta_min: float,
+        high_band_sta_min: float = math.inf,
+    ) -> int:
         """Consume `samples` and return how many were consumed.
 
         It returns early after a sample that puts the STA above both `trigger_ratio` times the LTA and
-        `sta_min`. That sets `is_above_threshold`, and `previous_lta` to the LTA before the sample. It also
-        returns after a sample that is unusable: not finite, impossibly large, or equal to its predecessor on
-        all axes. `sample_count` excludes those.
+        `sta_min`, or the high-band STA above `high_band_sta_min`. That sets `is_above_threshold`, and
+        `previous_lta` to the LTA before the sample. It also returns after a sample that is unusable: not
+        finite, impossibly large, or equal to its predecessor on all axes. `sample_count` excludes those.
         """
         self.is_above_threshold = False
         if self._baseline is None:
@@ -76,6 +100,9 @@ class StaLta:
         sta, lta, sta_peak, sample_count = self.sta, self.lta, self.sta_peak, self.sample_count
         baseline_weight, sta_weight, lta_length = self._baseline_weight, self._sta_weight, self._lta_length
         raw, filtered = self._raw, self._filtered
+        high_band, high_sta, high_sta_peak = self._high_band, self.high_band_sta, self.high_band_sta_peak
+        is_high_band_enabled = self.is_high_band_enabled
+        middle_index, oldest_index = -1 - self._lag_length, -1 - 2 * self._lag_length
         previous_sample = raw[-1]
         unusable_count = 0
         for sample in samples:
@@ -99,10 +126,17 @@ class StaLta:
             lta += (energy - lta) / (lta_length if sample_count > lta_length else sample_count)
             if sta > sta_peak:
                 sta_peak = sta
-            if sta > trigger_ratio * lta and sta > sta_min:
+            if is_high_band_enabled and len(raw) >= -oldest_index:
+                difference = sample[2] - 2 * raw[middle_index][2] + raw[oldest_index][2]
+                high_band.append(difference)
+                high_sta += sta_weight * (difference * difference - high_sta)
+                if high_sta > high_sta_peak:
+                    high_sta_peak = high_sta
+            if (sta > trigger_ratio * lta and sta > sta_min) or high_sta > high_band_sta_min:
                 self.is_above_threshold, self.previous_lta = True, previous_lta
                 break
         consumed_count = sample_count - self.sample_count + unusable_count
         self._baseline = east_baseline, north_baseline, vertical_baseline
         self.sta, self.lta, self.sta_peak, self.sample_count = sta, lta, sta_peak, sample_count
+        self.high_band_sta, self.high_band_sta_peak = high_sta, high_sta_peak
         return consumed_count
