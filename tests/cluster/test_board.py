@@ -27,12 +27,14 @@ def test_throttle_stretches_cpu_time_and_gives_no_credit_for_idle_time(monkeypat
         start_s = clock.wall_s
         clock.cpu_s += cpu_s
         clock.wall_s += cpu_s + scheduling_delay_s
-        throttle.wait_for_cpu()
-        return clock.wall_s - start_s
+        lead_s = throttle.wait_for_cpu()
+        assert throttle.lead_s == lead_s
+        return clock.wall_s + lead_s - start_s
 
     assert measure_step_s(50) == pytest.approx(50)
     state.cpu_cores[0] = 0.1
     assert measure_step_s(0.01) == pytest.approx(0.1)
+    assert measure_step_s(0.001) == pytest.approx(0.01)
     assert measure_step_s(0.01, scheduling_delay_s=0.05) == pytest.approx(0.1)
 
 

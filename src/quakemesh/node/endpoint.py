@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import secrets
 import socket
-import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
 from typing import Annotated, Any, cast
@@ -55,6 +54,7 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         self.node = node
         self.reachability_monitor = ReachabilityMonitor(node)
         self._environment = environment
+        self._get_monotonic_time = environment.get_monotonic_time
         self._handle_effects = handle_effects
         self._loop = asyncio.get_running_loop()
         self._send = environment.wrap_send(self._send_datagram)
@@ -63,7 +63,7 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         self._timer_deadline = 0.0
 
     def read_clock(self) -> Instant:
-        return Instant(time.monotonic(), self._environment.get_wall_time())
+        return Instant(self._get_monotonic_time(), self._environment.get_wall_time())
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.DatagramTransport, transport)
@@ -77,9 +77,9 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         if data.startswith(PROBE_PREFIX):
             self.reachability_monitor.handle_probe(data)
         else:
-            start_time = time.monotonic()
+            start_time = self._get_monotonic_time()
             self._receive(data, addr)
-            self.node.record_datagram_cost(time.monotonic() - start_time)
+            self.node.record_datagram_cost(self._get_monotonic_time() - start_time)
 
     def replace_roster(self, roster: Roster) -> None:
         self.execute_effects(self.node.replace_roster(roster, self.read_clock()))
@@ -112,7 +112,7 @@ class MeshEndpoint(asyncio.DatagramProtocol):
                 return
             self._timer.cancel()
         self._timer_deadline = deadline
-        delay_s = max(_TIMER_RESOLUTION_S, deadline - time.monotonic())
+        delay_s = max(_TIMER_RESOLUTION_S, deadline - self._get_monotonic_time())
         self._timer = self._loop.call_later(delay_s, self._run_timers)
 
     def _run_timers(self) -> None:

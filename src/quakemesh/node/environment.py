@@ -38,6 +38,7 @@ class Observer:
 @dataclass(frozen=True)
 class Environment:
     get_wall_time: Callable[[], float] = time.time
+    get_monotonic_time: Callable[[], float] = time.monotonic
     read_roster: Callable[[Path, str], Roster] = read_roster
     open_pick_log: Callable[[Path], PickLog] = PickLog
     wrap_send: Callable[[SendDatagram], SendDatagram] = lambda send: send

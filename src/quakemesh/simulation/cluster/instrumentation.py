@@ -48,6 +48,7 @@ class Instrumentation(Observer):
     def build_environment(self) -> Environment:
         return Environment(
             get_wall_time=self._get_wall_time,
+            get_monotonic_time=self._get_monotonic_time,
             open_pick_log=partial(FaultyPickLog, self._member, self._host.state),
             read_roster=lambda _path, _network_key: self._host.roster,
             wrap_send=lambda send: partial(self._send_datagram, send),
@@ -66,8 +67,8 @@ class Instrumentation(Observer):
         self._write_record(records.Saved(self._member, time.time(), pick.sequence))
 
     def on_delivery(self, delivery: Delivery) -> None:
-        self._throttle.wait_for_cpu()
-        record_receipt(self._host, self._member, time.time(), delivery.certificate, delivery.warning_id)
+        received_time = self._throttle.wait_for_cpu() + time.time()
+        record_receipt(self._host, self._member, received_time, delivery.certificate, delivery.warning_id)
 
     def on_stopped(self, counters: Mapping[str, int]) -> None:
         self._write_record(
@@ -81,16 +82,17 @@ class Instrumentation(Observer):
             )
         )
 
+    def _get_monotonic_time(self) -> float:
+        return self._throttle.wait_for_cpu() + time.monotonic()
+
     def _get_wall_time(self) -> float:
-        # Every mesh step begins by reading the clock.
-        self._throttle.wait_for_cpu()
-        return time.time() + self._get_clock_offset_s()
+        return self._throttle.lead_s + time.time() + self._get_clock_offset_s()
 
     def _get_clock_offset_s(self) -> float:
         return self._host.state.clock_offsets_s.item(self._member)
 
     def _send_datagram(self, send: SendDatagram, datagram: Datagram) -> None:
-        self._throttle.wait_for_cpu()
+        lead_s = self._throttle.wait_for_cpu()
         message_type, now = datagram.message_type, time.time()
         self._sent_counts[message_type] += 1
         self._sent_bytes += len(datagram.payload) + UDP_IP_HEADER_BYTES
@@ -100,11 +102,12 @@ class Instrumentation(Observer):
             if message_type in spec.after_sending and now >= self._host.state.start_time + spec.at_s:
                 self._fire_trigger(index, send, datagram)
                 return
-        self._link.transmit_datagram(send, datagram)
+        self._link.transmit_datagram(send, datagram, lead_s)
 
     def _fire_trigger(self, fault_index: int, send: SendDatagram, datagram: Datagram) -> None:
         """Send `datagram` alone, and stop this process until the supervisor kills or resumes it."""
         del self._triggers[fault_index]
+        self._link.block_until(time.monotonic() + self._throttle.lead_s)
         if self._host.state.is_connected(self._member, datagram.peer):
             send(datagram)
         self._write_record(records.Triggered(self._member, time.time(), fault_index))

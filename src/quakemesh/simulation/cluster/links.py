@@ -35,8 +35,8 @@ class Link:
         self._group_departure_time = 0.0
         self._due_times: dict[Callable[[], None], float] = {}
 
-    def transmit_datagram(self, send: SendDatagram, datagram: Datagram) -> None:
-        queue_delay_s = self._reserve_uplink(len(datagram.payload) + UDP_IP_HEADER_BYTES)
+    def transmit_datagram(self, send: SendDatagram, datagram: Datagram, ready_in_s: float = 0.0) -> None:
+        queue_delay_s = self._reserve_uplink(len(datagram.payload) + UDP_IP_HEADER_BYTES, ready_in_s)
         if queue_delay_s is None or self._random.random() < self._spec.loss:
             return
         if not self._state.is_connected(self._member, datagram.peer):
@@ -75,14 +75,14 @@ class Link:
         if not self._state.is_connected(self._member, peer) or self._random.random() < self._spec.loss:
             raise OSError(errno.ENETUNREACH, "the simulated link is down")
 
-    def _reserve_uplink(self, byte_count: int) -> float | None:
+    def _reserve_uplink(self, byte_count: int, ready_in_s: float) -> float | None:
         """Return the seconds until `byte_count` bytes have left, or None if the queue is full."""
         if self._spec.uplink_kbit_s is None:
-            return 0.0
+            return ready_in_s
         now = time.monotonic()
         if self._uplink_idle_time - now > _UPLINK_QUEUE_S_MAX:
             return None
         self._uplink_idle_time = (
-            max(self._uplink_idle_time, now) + byte_count * 8 / 1000 / self._spec.uplink_kbit_s
+            max(self._uplink_idle_time, now + ready_in_s) + byte_count * 8 / 1000 / self._spec.uplink_kbit_s
         )
         return self._uplink_idle_time - now
