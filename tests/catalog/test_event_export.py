@@ -9,6 +9,7 @@ from quakemesh.errors import InputError
 from quakemesh.formats.liveness_csv import read_liveness, write_liveness
 from quakemesh.formats.picks_csv import read_picks, write_picks
 from quakemesh.formats.timestamps import parse_time
+from quakemesh.protocol.observations import pack_observation
 from quakemesh.protocol.upload import (
     DETECTOR_INPUT_COUNT_MAX,
     OFFLINE_NODE_COUNT_MAX,
@@ -98,7 +99,8 @@ def test_export_refuses_invalid_input_and_says_when_it_has_no_snapshot(tmp_path,
 
 async def test_backlog_of_the_largest_snapshots_reaches_the_catalog(network, tmp_path):
     time_ms = round(ORIGIN_TIME * 1000)
-    inputs = pack_detector_input(time_ms, Observation(1, ORIGIN_TIME, 0.1, 0.9)) * DETECTOR_INPUT_COUNT_MAX
+    record = pack_observation(Observation(1, ORIGIN_TIME, 0.1, 0.9))
+    inputs = pack_detector_input(time_ms, record) * DETECTOR_INPUT_COUNT_MAX
     offline_nodes = tuple(range(2**31, 2**31 + OFFLINE_NODE_COUNT_MAX))
     snapshots = [LivenessSnapshot(time_ms + index, offline_nodes, inputs) for index in range(11)]
     pick = network.build_pick(0)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from quakemesh.seismology.types import Trigger
 from quakemesh.simulation.scenario import OfflineFault, PauseFault
 from tests.mesh.harness import FIRST_P_S, ScriptedCluster
 
@@ -47,3 +48,21 @@ def test_node_that_missed_many_old_events_catches_up_a_few_at_a_time():
     inventory_count = counters["received.Inventory"]
     cluster.run_until(500)
     assert counters["received.Inventory"] == inventory_count
+
+
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_burst_in_a_large_district_causes_a_poll_only_after_an_outage(has_outage):
+    cluster = ScriptedCluster(duration_s=12, quakes=(), node_count=800, layout="district")
+    if has_outage:
+        cluster.add_fault(OfflineFault(at_s=7.9), cluster.list_holders("aggregator")[::3])
+    members = max(cluster.roster.topology.cell_members, key=len).tolist()
+    # An associator polls once at the first pick of its life.
+    for time_s, nodes in ((3, members[:1]), (8, members)):
+        for node in nodes:
+            cluster.schedule_call(
+                time_s, cluster.hosts[node].report_picker_output, Trigger(time_s, 0.02, 0.9)
+            )
+    cluster.run_until(7)
+    poll_count = cluster.sum_counters()["sent.Poll"]
+    cluster.run_until(8.4)
+    assert (cluster.sum_counters()["sent.Poll"] > poll_count) == has_outage

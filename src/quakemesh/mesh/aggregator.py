@@ -104,6 +104,8 @@ class Aggregator(RoleMachine):
         is_credible = self._context.is_degraded or not all(
             route.is_distant_candidate(sender) for route in self._list_district_routes()
         )
+        if self._context.has_warned and not is_credible:
+            return
         if poll.is_degraded and is_credible and not self._context.congestion.is_congested:
             self._probe_members(self._members, TIMEOUT_S_MIN / 2)
         elif not self._is_polled:

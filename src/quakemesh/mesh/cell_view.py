@@ -81,8 +81,8 @@ class CellView:
         self._holders, self.offline_nodes = [], frozenset()
         self._agreed_records.clear()
 
-    def collect_changes(self) -> tuple[list[Observation], BoolArray | None]:
-        """Return the newly agreed observations, and the members' liveness if that has changed."""
+    def collect_changes(self) -> tuple[dict[bytes, Observation], BoolArray | None]:
+        """Return the newly agreed observations by record, and the members' liveness if that has changed."""
         self._remove_expired()
         holders = self.route.select_holders(self._replicas, self._context.peers.suspects.__contains__)
         replicas = [self._replicas[holder] for holder in holders]
@@ -91,14 +91,14 @@ class CellView:
             self._holders, self._required_agreement = holders, required_agreement
             self._changed_keys = {key: None for replica in replicas for key in replica.records}
         has_failed_holder = not self._context.peers.suspects.isdisjoint(self.route.default_holders)
-        observations: list[Observation] = []
+        observations: dict[bytes, Observation] = {}
         for key in self._changed_keys:
             records = sorted([replica.records[key] for replica in replicas if key in replica.records])
             if len(records) >= required_agreement:
-                observations += self._accept_record(records[-required_agreement])
+                self._accept_record(records[-required_agreement], observations)
         if (has_failed_holder or self._context.has_recent_roster_change) and not self._context.has_warned:
             for pick in self._list_unagreed_picks(replicas):
-                observations += self._accept_record(pack_observation(pick.to_observation()))
+                self._accept_record(pack_observation(pick.to_observation()), observations)
         _trim_table(self._agreed_records, _REPORTED_PICK_COUNT_MAX)
         self._changed_keys = {}
         return observations, self._update_liveness()
@@ -113,13 +113,13 @@ class CellView:
         for replica in self._replicas.values():
             replica.signed_picks.clear()
 
-    def _accept_record(self, record: bytes) -> Iterator[Observation]:
+    def _accept_record(self, record: bytes, observations: dict[bytes, Observation]) -> None:
         clock, key = self._context.clock, record[:PICK_KEY_BYTES]
         if record != self._agreed_records.get(key):
             self._agreed_records[key] = record
             observation = unpack_observation(record, clock.wall_ms)
             if observation.node_index in self._member_set and clock.is_fresh(observation.arrival_time):
-                yield observation
+                observations[record] = observation
 
     def _list_unagreed_picks(self, replicas: list[_Replica]) -> Iterator[Pick]:
         """A pick's own signature replaces a second aggregator, whom its node may not have addressed."""

@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Iterable
+from itertools import islice
 
 from quakemesh.mesh.context import Context
 from quakemesh.protocol.upload import (
@@ -10,7 +11,7 @@ from quakemesh.protocol.upload import (
     LivenessSnapshot,
     pack_detector_input,
 )
-from quakemesh.seismology.types import PICK_AGE_S_MAX, Observation
+from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 # Stricter settings decide later, so a replay with them needs the input that followed the proposal.
 _TAIL_S = 3.0
@@ -25,16 +26,16 @@ class DetectorLog:
         self._pending_liveness: tuple[int, tuple[int, ...]] | None = None
         self._snapshot_timer = context.create_timer(self._emit_snapshot)
 
-    def add_observations(self, observations: Iterable[Observation]) -> None:
-        clock, inputs = self._context.clock, self._inputs
-        for observation in observations:
-            if len(inputs) == DETECTOR_INPUT_COUNT_MAX:
-                return
-            inputs.append((clock.monotonic, pack_detector_input(clock.wall_ms, observation)))
-            while self._pending_liveness is None and (
-                2 * len(inputs) > DETECTOR_INPUT_COUNT_MAX or clock.monotonic - inputs[0][0] > PICK_AGE_S_MAX
-            ):
-                inputs.popleft()
+    def add_records(self, records: Iterable[bytes]) -> None:
+        inputs, now, now_ms = self._inputs, self._context.clock.monotonic, self._context.clock.wall_ms
+        for record in islice(records, DETECTOR_INPUT_COUNT_MAX - len(inputs)):
+            inputs.append((now, pack_detector_input(now_ms, record)))
+        while (
+            inputs
+            and self._pending_liveness is None
+            and (2 * len(inputs) > DETECTOR_INPUT_COUNT_MAX or now - inputs[0][0] > PICK_AGE_S_MAX)
+        ):
+            inputs.popleft()
 
     def start_snapshot(self, offline_nodes: Iterable[int]) -> None:
         """Record the liveness now. The snapshot is emitted `_TAIL_S` later, off the alert's path."""

@@ -33,6 +33,10 @@ class DistrictView:
         self._detector_log = DetectorLog(context)
         self.is_fragment = False
 
+    @property
+    def cell_count(self) -> int:
+        return len(self._detector_cells)
+
     def add_summary(self, sender: int, summary: Summary) -> None:
         cell = self._context.roster.topology.get_cell(sender)
         is_full = len(self._views) >= len(self._covered_cells) + _OUTSIDE_CELL_COUNT_MAX
@@ -60,9 +64,9 @@ class DistrictView:
             if is_live is not None:
                 self._detector.set_live(self._views[cell].members, is_live)
                 has_liveness_changed = True
-            for observation in observations:
+            for observation in observations.values():
                 self._detector.add_observation(observation)
-            self._detector_log.add_observations(observations)
+            self._detector_log.add_records(observations)
         self._changed_cells.clear()
         if has_liveness_changed:
             self._update_fragment_state()

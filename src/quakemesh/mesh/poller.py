@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from quakemesh.mesh.context import Context, ExpiringFlag
 from quakemesh.mesh.district_view import DistrictView
+from quakemesh.mesh.outage_probe import OutageProbe
 from quakemesh.mesh.routing import Routes
 from quakemesh.mesh.timers import Timer
 from quakemesh.protocol.messages import Poll
@@ -16,8 +17,10 @@ _REQUEST_INTERVAL_S = 0.1
 _FRAGMENT_INTERVAL_S = 5.0
 # Noise causes polls too, and the committee's load must not grow with the city.
 _NOTICE_INTERVAL_S_PER_DISTRICT = 1.0
+_NOTICE_INTERVAL_S_MIN = 0.5
 _EXHAUSTIVE_SHARE_MAX = 0.2
-_EXHAUSTIVE_CELL_COUNT_MAX = 20
+# Up to this size, a poll is cheap enough to need no sign of an outage.
+_SMALL_DISTRICT_CELL_COUNT = 20
 
 
 class Poller:
@@ -32,6 +35,8 @@ class Poller:
         self._routes = routes
         self._view = view
         self._timer = create_timer(self._poll_cells)
+        self._outage_probe = OutageProbe(context, view, create_timer, self._timer.start)
+        self._notice_timer = create_timer(self._notify_committee)
         self._poll_time = -math.inf
         self._needs_liveness = False
         self._needs_summaries = False
@@ -39,7 +44,7 @@ class Poller:
         self._has_polled_fragment = ExpiringFlag(context.clock, _FRAGMENT_INTERVAL_S)
         district_count = len(context.roster.topology.district_cells)
         self._has_notified_committee = ExpiringFlag(
-            context.clock, _NOTICE_INTERVAL_S_PER_DISTRICT * (district_count - 1)
+            context.clock, max(_NOTICE_INTERVAL_S_MIN, _NOTICE_INTERVAL_S_PER_DISTRICT * (district_count - 1))
         )
         self._is_new = ExpiringFlag(context.clock, PICK_AGE_S_MAX)
         self._is_new.set()
@@ -60,33 +65,41 @@ class Poller:
         elif needs_liveness:
             # Most quakes are confirmed within the delay, and then need no poll at the peak of the storm.
             slowdown = context.congestion.slowdown * (2 if context.has_warned else 1)
-            due_in_s = self._poll_time + _INTERVAL_S * slowdown - context.clock.monotonic
-            self._timer.start(max(_DELAY_S * slowdown, due_in_s))
+            self._outage_probe.schedule_probe(self._poll_time + context.congestion.timeout_s, slowdown)
+            self._notice_timer.start(_DELAY_S * slowdown)
+            if self._is_district_small():
+                due_in_s = self._poll_time + _INTERVAL_S * slowdown - context.clock.monotonic
+                self._timer.start(max(_DELAY_S * slowdown, due_in_s))
 
-    def _poll_cells(self) -> None:
-        if not (self._needs_liveness or self._needs_summaries):
-            return
-        self._poll_time, self._needs_summaries = self._context.clock.monotonic, False
-        if not self._has_notified_committee:
-            # Meanwhile, the committee checks its leader.
+    def _is_district_small(self) -> bool:
+        return self._view.cell_count <= _SMALL_DISTRICT_CELL_COUNT
+
+    def _notify_committee(self) -> None:
+        """Make the committee check its leader while the quake is still being detected."""
+        if (self._needs_liveness or self._needs_summaries) and not self._has_notified_committee:
             self._has_notified_committee.set()
             committee_route = self._routes.get_committee_route()
             committee_route.send_heartbeat(is_urgent=True)
             committee_route.start_monitoring()
+
+    def _poll_cells(self) -> None:
+        if not (self._needs_liveness or self._needs_summaries):
+            return
+        self._notify_committee()
+        self._poll_time, self._needs_summaries = self._context.clock.monotonic, False
         poll = Poll(bool(self._context.is_degraded), self._view.is_fragment)
         if poll.is_degraded:
             self._has_polled_degraded.set()
         if poll.is_fragment:
             self._has_polled_fragment.set()
-        routes = list(self._view.list_cell_routes())
         # Where few nodes answer, probing all at once saves the stages of a search, if that is affordable.
         is_exhaustive = (
             poll.is_degraded
             and self._context.reachable_share <= _EXHAUSTIVE_SHARE_MAX
-            and len(routes) <= _EXHAUSTIVE_CELL_COUNT_MAX
+            and self._is_district_small()
             and not self._context.congestion.is_congested
         )
-        for route in routes:
+        for route in self._view.list_cell_routes():
             if is_exhaustive:
                 route.probe_all_candidates()
             route.publish(Poll, poll)

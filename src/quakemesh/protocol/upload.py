@@ -18,7 +18,7 @@ from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.key_directory import KeySource
 from quakemesh.protocol.keys import SIGNATURE_BYTES, sign_value, verify_value
-from quakemesh.protocol.observations import OBSERVATION_BYTES, pack_observation, unpack_observation
+from quakemesh.protocol.observations import OBSERVATION_BYTES, unpack_observation
 from quakemesh.protocol.picks import NodeIndex, Pick, SafeInteger, TimeMs
 from quakemesh.seismology.types import Observation
 
@@ -96,8 +96,8 @@ class LivenessSnapshot(msgspec.Struct, frozen=True, omit_defaults=True):
         ]
 
 
-def pack_detector_input(received_time_ms: int, observation: Observation) -> bytes:
-    return _DETECTOR_INPUT.pack(received_time_ms, pack_observation(observation))
+def pack_detector_input(received_time_ms: int, record: bytes) -> bytes:
+    return _DETECTOR_INPUT.pack(received_time_ms, record)
 
 
 class Cursor(msgspec.Struct, frozen=True, array_like=True):
