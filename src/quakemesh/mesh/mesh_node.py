@@ -25,7 +25,7 @@ from quakemesh.mesh.routing import Routes
 from quakemesh.mesh.silent_test import SilentTestOrigin, SilentTestRelay
 from quakemesh.mesh.timers import Timer
 from quakemesh.protocol import messages
-from quakemesh.protocol.alerts import EpochChange
+from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.certificates import EpochChain
 from quakemesh.protocol.messages import Role
 from quakemesh.protocol.orders import ORDER_AGE_S_MAX, SignedOrder, verify_order
@@ -134,6 +134,12 @@ class MeshNode:
             0 if is_gateway else self._context.rng.uniform(0, _FIRST_HEARTBEAT_DELAY_S_MAX)
         )
         self._handle_epoch_changed()
+        return self._finish_input()
+
+    def restore_certificates(self, certificates: Sequence[Certificate], now: Instant) -> Effects:
+        """Offer the peers the `certificates_to_upload` of earlier boots, which nobody else may have."""
+        self._begin_input(now)
+        self._gossip.restore_certificates(certificates)
         return self._finish_input()
 
     def run_timers(self, now: Instant) -> Effects:
@@ -256,6 +262,8 @@ class MeshNode:
                     self._roles.request_role(Associator).handle_summary(sender, message)
                 case messages.Announcement() | messages.Inventory() | messages.EpochUpdate():
                     self._gossip.handle_message(sender, message)
+                case messages.Accepted() if self._context.cell is None:
+                    self._gossip.handle_votes(sender, message)
                 case messages.Heartbeat():
                     self._handle_heartbeat(sender, message)
                 case messages.Poll():

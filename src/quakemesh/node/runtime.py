@@ -152,6 +152,9 @@ async def run_node(
             open_endpoint(config.mesh, environment, runtime.handle_effects, recorder.epoch_changes)
         )
         runtime.attach_endpoint(endpoint, siren_history)
+        endpoint.execute_effects(
+            endpoint.node.restore_certificates(recorder.stored_certificates, endpoint.read_clock())
+        )
         environment.observer.on_ready()
         coroutines = [runtime.watch_sensor(), *(service(runtime) for service in services)]
         if config.siren is not None:
