@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from quakemesh.simulation.checker.check import check_history
-from quakemesh.simulation.checker.history import DiskLoss, Outage, Partition
+from quakemesh.simulation.checker.history import DiskLoss, EventLookup, Outage, Partition, Sounding
 from tests.checker.histories import (
     EAST,
     build_alert,
@@ -226,6 +226,36 @@ class TestOneEvent:
         history = build_partitioned_history(merge_time=125.0)
         history.catalog_statuses = {"a": "active", "b": "active"}
         assert list_violations(history) == {"one_event: catalog_mismatch"}
+
+    @pytest.mark.parametrize(
+        ("lookups", "is_correct"),
+        [
+            (dict.fromkeys("ab", EventLookup("a", ("b",))), True),
+            (dict.fromkeys("a", EventLookup("a", ("b",))), False),
+            (dict.fromkeys("ab", EventLookup("a")), False),
+            (dict.fromkeys("ab", EventLookup("b", ("a",))), False),
+            ({"a": EventLookup("a", ("b",)), "b": EventLookup("b", ("a",))}, False),
+        ],
+    )
+    def test_either_id_must_find_the_surviving_event(self, lookups, is_correct):
+        history = replace(build_partitioned_history(merge_time=125.0), catalog_lookups=lookups)
+        assert list_violations(history) == (set() if is_correct else {"one_event: wrong_lookup"})
+
+
+class TestSiren:
+    def test_warned_node_must_sound(self):
+        history = replace(build_alerted_history(), soundings=[])
+        assert list_violations(history) == {"one_siren: silent_siren"}
+        history.soundings.append(Sounding("n5", 100.9, "a"))
+        assert list_violations(history) == set()
+
+    def test_restart_excuses_a_second_sounding_only_with_a_lost_disk(self):
+        history = build_alerted_history()
+        history.soundings = [Sounding("n5", time, "a") for time in (100.9, 107.0)]
+        history.outages.append(Outage("n5", "kill", 105.0, 106.0))
+        assert list_violations(history) == {"one_siren: repeated_siren"}
+        history.disk_losses.append(DiskLoss("n5", 0.0, 106.0))
+        assert list_violations(history) == set()
 
 
 class TestRefusal:

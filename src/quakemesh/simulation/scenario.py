@@ -182,6 +182,8 @@ class Scenario(_Table, frozen=True):
     cancel_at_s: Seconds | None = None
     """When an operator cancels the first event."""
     boards: tuple[BoardSpec, ...] = ()
+    sirens: bool = False
+    """Whether every node runs a siren command, which is recorded. It applies only to real processes."""
 
     def __post_init__(self) -> None:
         if self.recording and (self.quakes or self.bursts):

@@ -7,6 +7,7 @@ from quakemesh.simulation.checker.durability import check_durability
 from quakemesh.simulation.checker.evidence import check_quorum, check_refusal
 from quakemesh.simulation.checker.ground_truth import GroundTruth
 from quakemesh.simulation.checker.history import History
+from quakemesh.simulation.checker.sirens import check_sirens
 from quakemesh.simulation.checker.timeliness import check_timeliness
 from quakemesh.simulation.checker.uniqueness import check_uniqueness
 from quakemesh.simulation.checker.verdict import Verdict, Violation
@@ -19,6 +20,7 @@ _CHECKS = {
     "refusal": check_refusal,
     "no_missed_quake": check_missed_quakes,
     "no_false_alert": check_false_alerts,
+    "one_siren": check_sirens,
 }
 _TRANSIENT_KINDS = frozenset(
     {
@@ -27,6 +29,7 @@ _TRANSIENT_KINDS = frozenset(
         "unmerged_id",
         "uncancelled_id",
         "catalog_mismatch",
+        "wrong_lookup",
         "surplus_catalog_event",
     }
 )

@@ -2,12 +2,20 @@
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
 from quakemesh.simulation.checker.geometry import Geometry, compute_distances_km, compute_positions_km
-from quakemesh.simulation.checker.history import History, ObservedPick, PickRecord, Receipt, TrueQuake
+from quakemesh.simulation.checker.history import (
+    AlertRecord,
+    History,
+    ObservedPick,
+    PickRecord,
+    Receipt,
+    ReceiverKind,
+    TrueQuake,
+)
 from quakemesh.simulation.checker.reachability import Reachability, Side
 
 ALERT_LATENCY_S_MAX = 1.5
@@ -41,6 +49,23 @@ class QuakeTruth:
     qualifications: list[Qualification]
     event_ids: list[str] = field(default_factory=list)
     receipts: list[Receipt] = field(default_factory=list)
+
+    def get_warning_times(self, receiver_kind: ReceiverKind) -> dict[str, float]:
+        """Return the time of each receiver's first active alert."""
+        return {
+            receipt.receiver_id: receipt.received_time
+            for receipt in reversed(self.receipts)
+            if receipt.receiver_kind == receiver_kind and receipt.alert.status == "active"
+        }
+
+
+def get_latest_versions(receipts: Iterable[Receipt]) -> dict[str, AlertRecord]:
+    latest: dict[str, AlertRecord] = {}
+    for receipt in receipts:
+        alert = receipt.alert
+        if alert.version > latest.setdefault(alert.event_id, alert).version:
+            latest[alert.event_id] = alert
+    return latest
 
 
 class GroundTruth:

@@ -79,6 +79,23 @@ class Receipt(msgspec.Struct, frozen=True, gc=False):
     warning_id: str
 
 
+class Sounding(msgspec.Struct, frozen=True):
+    """The siren command of `node_id` ran."""
+
+    node_id: str
+    time: float
+    event_id: str
+
+
+class EventLookup(msgspec.Struct, frozen=True):
+    """The catalog's answer to a request for one event ID. `event_id` is the surviving ID."""
+
+    event_id: str
+    linked_event_ids: tuple[str, ...] = ()
+    refined: bool = False
+    pick_count: int = 0
+
+
 class Outage(msgspec.Struct, frozen=True):
     """`member_id` could neither send nor receive. A kill also erases its memory."""
 
@@ -107,9 +124,9 @@ class DiskLoss(msgspec.Struct, frozen=True):
 class History(msgspec.Struct, kw_only=True):
     """`receipts` are in delivery order for each receiver.
 
-    `subscriber_gateways` maps each subscriber to the gateways it connects to. `catalog_picks` and
-    `catalog_statuses` (by event ID) are read at `end_time`, and are None in a run without
-    a catalog.
+    `subscriber_gateways` maps each subscriber to the gateways it connects to. The `catalog_` fields are read
+    at `end_time`, and are None in a run without a catalog; statuses and lookups are by event ID. `soundings`
+    is None unless every node has a siren that sounds for any intensity.
     """
 
     stations: list[Station]
@@ -124,3 +141,5 @@ class History(msgspec.Struct, kw_only=True):
     cancelled_event_ids: list[str] = msgspec.field(default_factory=list)
     catalog_picks: list[PickRecord] | None = None
     catalog_statuses: dict[str, str] | None = None
+    catalog_lookups: dict[str, EventLookup] | None = None
+    soundings: list[Sounding] | None = None

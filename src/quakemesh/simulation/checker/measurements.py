@@ -8,9 +8,9 @@ import numpy as np
 
 from quakemesh.simulation.checker.detection import could_receive_alert
 from quakemesh.simulation.checker.geometry import compute_distances_km, compute_positions_km
-from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
-from quakemesh.simulation.checker.history import AlertRecord, ReceiverKind, TrueQuake
-from quakemesh.simulation.checker.uniqueness import get_latest_versions, measure_merge_delays
+from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth, get_latest_versions
+from quakemesh.simulation.checker.history import AlertRecord, TrueQuake
+from quakemesh.simulation.checker.uniqueness import measure_merge_delays
 
 _VELOCITY_RATIO_P_TO_S = 6.0 / 3.5
 
@@ -36,10 +36,10 @@ def measure_latencies(truth: GroundTruth, quake: QuakeTruth) -> dict[str, float 
         if (receipt := truth.find_leaving_receipt(quake, qualification.side))
     }
     first_p_time = quake.first_p_time
-    subscriber_delays = [time - first_p_time for time in _get_warning_times(quake, "subscriber").values()]
+    subscriber_delays = [time - first_p_time for time in quake.get_warning_times("subscriber").values()]
     node_delays = [
         time - first_p_time
-        for node_id, time in _get_warning_times(quake, "node").items()
+        for node_id, time in quake.get_warning_times("node").items()
         if could_receive_alert(truth, quake, node_id)
     ]
     latencies = {
@@ -57,13 +57,14 @@ def measure_latencies(truth: GroundTruth, quake: QuakeTruth) -> dict[str, float 
 
 
 def measure_outcome(truth: GroundTruth, quake: QuakeTruth) -> dict[str, Any]:
-    warning_times, node_ids = _get_warning_times(quake, "node"), truth.geometry.node_ids
+    warning_times, node_ids = quake.get_warning_times("node"), truth.geometry.node_ids
     origin_time = quake.quake.origin_time
     s_times = origin_time + (np.array(quake.quake.p_arrival_times) - origin_time) * _VELOCITY_RATIO_P_TO_S
     is_warned_in_time = np.array([warning_times.get(node_id, math.inf) for node_id in node_ids]) < s_times
     survivors = [alert for alert in get_latest_versions(quake.receipts).values() if alert.status != "merged"]
     return {
         "event_ids": quake.event_ids,
+        "catalog_event": next(map((truth.history.catalog_lookups or {}).get, quake.event_ids), None),
         "version_count": len({(receipt.alert.event_id, receipt.alert.version) for receipt in quake.receipts}),
         "p_pick_count": len(quake.p_picks),
         "warned_node_count": len(warning_times),
@@ -76,14 +77,6 @@ def measure_outcome(truth: GroundTruth, quake: QuakeTruth) -> dict[str, Any]:
         if quake.receipts
         else None,
         "final_version_error": _measure_error(quake.quake, survivors[0]) if survivors else None,
-    }
-
-
-def _get_warning_times(quake: QuakeTruth, receiver_kind: ReceiverKind) -> dict[str, float]:
-    return {
-        receipt.receiver_id: receipt.received_time
-        for receipt in reversed(quake.receipts)
-        if receipt.receiver_kind == receiver_kind and receipt.alert.status == "active"
     }
 
 

@@ -2,12 +2,12 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
 from itertools import combinations
 
 import msgspec
 
-from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
+from quakemesh.simulation.checker.catalog_events import check_catalog_events
+from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth, get_latest_versions
 from quakemesh.simulation.checker.history import AlertRecord, Receipt
 from quakemesh.simulation.checker.verdict import Verdict
 
@@ -17,7 +17,7 @@ MERGE_DELAY_S_MAX = 60.0
 def check_uniqueness(truth: GroundTruth) -> Verdict:
     verdict = Verdict(checked_count=len(truth.receipts))
     _check_versions(truth, verdict)
-    _check_catalog_only_events(truth, verdict)
+    check_catalog_events(truth, verdict)
     for quake in truth.quakes:
         _check_warnings(truth, quake, verdict)
         for first, second in combinations(
@@ -67,15 +67,6 @@ def measure_merge_delays(truth: GroundTruth, quake: QuakeTruth) -> dict[str, flo
     return delays_s
 
 
-def get_latest_versions(receipts: Iterable[Receipt]) -> dict[str, AlertRecord]:
-    latest: dict[str, AlertRecord] = {}
-    for receipt in receipts:
-        alert = receipt.alert
-        if alert.version > latest.setdefault(alert.event_id, alert).version:
-            latest[alert.event_id] = alert
-    return latest
-
-
 def _is_down_at_end(truth: GroundTruth, member_id: str) -> bool:
     return bool(truth.reachability.get_outages(member_id, truth.history.end_time, math.inf))
 
@@ -106,19 +97,6 @@ def _check_versions(truth: GroundTruth, verdict: Verdict) -> None:
                 f"after version {versions[key]}",
             )
         versions[key] = alert.version
-
-
-def _check_catalog_only_events(truth: GroundTruth, verdict: Verdict) -> None:
-    """The catalog may add one event for each quake that had no alert."""
-    delivered_ids = {receipt.alert.event_id for receipt in truth.history.receipts}
-    event_ids = [
-        event_id
-        for event_id, status in (truth.history.catalog_statuses or {}).items()
-        if status == "active" and event_id not in delivered_ids
-    ]
-    if len(event_ids) > (quake_count := sum(not quake.event_ids for quake in truth.quakes)):
-        message = f"only the catalog has the events {event_ids}, and {quake_count} quakes had no alert"
-        verdict.add_violation("surplus_catalog_event", message)
 
 
 def _check_warnings(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict) -> None:
@@ -183,11 +161,3 @@ def _check_merges(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict) -> No
         elif delay_s > MERGE_DELAY_S_MAX:
             message = f"{receiver_id} saw {quake.event_ids} merged {delay_s:.1f} s after healing"
             verdict.add_violation("late_merge", message)
-    if (statuses := truth.history.catalog_statuses) is not None:
-        for alert in latest.values():
-            if statuses.get(alert.event_id) != alert.status:
-                verdict.add_violation(
-                    "catalog_mismatch",
-                    f"event {alert.event_id} is {alert.status}, "
-                    f"but {statuses.get(alert.event_id, 'absent')} in the catalog",
-                )
