@@ -9,7 +9,16 @@ from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM, QUORUM_NODE_COUNT
 from quakemesh.seismology.shaking import GROWING_SHAKING_EVIDENCE
 from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.trigger_counts import NODE_NOISE_RATE_HZ
+from quakemesh.seismology.wave_fit import compute_flatness_log_prior
 from quakemesh.seismology.wave_shape import WIDESPREAD_RADIUS_KM
+
+_CONCLUSIVE_ORDER_EVIDENCE = 18.0
+_ORDER_EVIDENCE_MIN = 11.0
+_CROSSED_SHARE_MIN = 0.9
+_FLAT_PICK_COUNTS = (100, 700)
+_FLAT_ORDER_EVIDENCE_RANGE = (-1.5, 3.5)
+_FLAT_ORDER_EVIDENCE_MAX = 7.0
+_PARTIAL_ORDER_EVIDENCE = 3.0
 
 _EARLY_MOVEOUT_EVIDENCE = 8.0
 _LATE_MOVEOUT_EVIDENCE = -3.0
@@ -23,7 +32,7 @@ _FLAT_SIGMA_S_MAX = 0.32
 _FLAT_PICK_SHARE_MIN = 0.7
 _PARTIAL_MOVEOUT_EVIDENCE = 1.0
 _TINY_NETWORK_SITE_COUNT = 24
-_GROWTH_EVIDENCE_MIN = 3.0
+_GLITCH_GROWTH_EVIDENCE_PER_PICK = -1.0
 _LATE_GROWTH_EVIDENCE_MIN = 10.0
 _LATE_SHAKING_ALLOWANCE = 8.0
 
@@ -48,12 +57,37 @@ def is_common_cause(features: Features) -> bool:
 
 def _is_traveling(features: Features) -> bool:
     """Return whether the times follow the wave as clearly as this network can show."""
-    moveout = features.moveout
-    if moveout.evidence < _compute_moveout_threshold(features):
+    sites, moveout, pick_count = features.sites, features.moveout, features.pick_count
+    threshold = _compute_moveout_threshold(features)
+    if pick_count <= _TINY_NETWORK_SITE_COUNT and not sites.has_other_districts:
+        decay_evidence = min(features.growth_evidence - _GLITCH_GROWTH_EVIDENCE_PER_PICK * pick_count, 0)
+        return moveout.evidence + decay_evidence >= threshold
+    evidence = features.order_evidence + max(features.growth_evidence, 0)
+    if evidence >= _CONCLUSIVE_ORDER_EVIDENCE:
+        return moveout.gradual >= threshold
+    if sites.has_other_districts or moveout.evidence < threshold:
         return False
-    if features.picks.has_amplitude_updates and features.pick_count > _TINY_NETWORK_SITE_COUNT:
-        return min(moveout) >= _EARLY_MOVEOUT_EVIDENCE or features.growth_evidence >= _GROWTH_EVIDENCE_MIN
-    return min(moveout) >= _LATE_MOVEOUT_EVIDENCE_MAX or not features.sites.has_other_districts
+    return evidence >= _ORDER_EVIDENCE_MIN or _is_flat_front(features)
+
+
+def _is_flat_front(features: Features) -> bool:
+    """Decide for a picks file whose network the wave has crossed, so that no more evidence will come."""
+    candidate = features.candidate
+    if (
+        features.picks.has_amplitude_updates
+        or candidate.site_passed[features.is_available].mean() < _CROSSED_SHARE_MIN
+    ):
+        return False
+    # The more picks, the more order even a quake straight below would show.
+    evidence_min = np.interp(features.pick_count, _FLAT_PICK_COUNTS, _FLAT_ORDER_EVIDENCE_RANGE).item()
+    evidence_min += _PARTIAL_ORDER_EVIDENCE * _is_partial(features) - compute_flatness_log_prior(candidate.wave)
+    return features.order_evidence >= min(evidence_min, _FLAT_ORDER_EVIDENCE_MAX)
+
+
+def _is_partial(features: Features) -> bool:
+    """A quake straight below triggers nearly every site, and a power dip only some."""
+    count_max = _FLAT_PICK_SHARE_MIN * np.count_nonzero(features.is_available)
+    return bool(_TINY_NETWORK_SITE_COUNT / 2 < features.pick_count < count_max)
 
 
 def _is_growing_rupture(features: Features) -> bool:
@@ -98,11 +132,7 @@ def _compute_moveout_threshold(features: Features) -> float:
         and wave.sigma_s < _FLAT_SIGMA_S_MAX
     ):
         late_threshold = _FLAT_MOVEOUT_EVIDENCE - _SHAPE_TOLERANCE_PER_PICK * pick_count
-        # A quake straight below triggers nearly every site, and a power dip only some.
-        is_partial = (
-            _TINY_NETWORK_SITE_COUNT / 2 < pick_count < _FLAT_PICK_SHARE_MIN * features.is_available.sum()
-        )
-        if is_partial and not features.picks.has_amplitude_updates:
+        if _is_partial(features) and not features.picks.has_amplitude_updates:
             late_threshold = _PARTIAL_MOVEOUT_EVIDENCE
     else:
         late_threshold = _LATE_MOVEOUT_EVIDENCE + _MOVEOUT_PER_PICK_MIN * (pick_count - QUORUM_NODE_COUNT)

@@ -31,6 +31,7 @@ _CLUSTERING_PICK_COUNT_MIN = 12
 _CONCLUSIVE_PICK_COUNT = 450
 
 _SLOW_FRONT_SHARE_MAX = 0.5
+_COMPACT_SLOW_FRONT_SHARE_MAX = 0.75
 _S_ONLY_PATH_KM_MIN = 8.0
 _S_ONLY_PICK_PROBABILITY_MIN = 0.5
 _RESIDUAL_CORRELATION_MAX = 0.55
@@ -88,7 +89,7 @@ def _is_slow_front(features: Features, is_patchy: bool) -> bool:
         and candidate.radius_km < COMPACT_RADIUS_KM
         and is_shaken_throughout(features)
     ):
-        return False
+        return features.slow_front_share > _COMPACT_SLOW_FRONT_SHARE_MAX
     # Thunder is best fitted by a poor S wave from close by. So near a real source, P would have been picked.
     path_km = (candidate.times[0] - wave.origin_time) * wave.velocity_km_s
     if (

@@ -9,11 +9,13 @@ import numpy as np
 from quakemesh.seismology import wave_shape
 from quakemesh.seismology.candidate import Candidate
 from quakemesh.seismology.pick_buffer import UNCLAIMED, PickBuffer
+from quakemesh.seismology.pick_order import compute_order_evidence
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, QUORUM_SITE_COUNT
 from quakemesh.seismology.settings import DetectorSettings
 from quakemesh.seismology.shaking import SUSTAINED_DURATION_S, compute_shaking_evidence, measure_shaking
 from quakemesh.seismology.site_map import SiteMap
-from quakemesh.seismology.types import BoolArray
+from quakemesh.seismology.types import BoolArray, IndexArray
+from quakemesh.seismology.wave_search import select_evenly
 
 DECISION_DEADLINE_S = 0.85
 """The time after the fourth pick by which every threshold has fallen to its floor."""
@@ -27,6 +29,9 @@ _SHARP_SIGMA_S_MAX = 0.33
 _SHARP_MOVEOUT_EVIDENCE = 1.0
 _MASKING_S = 0.6
 _SHAKING_SITE_COUNT_MAX = 32
+_FIRST_UPDATE_AGE_S = 0.35
+_BURSTY_PICK_COUNT_MAX = 300
+_BURSTY_CORRELATION_MIN = 0.25
 _STRONG_CODA_RATE_HZ = 0.001
 
 
@@ -97,6 +102,15 @@ class Features:
         return wave_shape.compute_moveout(self.candidate)
 
     @cached_property
+    def order_evidence(self) -> float:
+        # Bursts during a power dip also order the picks, but not as smoothly as a wave.
+        has_bursts = (
+            self.pick_count < _BURSTY_PICK_COUNT_MAX and self.residual_correlation > _BURSTY_CORRELATION_MIN
+        )
+        sites = self.candidate.sites
+        return compute_order_evidence(self.candidate.site_arrivals[sites], self.sites.blocks[sites], has_bursts)
+
+    @cached_property
     def slow_front_share(self) -> float:
         return wave_shape.compute_slow_front_share(self.sites, self.candidate)
 
@@ -122,12 +136,13 @@ class Features:
 
     @cached_property
     def shaking_evidence(self) -> float:
-        return self._sum_shaking_evidence(self.settings.strong_shaking_m_s2)
+        return self._sum_shaking_evidence(self.candidate.rows[:_SHAKING_SITE_COUNT_MAX], self.settings.strong_shaking_m_s2)
 
     @cached_property
     def growth_evidence(self) -> float:
-        """The shaking evidence from growth alone, however weak the shaking is."""
-        return self._sum_shaking_evidence(0.0)
+        """The shaking evidence from growth alone. It samples all picks with an update, not only the first."""
+        count = max(self.candidate.times.searchsorted(self.now - _FIRST_UPDATE_AGE_S).item(), _SHAKING_SITE_COUNT_MAX)
+        return self._sum_shaking_evidence(select_evenly(self.candidate.rows[:count], _SHAKING_SITE_COUNT_MAX), 0.0)
 
     @cached_property
     def sustained_shaking_ratio(self) -> float:
@@ -135,6 +150,5 @@ class Features:
         amplitude = measure_shaking(self.picks, self.candidate.rows, SUSTAINED_DURATION_S)
         return amplitude / self.settings.strong_shaking_m_s2
 
-    def _sum_shaking_evidence(self, strong_m_s2: float) -> float:
-        rows = self.candidate.rows[:_SHAKING_SITE_COUNT_MAX]
+    def _sum_shaking_evidence(self, rows: IndexArray, strong_m_s2: float) -> float:
         return float(compute_shaking_evidence(self.picks, rows, strong_m_s2, self.is_in_strong_coda).sum())

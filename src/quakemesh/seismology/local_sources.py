@@ -52,6 +52,7 @@ _DECAYING_GROWTH_EVIDENCE_PER_PICK = -0.5
 _EVIDENCE_PER_UNCOVERED_PICK = 2.0
 
 _SATURATED_SHARE_MIN = 0.3
+_SATURATED_CORRELATION_MAX = 0.3
 _WEAK_SATURATED_PICK_COUNT_MIN = 100
 _COMPLETE_PROBABILITY = 0.75
 
@@ -131,10 +132,22 @@ def _is_widely_shaken(features: Features) -> bool:
 
 
 def _is_saturated(features: Features, burst_sites: IndexArray) -> bool:
-    """Decide for a network so small that a few bursts could cover it, once the wave has crossed all of it."""
+    """Decide for a network so small that a few bursts could cover it.
+
+    Unless the shaking grows beyond one burst, the wave must have crossed all of it.
+    """
     picks, candidate, is_available = features.picks, features.candidate, features.is_available
     passed_min = candidate.site_passed[is_available].min()
-    if passed_min < 0.5 or candidate.site_has_pick[is_available].mean() < _SATURATED_SHARE_MIN:
+    if candidate.site_has_pick[is_available].mean() < _SATURATED_SHARE_MIN:
+        return False
+    if (
+        features.shaking_evidence >= _EARLY_SHAKING_EVIDENCE
+        and features.has_sharp_front
+        and features.residual_correlation < _SATURATED_CORRELATION_MAX
+        and count_uncovered_picks(features.sites, candidate)[0] >= 2 * _UNCOVERED_PICK_COUNT_MIN
+    ):
+        return True
+    if passed_min < 0.5:
         return False
     if measure_shaking(picks, candidate.rows) >= features.settings.strong_shaking_m_s2:
         return True

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
+from quakemesh.seismology.chatter import ChatterFilter
 from quakemesh.seismology.site_map import SiteMap, mark_first_occurrences
 from quakemesh.seismology.trigger_counts import TriggerCounts
 from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, IndexArray, Observation
@@ -17,6 +18,7 @@ _EXPIRY_INTERVAL_S = 10.0
 _SITE_COINCIDENCE_S = 0.85  # A noisy sensor picks a weak onset this much later than a good one.
 _CLOCK_LEAD_S_MAX = 2.0
 _CHANCE_REPEAT_COUNT_MAX = 3
+_REPEAT_COUNT_MAX = 16
 _ROWS_PER_SITE = 5
 _ROW_COUNT_MIN = 2048
 _TIME, _NOISE_RATE, _DELAY = range(3)
@@ -27,7 +29,8 @@ _SITE, _CLAIM = range(2)
 class _SitePick:
     """The picks of one site's nodes that coincide. `first` is the earliest of them.
 
-    `trigger_amplitude` is the peak of `first` before any update, or 0 if unknown.
+    `trigger_amplitude` is the peak of `first` before any update, or 0 if unknown. `repeats` has the node and
+    arrival time of the latest picks that an earlier pick of the same node has absorbed.
     """
 
     row: int
@@ -35,6 +38,11 @@ class _SitePick:
     first: Observation
     trigger_amplitude: float
     others: tuple[Observation, ...] = ()
+    repeats: tuple[tuple[int, float], ...] = ()
+
+    def list_arrival_times(self, node_index: int) -> list[float]:
+        keys = (*((item.node_index, item.arrival_time) for item in (self.first, *self.others)), *self.repeats)
+        return [time for node, time in keys if node == node_index]
 
 
 class PickBuffer:
@@ -53,6 +61,8 @@ class PickBuffer:
         self._expired_time = -math.inf
         self._counts = TriggerCounts(sites)
         self._rated_count = 0
+        self._repeating_node_sites: dict[int, int] = {}
+        self.chatter = ChatterFilter(sites)
         self.revision = 0
         self.has_amplitude_updates = False
 
@@ -111,6 +121,9 @@ class PickBuffer:
         site = self._site_map.get_site(observation.node_index)
         if site is None or not self._expired_time < observation.arrival_time < math.inf:
             return
+        if observation.node_index in self.chatter.muted_nodes:
+            self._repeating_node_sites[observation.node_index] = site
+            return
         if observation.duration_s or observation.frequency_hz:
             # Only a node's picker measures the frequency, and it always follows up with updates.
             self.has_amplitude_updates = True
@@ -123,17 +136,21 @@ class PickBuffer:
         pick = _SitePick(len(self._picks), site, observation, _get_trigger_amplitude(observation))
         self._picks.append(pick)
         self._site_picks[site] += (pick,)
+        if len(self._site_picks[site]) > 1:
+            self._repeating_node_sites[observation.node_index] = site
         self.revision += 1
 
     def admit_rows(self, now: float) -> range:
         """Drop expired rows, create the rows of the picks added since the last call, and return those."""
         self._counts.start_time = min(self._counts.start_time, now)
+        self._mute_chattering_nodes(now)
         # A pick from the future proves that its node's clock is wrong.
         latest_time = now + _CLOCK_LEAD_S_MAX
         if abs(now - RETENTION_S - self._expired_time) > _EXPIRY_INTERVAL_S or any(
             pick.first.arrival_time > latest_time for pick in self._picks[self._admitted_count :]
         ):
             self._expired_time = now - RETENTION_S
+            self.chatter.remove_expired(now)
             self._keep_picks(
                 [pick for pick in self._picks if self._expired_time < pick.first.arrival_time <= latest_time]
             )
@@ -153,14 +170,38 @@ class PickBuffer:
         self._count_triggers()
         self._counts.remove_triggers(self.sites[rows])
 
+    def _mute_chattering_nodes(self, now: float) -> None:
+        repeating_node_sites, self._repeating_node_sites = self._repeating_node_sites, {}
+        for node, site in repeating_node_sites.items():
+            picks = [pick for pick in self._site_picks[site] if not self._is_claimed(pick)]
+            times = {time: pick for pick in picks for time in pick.list_arrival_times(node)}
+            if self.chatter.add_pick(node, times, now, is_from_file=not self.has_amplitude_updates) and times:
+                self._remove_node(node, list(times.values()))
+
+    def _is_claimed(self, pick: _SitePick) -> bool:
+        return pick.row < self._admitted_count and self._integers.item(_CLAIM, pick.row) != UNCLAIMED
+
+    def _remove_node(self, node_index: int, picks: list[_SitePick]) -> None:
+        """Replace `picks` by those of the other nodes of their site."""
+        rows = {pick.row for pick in picks}
+        self._keep_picks([pick for pick in self._picks if pick.row not in rows])
+        for pick in picks:
+            for item in (pick.first, *pick.others):
+                if item.node_index != node_index:
+                    self.add_observation(item)
+
     def _merge_observation(self, pick: _SitePick, observation: Observation) -> None:
         first = pick.first
         if observation.node_index == first.node_index and observation.arrival_time == first.arrival_time:
             pick.trigger_amplitude = max(pick.trigger_amplitude, _get_trigger_amplitude(observation))
         for previous in (first, *pick.others):
-            if previous.node_index == observation.node_index and _rank_version(observation) <= _rank_version(
-                previous
-            ):
+            if previous.node_index != observation.node_index:
+                continue
+            if previous.arrival_time != observation.arrival_time:
+                repeat = (previous.node_index, max(previous.arrival_time, observation.arrival_time))
+                pick.repeats = tuple(dict.fromkeys((*pick.repeats, repeat)))[-_REPEAT_COUNT_MAX:]
+                self._repeating_node_sites[previous.node_index] = pick.site
+            if _rank_version(observation) <= _rank_version(previous):
                 return
         self.revision += 1
         if observation.arrival_time < first.arrival_time:

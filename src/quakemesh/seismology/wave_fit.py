@@ -108,6 +108,13 @@ def estimate_source(data: WaveData, wave: Wave) -> Source:
     return Source(source, math.hypot(east_km, north_km, false_focus_km), source.depth_km * log_depth)
 
 
+def compute_flatness_log_prior(wave: Wave) -> float:
+    """Return the log prior of the depth and elevation factor, with which a fit can flatten the front."""
+    indexes = [_LOG_DEPTH, _ELEVATION]
+    deviations = (math.log(wave.depth_km), wave.elevation_factor) - _PRIOR_MEAN[indexes]
+    return float(-0.5 * deviations**2 @ _PRIOR_PRECISION[indexes])
+
+
 class _Problem:
     def __init__(self, data: WaveData, start: Wave) -> None:
         self._data = data

@@ -21,11 +21,8 @@ _CORE_SITE_COUNT_MIN = 4
 _VARIANCE_PER_EXPECTED_PICK_MIN = 0.2
 _TIME_BIN_COUNT = 40
 _ABRUPT_SIGMAS_S = (0.012, 0.03, 0.05, 0.075)
-_SITE_DELAY_SIGMAS_S = (0.11, 0.17, 0.25)
 _GRADUAL_SIGMAS_S = (0.38, 0.6)
-_JITTER_SCALES_S = (
-    SCALE_PER_SIGMA * np.array(_ABRUPT_SIGMAS_S + _SITE_DELAY_SIGMAS_S + _GRADUAL_SIGMAS_S)[:, None, None]
-)
+_JITTER_SCALES_S = SCALE_PER_SIGMA * np.array(_ABRUPT_SIGMAS_S + _GRADUAL_SIGMAS_S)[:, None, None]
 _START_QUANTILES = np.array([0.0, 0.01, 0.03, 0.07, 0.15, 0.3, 0.49, 0.8])
 _END_QUANTILES = np.array([0.51, 0.7, 0.85, 0.93, 0.97, 0.99, 1.0])
 _DURATION_S_MIN = 0.005
@@ -39,7 +36,6 @@ class Moveout(NamedTuple):
     """The evidence for the wave against a common cause, by how that is blurred in time."""
 
     abrupt: float
-    like_site_delays: float
     gradual: float
 
     @property
@@ -101,8 +97,7 @@ def compute_moveout(candidate: Candidate) -> Moveout:
     densities = (steps[:, first] - steps[:, last]) / (integrals[:, first] - integrals[:, last])
     common_log_likelihoods = (np.log(densities + _DENSITY_MIN_HZ) @ counts).max(axis=1)
     evidence = (np.log(wave_densities + _DENSITY_MIN_HZ).sum() - common_log_likelihoods).tolist()
-    start, stop = len(_ABRUPT_SIGMAS_S), -len(_GRADUAL_SIGMAS_S)
-    return Moveout(min(evidence[:start]), min(evidence[start:stop]), min(evidence[stop:]))
+    return Moveout(min(evidence[: len(_ABRUPT_SIGMAS_S)]), min(evidence[len(_ABRUPT_SIGMAS_S) :]))
 
 
 def compute_slow_front_share(sites: SiteMap, candidate: Candidate) -> float:

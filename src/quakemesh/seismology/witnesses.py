@@ -23,9 +23,12 @@ def lacks_witnesses(features: Features) -> bool:
     candidate, positions = features.candidate, features.sites.positions[:2]
     if features.pick_count > FORGED_NODE_COUNT_MAX:
         return False
-    peaks = sorted(item.peak_amplitude for item in features.picks.get_all_observations(candidate.rows))
+    observations = features.picks.get_all_observations(candidate.rows)
+    peaks = sorted(max(item.peak_amplitude, item.recent_amplitude) for item in observations)
     if len(peaks) > FORGED_NODE_COUNT_MAX:
         return False
+    if _is_chatter_spreading(features, len(peaks)):
+        return True
     # The fit explains silence by a slow and shallow wave, so a typical front from each pick counts too.
     distances_km = np.hypot(*(positions[:, :, None] - positions[:, None, candidate.sites]))
     arrivals = np.minimum(
@@ -44,4 +47,15 @@ def lacks_witnesses(features: Features) -> bool:
     return features.earliness > 0 or bool(
         peaks[len(peaks) // 2] >= _TRIGGERING_AMPLITUDE_M_S2
         and np.count_nonzero(is_reached & is_outer) >= _OUTER_WITNESS_COUNT_MIN
+    )
+
+
+def _is_chatter_spreading(features: Features, node_count: int) -> bool:
+    """Return whether several nodes have just begun to repeat their picks, so `node_count` more may follow."""
+    chatter = features.picks.chatter
+    return (
+        features.picks.has_amplitude_updates
+        and chatter.count_suspects(features.now, includes_any_repeat=features.earliness > 0) > 1
+        and node_count + len(chatter.muted_nodes) < FORGED_NODE_COUNT_MAX + _WITNESS_COUNT_MIN
+        and features.sites.live_site_count >= FORGED_NODE_COUNT_MAX + _WITNESS_COUNT_MIN
     )
