@@ -27,7 +27,9 @@ class ChatterFilter:
         self._suspicion_times: dict[int, float] = {}
         self.muted_nodes: set[int] = set()
 
-    def add_pick(self, node_index: int, arrival_times: Collection[float], now: float, is_from_file: bool) -> bool:
+    def add_pick(
+        self, node_index: int, arrival_times: Collection[float], now: float, is_from_file: bool
+    ) -> bool:
         """Return whether the node is muted, given the distinct `arrival_times` that no quake explains."""
         if node_index in self.muted_nodes or len(arrival_times) > 1:
             self._repeat_times[node_index], times = now, sorted(arrival_times)
@@ -52,7 +54,9 @@ class ChatterFilter:
         """Return how many nodes have just begun to repeat their picks faster than P and S usually do."""
         times = self._suspicion_times
         if includes_any_repeat:
-            times = times | {node: time for node, time in self._repeat_times.items() if node not in self.muted_nodes}
+            times = times | {
+                node: time for node, time in self._repeat_times.items() if node not in self.muted_nodes
+            }
         return sum(abs(now - time) < _SUSPICION_DURATION_S for time in times.values())
 
 

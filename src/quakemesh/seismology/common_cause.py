@@ -80,7 +80,9 @@ def _is_flat_front(features: Features) -> bool:
         return False
     # The more picks, the more order even a quake straight below would show.
     evidence_min = np.interp(features.pick_count, _FLAT_PICK_COUNTS, _FLAT_ORDER_EVIDENCE_RANGE).item()
-    evidence_min += _PARTIAL_ORDER_EVIDENCE * _is_partial(features) - compute_flatness_log_prior(candidate.wave)
+    evidence_min += _PARTIAL_ORDER_EVIDENCE * _is_partial(features) - compute_flatness_log_prior(
+        candidate.wave
+    )
     return features.order_evidence >= min(evidence_min, _FLAT_ORDER_EVIDENCE_MAX)
 
 

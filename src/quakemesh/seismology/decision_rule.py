@@ -78,7 +78,7 @@ def _has_sparse_core(features: Features) -> bool:
     if features.shaking_evidence >= GROWING_SHAKING_EVIDENCE:
         share_min *= _SHAKEN_CORE_SHARE_RATIO
     share_min = float(np.interp(features.pick_count, _CORE_PICK_COUNTS, (_QUORUM_CORE_SHARE_MIN, share_min)))
-    return features.core_share < max(share_min, _CODA_CORE_SHARE_MIN if features.coda_rate_hz else 0.0)
+    return features.core_share < max(share_min, _CODA_CORE_SHARE_MIN if features.is_in_strong_coda else 0.0)
 
 
 def _is_slow_front(features: Features, is_patchy: bool) -> bool:

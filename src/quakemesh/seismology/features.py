@@ -73,7 +73,7 @@ class Features:
     @cached_property
     def strictness(self) -> float:
         """1 while waiting is cheap and brings much evidence, falling to 0 at the deadline."""
-        if self.coda_rate_hz and self.sites.has_other_districts:
+        if self.is_in_strong_coda and self.sites.has_other_districts:
             return 1.0
         return self.earliness * float(np.interp(self.sites.live_site_count, _STRICTNESS_SITE_COUNTS, (0, 1)))
 
@@ -108,7 +108,9 @@ class Features:
             self.pick_count < _BURSTY_PICK_COUNT_MAX and self.residual_correlation > _BURSTY_CORRELATION_MIN
         )
         sites = self.candidate.sites
-        return compute_order_evidence(self.candidate.site_arrivals[sites], self.sites.blocks[sites], has_bursts)
+        return compute_order_evidence(
+            self.candidate.site_arrivals[sites], self.sites.blocks[sites], has_bursts
+        )
 
     @cached_property
     def slow_front_share(self) -> float:
@@ -136,13 +138,19 @@ class Features:
 
     @cached_property
     def shaking_evidence(self) -> float:
-        return self._sum_shaking_evidence(self.candidate.rows[:_SHAKING_SITE_COUNT_MAX], self.settings.strong_shaking_m_s2)
+        return self._sum_shaking_evidence(
+            self.candidate.rows[:_SHAKING_SITE_COUNT_MAX], self.settings.strong_shaking_m_s2
+        )
 
     @cached_property
     def growth_evidence(self) -> float:
         """The shaking evidence from growth alone. It samples all picks with an update, not only the first."""
-        count = max(self.candidate.times.searchsorted(self.now - _FIRST_UPDATE_AGE_S).item(), _SHAKING_SITE_COUNT_MAX)
-        return self._sum_shaking_evidence(select_evenly(self.candidate.rows[:count], _SHAKING_SITE_COUNT_MAX), 0.0)
+        count = max(
+            self.candidate.times.searchsorted(self.now - _FIRST_UPDATE_AGE_S).item(), _SHAKING_SITE_COUNT_MAX
+        )
+        return self._sum_shaking_evidence(
+            select_evenly(self.candidate.rows[:count], _SHAKING_SITE_COUNT_MAX), 0.0
+        )
 
     @cached_property
     def sustained_shaking_ratio(self) -> float:

@@ -29,7 +29,7 @@ def compute_order_evidence(arrivals: FloatArray, blocks: IndexArray, has_bursts:
     if count <= _FITTED_DEGREE_COUNT:
         return 0.0
     scores = _compute_rank_scores(count)
-    correlation = max(scores[arrivals.argsort()] @ scores / count, 0)
+    correlation = max(float(scores[arrivals.argsort()] @ scores) / count, 0)
     trend = (_FITTED_DEGREE_COUNT - count) * math.log(max(1 - correlation**2, 1 / count))
     squares = np.minimum(squares[np.bincount(blocks) > 1], _BLOCK_SQUARE_MAX)
     excess = max(squares.sum() - _BLOCK_SQUARE_MEAN * len(squares), 0)
