@@ -1,12 +1,19 @@
 """Links the event IDs that different sides of a partition gave to one quake."""
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from quakemesh.protocol.alerts import LINKED_EVENT_COUNT_MAX, Alert
-from quakemesh.seismology.events import are_marked_separate, compute_onset_residual_s, find_same_quake
+from quakemesh.protocol.delivery import are_close_in_time
+from quakemesh.seismology.events import (
+    are_marked_separate,
+    compute_onset_residual_s,
+    find_same_quake,
+    is_same_quake,
+)
 from quakemesh.seismology.types import Solution
 
 # A cancelled ID survives, so that a merge cannot undo a cancellation. Otherwise the earliest active one does.
@@ -14,6 +21,9 @@ _SURVIVOR_PRIORITIES = {"cancelled": 0, "active": 1, "merged": 2}
 _ONSET_RESIDUAL_S_MAX = 2.5
 _EXPIRY_MARGIN_S = 15.0
 _UNTRUSTED_MERGE_INTERVAL_S = 5.0
+
+# A new version changes one solution, so most pairs have been compared before.
+_is_same_quake_cached = lru_cache(maxsize=256)(is_same_quake)
 
 
 class KnownEvent(NamedTuple):
@@ -52,6 +62,7 @@ def match_event(solution: Solution, events: Iterable[KnownEvent]) -> KnownEvent 
         (event, event.alert.solution)
         for event in events
         if not event.alert.drill
+        and are_close_in_time(event.alert.solution, solution)
         and ((event.is_delivered and event.alert.status != "cancelled") or _is_same_p_wave(event, solution))
     )
     return find_same_quake(solution, candidates)
@@ -67,7 +78,7 @@ def plan_merges(events: Sequence[KnownEvent], is_emergency: bool, now: float) ->
     events = [event for event in events if not event.alert.drill and (event.is_trusted or not is_emergency)]
     last_issued_time = max((event.alert.issued_time for event in events if event.is_trusted), default=0.0)
     alerts: list[Alert] = []
-    for group in _group_duplicates(events, now):
+    for group in _group_duplicates(_select_possible_duplicates(events), now):
         # A group without a trusted event may be forged. It is linked only after it can warn nobody,
         # and only when the committee has nothing else to do.
         is_idle = not alerts and now - last_issued_time > _UNTRUSTED_MERGE_INTERVAL_S
@@ -77,6 +88,21 @@ def plan_merges(events: Sequence[KnownEvent], is_emergency: bool, now: float) ->
         ):
             alerts += _merge_group(group, is_emergency)
     return alerts
+
+
+def _select_possible_duplicates(events: Sequence[KnownEvent]) -> list[KnownEvent]:
+    """Return the `events` that are linked to another, or that may be the same quake as another."""
+    event_ids: set[str] = set()
+    ordered = sorted((event.alert for event in events), key=lambda alert: alert.solution.origin_time)
+    for index, alert in enumerate(ordered):
+        if alert.linked_event_ids or alert.merged_into:
+            event_ids |= alert.related_event_ids
+        for later in ordered[index + 1 :]:
+            if not are_close_in_time(alert.solution, later.solution):
+                break
+            if _is_same_quake_cached(alert.solution, later.solution):
+                event_ids |= {alert.event_id, later.event_id}
+    return [event for event in events if event.alert.event_id in event_ids]
 
 
 def _group_duplicates(events: Sequence[KnownEvent], now: float) -> list[list[KnownEvent]]:

@@ -76,9 +76,13 @@ class EventPlanner:
 
     def has_unpublished_quake(self, now: float, is_emergency: bool) -> bool:
         return any(
-            report.can_start_warning(now) and not self._is_published(report.event_id, is_emergency)
+            report.can_start_warning(now) and not self.is_published(report.event_id, is_emergency)
             for report in self._reports
         )
+
+    def is_published(self, event_id: str | None, is_emergency: bool) -> bool:
+        event = None if event_id is None else self._events.get(find_survivor(self._events, event_id))
+        return event is not None and event.is_published(is_emergency)
 
     def is_justified(self, alert: Alert, now: float) -> bool:
         """Return whether this member has its own reason to sign `alert`, apart from the leader's word."""
@@ -125,7 +129,7 @@ class EventPlanner:
         excluded_ids = {*busy_event_ids, *(draft.event_id for draft in drafts)}
         for event_id, reports in self._group_reports(now, issuer_id, records).items():
             if event_id not in excluded_ids:
-                if self._is_published(event_id, is_emergency):
+                if self.is_published(event_id, is_emergency):
                     drafts += self._plan_update(self._events[event_id].alert, reports, now)
                 else:
                     drafts += self._plan_first_version(event_id, reports, now)
@@ -157,10 +161,6 @@ class EventPlanner:
             else event
             for event in self._events.values()
         ]
-
-    def _is_published(self, event_id: str | None, is_emergency: bool) -> bool:
-        event = None if event_id is None else self._events.get(find_survivor(self._events, event_id))
-        return event is not None and event.is_published(is_emergency)
 
     def _group_reports(
         self, now: float, issuer_id: int, records: Sequence[EventRecord]

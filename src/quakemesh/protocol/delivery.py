@@ -4,8 +4,15 @@ from typing import NamedTuple
 
 from quakemesh.protocol.alerts import Alert
 from quakemesh.seismology.events import find_same_quake
+from quakemesh.seismology.types import Solution
 
 _EVENT_COUNT_MAX = 256
+_SAME_QUAKE_INTERVAL_S_MAX = 150.0
+
+
+def are_close_in_time(first: Solution, second: Solution) -> bool:
+    """Return False if the origin times rule out one quake. This is much cheaper than `is_same_quake`."""
+    return abs(first.origin_time - second.origin_time) <= _SAME_QUAKE_INTERVAL_S_MAX
 
 
 class _Entry(NamedTuple):
@@ -45,8 +52,9 @@ class DeliveryFilter:
         if alert.drill:
             return None
         entries = [entry for entry in self._entries.values() if entry.warning_id and not entry.alert.drill]
+        related_ids = alert.related_event_ids
         for known, warning_id in entries:
-            if known.related_event_ids & alert.related_event_ids:
+            if known.related_event_ids & related_ids:
                 return warning_id
         # A warning that has ended must not absorb a new quake, not even through one of its merged IDs.
         cancelled_ids = {warning_id for known, warning_id in entries if known.status == "cancelled"}
@@ -55,6 +63,6 @@ class DeliveryFilter:
             (
                 (warning_id, known.solution)
                 for known, warning_id in entries
-                if warning_id not in cancelled_ids
+                if warning_id not in cancelled_ids and are_close_in_time(known.solution, alert.solution)
             ),
         )

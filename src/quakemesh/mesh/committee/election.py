@@ -10,12 +10,15 @@ from quakemesh.mesh.committee.leader import Leader
 from quakemesh.mesh.context import Context
 from quakemesh.mesh.routing import Routes
 from quakemesh.protocol.alerts import Ballot, Epoch
-from quakemesh.protocol.messages import LeaderRequest
+from quakemesh.protocol.messages import Lead, LeaderRequest, Ping
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 
 _LEADER_TIMEOUT_S = 3.0
 _URGENT_ANSWER_AGE_S_MAX = 0.25
 _BALLOT_TICK_MS = 50
+_TAKEOVER_TIMEOUT_S_MIN = 0.3
+_TIMEOUT_GROWTH = 3.0
+_SILENT_TIMEOUT_SHARE = 0.5
 
 
 class Election:
@@ -30,12 +33,16 @@ class Election:
         self._ballot_times: list[float] = []
         self._waiting_since = math.inf
         self._had_leader = False
+        self._timeout_s_max = math.inf
+        self._quake_time: float | None = None
         self._rival, self._rejected_time = context.node_index, -math.inf
         # When each regular member last led an emergency ballot, so that it could not lead a regular one.
         self._emergency_times: dict[int, float] = {}
 
     def record_request(self, request: LeaderRequest) -> None:
         leader = request.ballot.leader
+        if not isinstance(request, Lead):
+            self._timeout_s_max *= _TIMEOUT_GROWTH
         self._emergency_times.pop(leader, None)
         if request.epoch.emergency and leader in self._context.chain.current.members:
             self._emergency_times[leader] = self._context.clock.monotonic
@@ -46,6 +53,10 @@ class Election:
         self.leader = None
 
     def update_leadership(self, is_quake_waiting: bool) -> None:
+        if not is_quake_waiting:
+            self._quake_time, self._timeout_s_max = None, math.inf
+        elif self._timeout_s_max == math.inf:
+            self._measure_majority()
         epoch = self._select_epoch(is_quake_waiting)
         context, acceptor, leader = self._context, self._acceptor, self.leader
         if leader is not None and (leader.epoch != epoch or leader.ballot < acceptor.promised_ballot):
@@ -61,6 +72,22 @@ class Election:
                 self.start_ballot(epoch)
         elif leader.is_stalled():
             self.start_ballot(epoch)
+
+    def _measure_majority(self) -> None:
+        """Limit the wait for a leader to a multiple of the time in which most members answer.
+
+        The congestion estimate mostly measures associators, which are slowest just when a quake is waiting.
+        Each further request lengthens the limit, so that ballots cannot keep preempting each other.
+        """
+        context, epoch = self._context, self._context.chain.current
+        if self._quake_time is None:
+            self._quake_time = context.clock.monotonic
+            if context.congestion.timeout_s > _TAKEOVER_TIMEOUT_S_MIN:
+                context.peers.broadcast(epoch.members, Ping, Ping())
+        answers = [context.peers.has_answered_since(member, self._quake_time) for member in epoch.members]
+        if sum(answers) >= epoch.majority:
+            elapsed_s = context.clock.monotonic - self._quake_time
+            self._timeout_s_max = max(_TAKEOVER_TIMEOUT_S_MIN, _TIMEOUT_GROWTH * elapsed_s)
 
     def _select_epoch(self, is_quake_waiting: bool) -> Epoch | None:
         """Return the epoch that should issue alerts, or None until enough members for one are found."""
@@ -78,7 +105,8 @@ class Election:
 
     def _compute_takeover_time(self, epoch: Epoch, has_leader: bool) -> float:
         """Members take over in order. A leader that answers is first given time to finish."""
-        context, timeout_s = self._context, self._context.congestion.timeout_s
+        context = self._context
+        timeout_s = min(context.congestion.timeout_s, self._timeout_s_max)
         start_time = self._waiting_since
         if self._can_lead(self._rival, epoch):
             start_time = max(start_time, self._rejected_time + timeout_s)
@@ -92,9 +120,10 @@ class Election:
         emergency_age_s = context.clock.monotonic - self._emergency_times.get(member, -math.inf)
         if not epoch.emergency and emergency_age_s < _LEADER_TIMEOUT_S:
             return False
-        return not (
-            context.peers.is_overdue(member) if context.is_urgent else member in context.peers.suspects
-        )
+        if not context.is_urgent:
+            return member not in context.peers.suspects
+        is_silent = context.peers.get_wait_s(member) >= _SILENT_TIMEOUT_SHARE * self._timeout_s_max
+        return not (is_silent or context.peers.is_overdue(member))
 
     def _has_other_leader(self, epoch: Epoch) -> bool:
         context, acceptor = self._context, self._acceptor

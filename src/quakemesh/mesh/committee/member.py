@@ -46,7 +46,6 @@ class CommitteeMember(RoleMachine):
         super().__init__(context, routes, cell, district)
         self._own_route = routes.get_committee_route()
         self._planner = EventPlanner(context.roster.stations)
-        self._proposals = ProposalTable(context, routes, self._planner)
         self._membership = Membership(context, routes)
         self._tally = Tally(context)
         self._acceptor = Acceptor(context, self._tally)
@@ -56,6 +55,9 @@ class CommitteeMember(RoleMachine):
         self._is_rechecking_majority = ExpiringFlag(context.clock, _EMERGENCY_DELAY_S)
         self._has_alerted_candidates = ExpiringFlag(context.clock, 2 * _HEARTBEAT_INTERVAL_S)
         self._step_timer = self._create_timer(self._run_step)
+        self._proposals = ProposalTable(
+            context, routes, self._planner, self._create_timer, self._step_timer.start
+        )
         self._review_timer = self._create_timer(self.handle_suspects_changed)
         self._heartbeat_timer = self._create_timer(self._send_heartbeats)
         self._heartbeat_timer.start()
@@ -69,7 +71,9 @@ class CommitteeMember(RoleMachine):
     def handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
         if heartbeat.is_urgent:
             self._probe_urgently()
-        if (district := self._context.roster.topology.get_district(sender)) is not None:
+        district = self._context.roster.topology.get_district(sender)
+        # The heartbeat of another member is no claim to be an associator.
+        if district is not None and sender not in self._context.chain.current.members:
             route = self._routes.get_district_route(district)
             if heartbeat.is_urgent:
                 route.verify_claim(sender)
@@ -80,6 +84,7 @@ class CommitteeMember(RoleMachine):
         match message:
             case Proposal():
                 self._handle_proposal(sender, message)
+                return
             case OrderRequest():
                 verify_order(self._context.roster.current_key, message.signed_order, self._context.clock.wall)
                 self._planner.add_order(message.signed_order.order)
@@ -110,34 +115,35 @@ class CommitteeMember(RoleMachine):
             )
             for entry in self._context.events
         )
-        if any(entry.is_emergency for entry in self._context.events):
-            self._proposals.review_proposals()
+        self._proposals.review_emergency_alerts()
         if self._election.leader is not None:
             self._election.leader.remove_finished_rounds()
         self._step_timer.start()
 
     def handle_roster_changed(self) -> None:
         self._planner.stations = self._context.roster.stations
-        self._proposals = ProposalTable(self._context, self._routes, self._planner)
+        self._proposals.discard_proposals()
 
     def discard_picks(self, cutoff_time: float) -> None:
         self._planner.remove_detections()
-        self._proposals.review_proposals(cutoff_time)
+        self._proposals.discard_proposals(cutoff_time)
 
     def _handle_proposal(self, sender: int, proposal: Proposal) -> None:
-        if proposal.event_id is None:
-            self._probe_urgently()
-            peers, members = self._context.peers, self._context.chain.current.members
-            if (
-                not self._has_recent_proposal
-                and max(map(peers.get_outage_s, members)) > _HEARTBEAT_INTERVAL_S
-            ):
+        context, is_new_quake = self._context, proposal.event_id is None
+        if is_new_quake:
+            context.is_urgent.set()
+            outages_s = map(context.peers.get_outage_s, context.chain.current.members)
+            if not self._has_recent_proposal and max(outages_s) > _HEARTBEAT_INTERVAL_S:
                 # If the partition has just healed, the probe's answers prevent a second event ID.
                 self._is_rechecking_majority.set()
             self._has_recent_proposal.set()
-            # A substitute is believed once the holders have left a probe unanswered for a timeout.
-            self._review_timer.start(self._context.congestion.timeout_s + _BUSY_INTERVAL_S)
-        self._proposals.add_proposal(sender, proposal)
+        if self._proposals.add_proposal(sender, proposal):
+            if is_new_quake:
+                self._probe_urgently()
+                # A substitute is believed once the holders have left a probe unanswered for a timeout.
+                self._review_timer.start(context.congestion.timeout_s + _BUSY_INTERVAL_S)
+            # A timer would run only after the datagrams that are waiting in the socket.
+            self._step_timer.callback()
 
     def _probe_urgently(self) -> None:
         self._context.is_urgent.set()
