@@ -14,6 +14,7 @@ from quakemesh.simulation.plan import Plan, RunSettings
 from quakemesh.simulation.scenario import QuakeSpec, Scenario
 from quakemesh.simulation.virtual.cluster import VirtualCluster
 from quakemesh.simulation.virtual.host import START_TIME
+from quakemesh.simulation.virtual.metered_host import MeteredHost
 from quakemesh.simulation.virtual.sensors import compute_picker_outputs
 
 FIRST_P_S = 20
@@ -78,7 +79,8 @@ def main(
 ):
     quakes = tuple(QuakeSpec(FIRST_P_S + index * INTERVAL_S) for index in range(quake_count))
     scenario = Scenario(FIRST_P_S + quake_count * INTERVAL_S, quakes=quakes)
-    cluster = VirtualCluster(Plan(RunSettings(scenario, node_count, "citywide", seed, subscriber_count=0)))
+    plan = Plan(RunSettings(scenario, node_count, "citywide", seed, subscriber_count=0))
+    cluster = VirtualCluster(plan, host_type=MeteredHost)
     proposal_times = []
 
     def record_proposal(datagram):

@@ -8,6 +8,9 @@ from quakemesh.protocol.certificates import verify_vote
 from quakemesh.protocol.messages import Accept, Accepted, Announcement, Role
 
 _REQUEST_COUNT_MAX = 32
+_GATEWAY_SILENCE_S_MAX = 2.0
+# On a home uplink, each copy delays the following ones by 7 ms.
+_GATEWAY_COUNT_MAX = 2
 
 
 class Tally:
@@ -30,7 +33,12 @@ class Tally:
             others = [member for member in request.epoch.members if member != context.node_index]
             # Those who can still add a vote come first, in case this process fails midway.
             others.sort(key=lambda member: member in votes or member == request.ballot.leader)
-            context.peers.broadcast(others, (Accepted, request.alert.event_id), accepted)
+            others.sort(key=context.peers.is_overdue)
+            key = (Accepted, request.alert.event_id)
+            context.peers.broadcast(others[:1], key, accepted)
+            for gateway in self._select_gateways(request):
+                context.peers.send(gateway, accepted)
+            context.peers.broadcast(others[1:], key, accepted)
 
     def add_votes(self, accepted: Accepted) -> bool:
         """Verify and count the votes of `accepted`. Return whether that issued the certificate."""
@@ -40,6 +48,17 @@ class Tally:
                 verify_vote(self._context.roster, vote, request.epoch, request.ballot, request.alert)
                 votes[vote.node_index] = vote
         return self._issue_certificate(request)
+
+    def _select_gateways(self, request: Accept) -> list[int]:
+        """Return the gateways that count the votes for a new event themselves, which saves them one hop."""
+        context = self._context
+        if request.epoch.emergency or (request.alert.event_id, False) in context.events.versions:
+            return []
+        return [
+            gateway
+            for gateway in context.roster.gateway_indexes
+            if context.peers.get_silence_s(gateway) < _GATEWAY_SILENCE_S_MAX
+        ][:_GATEWAY_COUNT_MAX]
 
     def _get_votes(self, request: Accept) -> dict[int, Vote]:
         return self._votes[request.epoch.emergency].setdefault(request, {})
