@@ -46,9 +46,12 @@ Report = dict[str, Any]
 # What a case must report beyond the checker's verdicts, by the start of its name.
 EXPECTED_FIELDS = {
     "backlog/": {"event_count": 0, "catalog_only_event_count": 1},
+    "late-picks/": {"event_count": 1, "refined_event_count": 1},
     "oldest-pick/stale": {"event_count": 0},
     "oldest-pick/fresh": {"event_count": 1},
 }
+# Starting 100 siren commands costs CPU time, so only the families that could repeat or lose one have them.
+SIREN_FAMILIES = ("committee-5/", "partition/", "failing-disk/", "disk/")
 
 
 def derive_seed(case_name: str, campaign_seed: int) -> int:
@@ -78,6 +81,13 @@ def list_role_cases() -> Cases:
         for moment, timing in moments.items():
             fault = fault_type(role=role, count=count, duration_s=duration_s, **timing)
             yield f"{role}-{count}/{action}-{moment}", build_scenario(fault)
+
+
+def list_gateway_cases() -> Cases:
+    # Subscribers connect to both gateways, so the other one must warn them.
+    for name, fault_type, duration_s in (("kill", KillFault, 10), ("pause-45s", PauseFault, 45)):
+        fault = fault_type(at_s=FIRST_P_S + 0.3, duration_s=duration_s, role="gateway", count=1)
+        yield f"gateway/{name}", build_scenario(fault)
 
 
 def list_partition_cases() -> Cases:
@@ -192,6 +202,9 @@ def list_storage_cases() -> Cases:
         power_cut = KillFault(at_s=19, duration_s=3, share=0.5, disk=disk)
         yield f"disk/{disk}", Scenario(60, quakes=quakes, faults=(power_cut,))
         yield f"disk/{disk}-before-upload", Scenario(60, quakes=quakes, faults=(power_cut, no_catalog))
+    # A node sends its pick while writing it, so these kills fall before, during and after the write.
+    mid_write = KillFault(at_s=8, duration_s=3, share=0.5, role="ordinary", after_sending=("PickReport",))
+    yield "disk/killed-while-writing", Scenario(60, quakes=quakes, faults=(mid_write,))
     west = {"order": "west", "share": 0.2}
     wrong_boot = (
         KillFault(at_s=19, duration_s=3, disk="wiped", **west),
@@ -214,6 +227,8 @@ def list_storm_cases(node_count: int) -> Cases:
     # The catalog reviews a quake without an alert up to 165 s after it.
     outage = OfflineFault(at_s=6, duration_s=70)
     yield "backlog/quake", Scenario(FIRST_P_S + 185, quakes=(QuakeSpec(FIRST_P_S),), faults=(outage,))
+    late_picks = replace(outage, share=0.7, role="ordinary")
+    yield "late-picks/refine", Scenario(FIRST_P_S + 185, quakes=(QuakeSpec(FIRST_P_S),), faults=(late_picks,))
     power_cut = KillFault(at_s=FIRST_P_S + 1.5, order="nearest", share=1 / 3)
     for delay_s in (12, 30):
         quakes = (QuakeSpec(FIRST_P_S, magnitude=5.0), QuakeSpec(FIRST_P_S + delay_s, magnitude=5.0))
@@ -237,6 +252,7 @@ def list_cases(node_count: int, layout: Layout, seed: int) -> Cases:
     yield from ((f"built-in/{name}", load_scenario(name)) for name in list_built_in_scenarios())
     yield from itertools.chain(
         list_role_cases(),
+        list_gateway_cases(),
         list_partition_cases(),
         list_age_cases(),
         # A district is too small for picks of one wave to be a second apart.
@@ -252,12 +268,18 @@ def run_case(name: str, scenario: Scenario, output_directory: Path, options: lis
     directory = output_directory / name
     directory.mkdir(parents=True, exist_ok=True)
     scenario_file = directory / "scenario.toml"
-    write_toml(scenario_file, scenario)
+    write_toml(scenario_file, replace(scenario, sirens=name.startswith(SIREN_FAMILIES)))
     (directory / "report.json").unlink(missing_ok=True)
     command = [sys.executable, "-m", "quakemesh", "simulate", scenario_file, "--output", directory, *options]
     with (directory / "output.txt").open("w") as output:
         subprocess.run(command, stdout=output, stderr=output, check=False)
     print(format_result(name, read_report(name, [output_directory])), file=sys.stderr)
+
+
+def is_refined(quake: Report) -> bool:
+    """Return whether the catalog relocated the event, with more picks than the online nodes made."""
+    event = quake["catalog_event"]
+    return event is not None and event["refined"] and event["pick_count"] > 0.9 * quake["p_pick_count"]
 
 
 def read_report(name: str, directories: list[Path]) -> Report:
@@ -266,6 +288,7 @@ def read_report(name: str, directories: list[Path]) -> Report:
     if len(paths) != 1:
         return {"passed": False, "verdicts": {}, "quakes": [], "failures": [f"report_count={len(paths)}"]}
     report = json.loads(paths[0].read_text())
+    report["refined_event_count"] = sum(map(is_refined, report["quakes"]))
     expected = next((fields for prefix, fields in EXPECTED_FIELDS.items() if name.startswith(prefix)), {})
     failures = [kind for verdict in report["verdicts"].values() for kind in verdict["violation_counts"]]
     failures += [

@@ -86,7 +86,9 @@ def compact_records(plan: Plan, records: Iterable[Record]) -> list[Record]:
                     _encode_pick(node_indexes[pick.node_id], pick, received_time)
                     for pick, received_time in zip(record.picks, record.received_times, strict=True)
                 ]
-                others.append(CatalogRead(member, record.time, [], [], record.event_statuses))
+                others.append(
+                    CatalogRead(member, record.time, [], [], record.event_statuses, record.event_lookups)
+                )
             case _:
                 others.append(record)
     columns = {name: _pack_rows(rows) for name, rows in tables.items() if rows}

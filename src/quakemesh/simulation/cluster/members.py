@@ -15,6 +15,7 @@ from quakemesh.node.config import NodeConfig
 from quakemesh.node.endpoint import MeshConfig
 from quakemesh.node.pick_log import PickLog
 from quakemesh.node.runtime import run_node
+from quakemesh.node.siren import SirenConfig
 from quakemesh.protocol.keys import write_signing_key
 from quakemesh.protocol.picks import sign_pick
 from quakemesh.seismology.types import Trigger
@@ -24,7 +25,7 @@ from quakemesh.simulation.cluster.addresses import format_url
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.instrumentation import Instrumentation
 from quakemesh.simulation.cluster.priorities import apply_niceness
-from quakemesh.simulation.cluster.record_files import LOG_FILE_NAME
+from quakemesh.simulation.cluster.record_files import LOG_FILE_NAME, RECORDS_FILE_NAME
 from quakemesh.simulation.cluster.sensor import Sensor
 from quakemesh.simulation.cluster.tracer import Tracer
 from quakemesh.simulation.cluster.warm_up import warm_up_process
@@ -35,6 +36,8 @@ _LISTEN_POLL_INTERVAL_S = 0.1
 # Short enough for the demo's power cut to show on the map.
 _DEMO_HEALTH_INTERVAL_S = 10.0
 _DEMO_OFFLINE_TIMEOUT_S = 14.0
+# Appends a `records.Sounded` of the member $0 to the file $1.
+_SIREN_SCRIPT = r'''printf '["Sounded",%s,%s,"%s"]\n' "$0" "$(date +%s.%N)" "$QUAKEMESH_EVENT_ID" >> "$1"'''
 
 
 class _FailureHandler(logging.Handler):
@@ -82,12 +85,18 @@ def _prepare_mesh_config(host: Host, member: int) -> MeshConfig:
     return MeshConfig(host.plan.network_key.hex(), host.roster_file, key_file, listen_host)
 
 
+def _build_siren_config(host: Host, member: int) -> SirenConfig:
+    records_file = host.options.output_directory / RECORDS_FILE_NAME
+    return SirenConfig(("sh", "-c", _SIREN_SCRIPT, str(member), str(records_file)), alarm_intensity=1)
+
+
 async def _run_node(host: Host, member: int) -> None:
     instrumentation = Instrumentation(host, member)
     config = NodeConfig(
         _prepare_mesh_config(host, member),
         host.get_member_directory(member),
         format_url(host.addresses.catalog),
+        siren=_build_siren_config(host, member) if host.plan.scenario.sirens else None,
     )
     if host.options.is_interactive:
         config = msgspec.structs.replace(config, health_interval_s=_DEMO_HEALTH_INTERVAL_S)

@@ -7,7 +7,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from quakemesh.simulation.checker.history import AlertRecord, PickRecord
+from quakemesh.simulation.checker.history import AlertRecord, EventLookup, PickRecord
 
 HopName = Literal["report_received", "summary_sent", "summary_received", "proposal_sent", "accept_sent"]
 
@@ -51,6 +51,12 @@ class AlertLine(BaseRecord, frozen=True):
     """The JSON object that a subscriber's client returned."""
 
     content: dict[str, Any]
+
+
+class Sounded(BaseRecord, frozen=True):
+    """Written by the node's siren command."""
+
+    event_id: str
 
 
 class CancelOrdered(BaseRecord, frozen=True):
@@ -135,6 +141,7 @@ class CatalogRead(BaseRecord, frozen=True):
     picks: list[PickRecord]
     received_times: list[float]
     event_statuses: dict[str, str]
+    event_lookups: dict[str, EventLookup] = {}
 
 
 class Columns(msgspec.Struct, frozen=True):
@@ -156,6 +163,7 @@ Record = (
     | Delivered
     | Redelivered
     | AlertLine
+    | Sounded
     | CancelOrdered
     | Reported
     | Hop

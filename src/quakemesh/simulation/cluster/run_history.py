@@ -17,6 +17,7 @@ from quakemesh.simulation.checker.history import (
     Partition,
     Receipt,
     ReceiverKind,
+    Sounding,
 )
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.addresses import get_host_index, list_host_members
@@ -164,6 +165,10 @@ class RecordedRun:
         )
         for read in self.select_records(records.CatalogRead):
             history.catalog_picks, history.catalog_statuses = read.picks, read.event_statuses
+            history.catalog_lookups = read.event_lookups
+        if plan.scenario.sirens:
+            sounded = self.select_records(records.Sounded)
+            history.soundings = [Sounding(ids[item.member], item.time, item.event_id) for item in sounded]
         ready_times = defaultdict(list)
         for ready in self.select_records(records.Ready):
             ready_times[ids[ready.member]].append(ready.time)

@@ -2,12 +2,13 @@
 
 import time
 
+import msgspec
 from rich.console import Console
 
-from quakemesh.catalog.client import fetch_events, fetch_picks
+from quakemesh.catalog.client import fetch_event, fetch_events, fetch_picks
 from quakemesh.errors import InputError
 from quakemesh.simulation.checker.check import check_history
-from quakemesh.simulation.checker.history import PickRecord
+from quakemesh.simulation.checker.history import EventLookup, PickRecord
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.addresses import format_url
 from quakemesh.simulation.cluster.compaction import compact_records, omit_routine_updates
@@ -113,9 +114,13 @@ def _read_catalog(host: Host) -> records.CatalogRead:
     """Read the catalog through its API. An unreachable catalog counts as empty, which fails promise 1."""
     url = format_url(host.addresses.catalog)
     try:
-        rows, events = list(fetch_picks(url, host.operator_token)), list(fetch_events(url))
+        rows = list(fetch_picks(url, host.operator_token))
+        statuses = {event["event_id"]: event["status"] for event in fetch_events(url)}
+        lookups = {
+            event_id: msgspec.convert(fetch_event(url, event_id), EventLookup) for event_id in statuses
+        }
     except OSError:
-        rows, events = [], []
+        rows, statuses, lookups = [], {}, {}
     return records.CatalogRead(
         host.plan.catalog,
         time.time(),
@@ -124,5 +129,6 @@ def _read_catalog(host: Host) -> records.CatalogRead:
             for row in rows
         ],
         [row.received_time for row in rows],
-        {event["event_id"]: event["status"] for event in events},
+        statuses,
+        lookups,
     )
