@@ -1,12 +1,14 @@
 """The false-trigger rate that applies to a pick, given what happened around it just before."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
 from quakemesh.seismology.pick_buffer import UNCLAIMED, PickBuffer
 from quakemesh.seismology.site_map import SiteMap
+from quakemesh.seismology.trigger_counts import NODE_NOISE_RATE_HZ
 from quakemesh.seismology.types import FloatArray, IndexArray
 from quakemesh.seismology.wave import Wave
 
@@ -17,7 +19,17 @@ _PRECURSOR_BIN_COUNT = 12
 _PRECURSOR_COUNT_ALLOWANCE = 1.5
 _CODA_RATE_HZ = 0.08
 _CODA_DECAY_S = 6.0
+_CODA_PRIOR_COUNT = 0.5
+_S_WAVE_DECAY_S = 1.5
 _P_MARGIN_S = 1.0
+_S_MARGIN_S = 1.5
+
+
+class Coda(NamedTuple):
+    """The shaking behind `wave`. The pick buffer has all its picks from `observed_time` on."""
+
+    wave: Wave
+    observed_time: float
 
 
 def compute_precursor_rates(sites: SiteMap, picks: PickBuffer, rows: IndexArray) -> FloatArray:
@@ -48,11 +60,37 @@ def compute_precursor_rates(sites: SiteMap, picks: PickBuffer, rows: IndexArray)
     return rates_hz
 
 
-def compute_coda_rates(waves: Sequence[Wave], positions: FloatArray, times: FloatArray) -> FloatArray:
-    """Return the rate (Hz) at which the shaking of earlier quakes is assumed to trigger a site again."""
-    rates_hz = np.zeros(len(times))
-    for wave in waves:
-        p_times, s_times = wave.predict_phases(positions)
-        decay = np.exp(-np.maximum(times - s_times, 0) / _CODA_DECAY_S)
+def compute_coda_rates(
+    codas: Sequence[Coda], sites: SiteMap, picks: PickBuffer, rows: IndexArray
+) -> FloatArray:
+    """Return the rate (Hz) at which the shaking of earlier quakes triggers the site of each of `rows`."""
+    positions, times = sites.positions[:, picks.sites[rows]], picks.times[rows]
+    rates_hz = np.zeros(len(rows))
+    for coda in codas:
+        p_times, s_times = coda.wave.predict_phases(positions)
+        lapse_s = np.maximum(times - s_times, 0)
+        decay = np.maximum(
+            np.exp(-lapse_s / _S_WAVE_DECAY_S),
+            np.exp(-lapse_s / _CODA_DECAY_S) * _estimate_coda_share(coda, sites, picks, times.min()),
+        )
         rates_hz = np.maximum(rates_hz, _CODA_RATE_HZ * decay * (times > p_times + _P_MARGIN_S))
     return rates_hz
+
+
+def _estimate_coda_share(coda: Coda, sites: SiteMap, picks: PickBuffer, end_time: float) -> float:
+    """Return the share of `_CODA_RATE_HZ` that the picks behind the S wave have shown until `end_time`.
+
+    Some pickers trigger repeatedly in a coda, whereas that of a node hardly ever does.
+    """
+    s_times = coda.wave.predict_phases(sites.positions)[1]
+    start_times = np.minimum(np.maximum(s_times + _S_MARGIN_S, coda.observed_time), end_time)
+    decays = np.exp(np.minimum(s_times - start_times, 0) / _CODA_DECAY_S) - np.exp(
+        np.minimum(s_times - end_time, 0) / _CODA_DECAY_S
+    )
+    expected_count = _CODA_RATE_HZ * _CODA_DECAY_S * float(decays @ sites.is_live)
+    is_counted = (
+        (picks.times > start_times[picks.sites]) & (picks.times < end_time) & (picks.claims == UNCLAIMED)
+    )
+    noise_count = NODE_NOISE_RATE_HZ * float((end_time - start_times) @ sites.is_live)
+    count = max(int(np.count_nonzero(is_counted)) - noise_count, 0)
+    return min((count + _CODA_PRIOR_COUNT) / (expected_count + _CODA_PRIOR_COUNT), 1.0)

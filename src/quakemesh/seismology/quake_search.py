@@ -133,8 +133,7 @@ class QuakeSearch:
     ) -> Features:
         sites, picks = self._sites, self._picks
         rows = picks.drop_repeats(rows)
-        waves = self._tracker.list_waves(now)
-        coda_rates_hz = compute_coda_rates(waves, sites.positions[:, picks.sites[rows]], picks.times[rows])
+        coda_rates_hz = compute_coda_rates(self._tracker.list_codas(now), sites, picks, rows)
         rates_hz = picks.noise_rates_hz[rows] + compute_precursor_rates(sites, picks, rows) + coda_rates_hz
         window = build_window(sites, picks, rows, rates_hz, now, end_time, ignored_sites)
         candidate = associate_picks(sites, window, search_wave(thin_data(window.data))[0])

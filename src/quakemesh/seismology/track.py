@@ -75,7 +75,7 @@ class Track:
         self._set_picks(candidate, (), _EVIDENCE_SITE_COUNT_MAX)
         self.solution = self._build_solution()
         self._fitted_row_count = self._updated_row_count = len(candidate.rows)
-        self._start_time = self.updated_time = now
+        self.start_time = self.updated_time = now
         self._updated_revision = picks.revision
 
     @property
@@ -91,7 +91,7 @@ class Track:
         """When `update` next has work to do, which is never until the pick buffer changes."""
         if self._updated_revision == self._picks.revision or self.solution.is_refuted:
             return math.inf
-        interval_s = _UPDATE_INTERVAL_AGE_SHARE * (self.updated_time - self._start_time)
+        interval_s = _UPDATE_INTERVAL_AGE_SHARE * (self.updated_time - self.start_time)
         return self.updated_time + min(max(interval_s, _UPDATE_INTERVAL_S_MIN), _UPDATE_INTERVAL_S_MAX)
 
     def is_negligible(self, magnitude_min: float) -> bool:
@@ -125,7 +125,7 @@ class Track:
             )
         candidate = associate_picks(sites, window, self.wave)
         if len(candidate.rows) >= QUORUM_SITE_COUNT:
-            needs_evidence = self.is_reported and now - self._start_time < _EVIDENCE_DURATION_S
+            needs_evidence = self.is_reported and now - self.start_time < _EVIDENCE_DURATION_S
             self._set_picks(
                 candidate,
                 other_quakes,

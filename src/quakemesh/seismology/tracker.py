@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from quakemesh.seismology.candidate import Candidate
 from quakemesh.seismology.events import find_same_quake, is_located, is_same_quake
 from quakemesh.seismology.geometry import compute_distance_km
-from quakemesh.seismology.pick_buffer import PickBuffer
+from quakemesh.seismology.noise_rates import Coda
+from quakemesh.seismology.pick_buffer import RETENTION_S, PickBuffer
 from quakemesh.seismology.refutation import Refutation
 from quakemesh.seismology.separation import are_separate_quakes
 from quakemesh.seismology.settings import DetectorSettings
@@ -16,7 +17,6 @@ from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.solutions import build_p_wave, get_onset, mark_separation
 from quakemesh.seismology.track import Track
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution
-from quakemesh.seismology.wave import Wave
 
 _CODA_DURATION_S = 60.0
 _TRACK_COUNT_MAX = 12
@@ -54,10 +54,14 @@ class Tracker:
         """Whether silent nodes are about to refute a wave."""
         return any(refutation.needs_poll for refutation in self._refutations.values())
 
-    def list_waves(self, now: float) -> list[Wave]:
+    def list_codas(self, now: float) -> list[Coda]:
         """Return the waves whose coda can still cause picks."""
-        return [track.wave for track in self._tracks if not track.solution.is_refuted] or [
-            build_p_wave(self._sites.projection, solution)
+        return [
+            Coda(track.wave, max(track.start_time, now - RETENTION_S))
+            for track in self._tracks
+            if not track.solution.is_refuted
+        ] or [
+            Coda(build_p_wave(self._sites.projection, solution), now)
             for solution in self.known_events
             if abs(now - get_onset(solution).time) < _CODA_DURATION_S and not solution.is_refuted
         ]
