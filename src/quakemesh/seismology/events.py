@@ -23,6 +23,8 @@ _FASTEST_P_VELOCITY_KM_S = 7.5
 _SLOWEST_P_VELOCITY_KM_S = 5.0
 _S_MINUS_P_S_PER_KM_MAX = 0.14
 _ONSET_TOLERANCE_S = 1.0
+# An S wave travels over 200 km in this time.
+_ONSET_INTERVAL_S_MAX = 75.0
 _SOURCE_DISTANCE_SIGMA_COUNT = 2.5
 _PATH_KM_MAX = 120.0
 _NEAR_SOURCE_KM = 5.0
@@ -49,6 +51,8 @@ def is_same_quake(a: Solution, b: Solution) -> bool:
 
     First solutions can be tens of kilometers and several seconds apart, but their onsets are measured.
     """
+    if abs(get_onset(a).time - get_onset(b).time) > _ONSET_INTERVAL_S_MAX:
+        return False
     first, second = sorted((a, b), key=lambda item: (get_onset(item), item.horizontal_uncertainty_km))
     first_onset, second_onset = get_onset(first), get_onset(second)
     interval_s = second_onset.time - first_onset.time
@@ -61,7 +65,7 @@ def is_same_quake(a: Solution, b: Solution) -> bool:
     # Two fronts that spread from distant centers, the second before the first can have reached it.
     if extra_path_km > _SAME_CENTER_KM_MAX + interval_s * P_VELOCITY_KM_S and all(map(_is_centered, (a, b))):
         return False
-    if first.site_count >= _RELIABLE_SITE_COUNT and is_located(first):
+    if _is_reliable(first):
         predicted_km = _compute_path_km(first, second_onset) - _compute_path_km(first, first_onset)
         # If the first onset is an S wave, the P wave passed it earlier.
         p_time = min(
@@ -71,10 +75,8 @@ def is_same_quake(a: Solution, b: Solution) -> bool:
             # The second onset precedes that P wave, unless the first solution is the mislocated one.
             return compute_onset_residual_s(second, first) < _ONSET_TOLERANCE_S
         extra_path_km = min(extra_path_km, max(predicted_km, 0.0) + 2 * _LOCATED_UNCERTAINTY_KM)
-    return (
-        interval_s
-        <= extra_path_km / _SLOWEST_S_VELOCITY_KM_S + compute_s_delay_s_max(first) + _ONSET_TOLERANCE_S
-    )
+    s_delay_s = interval_s - extra_path_km / _SLOWEST_S_VELOCITY_KM_S - _ONSET_TOLERANCE_S
+    return s_delay_s <= 0 or s_delay_s <= compute_s_delay_s_max(first)
 
 
 def are_marked_separate(a: Solution, b: Solution) -> bool:
@@ -190,12 +192,15 @@ def _is_marked_separate_from(marked: Solution, other: Solution) -> bool:
     )
 
 
+def _is_reliable(solution: Solution) -> bool:
+    """Many sites are not enough: beside dead nodes that are believed live, a passing front seems to begin."""
+    return solution.site_count >= _RELIABLE_SITE_COUNT and is_located(solution)
+
+
 def _is_centered(solution: Solution) -> bool:
     """Return whether many sites show a front that spreads from near its onset."""
     distance_km = compute_distance_km(solution.latitude, solution.longitude, *get_onset(solution)[1:])
-    return solution.site_count >= _RELIABLE_SITE_COUNT and bool(
-        distance_km + solution.horizontal_uncertainty_km < _NEAR_SOURCE_KM
-    )
+    return _is_reliable(solution) and bool(distance_km + solution.horizontal_uncertainty_km < _NEAR_SOURCE_KM)
 
 
 def _compute_onset_delay_s(event: Solution, other: Solution) -> float:
