@@ -38,7 +38,11 @@ class VirtualCluster:
     """A smaller `district_size_max` gives a small network several districts."""
 
     def __init__(
-        self, plan: Plan, anomalies: Anomalies = _NO_ANOMALIES, district_size_max: int = DISTRICT_SIZE_MAX
+        self,
+        plan: Plan,
+        anomalies: Anomalies = _NO_ANOMALIES,
+        district_size_max: int = DISTRICT_SIZE_MAX,
+        host_type: type[VirtualHost] = VirtualHost,
     ) -> None:
         self.plan = plan
         self.network = VirtualNetwork(plan.scenario.links, anomalies, plan.settings.seed)
@@ -58,7 +62,7 @@ class VirtualCluster:
         ]
         self.history = History(stations=plan.world.stations, end_time=START_TIME, quakes=quakes)
         self.hosts = [
-            VirtualHost(self.network, self.history, self.roster, member, plan.derive_key(member))
+            host_type(self.network, self.history, self.roster, member, plan.derive_key(member))
             for member in range(len(self.roster))
         ]
         self._kill_counts: Counter[int] = Counter()
@@ -182,6 +186,7 @@ class VirtualCluster:
             self._kill_counts[member] -= 1
             if spec.disk != "intact":
                 host.stored_changes.clear()
+                host.stored_certificates.clear()
             if not self._kill_counts[member]:
                 host.start()
         elif isinstance(spec, PauseFault):

@@ -10,7 +10,7 @@ from nacl.signing import SigningKey
 from quakemesh.mesh.clock import Instant
 from quakemesh.mesh.effects import Datagram, Effects
 from quakemesh.mesh.mesh_node import MeshNode
-from quakemesh.protocol.alerts import EpochChange
+from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.roster import Address, Roster
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 from quakemesh.simulation.checker.history import History, ObservedPick, Receipt, ReceiverKind
@@ -21,6 +21,7 @@ START_TIME = 1_800_000_000.0
 """The Unix time at which every virtual run starts."""
 
 _PAUSED_INPUT_COUNT_MAX = 2000
+_WRITE_DELAY_S = 0.2
 
 NodeInput = Callable[[MeshNode, Instant], Effects]
 
@@ -46,6 +47,7 @@ class VirtualHost:
         self.boot_time = 0.0
         self.clock_offset_s = 0.0
         self.stored_changes: list[EpochChange] = []
+        self.stored_certificates: dict[str, Certificate] = {}
         self.send_hooks: list[Callable[[Datagram], None]] = []
         network.receivers[member] = self.receive_datagram
 
@@ -54,6 +56,8 @@ class VirtualHost:
         self.node = MeshNode(self._roster, self._member, self._key, seed, self.stored_changes)
         self.boot_time = self._network.now
         self.apply_input(MeshNode.start)
+        if certificates := list(self.stored_certificates.values()):
+            self.apply_input(lambda node, now: node.restore_certificates(certificates, now))
 
     def kill(self) -> None:
         self.node = None
@@ -114,8 +118,16 @@ class VirtualHost:
             self._timer_deadline = math.inf
             self.apply_input(MeshNode.run_timers)
 
+    def _store_certificate(self, writer: MeshNode | None, certificate: Certificate) -> None:
+        """A write that a kill interrupted is lost."""
+        if writer is self.node:
+            self.stored_certificates[certificate.alert.event_id] = certificate
+
     def _execute_effects(self, effects: Effects) -> None:
         self.stored_changes += effects.epoch_changes
+        for certificate in effects.certificates_to_upload:
+            store = partial(self._store_certificate, self.node, certificate)
+            self._network.schedule_call(self._network.now + _WRITE_DELAY_S, store)
         for delivery in effects.deliveries:
             alert = convert_certificate(delivery.certificate, self._roster.get_node_id)
             member_id, now = self._roster.get_node_id(self._member), START_TIME + self._network.now
