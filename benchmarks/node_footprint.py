@@ -230,7 +230,6 @@ def main(
         # pip compiles the bytecode of an installed node. Compiling at start-up would add to its memory.
         os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
         os.environ["PYTHONPYCACHEPREFIX"] = directory
-        os.environ["MALLOC_ARENA_MAX"] = "1"  # As in deploy/quakemesh-node.service.
         subprocess.run(
             [sys.executable, "-c", "import encodings.idna, numpy.ma, quakemesh.cli.node, runpy, tomllib"],
             check=True,

@@ -39,6 +39,8 @@ _ENVIRONMENT_ERROR_CODES = (
 )
 _WAL_FILE_NAME = f"{LOG_FILE_NAME}-wal"
 _LATEST_ENTRY_COUNT = 512
+# SQLite would fill 2 MiB with pages that are read at most once.
+_CACHE_KIB = 128
 _SCHEMA_VERSION = 1
 # `entry_id` is random because a disk restored from an old image assigns the same `position` again.
 _SCHEMA = f"""
@@ -205,6 +207,7 @@ class PickLog:
     def _initialize_schema(self) -> None:
         self._connection.execute("PRAGMA journal_mode = WAL")
         self._connection.execute("PRAGMA synchronous = FULL")
+        self._connection.execute(f"PRAGMA cache_size = -{_CACHE_KIB}")
         version = self._select_integer("PRAGMA user_version")
         if version == 0:
             self._connection.executescript(_SCHEMA)

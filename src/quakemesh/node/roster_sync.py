@@ -1,7 +1,6 @@
 """Keeps a member's roster file current. See `quakemesh.protocol.roster_transfer` for the protocol."""
 
 import asyncio
-import gc
 import logging
 import random
 import time
@@ -15,6 +14,7 @@ from quakemesh.formats.atomic_file import stage_replacement
 from quakemesh.node.daemon_thread import run_in_daemon_thread
 from quakemesh.node.endpoint import MeshConfig
 from quakemesh.node.http_request import send_request
+from quakemesh.node.memory import release_free_memory
 from quakemesh.protocol.keys import read_signing_key
 from quakemesh.protocol.roster import Roster, read_roster
 from quakemesh.protocol.roster_transfer import (
@@ -86,13 +86,15 @@ async def run_roster_sync(
             else:
                 record_poll(None)
                 if successor is not None:
+                    switches.create_task(
+                        _switch_roster(roster, successor, config.roster_poll_interval_s, on_new_roster)
+                    )
                     roster = successor
-                    switches.create_task(_switch_roster(roster, config.roster_poll_interval_s, on_new_roster))
             await asyncio.sleep(config.roster_poll_interval_s * random.uniform(0.8, 1))
 
 
 async def _switch_roster(
-    roster: Roster, poll_interval_s: float, on_new_roster: Callable[[Roster], None]
+    previous: Roster, roster: Roster, poll_interval_s: float, on_new_roster: Callable[[Roster], None]
 ) -> None:
     """Switch to a new layout when every member has had time to download it, so that all switch together.
 
@@ -107,11 +109,14 @@ async def _switch_roster(
     await run_in_daemon_thread(lambda: roster.topology)
     roster.release_pages()
     await asyncio.sleep(deadline - time.monotonic())
+    previous.release_pages()
     on_new_roster(roster)
+    previous.release_pages()  # The switch has compared the addresses of both versions.
+    del previous
     logger.info("updated the roster", extra={"roster_version": roster.version})
     await asyncio.sleep(poll_interval_s * random.uniform(0, 0.1))
-    # Reference cycles keep the old topology alive, and an idle node rarely collects them.
-    gc.collect()
+    # Reference cycles keep the old topology alive.
+    release_free_memory()
 
 
 def download_roster(config: MeshConfig, catalog_url: str, current: Roster | None) -> Roster:

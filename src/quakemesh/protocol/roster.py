@@ -39,6 +39,7 @@ Address = tuple[str, int]
 
 _SENSOR, _GATEWAY, _REVOKED = range(3)
 _QUARANTINED_FLAG, _UNREACHABLE_FLAG = 1, 2
+_DIGEST_CHUNK_BYTES = 2**20
 _RECORD = np.dtype(
     [
         ("latitude", "<f8"),
@@ -77,7 +78,7 @@ class Roster:
     def __init__(self, data: bytes | mmap.mmap, trusted_key: bytes) -> None:
         content, signature = memoryview(data)[:-SIGNATURE_BYTES], data[-SIGNATURE_BYTES:]
         header, records_offset = decode_header(content)
-        digest = hashlib.blake2b(content).digest()
+        digest = _compute_digest(data, content)
         header.key_chain.verify_publication(trusted_key, header.version, "roster", digest, signature)
         self._header = header
         record_count = (len(content) - records_offset) // (header.record_bytes + _IDS.itemsize)
@@ -127,8 +128,7 @@ class Roster:
 
     def release_pages(self) -> None:
         """Drop a mapped file's pages from the resident set. A later access maps them again."""
-        if isinstance(self.data, mmap.mmap):
-            self.data.madvise(mmap.MADV_DONTNEED)
+        _release_pages(self.data)
 
     def get_public_key(self, node_index: int, allow_revoked: bool = False) -> bytes:
         """Raise VerificationError if `node_index` is unknown or revoked."""
@@ -178,6 +178,20 @@ class Roster:
             self._records, self._ids, self.version, self.key_chain, self.initial_epoch
         )
         return msgspec.msgpack.encode((directory, self._header.key_directory_signature))
+
+
+def _compute_digest(data: bytes | mmap.mmap, content: memoryview) -> bytes:
+    """Hash `content`, which is a view of `data`, without keeping all of a mapped file resident."""
+    digest = hashlib.blake2b()
+    for start in range(0, len(content), _DIGEST_CHUNK_BYTES):
+        digest.update(content[start : start + _DIGEST_CHUNK_BYTES])
+        _release_pages(data)
+    return digest.digest()
+
+
+def _release_pages(data: bytes | mmap.mmap) -> None:
+    if isinstance(data, mmap.mmap):
+        data.madvise(mmap.MADV_DONTNEED)
 
 
 def read_roster(path: Path, network_key_hex: str) -> Roster:
