@@ -15,6 +15,7 @@ from quakemesh.node.recorder import open_recorder
 from quakemesh.protocol.alerts import Ballot, Epoch, EpochChange
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.upload import Cursor, Receipt
+from tests.protocol.signing import build_alert, sign_certificate
 
 PICKS = tuple(Pick(0, index, 1000 * index, 5, 90, random.Random(index).randbytes(64)) for index in range(200))
 
@@ -136,3 +137,14 @@ async def test_every_intact_pick_is_recovered_from_a_corrupt_log(tmp_path, image
             recovered = set((await recorder.read_batch(None)).picks)
         intact = {PICKS[0], *(pick for pick in PICKS if encode_frame(pick) in content)}
         assert intact <= recovered <= set(PICKS), f"{seed=}"
+
+
+async def test_recorder_loads_the_last_certificate_of_each_event(tmp_path):
+    first, other, update = (
+        sign_certificate(build_alert(event_id, revision=revision))
+        for event_id, revision in (("a", 1), ("b", 1), ("a", 2))
+    )
+    with contextlib.closing(PickLog(tmp_path)) as log:
+        log.append_records([first, other, update, *PICKS])
+    async with open_recorder(tmp_path, lambda _pick: None) as recorder:
+        assert recorder.stored_certificates == [update, other]

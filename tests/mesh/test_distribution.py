@@ -1,0 +1,120 @@
+"""Every node gets the warning and the last version, at a cost that does not grow with what it has missed."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.protocol.messages import Announcement, Role
+from quakemesh.simulation.scenario import KillFault, OfflineFault
+from tests.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
+from tests.mesh.impostor import StolenKeys
+from tests.protocol.signing import sign_certificate
+
+LOSSLESS_LINKS = replace(LINKS, loss=0)
+
+
+def get_last_versions(cluster, members):
+    return {cluster.list_receipts(member)[-1].alert.version for member in members}
+
+
+def sign_as_committee(cluster, alert):
+    return sign_certificate(
+        alert, cluster.roster.initial_epoch, cluster.committee[:3], cluster.plan.derive_key
+    )
+
+
+def test_node_gets_three_copies_of_the_warning_and_fewer_of_each_update():
+    cluster = ScriptedCluster(duration_s=30, links=LOSSLESS_LINKS)
+    cluster.start_sensors()
+    cluster.run_until_warned(cluster.gateways[0])
+    cluster.run_for(0.3)
+    counters = [cluster.get_node(node).counters for node in cluster.ordinary_nodes]
+    first_counts = [counter["received.Announcement"] for counter in counters]
+    assert min(first_counts) >= 3
+    cluster.run_until(30)
+    update_count = len(cluster.list_receipts(cluster.gateways[0])) - 1
+    copy_count = sum(counters, Counter())["received.Announcement"] - sum(first_counts)
+    assert 0 < copy_count <= 2 * update_count * len(counters)
+    assert len(get_last_versions(cluster, cluster.members)) == 1
+
+
+def test_every_node_gets_the_last_version_although_two_aggregators_fail_after_the_first():
+    cluster = ScriptedCluster(duration_s=45)
+    cluster.start_sensors()
+    cluster.run_until_warned(cluster.gateways[0])
+    cluster.add_fault(KillFault(at_s=cluster.network.now + 0.2), cluster.list_holders("aggregator")[:2])
+    cluster.run_until(44)
+    assert len(cluster.list_receipts(cluster.gateways[0])) > 1
+    assert len(get_last_versions(cluster, cluster.gateways + cluster.ordinary_nodes)) == 1
+
+
+def test_nodes_without_picks_are_warned_within_a_second_of_the_end_of_their_dropout():
+    cluster = ScriptedCluster(duration_s=30, links=LOSSLESS_LINKS)
+    absent_nodes = cluster.ordinary_nodes[-4:]
+    cluster.add_fault(OfflineFault(at_s=FIRST_P_S - 1, duration_s=11), absent_nodes)
+    cluster.start_sensors(set(cluster.nodes) - set(absent_nodes))
+    cluster.run_until(FIRST_P_S + 10)
+    assert cluster.get_warning_counts(absent_nodes) == {0}
+    cluster.run_for(1)
+    assert cluster.get_warning_counts(absent_nodes) == {1}
+
+
+def test_node_that_is_behind_requests_a_repair_from_only_one_aggregator():
+    cluster = ScriptedCluster(duration_s=90, quakes=(), node_count=20, links=LOSSLESS_LINKS)
+    node = cluster.ordinary_nodes[-1]
+    cluster.add_fault(KillFault(at_s=5, duration_s=60), [node])
+    cluster.schedule_call(10, cluster.start_drill, "drill")
+    cluster.run_until(90)
+    counters = cluster.get_node(node).counters
+    assert [counters[name] for name in ("sent.Inventory", "received.Inventory", "received.Announcement")] == [
+        1,
+        0,
+        1,
+    ]
+
+
+def test_signer_that_crashes_at_its_first_copy_has_delivered_nothing():
+    cluster = ScriptedCluster()
+    cluster.add_fault(KillFault(at_s=FIRST_P_S, after_sending=("Announcement",)), cluster.committee)
+    cluster.add_fault(OfflineFault(at_s=FIRST_P_S), cluster.gateways)
+    cluster.start_sensors()
+    cluster.run_until(FIRST_P_S + 4)
+    assert sum(cluster.get_node(member) is None for member in cluster.committee) >= 3
+    assert cluster.get_event_ids() == set(cluster.get_statuses(cluster.ordinary_nodes[0])) != set()
+
+
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_id_that_only_a_disk_holds_is_linked_after_the_restart(is_restored):
+    cluster = ScriptedCluster(duration_s=30)
+    keys, member = StolenKeys(cluster), cluster.committee[-1]
+    cluster.start_sensors()
+    event_id = cluster.run_until_warned(cluster.gateways[0])
+    stored = [sign_as_committee(cluster, keys.forge_alert("zlost"))] if is_restored else []
+    cluster.run_for(3)
+    cluster.restart_member(member)
+    cluster.hosts[member].apply_input(lambda node, now: node.restore_certificates(stored, now))
+    cluster.run_for(8)
+    alerts = {receipt.alert.event_id: receipt.alert for receipt in cluster.list_receipts(cluster.gateways[0])}
+    assert ("zlost" in alerts[event_id].linked_event_ids) == is_restored
+    assert cluster.get_warning_counts(cluster.gateways) == {1}
+
+
+def test_certificate_older_than_a_full_table_is_dropped_without_verification():
+    cluster = ScriptedCluster()
+    cluster.run_until(3)
+    keys, gateway = StolenKeys(cluster), cluster.gateways[0]
+    counters = cluster.get_node(gateway).counters
+
+    def announce_alert(event_id, age_s, voters):
+        alert = keys.forge_alert(event_id, age_s, issued_time_ms=round((cluster.wall_time - age_s) * 1000))
+        certificate = sign_certificate(alert, cluster.roster.initial_epoch, voters, cluster.plan.derive_key)
+        keys.impostors[0].send_message([gateway], Announcement(Role.MEMBER, certificate))
+        cluster.run_for(0.1)
+
+    announce_alert("before", 20_000, voters=[])
+    assert counters["dropped.invalid"] == 1
+    for index in range(24):
+        announce_alert(f"event{index}", 300 * (index + 1), cluster.committee[:3])
+    announce_alert("after", 20_000, voters=[])
+    assert counters["dropped.invalid"] == 1
