@@ -14,7 +14,7 @@ MUTE_DURATION_S = 30.0
 # S. The picks of a file can come from a sensitive station in a swarm, which picks every few seconds.
 _NODE_CHATTER_SPANS_S = {3: 2.0, 4: 10.0, 6: 35.0}
 _FILE_CHATTER_SPANS_S = {5: 2.0, 12: 10.0}
-_QUICK_REPEAT_SPANS_S = {2: 1.0, 3: 35.0}
+_QUICK_REPEAT_SPANS_S = {2: 0.5, 3: 2.5, 4: 35.0}
 _SUSPICION_DURATION_S = 5.0
 
 

@@ -51,7 +51,7 @@ def is_common_cause(features: Features) -> bool:
     return (
         not (_is_traveling(features) or _is_growing_rupture(features))
         or _is_too_diffuse(candidate, features.core_share, features.moveout.evidence)
-        or _has_unexplained_picks(features.sites, candidate)
+        or (_has_unexplained_picks(features.sites, candidate) and not _is_growing_rupture(features))
     )
 
 

@@ -7,12 +7,19 @@ from functools import cached_property
 import numpy as np
 
 from quakemesh.seismology import wave_shape
+from quakemesh.seismology.burst_scan import count_uncovered_picks
 from quakemesh.seismology.candidate import Candidate
 from quakemesh.seismology.pick_buffer import UNCLAIMED, PickBuffer
 from quakemesh.seismology.pick_order import compute_order_evidence
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, QUORUM_SITE_COUNT
 from quakemesh.seismology.settings import DetectorSettings
-from quakemesh.seismology.shaking import SUSTAINED_DURATION_S, compute_shaking_evidence, measure_shaking
+from quakemesh.seismology.shaking import (
+    GROWING_SHAKING_EVIDENCE,
+    SUSTAINED_DURATION_S,
+    compute_frequency_evidence,
+    compute_shaking_evidence,
+    measure_shaking,
+)
 from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.types import BoolArray, IndexArray
 from quakemesh.seismology.wave_search import select_evenly
@@ -23,6 +30,8 @@ DECISION_DEADLINE_S = 0.85
 _EVIDENCE_BASE = 15.0
 _EVIDENCE_PER_LOG_SITE = 2.5
 _EVIDENCE_FLOOR_MAX = 25.0
+_SMALL_FRAGMENT_SITE_COUNT = 12
+_FRAGMENT_EVIDENCE_ALLOWANCE = 2.0
 _STRICTNESS_SITE_COUNTS = (10, 100)
 _RECOVERY_S = 8.0
 _SHARP_SIGMA_S_MAX = 0.33
@@ -55,11 +64,16 @@ class Features:
         return self.coda_rate_hz > _STRONG_CODA_RATE_HZ
 
     @property
+    def is_small_fragment(self) -> bool:
+        """A few reachable sites of many. They have little evidence to give, and little time to meet noise."""
+        return self.sites.live_site_count < min(_SMALL_FRAGMENT_SITE_COUNT, self.sites.site_count / 2)
+
+    @property
     def evidence_floor(self) -> float:
         """More sites offer more chance coincidences, until their silence outweighs those."""
         log_site_count = math.log(max(self.sites.live_site_count, QUORUM_SITE_COUNT))
         floor = min(_EVIDENCE_BASE + _EVIDENCE_PER_LOG_SITE * log_site_count, _EVIDENCE_FLOOR_MAX)
-        return floor + self.settings.evidence_margin
+        return floor - _FRAGMENT_EVIDENCE_ALLOWANCE * self.is_small_fragment + self.settings.evidence_margin
 
     @property
     def quorum_time(self) -> float:
@@ -151,6 +165,22 @@ class Features:
         return self._sum_shaking_evidence(
             select_evenly(self.candidate.rows[:count], _SHAKING_SITE_COUNT_MAX), 0.0
         )
+
+    @cached_property
+    def frequency_evidence(self) -> float:
+        """A quake that shakes weakly is far away, and so has lost its high frequencies.
+
+        Those are no evidence against a near quake, nor in a coda, where the nodes pick in a high band.
+        """
+        evidence = compute_frequency_evidence(self.picks, self.candidate.rows[:_SHAKING_SITE_COUNT_MAX])
+        if self.is_in_strong_coda or self.shaking_evidence >= GROWING_SHAKING_EVIDENCE:
+            return max(evidence, 0.0)
+        return evidence
+
+    @cached_property
+    def uncovered_counts(self) -> tuple[int, int]:
+        """How many picks lie outside the best single burst, and outside the best pair of bursts."""
+        return count_uncovered_picks(self.sites, self.candidate)
 
     @cached_property
     def sustained_shaking_ratio(self) -> float:

@@ -6,7 +6,6 @@ import numpy as np
 
 from quakemesh.seismology.burst_scan import (
     LARGE_NETWORK_NODE_COUNT,
-    count_uncovered_picks,
     is_wide_burst_plausible,
     scan_bursts,
 )
@@ -25,6 +24,8 @@ _CONCLUSIVE_CLUSTERING_MAX = 0.12
 
 _EARLY_EVIDENCE_MARGIN = 30.0
 _EARLY_EVIDENCE_MARGIN_MIN = 8.0
+_BLURRED_EVIDENCE_MARGIN = 50.0
+_BLURRED_SIGMAS_S = (0.22, 0.3)
 _SECOND_NODE_EVIDENCE = 6.0
 
 _SHAKING_WEIGHT = 2.0
@@ -45,11 +46,15 @@ _IRREGULARITY_MAX = 0.2
 _FRAGMENT_SITE_COUNT_MIN = 16
 _FRAGMENT_PICK_SHARE_MIN = 0.4
 _FRAGMENT_LIVE_SHARE_MAX = 0.8
-_FRAGMENT_SHAKING_ALLOWANCE_PER_PICK = 0.45
-_FRAGMENT_EVIDENCE_RANGE = (-1.5, 7.0)
-_FRAGMENT_MOVEOUT_EVIDENCE_MAX = 3.5
-_DECAYING_GROWTH_EVIDENCE_PER_PICK = -0.5
-_EVIDENCE_PER_UNCOVERED_PICK = 2.0
+# Rounded from a logistic regression. Weak shaking counts less than strong, since the quake may be far away.
+_FRAGMENT_SHAKING_WEIGHTS = (0.1, 0.6)
+_FRAGMENT_MOVEOUT_WEIGHT = 1 / 3
+_FRAGMENT_MOVEOUT_EVIDENCE_MAX = 10.0
+_FRAGMENT_CLUSTERING_WEIGHT = 3.0
+_FRAGMENT_COST_PER_LOG_SITE = 1.25
+
+_FREQUENCY_EVIDENCE_MIN = 7.0
+_EARLY_FREQUENCY_MARGIN = 3.0
 
 _SATURATED_SHARE_MIN = 0.3
 _SATURATED_CORRELATION_MAX = 0.3
@@ -71,17 +76,21 @@ def excludes_local_sources(features: Features) -> bool:
         return is_shaken_throughout(features)
     is_compact = candidate.radius_km < COMPACT_RADIUS_KM and features.pick_count >= _COMPACT_PICK_COUNT_MIN
     evidence_min = math.inf if is_compact else features.evidence_floor
-    is_shaken = _is_widely_shaken(features)
+    is_shaken = _is_widely_shaken(features) or _is_distant_shaking(features)
     scan = scan_bursts(sites, candidate, evidence_min, allows_wide_bursts=not is_shaken)
     evidence = scan.evidence + _compute_second_node_evidence(features, scan.strongest_sites)
+    if features.is_small_fragment:
+        evidence += max(features.shaking_evidence + features.frequency_evidence, 0)
     if evidence < evidence_min:
         return _is_saturated(features, scan.strongest_sites)
     if is_shaken:
         return True
     # While there is time, picks that do not grow like a P wave need more company.
-    margin = max(
-        _EARLY_EVIDENCE_MARGIN * features.strictness, _EARLY_EVIDENCE_MARGIN_MIN * features.earliness
-    )
+    # So does a blurred front, which may be a burst joined to the first picks of a quake.
+    margin_min = np.interp(
+        candidate.wave.sigma_s, _BLURRED_SIGMAS_S, (_EARLY_EVIDENCE_MARGIN_MIN, _BLURRED_EVIDENCE_MARGIN)
+    ).item()
+    margin = max(_EARLY_EVIDENCE_MARGIN * features.strictness, margin_min * features.earliness)
     if evidence + _SHAKING_WEIGHT * features.earliness * features.shaking_evidence < evidence_min + margin:
         return False
     return (
@@ -117,18 +126,46 @@ def _is_widely_shaken(features: Features) -> bool:
         if not features.has_sharp_front:
             return False
         evidence_min += (_EARLY_SHAKING_EVIDENCE - _LATE_SHAKING_EVIDENCE) * features.strictness
-        # A fragment may see only the weak side of a quake, and lasts too briefly to meet many bursts.
-        is_fragment = features.sites.live_site_count < _FRAGMENT_LIVE_SHARE_MAX * features.sites.site_count
-        if (
-            is_fragment
-            and not features.earliness
-            and features.has_clear_moveout
-            and features.growth_evidence > 0
-        ):
-            evidence_min -= _FRAGMENT_SHAKING_ALLOWANCE_PER_PICK * min(
-                features.pick_count, _FRAGMENT_SITE_COUNT_MIN
-            )
+        # One engine can give every site the same low frequency, which therefore only decides a close case.
+        evidence_min -= min(features.frequency_evidence, _LATE_SHAKING_EVIDENCE)
     return candidate.radius_km > _SHAKEN_RADIUS_KM_MIN and features.shaking_evidence >= evidence_min
+
+
+def _is_distant_shaking(features: Features) -> bool:
+    """Return whether low frequencies rule out a wide burst, where a quake is slow to outgrow one."""
+    sites = features.sites
+    if (
+        sites.live_site_count > LARGE_SITE_COUNT
+        or not is_wide_burst_plausible(sites)
+        or features.frequency_evidence <= 0
+    ):
+        return False
+    if sites.live_site_count < _FRAGMENT_LIVE_SHARE_MAX * sites.site_count:
+        return _compute_fragment_evidence(features, _UNCOVERED_PICK_COUNT_MIN) >= 0
+    return (
+        features.candidate.radius_km > _SHAKEN_RADIUS_KM_MIN
+        and features.has_sharp_front
+        and features.frequency_evidence
+        >= _FREQUENCY_EVIDENCE_MIN + _EARLY_FREQUENCY_MARGIN * features.earliness
+    )
+
+
+def _compute_fragment_evidence(features: Features, uncovered_count_max: float = math.inf) -> float:
+    """Return the log odds of a quake against one or two bursts, in a fragment of a large network.
+
+    A fragment may see only the weak side of a quake, and lasts too briefly to meet many bursts.
+    """
+    single_count, pair_count = (min(count, uncovered_count_max) for count in features.uncovered_counts)
+    return (
+        max(features.frequency_evidence, -_FREQUENCY_EVIDENCE_MIN)
+        + max(weight * features.shaking_evidence for weight in _FRAGMENT_SHAKING_WEIGHTS)
+        + _FRAGMENT_MOVEOUT_WEIGHT * min(features.moveout.evidence, _FRAGMENT_MOVEOUT_EVIDENCE_MAX)
+        + single_count
+        + pair_count / 2
+        - _FRAGMENT_CLUSTERING_WEIGHT * max(features.clustering, 0)
+        - _FRAGMENT_COST_PER_LOG_SITE * math.log(max(features.sites.live_site_count / QUORUM_SITE_COUNT, 1))
+        - _EARLY_FREQUENCY_MARGIN * features.earliness
+    )
 
 
 def _is_saturated(features: Features, burst_sites: IndexArray) -> bool:
@@ -144,7 +181,7 @@ def _is_saturated(features: Features, burst_sites: IndexArray) -> bool:
         features.shaking_evidence >= _EARLY_SHAKING_EVIDENCE
         and features.has_sharp_front
         and features.residual_correlation < _SATURATED_CORRELATION_MAX
-        and count_uncovered_picks(features.sites, candidate)[0] >= 2 * _UNCOVERED_PICK_COUNT_MIN
+        and features.uncovered_counts[0] >= 2 * _UNCOVERED_PICK_COUNT_MIN
     ):
         return True
     if passed_min < 0.5:
@@ -167,8 +204,10 @@ def _exceeds_two_bursts(features: Features) -> bool:
     Timing alone therefore never confirms the picks of one burst, and those of two only if nothing is amiss.
     """
     sites, candidate, wave = features.sites, features.candidate, features.candidate.wave
-    single_count, pair_count = count_uncovered_picks(sites, candidate)
-    if single_count < _UNCOVERED_PICK_COUNT_MIN:
+    single_count, pair_count = features.uncovered_counts
+    # One burst can also be joined to the first few picks of a quake, or of a second burst.
+    is_like_traffic = max(features.frequency_evidence, features.shaking_evidence) < 0
+    if single_count < _UNCOVERED_PICK_COUNT_MIN * (2 if is_like_traffic else 1):
         return False
     if sites.live_site_count > LARGE_SITE_COUNT and pair_count < _THIRD_BURST_PICK_COUNT:
         # Adjacent bursts can pass each of these tests narrowly, but seldom all of them clearly.
@@ -181,7 +220,7 @@ def _exceeds_two_bursts(features: Features) -> bool:
     return bool(
         not (wave.is_s_wave or features.is_in_strong_coda)
         and (is_inside or features.has_clear_moveout)
-        and features.growth_evidence > _TWO_BURST_GROWTH_EVIDENCE_MIN
+        and features.growth_evidence + features.frequency_evidence > _TWO_BURST_GROWTH_EVIDENCE_MIN
         and features.clustering < _TWO_BURST_CLUSTERING_MAX
         and features.slow_front_share < _TWO_BURST_SLOW_FRONT_SHARE_MAX
     )
@@ -192,23 +231,10 @@ def _is_burst_in_fragment(features: Features) -> bool:
     sites = features.sites
     if sites.network_node_count < LARGE_NETWORK_NODE_COUNT:
         return False
-    uncovered_count = count_uncovered_picks(sites, features.candidate)[0]
     if features.picks.has_amplitude_updates:
-        if features.growth_evidence < _DECAYING_GROWTH_EVIDENCE_PER_PICK * features.pick_count:
-            return uncovered_count < _UNCOVERED_PICK_COUNT_MIN
-        # A burst can imitate any moveout, which therefore only decides a close case at the deadline.
-        moveout_max = 0.0 if features.earliness else _FRAGMENT_MOVEOUT_EVIDENCE_MAX
-        evidence = (
-            features.shaking_evidence
-            + min(max(features.moveout.evidence, 0), moveout_max)
-            + _EVIDENCE_PER_UNCOVERED_PICK * uncovered_count**2
-        )
-        return (
-            uncovered_count < _UNCOVERED_PICK_COUNT_MIN
-            and evidence < np.interp(features.earliness, (0, 1), _FRAGMENT_EVIDENCE_RANGE).item()
-        )
+        return _compute_fragment_evidence(features) < 0
     return (
-        not uncovered_count
+        not features.uncovered_counts[0]
         and sites.live_site_count >= _FRAGMENT_SITE_COUNT_MIN
         and features.pick_count < _FRAGMENT_PICK_SHARE_MIN * sites.live_site_count
     )

@@ -23,6 +23,10 @@ _TYPICAL_TRIGGER_AMPLITUDE_M_S2 = 0.025
 # An impulsive P wave need not grow beyond this.
 _TRIGGER_AMPLITUDE_M_S2_MAX = 0.15
 
+_NEUTRAL_FREQUENCY_HZ = 12.0
+_EVIDENCE_PER_LOG_FREQUENCY = -3.5
+_SITE_FREQUENCY_EVIDENCE_MAX = 1.5
+
 
 def measure_shaking(picks: PickBuffer, rows: IndexArray, duration_s_min: float = 0.0) -> float:
     """Return the amplitude (m/s²) at which most of the first `rows` still shake.
@@ -63,3 +67,12 @@ def compute_shaking_evidence(
     ratios = amplitudes / np.hypot(shares * strong_shaking_m_s2, growth_ratios * trigger_amplitudes)
     evidence: FloatArray = is_informative * (slopes * np.log(ratios + 1e-9)).clip(*_SITE_EVIDENCE_RANGE)
     return evidence
+
+
+def compute_frequency_evidence(picks: PickBuffer, rows: IndexArray) -> float:
+    """Return the log-likelihood ratio of a distant quake against traffic, from the dominant frequencies."""
+    frequencies_hz = np.array([item.frequency_hz for item in picks.get_first_observations(rows)])
+    evidence = _EVIDENCE_PER_LOG_FREQUENCY * np.log(
+        frequencies_hz[frequencies_hz > 0] / _NEUTRAL_FREQUENCY_HZ
+    )
+    return float(evidence.clip(-_SITE_FREQUENCY_EVIDENCE_MAX, _SITE_FREQUENCY_EVIDENCE_MAX).sum())
