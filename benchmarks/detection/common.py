@@ -18,6 +18,8 @@ FIRST_SEED = 10_000
 
 SITE_DELAYS_S = (0.0, 0.2)
 EVALUATION_INTERVAL_S = 0.02
+FRAGMENT_NODE_COUNT_MAX = 16
+"""With so few live nodes, an associator also uses the cells of the nearby districts."""
 
 
 def get_site_delay_s(seed):
@@ -47,7 +49,14 @@ def list_districts(stations, is_live=None, district_size_max=DISTRICT_SIZE_MAX):
     nodes = np.arange(len(stations.site_index))
     topology = Topology(stations, nodes, district_size_max=district_size_max)
     districts = set(map(topology.get_district, nodes if is_live is None else nodes[is_live]))
-    return list(map(topology.get_covered_nodes, sorted(districts)))
+    covered = list(map(topology.get_covered_nodes, sorted(districts)))
+    if (
+        is_live is not None
+        and len(covered) > 1
+        and any(is_live[item].sum() <= FRAGMENT_NODE_COUNT_MAX for item in covered)
+    ):
+        return [nodes, *(item for item in covered if is_live[item].sum() > FRAGMENT_NODE_COUNT_MAX)]
+    return covered
 
 
 def find_decision_time(stations, districts, picks, is_live=None, end_time=math.inf):

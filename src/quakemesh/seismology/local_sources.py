@@ -31,6 +31,7 @@ _SECOND_NODE_EVIDENCE = 6.0
 _SHAKING_WEIGHT = 2.0
 _EARLY_SHAKING_EVIDENCE = 10.0
 _LATE_SHAKING_EVIDENCE = 4.0
+_LARGE_NETWORK_SHAKING_EVIDENCE = 8.0  # About one bus in a million reaches this.
 _SHAKEN_RADIUS_KM_MIN = 2.0
 # The wider the area, the less strongly a local source can shake most of it.
 _FOOTPRINT_RADII_KM = (0.45, 0.65)
@@ -125,9 +126,12 @@ def _is_widely_shaken(features: Features) -> bool:
     if features.sites.network_node_count >= LARGE_NETWORK_NODE_COUNT:
         if not features.has_sharp_front:
             return False
-        evidence_min += (_EARLY_SHAKING_EVIDENCE - _LATE_SHAKING_EVIDENCE) * features.strictness
-        # One engine can give every site the same low frequency, which therefore only decides a close case.
-        evidence_min -= min(features.frequency_evidence, _LATE_SHAKING_EVIDENCE)
+        if features.sites.live_site_count > LARGE_SITE_COUNT:
+            evidence_min, credit = _LARGE_NETWORK_SHAKING_EVIDENCE, 0.0
+        else:
+            # One engine can give every site the same low frequency, so that only decides a close case.
+            credit = min(features.frequency_evidence, _LATE_SHAKING_EVIDENCE)
+        evidence_min += (_EARLY_SHAKING_EVIDENCE - evidence_min) * features.strictness - credit
     return candidate.radius_km > _SHAKEN_RADIUS_KM_MIN and features.shaking_evidence >= evidence_min
 
 

@@ -72,9 +72,12 @@ def iterate_picks(batch: PickBatch) -> Iterator[ReceivedPick]:
 
 def list_updated_picks(rng: np.random.Generator, batch: PickBatch) -> list[ReceivedPick]:
     """Return the picks of `batch` with the amplitude updates of a live network, in order of receipt."""
-    amplitudes = draw_amplitudes(rng, batch.envelopes)
-    amplitudes[:, 0] = np.maximum(amplitudes[:, 0], batch.peak_amplitudes)
-    peaks = np.maximum.accumulate(amplitudes, axis=1)
+    return attach_updates(batch, draw_amplitudes(rng, batch.envelopes))
+
+
+def attach_updates(batch: PickBatch, amplitudes: FloatArray) -> list[ReceivedPick]:
+    """Return the picks of `batch` and their updates, given the `amplitudes` from `draw_amplitudes`."""
+    peaks = np.maximum(np.maximum.accumulate(amplitudes, axis=1), batch.peak_amplitudes[:, None])
     picks = list(iterate_picks(batch._replace(peak_amplitudes=peaks[:, 0])))
     updates = [
         ReceivedPick(
