@@ -132,4 +132,62 @@ nodes are now chosen among those that trigger; the seeds, ages and expected resu
 
 At commit `728462f`, with `--seed 9311 --jobs 16` on 32 cores, 129 of 138 cases passed. Nine were late, at 1.7 to 7.9 s, and no other
 check failed. Six of the nine started together, so their quakes coincided. CPU use peaked at 91 to 95% in all nine, although
-`cpu_saturated_s` was 0. Contention is the likely cause, but they were not rerun alone.
+`cpu_saturated_s` was 0. All nine passed at `d468863`, which has the same source, with the same seed and `--jobs 5`. The cause
+was contention between independent runs.
+
+## Triage of the remaining late seeds
+
+Each late side was compared with one detector that gets every pick of that side at once, with perfect liveness. If that is
+slow too, the rule is the cause. Otherwise the first message of each kind shows the slow stage. At `d468863`:
+
+| Slow stage | Seeds | Evidence |
+|---|---|---|
+| Decision rule | 2278, 26675, 29122, 80761, 82230, 86261 | The single detector needed 1.1 to 1.5 s, or never decided |
+| Aftershock with a third of the nodes offline | 23871, 25988 | Four true picks, then a wait for the fifth or sixth |
+| Competing ballots | 20172, 27728, 85157 | A second or more passed between the believed proposal and the certificate |
+| Failover and liveness | 44348, 44575, 70159, 88644 | The single detector needed 0.7 to 0.9 s, and the mesh 1.5 to 2.2 s |
+| The checker | 26777, 48793 | See below |
+
+| Seed | Question | Decision |
+|---|---|---|
+| 48793 | Must four true P picks alert if two are 0.89 km and 1.26 s apart? | No. The qualifying pick completes promise 2, which includes one wave, and the quorum check would have rejected these picks as evidence (limit 1.15 s). No product could pass both checks. They now share one predicate, with the limit unchanged. The earlier review, which kept this seed, was wrong. |
+| 26777 | When does an alert leave a side of four nodes that are all its committee? | When a node that has rejoined the side receives it. The checker saw that such nodes existed, and then ignored their receipts. The limit still applies to that receipt. |
+| 28679, 43082 | Is an M4.2 aftershock 36 s after an M7 promised, if almost no node picks it? | Yes: the target is no missed M4+, and the P-wave is visible. In its first second, its RMS over the coda's is 0.22 at the median node on all three axes, 0.5 to 0.6 on the vertical, and 2.2 on the vertical's second difference. |
+
+The quorum search kept only two nodes of each site to bound its cost. With times, the third can be the only one that fits, so
+it now prunes by the number of sites that remain.
+
+## The cost of a virtual seed
+
+The aim was a quarter of 16 core-seconds, with every history unchanged (compared by a digest of the picks, the receipts and the
+final random state). The guesses were repeated signature checks and the checker; they take 1% each. A sampling profile of 12
+seeds was flat: waveforms and picker 24%, detector 7%, link keys and tags 7%, garbage collection 4%, and the rest in the
+simulator's and the mesh's work for each datagram, with no function above 3%. **The aim was missed: the gain is 1.5 times.**
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Pick 1 s blocks, and compute when a 40 ms block would have given each output | Picking fell from 24% to 15% of a run | Yes |
+| Collect garbage only between seeds | 4% | Yes |
+| Meter traffic and CPU time only in the benchmarks that report them | About 3% in the profile | Yes |
+| Debian's Python 3.11 instead of a build without profile-guided optimization | 28.2 and 27.1 s became 23.1 and 19.0 s (4 seeds, run side by side) | Used for the campaigns |
+| conda-forge's Python 3.14 | 20.2 and 18.0 s, with the same digests | No: little more, and another environment |
+| Compile the mesh and picker with mypyc 2.5 | None measured. The compiler crashed on one module, and the compiled picker raised a `TypeError` that the source does not | No: it would test another program |
+| Memoize link keys, which both ends derive | At most 2.4% in the profile | Not built |
+| End a run early when nothing is pending | About 15% | No: late second IDs occur in that interval |
+
+## Sirens and lookups
+
+A receipt showed only that a node was told. The siren has its own state on disk, which no campaign used, and a restart excused
+any second warning. With `sirens = true` every node runs a real command, which appends its own record. A second sounding is
+excused only by a destroyed disk, or by a kill within 0.5 s of the first.
+
+The catalog was only listed. Each ID is now also requested, and must find the survivor. For late picks, `refined` alone proved
+nothing, because an event whose nodes were all online is refined too. That case also requires more picks than the online
+nodes made (100 against 39 online nodes in its first run).
+
+## Changes to the simulators by the product's authors
+
+| Change | Finding |
+|---|---|
+| A weak board sleeps every 30 ms instead of 2 ms, and its clocks and outputs are shifted by the remainder (`331413d`) | Accepted. Cold caches had made a tenth of a core 26 times slower. No datagram or receipt is earlier than at a tenth of the speed, except that, as before, work between a wake-up and the first clock read is paid from idle time. Results before and after are not comparable. |
+| A virtual host's intact disk keeps certificates, as the real log does | Accepted with a write time of 0.2 s. As proposed, the write was instant, so no kill could lose it. |
