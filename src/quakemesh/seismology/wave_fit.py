@@ -66,8 +66,11 @@ class _Point:
     picked: FloatArray
 
 
-def fit_wave(data: WaveData, start: Wave) -> tuple[Wave, float]:
-    """Return the best wave of the same phase near `start`, and its log posterior odds against noise."""
+def fit_wave(data: WaveData, start: Wave, gain_share_min: float = 0.0) -> tuple[Wave, float]:
+    """Return the best wave of the same phase near `start`, and its log posterior odds against noise.
+
+    The fit can end once a step gains less than `gain_share_min` of those.
+    """
     problem = _Problem(data, start)
     point = problem.select_best(problem.encode_wave(start)[None])
     for _ in range(_ITERATION_COUNT_MAX):
@@ -76,7 +79,7 @@ def fit_wave(data: WaveData, start: Wave) -> tuple[Wave, float]:
         gain = trial.log_posterior - point.log_posterior
         if gain > 0:
             point = trial
-        if gain < _CONVERGED_GAIN * data.weights[0]:
+        if gain < max(_CONVERGED_GAIN * data.weights.item(0), gain_share_min * point.log_posterior):
             break
     return replace(problem.decode_wave(point.parameters), log_prior=point.log_prior), point.log_posterior
 

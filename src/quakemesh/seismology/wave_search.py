@@ -1,5 +1,7 @@
 """Global search for the best wave: a coarse stack over trial hypocenters, then a local fit."""
 
+from collections import deque
+
 import numpy as np
 
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
@@ -11,6 +13,10 @@ _PICK_COUNT_MAX = 160
 _STACK_PICK_COUNT_MAX = 64
 _NEAR_SILENT_COUNT = 48
 _FAR_SILENT_COUNT = 96
+_CACHED_WAVE_COUNT = 3
+_CACHED_PICK_COUNT_MIN = 11
+_CACHED_SILENCE_SHARE = 0.5
+_CONVERGED_GAIN_SHARE = 0.002
 _BIN_S = 0.2
 _BIN_COUNT = 80
 _STACK_HALF_WIDTH_S = 0.7
@@ -67,7 +73,31 @@ def search_wave(data: WaveData) -> tuple[Wave, float]:
     """Return the P or S wave that best explains `data`, and its log posterior odds against noise."""
     stride = np.count_nonzero(data.noise_intervals_s) // _STACK_PICK_COUNT_MAX + 1
     sample = _select_rows(data, np.arange(0, len(data.times), stride), stride * data.weights[::stride])
-    return max((fit_wave(data, wave) for wave in _find_best_trials(sample)), key=lambda fit: fit[1])
+    return max(
+        (fit_wave(data, wave, _CONVERGED_GAIN_SHARE) for wave in _find_best_trials(sample)),
+        key=lambda fit: fit[1],
+    )
+
+
+class WaveCache:
+    """The latest searches. Most input is amplitude updates, which change the verdict but not the wave."""
+
+    def __init__(self) -> None:
+        self._entries: deque[tuple[tuple[int, bytes], float, Wave]] = deque(maxlen=_CACHED_WAVE_COUNT)
+
+    def search_wave(self, data: WaveData, horizon_time: float) -> Wave:
+        """Search again if the picks have changed, or if the silence after them has grown by a share."""
+        times = data.times[data.noise_intervals_s > 0]
+        key = len(data.times), times.tobytes()
+        for cached_key, expiry_time, wave in self._entries:
+            if cached_key == key and horizon_time <= expiry_time:
+                return wave
+        wave = search_wave(thin_data(data))[0]
+        # A few picks are so near the evidence floor that their fit must be exact.
+        if len(times) >= _CACHED_PICK_COUNT_MIN:
+            silence_s = horizon_time - times.item(len(times) // 2)
+            self._entries.append((key, horizon_time + _CACHED_SILENCE_SHARE * silence_s, wave))
+        return wave
 
 
 def _select_rows(data: WaveData, rows: IndexArray, weights: FloatArray) -> WaveData:
