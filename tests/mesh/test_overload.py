@@ -66,3 +66,15 @@ def test_burst_in_a_large_district_causes_a_poll_only_after_an_outage(has_outage
     poll_count = cluster.sum_counters()["sent.Poll"]
     cluster.run_until(8.4)
     assert (cluster.sum_counters()["sent.Poll"] > poll_count) == has_outage
+
+
+def test_slow_associator_gets_fewer_summaries_than_its_fast_replicas():
+    cluster = ScriptedCluster(duration_s=16, node_count=100)
+    slow, fast, _ = cluster.list_holders("associator")
+    cluster.run_until(0)
+    for _ in range(100):
+        cluster.get_node(slow).record_datagram_cost(0.1)
+    cluster.start_sensors()
+    cluster.assert_promises()
+    slow_count, fast_count = (cluster.get_node(node).counters["received.Summary"] for node in (slow, fast))
+    assert 0 < slow_count < fast_count / 2

@@ -6,7 +6,7 @@ from typing import Self
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.candidates import SUSPECT_PROBE_INTERVAL_S
-from quakemesh.mesh.congestion import TIMEOUT_S_MIN
+from quakemesh.mesh.congestion import SUMMARY_INTERVAL_S_MAX, TIMEOUT_S_MIN
 from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, SMALL_NETWORK_SIZE, Context, ExpiringFlag
 from quakemesh.mesh.role import IDLE_TIMEOUT_S, RoleMachine
 from quakemesh.mesh.routing import Route, Routes
@@ -23,7 +23,7 @@ _AMPLITUDE_INTERVAL_S = 0.08
 _INTERVAL_RATIO_AFTER_WARNING = 7
 # A change is repeated in every summary for this long, so only the latest summary needs retransmission.
 _REPETITION_S = 3.0
-_REPETITION_AFTER_WARNING_S = 0.4
+_REPETITION_AFTER_WARNING_S = SUMMARY_INTERVAL_S_MAX + 0.1
 _MEMBER_PICK_COUNT_MAX = 3
 _POLL_SILENCE_S_MIN = 0.3
 _POLL_SAMPLE_SIZE = 6

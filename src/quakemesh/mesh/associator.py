@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from quakemesh.mesh.context import Context
 from quakemesh.mesh.district_view import DistrictView
+from quakemesh.mesh.evaluation_pacer import EvaluationPacer
 from quakemesh.mesh.event_merging import KnownEvent, match_event
 from quakemesh.mesh.poller import Poller
 from quakemesh.mesh.role import RoleMachine
@@ -19,10 +20,6 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution
 
 PROPOSAL_OBSERVATION_COUNT = 40
 
-_EVALUATION_INTERVAL_S = 0.02
-_EVALUATION_INTERVAL_AFTER_WARNING_S = 0.08
-_EVALUATION_S_MAX = 0.2
-_FINISH_DELAY_S = 0.001
 _PROPOSAL_INTERVAL_S = 0.2
 _COMMITTEE_HEARTBEAT_INTERVAL_S_MIN = 2.0
 # The interval grows with the number of districts, so that the committee's load does not.
@@ -52,12 +49,10 @@ class Associator(RoleMachine):
         self._is_refining = district % math.ceil(self._district_count / _REFINING_DISTRICT_COUNT) == 0
         self._view = DistrictView(context, routes, district)
         context.congestion.sender_count = REPLICA_COUNT * len(topology.get_covered_cells(district))
-        self._poller = Poller(context, routes, self._view, self._create_timer)
+        self._poller = Poller(context, routes, self._own_route, self._view, self._create_timer)
         self._tracks: list[_Track] = []
         self._known_events: list[KnownEvent] = []
-        self._evaluation_timer = self._create_timer(self._evaluate)
-        self._evaluation_time = self._next_evaluation_time = -math.inf
-        self._finish_timer = context.create_timer(self._finish_evaluation)
+        self._pacer = EvaluationPacer(context, self._create_timer, self._evaluate)
         self._heartbeat_timer = self._create_timer(self._send_heartbeat)
         self._heartbeat_timer.start()
         self.handle_events_changed()
@@ -67,12 +62,13 @@ class Associator(RoleMachine):
         self._context.congestion.sender_count = 0
 
     def handle_summary(self, sender: int, summary: Summary) -> None:
+        self._context.congestion.add_active_sender(sender)
         self._view.add_summary(sender, summary)
-        self._schedule_evaluation()
+        self._pacer.handle_input()
 
     def handle_suspects_changed(self) -> None:
         self._view.handle_suspects_changed()
-        self._schedule_evaluation()
+        self._pacer.handle_input()
 
     def handle_events_changed(self) -> None:
         entries = [entry for entry in self._context.events if entry.warning_id and not entry.alert.drill]
@@ -82,7 +78,7 @@ class Associator(RoleMachine):
         if known_events != self._known_events:
             self._known_events = known_events
             self._view.set_known_events([event.alert.solution for event in known_events])
-            self._schedule_evaluation()
+            self._pacer.handle_input()
 
     def discard_picks(self, cutoff_time: float) -> None:
         # Without signed picks nothing is proposed, and a poll returns only those that are still current.
@@ -99,25 +95,8 @@ class Associator(RoleMachine):
         self._heartbeat_timer.start(self._context.add_jitter(interval_s))
         self._routes.get_committee_route().send_heartbeat()
 
-    def _schedule_evaluation(self) -> None:
-        has_warned = self._context.has_warned
-        interval_s = _EVALUATION_INTERVAL_AFTER_WARNING_S if has_warned else _EVALUATION_INTERVAL_S
-        self._evaluation_timer.start_throttled(interval_s)
-
-    def _finish_evaluation(self) -> None:
-        """On a slow board, leave time to read every sender's summary, or as much as the evaluation took."""
-        now = self._context.clock.monotonic
-        duration_s = min(_EVALUATION_S_MAX, now - self._evaluation_time - _FINISH_DELAY_S)
-        self._next_evaluation_time = now + max(duration_s, self._context.congestion.backlog_s / 2)
-
     def _evaluate(self) -> None:
         clock = self._context.clock
-        if clock.monotonic < self._next_evaluation_time:
-            self._evaluation_timer.start(self._next_evaluation_time - clock.monotonic + _FINISH_DELAY_S)
-            return
-        # The clock stands still during one input, so a timer measures the duration.
-        self._evaluation_time = clock.monotonic
-        self._finish_timer.start(_FINISH_DELAY_S)
         evaluation = self._view.evaluate(is_tracking=bool(self._tracks))
         self._tracks = [
             track for track in self._tracks if clock.monotonic - track.detected_time < PICK_AGE_S_MAX
@@ -127,7 +106,7 @@ class Associator(RoleMachine):
             self._propose_track(self._update_track(detection, unmatched_tracks))
         self._poller.handle_evaluation(evaluation.needs_poll)
         if evaluation.next_time is not None:
-            self._evaluation_timer.start(max(_EVALUATION_INTERVAL_S, evaluation.next_time - clock.wall))
+            self._pacer.schedule_evaluation(evaluation.next_time - clock.wall)
 
     def _update_track(self, detection: Detection, unmatched_tracks: list[_Track]) -> _Track:
         now, solution = self._context.clock.monotonic, detection.solution
@@ -150,7 +129,7 @@ class Associator(RoleMachine):
             return
         delay_s = track.proposed_time + _PROPOSAL_INTERVAL_S - context.clock.monotonic
         if delay_s > 0:
-            self._evaluation_timer.start(max(_EVALUATION_INTERVAL_S, delay_s))
+            self._pacer.schedule_evaluation(delay_s)
             return
         track.evidence = track.evidence or self._select_evidence(detection)
         if not track.evidence:

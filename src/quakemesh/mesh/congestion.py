@@ -6,6 +6,7 @@ failover machinery is therefore multiplied by `slowdown`, which makes the load f
 
 import math
 import statistics
+from collections import OrderedDict
 
 from quakemesh.mesh.clock import Clock
 
@@ -16,6 +17,8 @@ ATTEMPT_COUNT = 4
 ROUND_TRIP_S_MAX = 0.4
 """One peer, or a prediction, extends a timeout only up to this round trip."""
 
+SUMMARY_INTERVAL_S_MAX = 0.6
+
 _DATAGRAM_COST_S_MIN = 20e-6
 _COST_STEP_RATIO = 1.1
 _TIMEOUT_S_MAX = 10.0
@@ -23,6 +26,9 @@ _ROUND_TRIP_COUNT = 7
 _LAG_RATIO = 3.0
 _CONGESTED_SLOWDOWN = 2.5
 _GROWTH_RATIO = 2.0
+# The rest of the time is for the detector, and for the senders that a spreading wave adds.
+_READING_SHARE = 0.4
+_ACTIVITY_WINDOW_S = 1.5
 
 
 class CongestionEstimator:
@@ -34,6 +40,7 @@ class CongestionEstimator:
         self._penalty_s_max = 0.0
         self._limit_time = -math.inf
         self._datagram_cost_s = _DATAGRAM_COST_S_MIN
+        self._sender_times: OrderedDict[int, float] = OrderedDict()
         self.sender_count = 0
         """How many peers address this node at once in a quake."""
 
@@ -41,6 +48,11 @@ class CongestionEstimator:
     def backlog_s(self) -> float:
         """The time to answer one datagram from each sender. Half of it goes to the detector."""
         return 2 * self.sender_count * self._datagram_cost_s
+
+    @property
+    def summary_interval_s(self) -> float:
+        """The interval at which this node can read every active sender's summaries without a queue."""
+        return self.count_active_senders() * self._datagram_cost_s / _READING_SHARE
 
     @property
     def penalty_s(self) -> float:
@@ -66,6 +78,16 @@ class CongestionEstimator:
     def is_congested(self) -> bool:
         """If so, searches grow only with actual timeouts: speculation would add load."""
         return self.slowdown >= _CONGESTED_SLOWDOWN
+
+    def add_active_sender(self, peer: int) -> None:
+        self._sender_times[peer] = self._clock.monotonic
+        self._sender_times.move_to_end(peer)
+
+    def count_active_senders(self) -> int:
+        times = self._sender_times
+        while times and self._clock.monotonic - next(iter(times.values())) > _ACTIVITY_WINDOW_S:
+            times.popitem(last=False)
+        return len(times)
 
     def add_round_trip(self, peer: int, round_trip_s: float) -> None:
         """Each recent peer has one sample, so that one slow or resumed peer does not move the median."""

@@ -55,7 +55,13 @@ class OutageProbe:
         self._check_timer.start(2 * context.congestion.answer_delay_s)
 
     def _check_sample(self) -> None:
-        failure_count = sum(map(self._context.peers.is_overdue, self._sample))
+        peers, probe_time = self._context.peers, self._probe_timer.last_run_time
+        wait_s = self._context.clock.monotonic - probe_time
+        silent = [aggregator for aggregator in self._sample if peers.get_silence_s(aggregator) >= wait_s]
+        if len(silent) < len(self._sample) and not peers.has_any_answered_since(probe_time):
+            # This node is still reading older datagrams, and the answers are behind them.
+            return
+        failure_count = sum(map(peers.is_overdue, silent))
         if failure_count >= _FAILURE_COUNT_MIN:
             if 2 * failure_count >= len(self._sample):
                 self._context.mark_degraded(1 - failure_count / len(self._sample))

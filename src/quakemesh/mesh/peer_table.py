@@ -12,6 +12,7 @@ from quakemesh.protocol.messages import Message
 _OVERDUE_TIMEOUT_SHARE = 0.45
 _ROUND_TRIP_AGE_S_MAX = 2.0
 _ROUND_TRIP_DECAY = 0.7
+_SUMMARY_DELAY_S_MIN = 0.01
 
 
 @dataclass(slots=True)
@@ -35,6 +36,8 @@ class PeerState:
     detour_time: float = -math.inf
     round_trip_s: float = 0.0
     backlog_s: float = 0.0
+    summary_interval_s: float = 0.0
+    summary_time: float = -math.inf
     sample_sent_time: float = -math.inf
     pending: dict[Hashable, Transmission] = field(default_factory=dict)
     transmissions: dict[int, Transmission] = field(default_factory=dict)
@@ -84,6 +87,20 @@ class PeerTable:
 
     def get_outage_s(self, peer: int) -> float:
         return self._clock.monotonic - self._peers[peer].suspected_since if peer in self.suspects else 0.0
+
+    def get_summary_interval_s(self, peer: int) -> float:
+        state = self._peers.get(peer)
+        return 0.0 if state is None else state.summary_interval_s
+
+    def try_start_summary(self, peer: int) -> float:
+        """Record that a summary is sent to `peer` and return 0, or return the delay until `peer` is ready."""
+        if (state := self._peers.get(peer)) is None:
+            return 0.0
+        delay_s = state.summary_time + state.summary_interval_s - self._clock.monotonic
+        if delay_s >= _SUMMARY_DELAY_S_MIN:
+            return delay_s
+        state.summary_time = self._clock.monotonic
+        return 0.0
 
     def list_reachable(self, age_s_max: float) -> list[int]:
         start_time = self._clock.monotonic - age_s_max

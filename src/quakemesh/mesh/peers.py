@@ -10,7 +10,12 @@ from collections import deque
 from collections.abc import Callable, Hashable, Iterable
 from dataclasses import replace
 
-from quakemesh.mesh.congestion import ATTEMPT_COUNT, TIMEOUT_S_MIN, CongestionEstimator
+from quakemesh.mesh.congestion import (
+    ATTEMPT_COUNT,
+    SUMMARY_INTERVAL_S_MAX,
+    TIMEOUT_S_MIN,
+    CongestionEstimator,
+)
 from quakemesh.mesh.links import Links
 from quakemesh.mesh.peer_table import PeerState, PeerTable, Transmission
 from quakemesh.mesh.timers import Scheduler, Timer
@@ -127,8 +132,7 @@ class Peers(PeerTable):
             self._handle_ack(peer, state, message, source)
             return None
         if needs_ack:
-            ack = Ack(counter, round(self._clock.host_wall * 1000), round(self._congestion.backlog_s * 1000))
-            self._links.send_message(peer, ack, needs_ack=False, via=self._links.received_via)
+            self._send_ack(peer, counter)
         if peer in self.suspects:
             self.probe(peer)
         return None if isinstance(message, Ping) else (peer, message)
@@ -149,6 +153,12 @@ class Peers(PeerTable):
             self._resume_time = self._clock.monotonic
             self.suspects.clear()
             self._on_change()
+
+    def _send_ack(self, peer: int, counter: int) -> None:
+        backlog_ms = round(self._congestion.backlog_s * 1000)
+        interval_ms = round(self._congestion.summary_interval_s * 1000)
+        ack = Ack(counter, round(self._clock.host_wall * 1000), backlog_ms, interval_ms)
+        self._links.send_message(peer, ack, needs_ack=False, via=self._links.received_via)
 
     def _end_isolation(self) -> None:
         now = self._clock.monotonic
@@ -207,6 +217,7 @@ class Peers(PeerTable):
         if transmission is None:
             return
         now, state.backlog_s = self._clock.monotonic, ack.backlog_ms / 1000
+        state.summary_interval_s = min(ack.summary_interval_ms / 1000, SUMMARY_INTERVAL_S_MAX)
         if self._links.received_via is None:
             state.relay, round_trip_s = None, now - transmission.sent_time
             self._links.confirm_address(peer, source)

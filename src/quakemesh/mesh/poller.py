@@ -6,7 +6,7 @@ from collections.abc import Callable
 from quakemesh.mesh.context import Context, ExpiringFlag
 from quakemesh.mesh.district_view import DistrictView
 from quakemesh.mesh.outage_probe import OutageProbe
-from quakemesh.mesh.routing import Routes
+from quakemesh.mesh.routing import Route, Routes
 from quakemesh.mesh.timers import Timer
 from quakemesh.protocol.messages import Poll
 from quakemesh.seismology.types import PICK_AGE_S_MAX
@@ -18,6 +18,7 @@ _FRAGMENT_INTERVAL_S = 5.0
 # Noise causes polls too, and the committee's load must not grow with the city.
 _NOTICE_INTERVAL_S_PER_DISTRICT = 1.0
 _NOTICE_INTERVAL_S_MIN = 0.5
+_SENDER_COUNT_MIN = 16
 _EXHAUSTIVE_SHARE_MAX = 0.2
 # Up to this size, a poll is cheap enough to need no sign of an outage.
 _SMALL_DISTRICT_CELL_COUNT = 20
@@ -28,14 +29,16 @@ class Poller:
         self,
         context: Context,
         routes: Routes,
+        own_route: Route,
         view: DistrictView,
         create_timer: Callable[[Callable[[], None]], Timer],
     ) -> None:
         self._context = context
         self._routes = routes
+        self._own_route = own_route
         self._view = view
         self._timer = create_timer(self._poll_cells)
-        self._outage_probe = OutageProbe(context, view, create_timer, self._timer.start)
+        self._outage_probe = OutageProbe(context, view, create_timer, self.request_summaries)
         self._notice_timer = create_timer(self._notify_committee)
         self._poll_time = -math.inf
         self._needs_liveness = False
@@ -57,12 +60,13 @@ class Poller:
         context = self._context
         self._needs_liveness = needs_liveness
         # Earlier picks of this quake may have gone to the previous holders only.
-        lacks_picks = self._is_new and self._poll_time == -math.inf
-        if context.is_urgent and (lacks_picks or (self._view.is_fragment and not self._has_polled_fragment)):
+        lacks_picks = context.is_urgent and self._is_new and self._poll_time == -math.inf
+        is_new_fragment = context.is_urgent and self._view.is_fragment and not self._has_polled_fragment
+        if (lacks_picks and self._is_role_needed()) or is_new_fragment:
             self.request_summaries()
         elif needs_liveness and context.is_degraded and not self._has_polled_degraded:
             self._timer.start()
-        elif needs_liveness:
+        elif needs_liveness or lacks_picks:
             # Most quakes are confirmed within the delay, and then need no poll at the peak of the storm.
             slowdown = context.congestion.slowdown * (2 if context.has_warned else 1)
             self._outage_probe.schedule_probe(self._poll_time + context.congestion.timeout_s, slowdown)
@@ -70,6 +74,16 @@ class Poller:
             if self._is_district_small():
                 due_in_s = self._poll_time + _INTERVAL_S * slowdown - context.clock.monotonic
                 self._timer.start(max(_DELAY_S * slowdown, due_in_s))
+
+    def _is_role_needed(self) -> bool:
+        """One aggregator can start a substitute by mistake, whose poll would add to the holders' load."""
+        context = self._context
+        return (
+            self._is_district_small()
+            or bool(context.is_degraded)
+            or self._own_route.is_holder(context.node_index)
+            or context.congestion.count_active_senders() >= _SENDER_COUNT_MIN
+        )
 
     def _is_district_small(self) -> bool:
         return self._view.cell_count <= _SMALL_DISTRICT_CELL_COUNT

@@ -35,7 +35,7 @@ class RoleMachine:
 
     def handle_request(self) -> None:
         self.is_requested.set()
-        if not self._is_active and self._own_route.is_distant_candidate(self._context.node_index):
+        if not self._is_active and self._needs_rank_check():
             self._start_rank_check()
         else:
             self._set_active(True)
@@ -68,6 +68,13 @@ class RoleMachine:
         timer = self._context.create_timer(run_if_active)
         self._timers.append(timer)
         return timer
+
+    def _needs_rank_check(self) -> bool:
+        """The first substitutes skip the check while it could delay a warning."""
+        route, node_index = self._own_route, self._context.node_index
+        if self._context.has_warned:
+            return not route.is_holder(node_index)
+        return route.is_distant_candidate(node_index)
 
     def _start_rank_check(self) -> None:
         if not self._own_route.is_holder(self._context.node_index):

@@ -12,7 +12,7 @@ from itertools import islice
 
 from quakemesh.mesh.candidates import RESULT_AGE_S_MAX, Candidates
 from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, Context, ExpiringFlag
-from quakemesh.protocol.messages import Heartbeat, Message, Role
+from quakemesh.protocol.messages import Heartbeat, Message, Role, Summary
 from quakemesh.protocol.topology import COMMITTEE_CANDIDATE_COUNT, Ranking
 
 _SEARCH_GROWTH = 4
@@ -21,6 +21,7 @@ _OUTSIDE_WIDTH_MAX = 256
 _ISOLATED_BATCH_SIZE = 32
 _MONITOR_INTERVAL_S = 0.15
 _MONITOR_DURATION_S = 1.5
+_BUSY_PROBE_RATIO = 2
 _PUBLICATION_COUNT_MAX = 32
 _PUBLICATION_LIFETIME_S = 3.0
 
@@ -49,6 +50,7 @@ class Route(Candidates):
         self._publications: dict[Hashable, _Publication] = {}
         self._search: _Search | None = None
         self._watch_timer = context.create_timer(self._watch_holders)
+        self._pacing_timer = context.create_timer(self.deliver_publications)
         self._is_monitored = ExpiringFlag(context.clock, _MONITOR_DURATION_S)
         self._monitor_timer = context.create_timer(self._monitor_holders)
 
@@ -120,7 +122,14 @@ class Route(Candidates):
                 continue
             publication.recipients = publication.recipients - self._peers.suspects
             for target in self._select_targets(publication, targets):
-                if target not in publication.recipients:
+                if target in publication.recipients:
+                    continue
+                if isinstance(publication.message, Summary) and (
+                    delay_s := self._peers.try_start_summary(target)
+                ):
+                    # A summary that waits here, and not in the receiver's queue, is replaced by newer ones.
+                    self._pacing_timer.start(delay_s)
+                else:
                     publication.recipients.add(target)
                     self._peers.send_reliably(target, (self.role, key), publication.message)
                     self._watch_timer.start(self._context.congestion.answer_delay_s)
@@ -138,10 +147,12 @@ class Route(Candidates):
     def _monitor_holders(self) -> None:
         context = self._context
         if self._is_monitored and not context.has_warned and not context.congestion.is_congested:
-            self.probe_holders(_MONITOR_INTERVAL_S / 2)
+            busy_s = min(map(self._peers.get_summary_interval_s, self.get_holders()), default=0.0)
+            age_s_max = max(_MONITOR_INTERVAL_S / 2, _BUSY_PROBE_RATIO * busy_s)
+            self.probe_holders(age_s_max)
             # If a partition has just healed, the receivers no longer believe the substitutes.
             for holder in self.default_holders if self.role is not Role.AGGREGATOR else ():
-                self._peers.probe(holder, _MONITOR_INTERVAL_S / 2)
+                self._peers.probe(holder, age_s_max)
             self._monitor_timer.start(_MONITOR_INTERVAL_S * context.congestion.slowdown)
 
     def _is_alone(self) -> bool:

@@ -52,12 +52,14 @@ class Ping(_Record, frozen=True, tag=0):
 class Ack(_Record, frozen=True, tag=1):
     """Acknowledges the datagram numbered `counter`, with the uncorrected wall time of its receipt.
 
-    `backlog_ms` is the round trip that the sender expects to need in a quake.
+    `backlog_ms` is the round trip that the sender expects to need in a quake. `summary_interval_ms` is how
+    often it can now read a summary from each peer.
     """
 
     counter: int
     wall_time_ms: int
     backlog_ms: int = 0
+    summary_interval_ms: int = 0
 
 
 class Heartbeat(_Record, frozen=True, tag=2):
