@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -41,6 +42,12 @@ class _Replica:
     records: dict[bytes, bytes] = field(default_factory=dict)
     signed_picks: dict[PickKey, Pick] = field(default_factory=dict)
     unchecked_picks: tuple[Pick, ...] = ()
+
+
+@lru_cache(maxsize=1024)
+def _intern_value(value: Any) -> Any:
+    """Return an equal recent object, so that the copies from a cell's aggregators are stored once."""
+    return value
 
 
 def _trim_table(table: dict[Any, Any], count_max: int) -> None:
@@ -134,13 +141,15 @@ class CellView:
         for record in split_records(summary.observations):
             key = record[:PICK_KEY_BYTES]
             if record > replica.records.get(key, b""):
-                replica.records[key] = record
+                key = _intern_value(key)
+                replica.records[key] = _intern_value(record)
                 self._changed_keys[key] = None
-        for pick in summary.signed_picks:
+        signed_picks = tuple(map(_intern_value, summary.signed_picks))
+        for pick in signed_picks:
             replica.signed_picks[pick.node_index, pick.arrival_time] = pick
         # After a warning, only a second quake needs signed picks, and its own are the latest.
         count_max = _SIGNED_PICK_COUNT_AFTER_WARNING if self._context.has_warned else _SIGNED_PICK_COUNT_MAX
-        replica.unchecked_picks = (replica.unchecked_picks + summary.signed_picks)[-count_max:]
+        replica.unchecked_picks = (replica.unchecked_picks + signed_picks)[-count_max:]
         _trim_table(replica.records, _REPORTED_PICK_COUNT_MAX)
         _trim_table(replica.signed_picks, count_max)
         if self._changed_keys:

@@ -23,6 +23,9 @@ _FUTURE_MARGIN_MS = 5000
 _LOG_AMPLITUDE_MIN = -5.0
 _LOG_AMPLITUDE_STEP = 0.03
 _AMPLITUDES = [0.0] + [10 ** (_LOG_AMPLITUDE_MIN + code * _LOG_AMPLITUDE_STEP) for code in range(1, 256)]
+# A detector keeps thousands of observations, which share these floats.
+_QUALITIES = [code / 100 for code in range(101)]
+_FREQUENCIES_HZ = [code / 4 for code in range(256)]
 
 
 def _encode_amplitude(amplitude: float) -> int:
@@ -72,9 +75,9 @@ def unpack_observation(record: bytes, reference_time_ms: int) -> Observation:
         node_index,
         (latest_ms - (latest_ms - time_residue) % _TIME_MODULUS_MS) / 1000,
         _AMPLITUDES[max(1, peak)],
-        min(quality, 100) / 100,
+        _QUALITIES[min(quality, 100)],
         duration / 100,
         _AMPLITUDES[recent],
-        frequency / 4,
+        _FREQUENCIES_HZ[frequency],
         _AMPLITUDES[first],
     )

@@ -15,7 +15,7 @@ SafeInteger = Annotated[int, msgspec.Meta(ge=0, lt=2**53)]
 TimeMs = Annotated[int, msgspec.Meta(ge=0, lt=2**47)]
 
 
-class Pick(msgspec.Struct, frozen=True, array_like=True):
+class Pick(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """All fields are integers, so the signature survives storage in any database."""
 
     node_index: NodeIndex

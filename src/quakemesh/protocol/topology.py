@@ -55,7 +55,7 @@ def _bisect_groups(
         members, depth = stack.pop()
         if len(members) <= size_max or depth == _GRID_DEPTH_MAX:
             for start in range(0, len(members), size_max):
-                yield members[start : start + size_max], depth
+                yield members[start : start + size_max].copy(), depth
         else:
             is_upper = (grid[depth % 2][members] >> (_GRID_DEPTH_MAX // 2 - 1 - depth // 2)) & 1 == 1
             stack += [(members[is_upper], depth + 1), (members[~is_upper], depth + 1)]
