@@ -11,7 +11,7 @@ from quakemesh.seismology.geometry import LocalProjection, compute_distance_km
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
 from quakemesh.seismology.magnitude import estimate_magnitude
 from quakemesh.seismology.solutions import Onset, build_p_wave, build_solution, get_onset
-from quakemesh.seismology.types import Detection, Observation, Solution, StationTable
+from quakemesh.seismology.types import Detection, FloatArray, Observation, Solution, StationTable
 from quakemesh.seismology.wave import WaveData
 from quakemesh.seismology.wave_fit import estimate_source, fit_wave
 from quakemesh.seismology.wave_search import search_wave, select_evenly, thin_data
@@ -39,10 +39,13 @@ _JOINT_PICK_COUNT_MAX = 480
 _OUTLIER_INTERVAL_S = 200.0
 _SITE_COUNT_RATIO_MIN = 0.7
 _EXPLAINED_SHARE_MIN = 0.8
+_PASSAGE_SIGMA_COUNT = 2.0
+_PASSED_SHARE_MIN = 0.25
 
 _SIGNIFICANT_MAGNITUDE_CHANGE = 0.15
-_SIGNIFICANT_SHIFT_KM_MIN = 0.3
-_SIGNIFICANT_DEPTH_CHANGE_KM_MIN = 2.5
+_SIGNIFICANT_SHIFT_KM_MIN = 0.5
+_SIGNIFICANT_SIGMA_COUNT = 0.7
+_SIGNIFICANT_DEPTH_CHANGE_KM_MIN = 3.0
 _SIGNIFICANT_UNCERTAINTY_RATIO = 3.0
 
 
@@ -116,9 +119,13 @@ def is_significant_change(published: Solution, candidate: Solution) -> bool:
     )
     depth_change_km = abs(candidate.depth_km - published.depth_km)
     uncertainty_km = candidate.horizontal_uncertainty_km
+    # A rise is urgent, whereas an uncertain decrease is often undone by the next estimate.
+    decrease_min = max(
+        _SIGNIFICANT_MAGNITUDE_CHANGE, _SIGNIFICANT_SIGMA_COUNT * candidate.magnitude_uncertainty
+    )
     return bool(
-        abs(candidate.magnitude - published.magnitude) >= _SIGNIFICANT_MAGNITUDE_CHANGE
-        or shift_km >= max(_SIGNIFICANT_SHIFT_KM_MIN, uncertainty_km / 2)
+        not -decrease_min < candidate.magnitude - published.magnitude < _SIGNIFICANT_MAGNITUDE_CHANGE
+        or shift_km >= max(_SIGNIFICANT_SHIFT_KM_MIN, _SIGNIFICANT_SIGMA_COUNT * uncertainty_km)
         or depth_change_km >= max(_SIGNIFICANT_DEPTH_CHANGE_KM_MIN, candidate.depth_uncertainty_km)
         or published.horizontal_uncertainty_km > _SIGNIFICANT_UNCERTAINTY_RATIO * uncertainty_km
     )
@@ -162,14 +169,27 @@ def _fit_detections(stations: StationTable, previous: Solution, detections: Sequ
     observations, nodes = list(by_node.values()), np.array(list(by_node))
     projection = LocalProjection(onset.latitude, onset.longitude)
     positions = projection.locate_nodes(stations, nodes)
-    times, ones = np.array([item.arrival_time for item in observations]), np.ones(len(nodes))
-    # The sample has no silent sites, so no pick is counted against its site's silence either.
-    data = WaveData(positions, times, _OUTLIER_INTERVAL_S * ones, np.zeros(len(nodes), dtype=np.bool_), ones)
+    times = np.array([item.arrival_time for item in observations])
+    data = _build_sample(positions, times)
     sample = thin_data(data, _JOINT_PICK_COUNT_MAX)
     fit = fit_wave(sample, build_p_wave(projection, previous).align_with(positions, times))
     if np.mean(np.less(*fit[0].compute_likelihoods(data))) < _EXPLAINED_SHARE_MIN:
         fit = max(fit, fit_wave(sample, search_wave(thin_data(data))[0]), key=lambda item: item[1])
     wave = fit[0]
+    # Where the wave is still passing, only the early picks have arrived, which flattens the front.
+    end_times = {
+        item.node_index: detection.observations[-1].arrival_time
+        for detection in detections
+        for item in detection.observations
+    }
+    rows = np.flatnonzero(
+        wave.predict_arrivals(positions) + _PASSAGE_SIGMA_COUNT * wave.sigma_s < list(end_times.values())
+    )
+    if len(rows) >= max(_PASSED_SHARE_MIN * len(nodes), _LOCATED_SITE_COUNT):
+        sample = thin_data(_build_sample(positions[:, rows], times[rows]), _JOINT_PICK_COUNT_MAX)
+        wave = fit_wave(sample, wave)[0]
+    elif best.site_count >= _RELIABLE_SITE_COUNT:
+        return best
     members = np.flatnonzero(np.less(*wave.compute_likelihoods(data)))
     if not len(members):
         return best
@@ -179,6 +199,12 @@ def _fit_detections(stations: StationTable, previous: Solution, detections: Sequ
         len(set(stations.site_index[nodes[members]].tolist())), *(s.site_count for s in solutions)
     )
     return build_solution(projection, source, magnitude, site_count, onset)
+
+
+def _build_sample(positions: FloatArray, times: FloatArray) -> WaveData:
+    """The sample has no silent sites, so no pick is counted against its site's silence either."""
+    ones = np.ones(len(times))
+    return WaveData(positions, times, _OUTLIER_INTERVAL_S * ones, np.zeros(len(times), dtype=np.bool_), ones)
 
 
 def _is_marked_separate_from(marked: Solution, other: Solution) -> bool:

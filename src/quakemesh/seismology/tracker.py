@@ -55,11 +55,11 @@ class Tracker:
         return any(refutation.needs_poll for refutation in self._refutations.values())
 
     def list_codas(self, now: float) -> list[Coda]:
-        """Return the waves whose coda can still cause picks."""
+        """Return the codas that can still cause picks. That of a negligible quake cannot."""
         return [
             Coda(track.wave, max(track.start_time, now - RETENTION_S))
             for track in self._tracks
-            if not track.solution.is_refuted
+            if not (track.solution.is_refuted or track.is_negligible(self._settings.magnitude_min))
         ] or [
             Coda(build_p_wave(self._sites.projection, solution), now)
             for solution in self.known_events

@@ -1,0 +1,36 @@
+"""The combination of the solutions of several districts."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.seismology.events import is_same_quake, is_significant_change, refine_solution
+from quakemesh.seismology.types import Detection, Solution
+from tests.seismology.networks import ORIGIN_TIME, PROJECTION, draw_stations, observe_wave
+
+SOLUTION = Solution(ORIGIN_TIME, PROJECTION.latitude, PROJECTION.longitude, 8.0, 4.5, 1.0, 3.0, 0.5, 300)
+
+
+@pytest.mark.parametrize(("uncertainty_km", "expected"), [(3.3, True), (1.0, False)])
+def test_simultaneous_distant_fronts_are_two_quakes_only_if_located(uncertainty_km, expected):
+    south = replace(SOLUTION, horizontal_uncertainty_km=uncertainty_km)
+    assert is_same_quake(south, replace(south, latitude=south.latitude + 0.2)) == expected
+
+
+def test_depth_is_not_inflated_while_only_the_early_picks_have_arrived():
+    stations, rng = draw_stations(3000, 37.0), np.random.default_rng(2)
+    picks = [
+        replace(item, arrival_time=rng.normal(item.arrival_time, 0.2))
+        for item in observe_wave(stations, (0.0, 0.0, SOLUTION.depth_km))
+    ]
+    picks = sorted(
+        (item for item in picks if item.arrival_time < ORIGIN_TIME + 1.6), key=lambda item: item.arrival_time
+    )
+    detections = [Detection(SOLUTION, tuple(picks[start::4])) for start in range(4)]
+    assert refine_solution(stations, SOLUTION, detections).depth_km == pytest.approx(8.0, abs=2.5)
+
+
+def test_uncertain_magnitude_is_raised_sooner_than_it_is_lowered():
+    assert is_significant_change(SOLUTION, replace(SOLUTION, magnitude=4.7))
+    assert not is_significant_change(SOLUTION, replace(SOLUTION, magnitude=4.3))
+    assert is_significant_change(SOLUTION, replace(SOLUTION, magnitude=4.3, magnitude_uncertainty=0.2))
