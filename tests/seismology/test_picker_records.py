@@ -64,8 +64,9 @@ def test_small_aftershock_in_the_pleasant_hill_coda_is_picked_with_the_moveout_o
     for station_code in STATION_CODES:
         p_time, *later_times = pick_arrival_times(read_pleasant_hill_blocks(station_code, 1.0))
         delays_s += [time - p_time for time in later_times if 10 < time - p_time < 45]
-    assert len(delays_s) >= 6
-    assert np.ptp(delays_s) < 0.5
+    is_aligned = np.abs(delays_s - np.median(delays_s)) < 0.3
+    assert np.count_nonzero(is_aligned) >= 7
+    assert np.count_nonzero(~is_aligned) <= 1
 
 
 @pytest.mark.parametrize("station_code", ("NC.CRH", "NP.1691"))

@@ -2,7 +2,7 @@
 
 After a trigger, the STA must exceed `RETRIGGER_RATIO` times its own largest value of the last seconds. A coda
 only decays and never gets there; a stronger arrival does. There is no fixed dead time beyond `HOLDOFF_S`.
-The same rule applies to the high band, in which an aftershock can exceed a coda that is 20 times stronger.
+A similar rule applies to the high band, in which an aftershock can exceed a far stronger coda.
 """
 
 import math
@@ -16,6 +16,7 @@ HOLDOFF_S = 1.25
 NOISE_FLOOR_M_S2 = 5e-4
 """A quieter sensor is treated as having this RMS noise, so that it ignores motion far below a felt quake."""
 
+_HIGH_BAND_RETRIGGER_RATIO = 3.0
 _INTERVAL_S = 0.25
 _WINDOW_S = 3.0
 # The latest intervals may already hold the beginning of an emergent arrival.
@@ -52,7 +53,7 @@ class RetriggerThreshold:
 
     @property
     def high_band_sta_min(self) -> float:
-        return RETRIGGER_RATIO * _STA_PEAK_PER_MEAN * self.high_band_energy
+        return _HIGH_BAND_RETRIGGER_RATIO * _STA_PEAK_PER_MEAN * self.high_band_energy
 
     @property
     def shaking_peak(self) -> float:
