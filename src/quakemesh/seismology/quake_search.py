@@ -18,7 +18,7 @@ from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.tracker import Tracker
 from quakemesh.seismology.trigger_counts import NODE_NOISE_RATE_HZ
 from quakemesh.seismology.types import IndexArray, StationTable
-from quakemesh.seismology.wave_search import search_wave, thin_data
+from quakemesh.seismology.wave_search import WaveCache
 from quakemesh.seismology.witnesses import FORGED_NODE_COUNT_MAX
 
 _HALF_WINDOW_S_MIN = 1.2
@@ -55,6 +55,7 @@ class QuakeSearch:
         self._picks = picks
         self._tracker = tracker
         self._settings = settings
+        self._waves = WaveCache()
 
     def search_quake(self, focus_time: float, now: float) -> Refusal | None:
         """Start a track if there is a quake. Return None then, and if the picks are too few to be unusual."""
@@ -136,7 +137,7 @@ class QuakeSearch:
         coda_rates_hz = compute_coda_rates(self._tracker.list_codas(now), sites, picks, rows)
         rates_hz = picks.noise_rates_hz[rows] + compute_precursor_rates(sites, picks, rows) + coda_rates_hz
         window = build_window(sites, picks, rows, rates_hz, now, end_time, ignored_sites)
-        candidate = associate_picks(sites, window, search_wave(thin_data(window.data))[0])
+        candidate = associate_picks(sites, window, self._waves.search_wave(window.data, window.horizon_time))
         coda_rate_hz = np.sort(coda_rates_hz).item((len(rows) - 1) // 2)
         return Features(sites, picks, self._settings, candidate, now, coda_rate_hz)
 
