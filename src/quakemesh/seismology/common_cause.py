@@ -47,12 +47,13 @@ _DIFFUSE_EVIDENCE_PER_PICK_MIN = 3.5
 
 
 def is_common_cause(features: Features) -> bool:
-    candidate = features.candidate
-    return (
-        not (_is_traveling(features) or _is_growing_rupture(features))
-        or _is_too_diffuse(candidate, features.core_share, features.moveout.evidence)
-        or (_has_unexplained_picks(features.sites, candidate) and not _is_growing_rupture(features))
-    )
+    candidate, is_growing = features.candidate, _is_growing_rupture(features)
+    if not is_growing and (not _is_traveling(features) or _has_unexplained_picks(features.sites, candidate)):
+        return True
+    # With site delays, the first sites already shake strongly while few of their neighbors have picked.
+    is_early_front = is_growing and features.sites.has_other_districts and features.earliness > 0
+    share = candidate.wave.pick_probability if is_early_front else features.core_share
+    return _is_too_diffuse(candidate, share, features.moveout.evidence)
 
 
 def _is_traveling(features: Features) -> bool:
