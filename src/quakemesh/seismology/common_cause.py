@@ -14,6 +14,8 @@ from quakemesh.seismology.wave_shape import WIDESPREAD_RADIUS_KM
 
 _CONCLUSIVE_ORDER_EVIDENCE = 18.0
 _ORDER_EVIDENCE_MIN = 11.0
+_WIDE_ORDER_EVIDENCE_MIN = 6.0
+_GROWTH_EVIDENCE_MIN = -5.0  # A small quake does not grow either.
 _CROSSED_SHARE_MIN = 0.9
 _FLAT_PICK_COUNTS = (100, 700)
 _FLAT_ORDER_EVIDENCE_RANGE = (-1.5, 3.5)
@@ -63,12 +65,16 @@ def _is_traveling(features: Features) -> bool:
     if pick_count <= _TINY_NETWORK_SITE_COUNT and not sites.has_other_districts:
         decay_evidence = min(features.growth_evidence - _GLITCH_GROWTH_EVIDENCE_PER_PICK * pick_count, 0)
         return moveout.evidence + decay_evidence >= threshold
-    evidence = features.order_evidence + max(features.growth_evidence, 0)
+    evidence = features.order_evidence + max(features.growth_evidence, _GROWTH_EVIDENCE_MIN)
     if evidence >= _CONCLUSIVE_ORDER_EVIDENCE:
-        return moveout.gradual >= threshold
+        return (moveout.gradual if features.has_sharp_front else moveout.evidence) >= threshold
     if sites.has_other_districts or moveout.evidence < threshold:
         return False
-    return evidence >= _ORDER_EVIDENCE_MIN or _is_flat_front(features)
+    # Over a wide area the moveout test has already refused nearly every common cause.
+    is_wide = features.candidate.radius_km > WIDESPREAD_RADIUS_KM
+    return evidence >= (_WIDE_ORDER_EVIDENCE_MIN if is_wide else _ORDER_EVIDENCE_MIN) or _is_flat_front(
+        features
+    )
 
 
 def _is_flat_front(features: Features) -> bool:

@@ -119,7 +119,9 @@ class Features:
     def order_evidence(self) -> float:
         # Bursts during a power dip also order the picks, but not as smoothly as a wave.
         has_bursts = (
-            self.pick_count < _BURSTY_PICK_COUNT_MAX and self.residual_correlation > _BURSTY_CORRELATION_MIN
+            (self.sites.has_other_districts or self.candidate.radius_km < wave_shape.WIDESPREAD_RADIUS_KM)
+            and self.pick_count < _BURSTY_PICK_COUNT_MAX
+            and self.residual_correlation > _BURSTY_CORRELATION_MIN
         )
         sites = self.candidate.sites
         return compute_order_evidence(
