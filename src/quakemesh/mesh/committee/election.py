@@ -6,19 +6,17 @@ Safety does not depend on these decisions. They only keep competing leaders from
 import math
 
 from quakemesh.mesh.committee.acceptor import Acceptor
+from quakemesh.mesh.committee.ballot_timing import Backoff, TakeoverLimit
 from quakemesh.mesh.committee.leader import Leader
 from quakemesh.mesh.context import Context
 from quakemesh.mesh.routing import Routes
 from quakemesh.protocol.alerts import Ballot, Epoch
-from quakemesh.protocol.messages import Lead, LeaderRequest, Ping
+from quakemesh.protocol.messages import Lead, LeaderRequest
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 
 _LEADER_TIMEOUT_S = 3.0
 _URGENT_ANSWER_AGE_S_MAX = 0.25
 _BALLOT_TICK_MS = 50
-_TAKEOVER_TIMEOUT_S_MIN = 0.3
-_TIMEOUT_GROWTH = 3.0
-_SILENT_TIMEOUT_SHARE = 0.5
 
 
 class Election:
@@ -29,12 +27,12 @@ class Election:
         self._routes = routes
         self._acceptor = acceptor
         self.leader: Leader | None = None
+        self._takeover_limit = TakeoverLimit(context)
+        self._backoff = Backoff(context)
         self._ballot_counter = 0
         self._ballot_times: list[float] = []
         self._waiting_since = math.inf
         self._had_leader = False
-        self._timeout_s_max = math.inf
-        self._quake_time: float | None = None
         self._rival, self._rejected_time = context.node_index, -math.inf
         # When each regular member last led an emergency ballot, so that it could not lead a regular one.
         self._emergency_times: dict[int, float] = {}
@@ -42,7 +40,9 @@ class Election:
     def record_request(self, request: LeaderRequest) -> None:
         leader = request.ballot.leader
         if not isinstance(request, Lead):
-            self._timeout_s_max *= _TIMEOUT_GROWTH
+            self._takeover_limit.extend_limit()
+        if leader != self._context.node_index:
+            self._backoff.record_rival()
         self._emergency_times.pop(leader, None)
         if request.epoch.emergency and leader in self._context.chain.current.members:
             self._emergency_times[leader] = self._context.clock.monotonic
@@ -50,16 +50,19 @@ class Election:
     def step_down(self, higher_ballot: Ballot) -> None:
         self._ballot_counter = max(self._ballot_counter, higher_ballot.counter)
         self._rival, self._rejected_time = higher_ballot.leader, self._context.clock.monotonic
+        self._backoff.record_rival()
         self.leader = None
 
     def update_leadership(self, is_quake_waiting: bool) -> None:
-        if not is_quake_waiting:
-            self._quake_time, self._timeout_s_max = None, math.inf
-        elif self._timeout_s_max == math.inf:
-            self._measure_majority()
+        self._takeover_limit.update_limit(is_quake_waiting)
+        self._backoff.record_progress(self.leader, is_quake_waiting)
         epoch = self._select_epoch(is_quake_waiting)
         context, acceptor, leader = self._context, self._acceptor, self.leader
-        if leader is not None and (leader.epoch != epoch or leader.ballot < acceptor.promised_ballot):
+        if leader is not None and (
+            leader.epoch != epoch
+            or leader.ballot < acceptor.promised_ballot
+            or self._backoff.has_just_failed(leader.epoch)
+        ):
             leader = self.leader = None
         has_leader = epoch is not None and self._has_other_leader(epoch)
         if has_leader != self._had_leader:
@@ -68,26 +71,12 @@ class Election:
             self._waiting_since = math.inf
         elif leader is None:
             self._waiting_since = min(self._waiting_since, context.clock.monotonic)
-            if context.clock.monotonic >= self._compute_takeover_time(epoch, has_leader):
+            # A rival that this node cannot reach may have a quake waiting.
+            is_yielding = epoch.emergency and not is_quake_waiting and self._backoff.has_active_rival()
+            if not is_yielding and context.clock.monotonic >= self._compute_takeover_time(epoch, has_leader):
                 self.start_ballot(epoch)
         elif leader.is_stalled():
             self.start_ballot(epoch)
-
-    def _measure_majority(self) -> None:
-        """Limit the wait for a leader to a multiple of the time in which most members answer.
-
-        The congestion estimate mostly measures associators, which are slowest just when a quake is waiting.
-        Each further request lengthens the limit, so that ballots cannot keep preempting each other.
-        """
-        context, epoch = self._context, self._context.chain.current
-        if self._quake_time is None:
-            self._quake_time = context.clock.monotonic
-            if context.congestion.timeout_s > _TAKEOVER_TIMEOUT_S_MIN:
-                context.peers.broadcast(epoch.members, Ping, Ping())
-        answers = [context.peers.has_answered_since(member, self._quake_time) for member in epoch.members]
-        if sum(answers) >= epoch.majority:
-            elapsed_s = context.clock.monotonic - self._quake_time
-            self._timeout_s_max = max(_TAKEOVER_TIMEOUT_S_MIN, _TIMEOUT_GROWTH * elapsed_s)
 
     def _select_epoch(self, is_quake_waiting: bool) -> Epoch | None:
         """Return the epoch that should issue alerts, or None until enough members for one are found."""
@@ -106,7 +95,7 @@ class Election:
     def _compute_takeover_time(self, epoch: Epoch, has_leader: bool) -> float:
         """Members take over in order. A leader that answers is first given time to finish."""
         context = self._context
-        timeout_s = min(context.congestion.timeout_s, self._timeout_s_max)
+        timeout_s = min(context.congestion.timeout_s, self._takeover_limit.timeout_s_max)
         start_time = self._waiting_since
         if self._can_lead(self._rival, epoch):
             start_time = max(start_time, self._rejected_time + timeout_s)
@@ -122,7 +111,7 @@ class Election:
             return False
         if not context.is_urgent:
             return member not in context.peers.suspects
-        is_silent = context.peers.get_wait_s(member) >= _SILENT_TIMEOUT_SHARE * self._timeout_s_max
+        is_silent = context.peers.get_wait_s(member) >= self._takeover_limit.timeout_s_max / 2
         return not (is_silent or context.peers.is_overdue(member))
 
     def _has_other_leader(self, epoch: Epoch) -> bool:
@@ -144,7 +133,7 @@ class Election:
         context = self._context
         now, timeout_s = context.clock.monotonic, context.congestion.timeout_s
         self._ballot_times = [time for time in self._ballot_times if now - time < 2 * timeout_s]
-        if len(self._ballot_times) >= 2:
+        if len(self._ballot_times) >= 2 or self._backoff.has_just_failed(epoch):
             # A node whose view keeps changing must not keep preempting the others.
             return
         waits_s = sorted(map(context.peers.get_wait_s, epoch.members))
