@@ -237,6 +237,10 @@ class Peers(PeerTable):
             self._remove_pending(peer, state, transmission.key)
         elif pending is not None and not pending.attempt:
             self._transmit(peer, state, pending.key, pending.message)
+        if state.pending:
+            # A message that may still be in the uplink's queue is not retransmitted, so it cannot time out.
+            departure_time = min(other.departure_time for other in state.pending.values())
+            state.waiting_since = max(state.waiting_since, departure_time)
         if not self._waiting_peers:
             self._scan_timer.cancel()
         if peer in self.suspects:
