@@ -1,10 +1,14 @@
 """Slow or briefly offline nodes must not start roles that nobody needs."""
 
 import pytest
+from msgspec.structs import replace
 
+from quakemesh.protocol.messages import Announcement, Ping, Role
 from quakemesh.seismology.types import Trigger
 from quakemesh.simulation.scenario import OfflineFault, PauseFault
-from tests.mesh.harness import FIRST_P_S, ScriptedCluster
+from tests.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
+from tests.mesh.impostor import Impostor
+from tests.protocol.signing import build_alert, sign_certificate
 
 
 def list_started_associators(cluster):
@@ -33,6 +37,30 @@ def test_nodes_that_return_from_a_dropout_do_not_become_associators():
     cluster.assert_promises()
     assert not set(list_started_associators(cluster)) & set(nodes)
     assert cluster.get_warning_counts(nodes) == {1}
+
+
+def test_one_lost_datagram_in_a_burst_of_certificates_does_not_make_its_receiver_a_suspect():
+    cluster = ScriptedCluster(quakes=(), links=replace(LINKS, loss=0))
+    cluster.run_until(3)
+    sender, receiver = cluster.ordinary_nodes[:2]
+    peers, announcement = (
+        cluster.get_node(sender)._context.peers,
+        Announcement(Role.MEMBER, sign_certificate(build_alert())),
+    )
+    impostor = Impostor(cluster, receiver)
+    impostor.unacknowledged_types = (Ping,)
+
+    def send_burst(node, now):
+        node.run_timers(now)
+        for key, message in enumerate([*[announcement] * 60, Ping()]):
+            peers.send_reliably(receiver, key, message)
+        return node.run_timers(now)
+
+    cluster.hosts[sender].apply_input(send_burst)
+    cluster.run_for(0.1)
+    impostor.unacknowledged_types = ()
+    cluster.run_for(1)
+    assert receiver not in peers.suspects
 
 
 def test_node_that_missed_many_old_events_catches_up_a_few_at_a_time():

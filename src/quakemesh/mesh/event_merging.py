@@ -7,7 +7,6 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from quakemesh.protocol.alerts import LINKED_EVENT_COUNT_MAX, Alert
-from quakemesh.protocol.delivery import are_close_in_time
 from quakemesh.seismology.events import (
     are_marked_separate,
     compute_onset_residual_s,
@@ -20,6 +19,7 @@ from quakemesh.seismology.types import Solution
 _SURVIVOR_PRIORITIES = {"cancelled": 0, "active": 1, "merged": 2}
 _ONSET_RESIDUAL_S_MAX = 2.5
 _EXPIRY_MARGIN_S = 15.0
+_ORIGIN_INTERVAL_S_MAX = 150.0
 _UNTRUSTED_MERGE_INTERVAL_S = 5.0
 
 # A new version changes one solution, so most pairs have been compared before.
@@ -62,7 +62,6 @@ def match_event(solution: Solution, events: Iterable[KnownEvent]) -> KnownEvent 
         (event, event.alert.solution)
         for event in events
         if not event.alert.drill
-        and are_close_in_time(event.alert.solution, solution)
         and ((event.is_delivered and event.alert.status != "cancelled") or _is_same_p_wave(event, solution))
     )
     return find_same_quake(solution, candidates)
@@ -93,12 +92,14 @@ def plan_merges(events: Sequence[KnownEvent], is_emergency: bool, now: float) ->
 def _select_possible_duplicates(events: Sequence[KnownEvent]) -> list[KnownEvent]:
     """Return the `events` that are linked to another, or that may be the same quake as another."""
     event_ids: set[str] = set()
-    ordered = sorted((event.alert for event in events), key=lambda alert: alert.solution.origin_time)
-    for index, alert in enumerate(ordered):
+    alerts = [event.alert for event in events]
+    for alert in alerts:
         if alert.linked_event_ids or alert.merged_into:
             event_ids |= alert.related_event_ids
-        for later in ordered[index + 1 :]:
-            if not are_close_in_time(alert.solution, later.solution):
+    alerts.sort(key=lambda alert: alert.solution.origin_time)
+    for index, alert in enumerate(alerts):
+        for later in alerts[index + 1 :]:
+            if later.solution.origin_time - alert.solution.origin_time > _ORIGIN_INTERVAL_S_MAX:
                 break
             if _is_same_quake_cached(alert.solution, later.solution):
                 event_ids |= {alert.event_id, later.event_id}

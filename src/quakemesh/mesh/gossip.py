@@ -174,7 +174,7 @@ class Gossip:
             entry.requested_roles |= context.active_roles - {Role.COMMITTEE}
         if entry.is_trusted or context.is_majority_missing(_FAILURE_AGE_S_MAX):
             self._deliver_entry(entry)
-        else:
+        elif context.cell is not None or sender not in context.chain.current.members:
             self._consult_committee(entry)
         self._on_events_changed()
 

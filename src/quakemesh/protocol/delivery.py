@@ -4,15 +4,8 @@ from typing import NamedTuple
 
 from quakemesh.protocol.alerts import Alert
 from quakemesh.seismology.events import find_same_quake
-from quakemesh.seismology.types import Solution
 
 _EVENT_COUNT_MAX = 256
-_SAME_QUAKE_INTERVAL_S_MAX = 150.0
-
-
-def are_close_in_time(first: Solution, second: Solution) -> bool:
-    """Return False if the origin times rule out one quake. This is much cheaper than `is_same_quake`."""
-    return abs(first.origin_time - second.origin_time) <= _SAME_QUAKE_INTERVAL_S_MAX
 
 
 class _Entry(NamedTuple):
@@ -63,6 +56,6 @@ class DeliveryFilter:
             (
                 (warning_id, known.solution)
                 for known, warning_id in entries
-                if warning_id not in cancelled_ids and are_close_in_time(known.solution, alert.solution)
+                if warning_id not in cancelled_ids
             ),
         )
