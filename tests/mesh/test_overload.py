@@ -52,8 +52,10 @@ def test_one_lost_datagram_in_a_burst_of_certificates_does_not_make_its_receiver
 
     def send_burst(node, now):
         node.run_timers(now)
-        for key, message in enumerate([*[announcement] * 60, Ping()]):
-            peers.send_reliably(receiver, key, message)
+        peers.send_reliably(receiver, Announcement, announcement)
+        for _ in range(60):
+            peers.send(receiver, announcement)
+        peers.send_reliably(receiver, Ping, Ping())
         return node.run_timers(now)
 
     cluster.hosts[sender].apply_input(send_burst)
