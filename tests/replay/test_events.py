@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from benchmarks.detection import cancellation, identity
 from benchmarks.detection.common import build_city, compute_error_km
-from benchmarks.detection.magnitude import pick_quakes
+from benchmarks.detection.magnitude import DURATION_S
+from benchmarks.detection.sequences import pick_sequence
 from quakemesh.replay.engine import replay_picks
 from quakemesh.seismology.types import StationTable
 from quakemesh.simulation.pick_generator.batch import iterate_picks, merge_batches
@@ -46,7 +47,7 @@ def test_foreshock_does_not_hide_the_magnitude_of_its_main_shock(delay_s, expect
     city = build_city(60, "citywide", 2)
     foreshock = replace(draw_quake(city, 2, EVENT_TIME), depth_km=12.0, magnitude=3.5)
     main_shock = replace(foreshock, origin_time=EVENT_TIME + delay_s, magnitude=6.0)
-    alerts = list_last_versions(city, pick_quakes(city, [foreshock, main_shock], 2))
+    alerts = list_last_versions(city, pick_sequence(city, [foreshock, main_shock], 2, DURATION_S))
     assert [alert.solution.magnitude for alert in alerts] == pytest.approx(expected_magnitudes, abs=0.6)
 
 

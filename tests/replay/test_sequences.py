@@ -8,7 +8,7 @@ from quakemesh.replay.engine import replay_picks
 from quakemesh.seismology.types import StationTable
 from quakemesh.simulation.city import generate_city
 from quakemesh.simulation.pick_generator.cases import EVENT_TIME
-from quakemesh.simulation.quake import draw_quake
+from quakemesh.simulation.quake import Quake, draw_quake
 
 
 @pytest.mark.parametrize(
@@ -34,3 +34,14 @@ def test_coda_alone_is_no_second_event(layout, magnitude):
     picks = sequences.pick_sequence(city, [quake], 1, duration_s=70.0)
     alerts = replay_picks(StationTable.from_stations(city.stations), picks)
     assert len({alert.event_id for alert in alerts}) == 1
+
+
+def test_repeated_triggers_of_a_long_rupture_raise_the_magnitude_of_one_event(monkeypatch):
+    # Without its extrapolation of growth, the picker triggers again at a third of the nodes.
+    monkeypatch.setattr("quakemesh.seismology.picker_rearm._GROWTH_RATIO_MAX", 1.0)
+    city = generate_city(100, "citywide", 1286, 0.0)
+    quake = Quake(EVENT_TIME, 37.82301, -121.96672, 2.994981388607097, 6.512685768491057)
+    picks = sequences.pick_sequence(city, [quake], 1286, duration_s=12.0)
+    alerts = list(replay_picks(StationTable.from_stations(city.stations), picks))
+    assert len({alert.event_id for alert in alerts}) == 1
+    assert alerts[-1].solution.magnitude == pytest.approx(quake.magnitude, abs=0.4)

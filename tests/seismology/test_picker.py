@@ -98,6 +98,13 @@ def test_growing_rupture_keeps_updating_its_first_pick():
     assert updates[-1].peak_amplitude > 2.5
 
 
+def test_smoothly_growing_rupture_is_picked_once():
+    signal = Signal(20)
+    elapsed_s = np.clip(signal.times - 5.0, 0, 4.5)
+    signal.samples[2] += 0.02 * np.exp(1.1 * elapsed_s) * (elapsed_s > 0) * np.sin(38 * signal.times)
+    assert len(pick_triggers(signal.build_blocks())) == 1
+
+
 def test_main_shock_is_not_attributed_to_a_decaying_foreshock():
     updates = select_updates(Signal(40).add_wave(5.0, 0.1).add_wave(9.5, 3.0), 5.0)
     assert updates[-1].peak_amplitude < 0.15

@@ -89,6 +89,11 @@ def estimate_magnitude(
     return _summarize_posterior(residuals, weights, np.array(shared_errors))
 
 
+def compute_rise_time_s(magnitude: float) -> float:
+    """Return how long the amplitude of each phase typically grows."""
+    return float(np.interp(magnitude, _MAGNITUDES, _RISE_TIMES_S))
+
+
 def _predict_log_peaks(
     distances_km: FloatArray, durations_s: FloatArray, s_delays_s: FloatArray
 ) -> FloatArray:

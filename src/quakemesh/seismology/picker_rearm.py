@@ -23,6 +23,8 @@ _WINDOW_S = 3.0
 _EXCLUDED_INTERVAL_COUNT = 2
 # The ratio is raised for this long after a trigger, because the P wave of a large quake is still growing.
 _GROWTH_S = 3.0
+_GROWTH_INTERVAL_COUNT = 3
+_GROWTH_RATIO_MAX = 2.5
 # Shaking that lasts longer is the new background.
 _SHAKING_S_MAX = 120.0
 _STA_PEAK_PER_MEAN = 2.0
@@ -30,6 +32,13 @@ _STA_PEAK_PER_MEAN = 2.0
 
 def _find_earlier_peak(sta_peaks: deque[float]) -> float:
     return max(list(sta_peaks)[:-_EXCLUDED_INTERVAL_COUNT])
+
+
+def _measure_growth(sta_peaks: deque[float]) -> float:
+    """Return the factor by which the STA has just risen. While a rupture grows, it rises by as much again."""
+    peaks = list(sta_peaks)[:-_EXCLUDED_INTERVAL_COUNT]
+    earlier_peak = max([*peaks[:-_GROWTH_INTERVAL_COUNT], NOISE_FLOOR_M_S2**2])
+    return min(max(max(peaks) / earlier_peak, 1.0), _GROWTH_RATIO_MAX)
 
 
 class RetriggerThreshold:
@@ -94,8 +103,9 @@ class RetriggerThreshold:
             self.high_band_energy, sta_lta.is_high_band_enabled = math.inf, False
         elif self._shaking_s >= HOLDOFF_S:
             level = _find_earlier_peak(self._sta_peaks)
-            self.sta_min = RETRIGGER_RATIO * max(1.0, _GROWTH_S / self._shaking_s) * level
+            growth = _measure_growth(self._sta_peaks)
+            self.sta_min = RETRIGGER_RATIO * max(1.0, _GROWTH_S / self._shaking_s) * growth * level
             self.shaking_energy = level / _STA_PEAK_PER_MEAN
             if self._shaking_s >= _GROWTH_S:
-                high_band_level = _find_earlier_peak(self._high_band_sta_peaks)
+                high_band_level = growth * _find_earlier_peak(self._high_band_sta_peaks)
                 self.high_band_energy = max(high_band_level / _STA_PEAK_PER_MEAN, NOISE_FLOOR_M_S2**2)

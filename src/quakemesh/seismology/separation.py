@@ -3,6 +3,7 @@
 import numpy as np
 
 from quakemesh.seismology.events import compute_s_delay_s_max, is_located, is_same_quake
+from quakemesh.seismology.magnitude import compute_rise_time_s
 from quakemesh.seismology.pick_buffer import PickBuffer
 from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.track import Track
@@ -13,6 +14,10 @@ _VP_VS_RATIOS = (1.6, 1.73, 1.88)
 _PHASE_SIGMA_COUNT = 2.0
 _PHASE_MARGIN_S = 0.25
 _PICK_COUNT_MIN = 8
+# The rise time differs between sites, and the magnitude of a rupture in progress is underestimated.
+_RUPTURE_RISE_TIME_COUNT = 2.5
+_SHARP_SITE_COUNT_MIN = 20
+_SHARP_SHARE_PER_SIGMA_HZ = 3.0
 _EXPLAINED_SHARE_MAX = 0.6
 _SAMPLING_SIGMA_COUNT = 1.5
 _COMMON_SITE_SHARE_MIN = 0.6
@@ -27,6 +32,8 @@ def are_separate_quakes(sites: SiteMap, picks: PickBuffer, known: Track, new: Tr
     if _is_on_wrong_clocks(sites, known, new):
         return False
     first, second = sorted((known, new), key=lambda track: track.onset.time)
+    if _is_same_rupture(sites, first, second):
+        return False
     solution = first.solution
     s_delay_s = _find_s_delay_s(sites, picks, first, second)
     if new.is_later_phase and s_delay_s is None:
@@ -57,6 +64,23 @@ def _is_on_wrong_clocks(sites: SiteMap, known: Track, new: Track) -> bool:
         share > 0.5
         and known.site_has_pick[new.site_has_pick].sum() < share / 3 * has_passed[new.site_has_pick].sum()
     )
+
+
+def _is_same_rupture(sites: SiteMap, first: Track, second: Track) -> bool:
+    """Return whether most picks of `second` fall where the P or the S wave of `first` is still growing.
+
+    A long rupture triggers sites again, and those picks travel with it like a second wave, but a diffuse one.
+    """
+    if (
+        second.solution.site_count >= _SHARP_SITE_COUNT_MIN
+        and second.wave.pick_probability > _SHARP_SHARE_PER_SIGMA_HZ * second.wave.sigma_s
+    ):
+        return False
+    magnitude = first.solution.magnitude + first.solution.magnitude_uncertainty
+    phases = np.array(first.wave.predict_phases(sites.positions[:, second.site_has_pick]))
+    lags_s = second.site_times[second.site_has_pick] - phases
+    is_growing = (lags_s > 0) & (lags_s < _RUPTURE_RISE_TIME_COUNT * compute_rise_time_s(magnitude))
+    return bool(is_growing.any(axis=0).mean() > _EXPLAINED_SHARE_MAX)
 
 
 def _can_predict_arrivals(track: Track, other: Track) -> bool:
