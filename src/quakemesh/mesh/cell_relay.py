@@ -19,7 +19,7 @@ from quakemesh.protocol.versions import get_revision
 _EVENT_COUNT_MAX = 8
 _REPETITION_DELAY_S = 4.0
 """An update that is still the latest after this time is sent to a second third of the members."""
-_URGENT_REPETITION_DELAY_S = 0.1
+_URGENT_REPETITION_DELAY_S = 0.5
 _URGENT_MAGNITUDE_RISE = 0.5
 _DIGEST_INTERVAL_S = 2.0
 _DIGEST_COUNT_MAX = 4
@@ -93,8 +93,7 @@ class CellRelay:
         # The acknowledgements of the first version have shown whether the better candidates answer.
         if context.node_index in aggregators:
             start = (aggregators.index(context.node_index) + rotation) % len(aggregators)
-            members = dict.fromkeys(aggregators + self._list_members()[start :: len(aggregators)])
-            del members[context.node_index]
+            members = self._list_members()[start :: len(aggregators)]
             announce_entry(context, members, Role.MEMBER, entry, needs_ack=False)
 
     def _repeat_updates(self) -> None:

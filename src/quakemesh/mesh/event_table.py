@@ -8,6 +8,7 @@ IDs issued on the other side of a partition.
 import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 import msgspec
 
@@ -97,23 +98,35 @@ class EventTable:
         if self.versions.get((alert.event_id, True), 0) <= alert.version:
             self._entries.pop((alert.event_id, True), None)
         self._entries[alert.event_id, is_emergency] = TableEntry(certificate, is_trusted=not is_emergency)
+        entries = [entry for key, entry in self._entries.items() if key[1] == is_emergency]
+        if len(entries) > _ENTRY_COUNTS_MAX[is_emergency]:
+            del self._entries[_select_evicted_entry(entries, now).alert.event_id, is_emergency]
+        self._update_digest()
         self.remove_old_entries(now)
         return self.find_entry(certificate)
 
     def remove_old_entries(self, now: float) -> None:
-        for is_emergency, count_max in _ENTRY_COUNTS_MAX.items():
-            entries = [entry for entry in self if entry.is_emergency == is_emergency]
-            entries.sort(key=lambda entry: _get_retention_priority(entry, now), reverse=True)
-            for position, entry in enumerate(entries):
-                if position >= count_max or now - entry.alert.issued_time > _RETENTION_S:
-                    del self._entries[entry.alert.event_id, is_emergency]
-        self.versions = {key: entry.alert.version for key, entry in self._entries.items()}
-        self.digest = zlib.crc32(msgspec.msgpack.encode(self.list_inventory())) if self._entries else 0
+        cutoff_time = now - _RETENTION_S
+        if old_keys := [key for key, entry in self._entries.items() if entry.alert.issued_time < cutoff_time]:
+            for key in old_keys:
+                del self._entries[key]
+            self._update_digest()
 
     def list_inventory(self) -> tuple[InventoryEntry, ...]:
         return tuple(sorted(InventoryEntry(*key, version) for key, version in self.versions.items()))
 
+    def _update_digest(self) -> None:
+        self.versions = {key: entry.alert.version for key, entry in self._entries.items()}
+        self.digest = (
+            zlib.crc32(msgspec.msgpack.encode(sorted(self.versions.items()))) if self._entries else 0
+        )
 
-def _get_retention_priority(entry: TableEntry, now: float) -> tuple[bool, int, str]:
+
+def _select_evicted_entry(entries: list[TableEntry], now: float) -> TableEntry:
     # Trust differs between nodes, so it counts only while an alert is live; afterwards tables converge.
-    return entry.is_trusted and entry.alert.is_live(now), entry.alert.issued_time_ms, entry.alert.event_id
+    ordered = sorted(
+        entries, key=attrgetter("certificate.alert.issued_time_ms", "certificate.alert.event_id")
+    )
+    return next(
+        (entry for entry in ordered if not (entry.is_trusted and entry.alert.is_live(now))), ordered[0]
+    )

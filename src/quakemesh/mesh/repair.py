@@ -6,7 +6,6 @@ therefore causes less repair traffic, not more.
 
 import heapq
 import math
-from collections.abc import Hashable
 
 from cachetools import LRUCache
 
@@ -16,6 +15,7 @@ from quakemesh.mesh.event_table import is_superseded
 from quakemesh.protocol.messages import EPOCH_CHANGE_COUNT_MAX, EpochUpdate, Heartbeat, Inventory, Role
 
 _EXCHANGE_INTERVAL_S = 0.4
+_EXCLUSION_INTERVAL_S = 4.0
 _RECENT_AGE_S_MAX = 120.0
 _OLD_CERTIFICATE_COUNT_MAX = 3
 _CACHE_SIZE = 64
@@ -24,8 +24,8 @@ _CACHE_SIZE = 64
 class Repair:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._request_times: LRUCache[Hashable, float] = LRUCache(_CACHE_SIZE)
-        self._response_times: LRUCache[Hashable, float] = LRUCache(_CACHE_SIZE)
+        self._request_times: LRUCache[tuple[int, int], float] = LRUCache(_CACHE_SIZE)
+        self._response_times: LRUCache[int, float] = LRUCache(_CACHE_SIZE)
 
     def compare_digest(self, sender: int, heartbeat: Heartbeat) -> None:
         context, digest = self._context, (heartbeat.epoch_number, heartbeat.event_digest)
@@ -36,8 +36,10 @@ class Repair:
         elif heartbeat.role is Role.COMMITTEE or sender in context.peers.suspects:
             # A gateway that is behind cannot wait, and a suspect may never answer.
             self.send_inventory(sender)
-        elif self._is_exchange_due(self._request_times, digest):
-            self._request_times[digest] = context.clock.monotonic
+        elif (elapsed_s := self._get_elapsed_s(self._request_times.get(digest))) >= _EXCHANGE_INTERVAL_S:
+            # Peers that keep offering the digest, and never answer, must not keep the others excluded.
+            if elapsed_s >= _EXCLUSION_INTERVAL_S:
+                self._request_times[digest] = context.clock.monotonic
             self.send_inventory(sender)
 
     def send_inventory(self, peer: int, needs_reply: bool = True) -> None:
@@ -51,7 +53,7 @@ class Repair:
         if changes := context.chain.get_changes_after(inventory.epoch_number)[:EPOCH_CHANGE_COUNT_MAX]:
             # The sender answers with a new inventory, and can then verify the certificates.
             context.peers.send_reliably(sender, EpochUpdate, EpochUpdate(tuple(changes)))
-        elif self._is_exchange_due(self._response_times, sender):
+        elif self._get_elapsed_s(self._response_times.get(sender)) >= _EXCHANGE_INTERVAL_S:
             self._send_missing_certificates(sender, inventory)
             if inventory.needs_reply and (
                 inventory.epoch_number > context.chain.current.number
@@ -59,9 +61,14 @@ class Repair:
             ):
                 self.send_inventory(sender, needs_reply=False)
 
-    def _is_exchange_due(self, times: LRUCache[Hashable, float], key: Hashable) -> bool:
-        elapsed_s = self._context.clock.monotonic - times.get(key, -math.inf)
-        return elapsed_s >= _EXCHANGE_INTERVAL_S * self._context.congestion.slowdown
+    def _get_elapsed_s(self, start_time: float | None) -> float:
+        """Return the time since `start_time`, divided by the slowdown so that congestion spaces exchanges."""
+        context = self._context
+        return (
+            math.inf
+            if start_time is None
+            else (context.clock.monotonic - start_time) / context.congestion.slowdown
+        )
 
     def _send_missing_certificates(self, peer: int, inventory: Inventory) -> None:
         context, is_congested = self._context, self._context.congestion.is_congested

@@ -33,6 +33,8 @@ _CELL_PROBE_COUNT = 32
 _REFUTING_COUNT_MIN = 2
 _NO_DISTRICT = -1
 _BELIEVED_COUNT_MAX = 4
+# A first solution is so uncertain that it would also match an aftershock.
+_BELIEVED_AGE_S_MAX = 2.0
 _QUEUE_INTERVAL_S = 0.04
 _QUEUE_BATCH_SIZE = 3
 _QUEUE_INTERVAL_S_MAX = 0.2
@@ -65,7 +67,7 @@ class ProposalTable:
         self._planner = planner
         self._on_reviewed = on_reviewed
         self._districts: LRUCache[int, list[_Entry]] = LRUCache(_DISTRICT_COUNT_MAX)
-        self._believed_solutions: deque[Solution] = deque(maxlen=_BELIEVED_COUNT_MAX)
+        self._believed_solutions: deque[tuple[float, Solution]] = deque(maxlen=_BELIEVED_COUNT_MAX)
         self._queued_districts: dict[int, None] = {}
         self._queue_timer = create_timer(self._review_queued_districts)
 
@@ -135,20 +137,19 @@ class ProposalTable:
 
     def review_emergency_alerts(self) -> None:
         for entry in self._context.events:
-            if (
-                entry.is_emergency
-                and entry.alert.is_live(self._context.clock.wall)
-                and not entry.predates_clock_step
-            ):
+            if entry.is_emergency and entry.can_start_warning(self._context.clock.wall):
                 self._review_emergency_alert(entry.alert, entry.is_trusted)
 
     def _is_deferrable(self, entry: _Entry) -> bool:
         """Return whether the quake of `entry` is believed already. A wrong match only delays its review."""
-        proposal = entry.proposal
+        proposal, cutoff_time = entry.proposal, self._context.clock.monotonic - _BELIEVED_AGE_S_MAX
         entry.is_deferrable = (
             entry.is_deferrable
             or self._planner.is_published(proposal.event_id, is_emergency=False)
-            or any(is_same_quake(other, proposal.solution) for other in reversed(self._believed_solutions))
+            or any(
+                time > cutoff_time and is_same_quake(other, proposal.solution)
+                for time, other in reversed(self._believed_solutions)
+            )
         )
         return entry.is_deferrable
 
@@ -172,9 +173,11 @@ class ProposalTable:
     def _review_district(self, district: int) -> None:
         reviewed: list[_Entry] = []
         for entry in self._districts.get(district, [])[::-1]:
-            if not (entry.is_agreed or entry in reviewed or self._submit_agreed(district, entry)):
-                reviewed += self._list_matching_entries(district, entry)
-                self._routes.get_district_route(district).probe_holders()
+            if not entry.is_agreed and entry not in reviewed:
+                self._submit_agreed(district, entry)
+                reviewed += [entry] if entry.is_agreed else self._list_matching_entries(district, entry)
+        if not all(entry.is_agreed for entry in reviewed):
+            self._routes.get_district_route(district).probe_holders()
 
     def _verify_entry(self, entry: _Entry) -> None:
         split_records(entry.proposal.observations)
@@ -203,7 +206,14 @@ class ProposalTable:
     def _submit_agreed(self, district: int, entry: _Entry) -> bool:
         """Pass the quake of `entry` to the planner if enough holders have proposed it."""
         context, matching = self._context, self._list_matching_entries(district, entry)
-        if (agreement := self._find_agreement(district, {other.sender: other for other in matching})) is None:
+        route, by_sender = (
+            self._routes.get_district_route(district),
+            {other.sender: other for other in matching},
+        )
+        # An overloaded holder counts as failed, so that its substitute is believed.
+        holders = route.select_holders(by_sender, context.peers.is_unresponsive)
+        agreeing = {sender: by_sender[sender] for sender in holders}
+        if (agreement := _find_agreement(agreeing, route.get_required_agreement())) is None:
             return False
         agreed, event_id = agreement
         try:
@@ -217,39 +227,10 @@ class ProposalTable:
             district, detection, agreed.proposal.evidence, context.clock.wall, event_id
         )
         if not entry.is_deferrable:
-            self._believed_solutions.append(detection.solution)
+            self._believed_solutions.append((context.clock.monotonic, detection.solution))
         for other in matching:
-            other.is_agreed = True
+            other.is_agreed |= other.sender in holders
         return True
-
-    def _find_agreement(self, district: int, matching: dict[int, _Entry]) -> tuple[_Entry, str | None] | None:
-        """Return the entry that represents `matching`, which is keyed by sender, and the agreed event ID."""
-        route = self._routes.get_district_route(district)
-        # An overloaded holder counts as failed, so that its substitute is believed.
-        holders = route.select_holders(matching, self._context.peers.is_unresponsive)
-        agreeing = {sender: matching[sender] for sender in holders}
-        # A refutation needs two associators, even if only one is reachable, and no other that disagrees.
-        standing = {
-            sender: other for sender, other in agreeing.items() if not other.proposal.solution.is_refuted
-        }
-        if standing or len(agreeing) < _REFUTING_COUNT_MIN:
-            agreeing = standing
-        required_agreement = route.get_required_agreement()
-        if len(agreeing) < required_agreement:
-            return None
-        # The second largest magnitude is one that no single associator can inflate. Among the proposals
-        # near it, preferring one sender keeps the alert from alternating between replicas' estimates.
-        magnitude = sorted(other.proposal.solution.magnitude for other in agreeing.values())[
-            -required_agreement
-        ]
-        agreed = next(
-            other
-            for _, other in sorted(agreeing.items())
-            if abs(other.proposal.solution.magnitude - magnitude) <= _MAGNITUDE_TOLERANCE
-        )
-        event_ids = [other.proposal.event_id for other in agreeing.values()]
-        event_id = agreed.proposal.event_id
-        return agreed, event_id if event_ids.count(event_id) >= required_agreement else None
 
     def _review_emergency_alert(self, alert: Alert, is_trusted: bool) -> None:
         """Treat an emergency alert as a proposal if the cells of its evidence cannot report by themselves.
@@ -269,3 +250,24 @@ class ProposalTable:
         if is_trusted or is_cut_off:
             detection = Detection(alert.solution, tuple(pick.to_observation() for pick in alert.evidence))
             self._planner.add_detection(_NO_DISTRICT, detection, alert.evidence, context.clock.wall)
+
+
+def _find_agreement(agreeing: dict[int, _Entry], required_agreement: int) -> tuple[_Entry, str | None] | None:
+    """Return the entry that represents `agreeing`, which is keyed by holder, and the agreed event ID."""
+    # A refutation needs two associators, even if only one is reachable, and no other that disagrees.
+    standing = {sender: other for sender, other in agreeing.items() if not other.proposal.solution.is_refuted}
+    if standing or len(agreeing) < _REFUTING_COUNT_MIN:
+        agreeing = standing
+    if len(agreeing) < required_agreement:
+        return None
+    # The second largest magnitude is one that no single associator can inflate. Among the proposals
+    # near it, preferring one sender keeps the alert from alternating between replicas' estimates.
+    magnitude = sorted(other.proposal.solution.magnitude for other in agreeing.values())[-required_agreement]
+    agreed = next(
+        other
+        for _, other in sorted(agreeing.items())
+        if abs(other.proposal.solution.magnitude - magnitude) <= _MAGNITUDE_TOLERANCE
+    )
+    event_ids = [other.proposal.event_id for other in agreeing.values()]
+    event_id = agreed.proposal.event_id
+    return agreed, event_id if event_ids.count(event_id) >= required_agreement else None
