@@ -8,6 +8,7 @@ from quakemesh.errors import VerificationError
 from quakemesh.mesh.candidates import SUSPECT_PROBE_INTERVAL_S
 from quakemesh.mesh.congestion import SUMMARY_INTERVAL_S_MAX, TIMEOUT_S_MIN
 from quakemesh.mesh.context import HEARTBEAT_INTERVAL_S, SMALL_NETWORK_SIZE, Context, ExpiringFlag
+from quakemesh.mesh.reporter import EARLY_UPDATE_S
 from quakemesh.mesh.role import IDLE_TIMEOUT_S, RoleMachine
 from quakemesh.mesh.routing import Route, Routes
 from quakemesh.protocol.messages import Heartbeat, PickReport, Poll, Summary
@@ -24,6 +25,8 @@ _INTERVAL_RATIO_AFTER_WARNING = 7
 # A change is repeated in every summary for this long, so only the latest summary needs retransmission.
 _REPETITION_S = 3.0
 _REPETITION_AFTER_WARNING_S = SUMMARY_INTERVAL_S_MAX + 0.1
+# After a common boot, an associator's first answer does not yet show how slow its board is.
+_SECOND_HEARTBEAT_DELAY_S = 7.0
 _MEMBER_PICK_COUNT_MAX = 3
 _POLL_SILENCE_S_MIN = 0.3
 _POLL_SAMPLE_SIZE = 6
@@ -90,8 +93,9 @@ class Aggregator(RoleMachine):
             del picks[next(iter(picks))]
         self._members_without_sensor.discard(sender)
         context.is_urgent.set()
+        is_decisive = previous is None or report.duration_s < EARLY_UPDATE_S
         interval_s = context.congestion.slowdown * (
-            _PICK_INTERVAL_S if previous is None else _AMPLITUDE_INTERVAL_S
+            _PICK_INTERVAL_S if is_decisive else _AMPLITUDE_INTERVAL_S
         )
         self._summary_timer.start_throttled(
             interval_s * (_INTERVAL_RATIO_AFTER_WARNING if context.has_warned else 1)
@@ -171,8 +175,10 @@ class Aggregator(RoleMachine):
                 peers.probe(member, max(silence_s_min, SUSPECT_PROBE_INTERVAL_S * is_suspect))
 
     def _send_heartbeats(self) -> None:
-        self._heartbeat_timer.start(self._context.add_jitter(HEARTBEAT_INTERVAL_S))
-        if self._context.clock.monotonic - self._start_time < IDLE_TIMEOUT_S / 2:
+        age_s = self._context.clock.monotonic - self._start_time
+        interval_s = _SECOND_HEARTBEAT_DELAY_S if age_s < TIMEOUT_S_MIN else HEARTBEAT_INTERVAL_S
+        self._heartbeat_timer.start(self._context.add_jitter(interval_s))
+        if age_s < IDLE_TIMEOUT_S / 2:
             self._probe_sample()
         else:
             self._probe_members(self._members, IDLE_TIMEOUT_S)

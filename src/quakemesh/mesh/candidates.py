@@ -3,7 +3,7 @@
 Senders use this to choose their recipients, and receivers to decide whose role claim to accept.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from itertools import filterfalse, islice, takewhile
 
 from quakemesh.mesh.context import Context
@@ -41,14 +41,9 @@ class Candidates:
 
     def is_holder(self, peer: int) -> bool:
         """Return whether too few reachable candidates outrank `peer` to fill the role."""
-        outranking_count = 0
-        for candidate in self.ranking:
-            if candidate == peer:
-                return True
-            outranking_count += candidate not in self._peers.suspects
-            if outranking_count == self._holder_count:
-                break
-        return False
+        return peer in self.default_holders or bool(
+            self.select_holders((peer,), self._peers.suspects.__contains__)
+        )
 
     def select_holders(self, senders: Collection[int], has_failed: Callable[[int], bool]) -> list[int]:
         """Return the `senders` whose reports count. One that has failed since it reported still does."""
@@ -93,7 +88,7 @@ class Candidates:
         peers, start_time = self._peers, self._get_cutoff_time(age_s_max)
         responders: list[int] = []
         probe_count = silent_count = 0
-        for candidate in filterfalse(peers.suspects.__contains__, self.ranking):
+        for candidate in self._iterate_unsuspected():
             if peers.has_answered_since(candidate, start_time) and not peers.is_overdue(candidate):
                 responders.append(candidate)
             elif peers.get_wait_s(candidate) >= self._context.congestion.answer_delay_s:
@@ -106,7 +101,7 @@ class Candidates:
         return None if probe_count else responders
 
     def probe_all_candidates(self) -> None:
-        for candidate in filterfalse(self._peers.suspects.__contains__, self.ranking):
+        for candidate in self._iterate_unsuspected():
             self._peers.probe(candidate, RESULT_AGE_S_MAX)
 
     def probe_suspects(self) -> None:
@@ -119,7 +114,10 @@ class Candidates:
             self._peers.probe(suspect, SUSPECT_PROBE_INTERVAL_S)
 
     def _get_candidates(self, count: int) -> list[int]:
-        return list(islice(filterfalse(self._peers.suspects.__contains__, self.ranking), count))
+        return list(islice(self._iterate_unsuspected(), count))
+
+    def _iterate_unsuspected(self) -> Iterator[int]:
+        return filterfalse(self._peers.suspects.__contains__, self.ranking)
 
     def _list_better_candidates(self) -> list[int]:
         candidates = self._get_candidates(_RANK_CHECK_RATIO * self._holder_count)

@@ -13,7 +13,7 @@ from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 
 _OPEN_PICK_COUNT_MAX = 4
 _WARNING_DELAY_S = 0.2
-_EARLY_UPDATE_S = 0.75
+EARLY_UPDATE_S = 0.75
 
 
 class _OpenPick(NamedTuple):
@@ -43,7 +43,7 @@ class Reporter:
         # The first updates help to decide. After the warning, the estimate can wait for the later ones.
         if (
             context.has_warned
-            and update.duration_s < _EARLY_UPDATE_S
+            and update.duration_s < EARLY_UPDATE_S
             and len(context.roster) > SMALL_NETWORK_SIZE
         ):
             return
