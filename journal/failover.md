@@ -89,7 +89,46 @@ their announced 1.6 s, and the alert took 1.9 s. A claim is now judged by the or
 
 The model is too kind. On real processes, 1,000 dense nodes took 2.2 and 2.4 s with all these steps; the gap was not profiled.
 
-Not built: a summary interval that grows with the district's size. It would cost strong boards about 70 ms.
+Profiling later showed two causes, and the first was in the test. The throttle slept after every 0.2 ms of work, so the work
+ran on cold caches, and that cost was multiplied too: a fixed loop was 26 to 29 times slower, not 10. Since `331413d` it is 12
+to 14 times slower. Figures from before that commit are not comparable. The second was that a bus had saturated the
+associators before the quake began (next section). With both fixed, 1,000 dense nodes took 0.9 to 1.2 s (4 seeds).
+
+At 3,800 nodes an associator has up to 240 senders, and their summaries aged in its queue. In `2066b73` it tells them an
+interval that follows the number of active senders, so strong boards lose nothing. The same commit evaluates as soon as the
+queue is empty, and keeps a substitute from polling until 16 aggregators address it. Real processes on 32 cores, alternating:
+
+| Seed | 21 | 22 | 23 | 24 | 25 | 26 | 27 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before, s from the qualifying pick | 1.61 | 1.46 | 1.84 | 1.71 | 1.30 | 2.44 | 1.34 |
+| After | 1.06 | 1.32 | 1.33 | 1.49 | 1.20 | 1.99 | 1.25 |
+
+The parts were measured alone only in the model (2,400 nodes, 18 to 20 times slower, mean of 10 seeds, about 0.05 s of noise):
+
+| Change | Mean from the first P, s | Kept |
+|---|---|---|
+| A fixed interval of 0.2 or 0.35 s | 1.54 to 1.47 or 1.48 | No: it delays strong boards |
+| The announced interval | 1.56 to 1.53, and 18% fewer summaries | Yes |
+| Evaluating when the queue is empty | 1.54 to 1.53 | Yes: a real trace had 0.6 s without an evaluation at half load |
+| No monitoring of holders | 1.54 to 1.57 | No |
+| Aggregators tell their substitutes the associators' backlog | 1.56 to 1.57; 7.1 to 6.1 associators started | No |
+
+Most needless associators were started by aggregators that knew only the backlog announced at boot, before the cost estimate had
+settled. They now send a second heartbeat after 7 s. Not built: telling the detector up to when each cell has reported. A cell whose
+summary is late counts as silent, which seems to cause the slowest runs.
+
+## Polls on every bus
+
+Counting datagrams by call site (3,800 virtual nodes, 25 quiet seconds, two seeds) showed that bursts, not quakes, caused most traffic. A
+refused burst made every associator poll its district each 0.8 s, and each aggregator answered all of its up to nine
+associators, sampled its members and monitored its holders. Pinging 16 aggregators first cut 137 and 37 datagrams a node to
+42 and 22. With a fresh partition, a dead epicenter or all aggregators killed, the mean latency of 1,000 nodes changed by
+-0.05 to +0.01 s (5 seeds each).
+
+## Shorter intervals
+
+With 2,400 virtual nodes, measured CPU time and no site delays, the mean of 10 quakes was 0.325 s. Summaries every 15 ms gave 0.320 s,
+sending them without waiting for the acknowledgement 0.326 s, evaluating every 8 ms 0.328 s, and all three 0.315 s. None was kept.
 
 ## Saturated cores
 

@@ -17,8 +17,8 @@ from quakemesh.simulation.checker.measurements import summarize_values
 from quakemesh.simulation.cluster.host import count_cores
 from quakemesh.simulation.cluster.run_files import load_run, read_manifest
 
-# Node to aggregator, to associator, to leader, to voter and back, and to a gateway.
-LINK_COUNT = 6
+# Node to aggregator, to associator, to leader, to a voter, and to a gateway.
+LINK_COUNT = 5
 
 _trace = None
 
