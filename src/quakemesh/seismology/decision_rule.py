@@ -20,6 +20,8 @@ from quakemesh.seismology.shaking import GROWING_SHAKING_EVIDENCE
 from quakemesh.seismology.site_map import LARGE_SITE_COUNT
 from quakemesh.seismology.witnesses import lacks_witnesses
 
+_SHAKING_CREDIT_MAX = 4.0
+
 _CORE_PICK_COUNTS = (4, 20)
 _QUORUM_CORE_SHARE_MIN = 0.45
 _CODA_CORE_SHARE_MIN = 0.3
@@ -53,7 +55,7 @@ class Verdict(Enum):
 def judge_candidate(features: Features) -> Verdict:
     """Apply the tests in order of cost, and return the first refusal."""
     pick_count = features.pick_count
-    if pick_count < QUORUM_SITE_COUNT or features.candidate.evidence < features.evidence_floor:
+    if pick_count < QUORUM_SITE_COUNT or _is_below_floor(features):
         return Verdict.BACKGROUND
     if _has_sparse_core(features) or lacks_witnesses(features):
         return Verdict.FEW_SITES_PICKED
@@ -71,6 +73,12 @@ def judge_candidate(features: Features) -> Verdict:
     if is_common_cause(features):
         return Verdict.COMMON_CAUSE
     return Verdict.QUAKE if excludes_local_sources(features) else Verdict.LOCAL_SOURCES
+
+
+def _is_below_floor(features: Features) -> bool:
+    """Growing shaking makes up for a deficit, as when a shallow quake has reached only three sites."""
+    deficit = features.evidence_floor - features.candidate.evidence
+    return deficit > 0 and min(features.shaking_evidence, _SHAKING_CREDIT_MAX) < deficit
 
 
 def _has_sparse_core(features: Features) -> bool:

@@ -30,7 +30,8 @@ DECISION_DEADLINE_S = 0.85
 _EVIDENCE_BASE = 15.0
 _EVIDENCE_PER_LOG_SITE = 2.5
 _EVIDENCE_FLOOR_MAX = 25.0
-_SMALL_FRAGMENT_SITE_COUNT = 12
+_SMALL_FRAGMENT_SITE_COUNT = 24
+_SMALL_FRAGMENT_SHARE = 0.7
 _FRAGMENT_EVIDENCE_ALLOWANCE = 2.0
 _STRICTNESS_SITE_COUNTS = (10, 100)
 _RECOVERY_S = 8.0
@@ -66,7 +67,7 @@ class Features:
     @property
     def is_small_fragment(self) -> bool:
         """A few reachable sites of many. They have little evidence to give, and little time to meet noise."""
-        return self.sites.live_site_count < min(_SMALL_FRAGMENT_SITE_COUNT, self.sites.site_count / 2)
+        return self.sites.live_site_count < min(_SMALL_FRAGMENT_SITE_COUNT, _SMALL_FRAGMENT_SHARE * self.sites.site_count)
 
     @property
     def evidence_floor(self) -> float:

@@ -130,8 +130,8 @@ def _is_widely_shaken(features: Features) -> bool:
             evidence_min, credit = _LARGE_NETWORK_SHAKING_EVIDENCE, 0.0
         else:
             # One engine can give every site the same low frequency, so that only decides a close case.
-            credit = min(features.frequency_evidence, _LATE_SHAKING_EVIDENCE)
-        evidence_min += (_EARLY_SHAKING_EVIDENCE - evidence_min) * features.strictness - credit
+            credit = min(features.frequency_evidence - _EARLY_FREQUENCY_MARGIN * features.earliness, _LATE_SHAKING_EVIDENCE)
+        evidence_min += (_EARLY_SHAKING_EVIDENCE - evidence_min) * features.strictness - max(credit, 0)
     return candidate.radius_km > _SHAKEN_RADIUS_KM_MIN and features.shaking_evidence >= evidence_min
 
 

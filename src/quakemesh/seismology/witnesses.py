@@ -9,8 +9,8 @@ FORGED_NODE_COUNT_MAX = 10
 _WITNESS_COUNT_MIN = 4
 _OUTER_WITNESS_COUNT_MIN = 3
 # In a sparser network the witnesses come later, and waiting would break the promise of a timely alert.
-_WAIT_SITE_COUNTS = (30, 100)
-_WAITS_S = (0.35, 0.8)
+_WAIT_SITE_COUNTS = (30, 90, 120)
+_WAITS_S = (0.35, 0.8, 1.2)
 _APPARENT_VELOCITY_KM_S = 7.5
 _TRIGGERING_AMPLITUDE_M_S2 = 0.03
 
