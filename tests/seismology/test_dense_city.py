@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from benchmarks.detection.common import build_city
+from benchmarks.detection.exposure import generate_noise
 from quakemesh.replay.engine import replay_picks
 from quakemesh.seismology.types import StationTable
 from quakemesh.simulation.city import generate_city
@@ -27,3 +29,11 @@ def test_thunder_that_fits_a_seismic_wave_causes_no_alert(city_seed, case_seed):
 
 def test_p_wave_mislocated_by_a_distant_district_is_not_a_second_event():
     assert count_events("quake", 20670, 20670, half_window_s=5.2) == 1
+
+
+def test_sirens_that_are_distributed_like_site_delays_cause_no_alert():
+    city = build_city(38_000, "citywide", 200_645)
+    picks = generate_noise(city, 200_645, 3600.0)
+    siren_time = np.bincount(picks.received_times.astype(int)).argmax()
+    picks = picks.select_rows(np.abs(picks.received_times - siren_time) < 2)
+    assert list(replay_picks(StationTable.from_stations(city.stations), iterate_picks(picks))) == []

@@ -193,6 +193,20 @@ def test_picks_without_moveout_need_growing_shaking(amplitudes, expected_count, 
     assert len(detect_quakes(draw_stations(300, 3.5), versions)) == expected_count
 
 
+@pytest.mark.parametrize(
+    ("amplitudes", "frequency_hz", "expected_count"),
+    [(BUS, 6.0, 1), (BUS, 16.0, 0), (RUPTURE, 16.0, 1)],
+    ids=["distant quake", "bus", "near quake"],
+)
+def test_fragment_refuses_a_high_frequency_only_if_the_shaking_is_weak(
+    amplitudes, frequency_hz, expected_count
+):
+    observations, detector = observe_wave(CITY, (18, 18, 6))[:32:4], Detector(CITY, NODES)
+    detector.set_live(NODES, np.isin(NODES, [item.node_index for item in observations]))
+    versions = [replace(item, frequency_hz=frequency_hz) for item in add_growth(observations, amplitudes)]
+    assert len(stream_observations(detector, versions)) == expected_count
+
+
 def test_burst_elsewhere_does_not_delay_a_quake():
     quake = observe_wave(CITY, (-12, -12, 6))
     burst = [

@@ -67,7 +67,9 @@ class Features:
     @property
     def is_small_fragment(self) -> bool:
         """A few reachable sites of many. They have little evidence to give, and little time to meet noise."""
-        return self.sites.live_site_count < min(_SMALL_FRAGMENT_SITE_COUNT, _SMALL_FRAGMENT_SHARE * self.sites.site_count)
+        return self.sites.live_site_count < min(
+            _SMALL_FRAGMENT_SITE_COUNT, _SMALL_FRAGMENT_SHARE * self.sites.site_count
+        )
 
     @property
     def evidence_floor(self) -> float:
