@@ -5,11 +5,12 @@ from msgspec.structs import replace
 
 from benchmarks.committee_load import DETECTION_S, ScriptedCity
 from quakemesh.mesh.committee import proposals
-from quakemesh.protocol.alerts import Ballot
+from quakemesh.protocol.alerts import Ballot, Epoch
 from quakemesh.protocol.certificates import sign_vote
-from quakemesh.protocol.messages import Accept, Accepted
+from quakemesh.protocol.messages import Accept, Accepted, Announcement, Role
 from tests.mesh.harness import LINKS, ScriptedCluster
 from tests.mesh.impostor import Impostor, StolenKeys
+from tests.protocol.signing import sign_certificate
 
 CITY_SIZE = 6000
 QUAKE_S = 20
@@ -63,3 +64,36 @@ def test_members_verify_the_evidence_of_only_a_few_of_many_proposers(monkeypatch
     city.network.run_until(QUAKE_S + 10)
     assert len(city.list_warnings(QUAKE_S)) == 1
     assert 0 < len(verified) / len(city.committee) < 6 * len(city.roster.topology.district_cells)
+
+
+@pytest.mark.parametrize(
+    ("has_best_vote", "has_rival", "expected_results"),
+    [(True, False, [True, True]), (False, False, [False, True]), (False, True, [False, False])],
+)
+def test_emergency_id_without_the_best_members_vote_waits_for_a_rival(
+    has_best_vote, has_rival, expected_results
+):
+    cluster = ScriptedCluster(links=replace(LINKS, loss=0, jitter_ms=0))
+    cluster.run_until(3)
+    keys, member = StolenKeys(cluster), cluster.committee[-1]
+    epoch, sender = Epoch(0, (*keys.members[:4], member), emergency=True), keys.impostors[1]
+    request = Accept(epoch, Ballot(1, sender.member, 1), keys.forge_alert("own"))
+    votes = tuple(
+        sign_vote(cluster.plan.derive_key(voter), voter, epoch, request.ballot, request.alert)
+        for voter in (epoch.members[:3] if has_best_vote else epoch.members[1:4])
+    )
+    sender.send_message([member], Accepted(request, votes))
+    results = []
+    for duration_s in (0.03, 0.2):
+        cluster.run_for(duration_s)
+        results.append(("own", True) in cluster.get_node(member)._context.events.versions)
+        if has_rival:
+            rival = sign_certificate(
+                keys.forge_alert("rival"),
+                cluster.roster.initial_epoch,
+                cluster.committee[:3],
+                cluster.plan.derive_key,
+            )
+            sender.send_message([member], Announcement(Role.MEMBER, rival))
+    assert results == expected_results
+    assert "own" not in cluster.get_event_ids()

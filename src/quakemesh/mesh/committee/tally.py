@@ -6,11 +6,15 @@ from quakemesh.mesh.context import Context
 from quakemesh.protocol.alerts import Certificate, Vote
 from quakemesh.protocol.certificates import verify_vote
 from quakemesh.protocol.messages import Accept, Accepted, Announcement, Role
+from quakemesh.seismology.events import is_same_quake
 
 _REQUEST_COUNT_MAX = 32
 _GATEWAY_SILENCE_S_MAX = 2.0
 # On a home uplink, each copy delays the following ones by 7 ms.
 _GATEWAY_COUNT_MAX = 2
+_RIVAL_WAIT_S = 0.09
+_RIVAL_AGE_S_MAX = 2.0
+_TIMER_MARGIN_S = 0.001
 
 
 class Tally:
@@ -20,6 +24,8 @@ class Tally:
         self._votes: dict[bool, LRUCache[Accept, dict[int, Vote]]] = {
             is_emergency: LRUCache(_REQUEST_COUNT_MAX) for is_emergency in (False, True)
         }
+        self._release_times: LRUCache[Accept, float] = LRUCache(_REQUEST_COUNT_MAX)
+        self._release_timer = context.create_timer(self._release_certificates)
 
     def has_own_vote(self, request: Accept) -> bool:
         return self._context.node_index in self._votes[request.epoch.emergency].get(request, ())
@@ -63,9 +69,47 @@ class Tally:
     def _get_votes(self, request: Accept) -> dict[int, Vote]:
         return self._votes[request.epoch.emergency].setdefault(request, {})
 
+    def _withhold_certificate(self, request: Accept) -> bool:
+        """Return whether `request`, which has a majority, could give its quake a second ID if issued now.
+
+        The majorities of two emergency epochs need not intersect, but they usually have the same best member.
+        Without that member's vote, a new ID first waits for the certificate of a rival epoch.
+        """
+        context, alert, best_member = self._context, request.alert, request.epoch.members[0]
+        if not request.epoch.emergency:
+            return False
+        now = context.clock.monotonic
+        release_time = self._release_times.pop(request, now + _RIVAL_WAIT_S)
+        if alert.linked_event_ids or any(entry.alert.event_id == alert.event_id for entry in context.events):
+            return False
+        if any(
+            entry.is_trusted
+            and now - entry.received_time < _RIVAL_AGE_S_MAX
+            and entry.can_start_warning(context.clock.wall)
+            and not entry.alert.drill
+            and is_same_quake(entry.alert.solution, alert.solution)
+            for entry in context.events
+        ):
+            return True
+        if (
+            best_member in self._get_votes(request)
+            or context.peers.is_overdue(best_member)
+            or now >= release_time
+        ):
+            return False
+        self._release_times[request] = release_time
+        self._release_timer.start(release_time - now + _TIMER_MARGIN_S)
+        return True
+
+    def _release_certificates(self) -> None:
+        if self._context.peers.has_just_resumed:
+            self._release_times.clear()
+        for request in list(self._release_times):
+            self._issue_certificate(request)
+
     def _issue_certificate(self, request: Accept) -> bool:
         votes = tuple(self._get_votes(request).values())[: request.epoch.majority]
-        if len(votes) < request.epoch.majority:
+        if len(votes) < request.epoch.majority or self._withhold_certificate(request):
             return False
         certificate = Certificate(request.alert, request.epoch, request.ballot, votes)
         self._context.peers.send(self._context.node_index, Announcement(Role.COMMITTEE, certificate))
