@@ -35,9 +35,10 @@ class TriggerCounts:
         return rates_hz
 
     def remove_triggers(self, sites: IndexArray) -> None:
-        """Remove triggers that a quake caused from the long-term counts."""
-        np.subtract.at(self._long_counts, sites, 1)
-        np.maximum(self._long_counts, 0, out=self._long_counts)
+        """Remove triggers that a quake caused, so that an aftershock sequence does not count as noise."""
+        for counts in (self._short_counts, self._long_counts):
+            np.subtract.at(counts, sites, 1)
+            np.maximum(counts, 0, out=counts)
 
     def _add_distinct_triggers(self, sites: IndexArray, times: FloatArray) -> FloatArray:
         elapsed_s = np.maximum(times - self._count_times[sites], 0)
