@@ -14,7 +14,7 @@ from quakemesh.seismology.wave_shape import WIDESPREAD_RADIUS_KM
 
 _CONCLUSIVE_ORDER_EVIDENCE = 18.0
 _ORDER_EVIDENCE_MIN = 11.0
-_WIDE_ORDER_EVIDENCE_MIN = 6.0
+_WIDE_ORDER_EVIDENCE_MIN = 8.0
 _GROWTH_EVIDENCE_MIN = -5.0  # A small quake does not grow either.
 _CROSSED_SHARE_MIN = 0.9
 _FLAT_PICK_COUNTS = (100, 700)
@@ -31,7 +31,6 @@ _SHAPE_TOLERANCE_PER_PICK = 0.015
 _FLAT_MOVEOUT_EVIDENCE = -8.0
 _FLAT_DEPTH_KM_MAX = 22.0
 _FLAT_SIGMA_S_MAX = 0.32
-_FLAT_PICK_SHARE_MIN = 0.7
 _PARTIAL_MOVEOUT_EVIDENCE = 1.0
 _TINY_NETWORK_SITE_COUNT = 24
 _GLITCH_GROWTH_EVIDENCE_PER_PICK = -1.0
@@ -71,7 +70,7 @@ def _is_traveling(features: Features) -> bool:
     if sites.has_other_districts or moveout.evidence < threshold:
         return False
     # Over a wide area the moveout test has already refused nearly every common cause.
-    is_wide = features.candidate.radius_km > WIDESPREAD_RADIUS_KM
+    is_wide = features.candidate.radius_km > WIDESPREAD_RADIUS_KM and features.has_sharp_front
     return evidence >= (_WIDE_ORDER_EVIDENCE_MIN if is_wide else _ORDER_EVIDENCE_MIN) or _is_flat_front(
         features
     )
@@ -87,16 +86,8 @@ def _is_flat_front(features: Features) -> bool:
         return False
     # The more picks, the more order even a quake straight below would show.
     evidence_min = np.interp(features.pick_count, _FLAT_PICK_COUNTS, _FLAT_ORDER_EVIDENCE_RANGE).item()
-    evidence_min += _PARTIAL_ORDER_EVIDENCE * _is_partial(features) - compute_flatness_log_prior(
-        candidate.wave
-    )
+    evidence_min += _PARTIAL_ORDER_EVIDENCE * features.is_partial - compute_flatness_log_prior(candidate.wave)
     return features.order_evidence >= min(evidence_min, _FLAT_ORDER_EVIDENCE_MAX)
-
-
-def _is_partial(features: Features) -> bool:
-    """A quake straight below triggers nearly every site, and a power dip only some."""
-    count_max = _FLAT_PICK_SHARE_MIN * np.count_nonzero(features.is_available)
-    return bool(_TINY_NETWORK_SITE_COUNT / 2 < features.pick_count < count_max)
 
 
 def _is_growing_rupture(features: Features) -> bool:
@@ -141,7 +132,7 @@ def _compute_moveout_threshold(features: Features) -> float:
         and wave.sigma_s < _FLAT_SIGMA_S_MAX
     ):
         late_threshold = _FLAT_MOVEOUT_EVIDENCE - _SHAPE_TOLERANCE_PER_PICK * pick_count
-        if _is_partial(features) and not features.picks.has_amplitude_updates:
+        if features.is_partial and not features.picks.has_amplitude_updates:
             late_threshold = _PARTIAL_MOVEOUT_EVIDENCE
     else:
         late_threshold = _LATE_MOVEOUT_EVIDENCE + _MOVEOUT_PER_PICK_MIN * (pick_count - QUORUM_NODE_COUNT)

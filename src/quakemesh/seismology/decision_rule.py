@@ -37,6 +37,8 @@ _COMPACT_SLOW_FRONT_SHARE_MAX = 0.75
 _S_ONLY_PATH_KM_MIN = 8.0
 _S_ONLY_PICK_PROBABILITY_MIN = 0.5
 _RESIDUAL_CORRELATION_MAX = 0.55
+_SMOOTH_RESIDUAL_CORRELATION = 0.67
+_SMOOTH_PICK_COUNT_MIN = 32
 _SPREAD_PICK_SHARE = 0.35
 
 
@@ -91,6 +93,12 @@ def _has_sparse_core(features: Features) -> bool:
 
 def _is_slow_front(features: Features, is_patchy: bool) -> bool:
     sites, candidate, wave = features.sites, features.candidate, features.candidate.wave
+    if (
+        features.pick_count >= _SMOOTH_PICK_COUNT_MIN
+        and features.is_partial
+        and features.residual_correlation > _SMOOTH_RESIDUAL_CORRELATION
+    ):
+        return True
     # Across a network this small, smooth site delays can also imitate a slow front.
     if (
         not sites.has_other_districts

@@ -37,6 +37,8 @@ _STRICTNESS_SITE_COUNTS = (10, 100)
 _RECOVERY_S = 8.0
 _SHARP_SIGMA_S_MAX = 0.33
 _SHARP_MOVEOUT_EVIDENCE = 1.0
+_COMPLETE_PICK_SHARE = 0.7
+_PARTIAL_PICK_COUNT_MIN = 13
 _MASKING_S = 0.6
 _SHAKING_SITE_COUNT_MAX = 32
 _FIRST_UPDATE_AGE_S = 0.35
@@ -105,6 +107,12 @@ class Features:
         is_masked = (np.abs(lead_s) < _MASKING_S) & (picks.claims != UNCLAIMED)
         is_available[picks.sites[is_earlier | is_masked]] = False
         return is_available | candidate.site_has_pick
+
+    @property
+    def is_partial(self) -> bool:
+        """A quake under a small network triggers nearly every site, and a power dip or thunder only some."""
+        count_max = _COMPLETE_PICK_SHARE * np.count_nonzero(self.is_available)
+        return bool(_PARTIAL_PICK_COUNT_MIN <= self.pick_count < count_max)
 
     @cached_property
     def core_share(self) -> float:
