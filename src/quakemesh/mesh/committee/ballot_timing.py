@@ -11,6 +11,7 @@ _TAKEOVER_TIMEOUT_S_MIN = 0.3
 _TAKEOVER_TIMEOUT_RATIO = 3.0
 _RIVAL_AGE_S_MAX = 3.0
 _FAILURE_TIMEOUT_COUNT = 1.4
+_PREEMPTED_TIMEOUT_COUNT = 0.5
 _BACKOFF_TIMEOUT_COUNT = 2.5
 
 
@@ -64,12 +65,13 @@ class Backoff:
         """An epoch has failed if the quake still waits long after this node first prepared a ballot in it."""
         now = self._context.clock.monotonic
         epoch = leader.epoch if leader is not None and leader.is_prepared else None
+        timeout_count = _PREEMPTED_TIMEOUT_COUNT if leader is None else _FAILURE_TIMEOUT_COUNT
         if not is_quake_waiting:
             self._prepared_time = math.inf
         elif epoch is not None and (self._prepared_time == math.inf or epoch != self._prepared_epoch):
             self._prepared_time, self._prepared_epoch, self._failure_time = now, epoch, -math.inf
         elif (
-            now - self._prepared_time > _FAILURE_TIMEOUT_COUNT * self._context.congestion.timeout_s
+            now - self._prepared_time > timeout_count * self._context.congestion.timeout_s
             and now - self._rival_time < _RIVAL_AGE_S_MAX
         ):
             self._prepared_time, self._failure_time = math.inf, now

@@ -76,7 +76,7 @@ class CommitteeMember(RoleMachine):
         if district is not None and sender not in self._context.chain.current.members:
             route = self._routes.get_district_route(district)
             if heartbeat.is_urgent:
-                route.verify_claim(sender)
+                self._proposals.claims.verify_claim(route, sender)
             elif not route.is_holder(sender):
                 route.probe_holders()
 

@@ -13,6 +13,7 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from quakemesh.errors import VerificationError
+from quakemesh.mesh.committee.claims import ClaimVerifier
 from quakemesh.mesh.context import Context
 from quakemesh.mesh.event_planner import EventPlanner
 from quakemesh.mesh.routing import Routes
@@ -66,6 +67,7 @@ class ProposalTable:
         self._routes = routes
         self._planner = planner
         self._on_reviewed = on_reviewed
+        self.claims = ClaimVerifier(context)
         self._districts: LRUCache[int, list[_Entry]] = LRUCache(_DISTRICT_COUNT_MAX)
         self._believed_solutions: deque[tuple[float, Solution]] = deque(maxlen=_BELIEVED_COUNT_MAX)
         self._queued_districts: dict[int, None] = {}
@@ -102,7 +104,7 @@ class ProposalTable:
             self._queue_district(district)
             return False
         route = self._routes.get_district_route(district)
-        route.verify_claim(sender)
+        self.claims.verify_claim(route, sender)
         if not self._submit_agreed(district, entry):
             # The other holders may have failed, which would make this one sufficient.
             route.probe_holders()
