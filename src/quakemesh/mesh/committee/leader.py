@@ -107,11 +107,15 @@ class Leader:
         if not self.is_prepared or self._successor is not None:
             return
         clock = self._context.clock
+        # A late promise can bring a record of higher priority, which must not start a second ID.
+        own_records = [
+            record for pending in self._rounds.values() for record in build_records(pending.request)
+        ]
         alerts = planner.plan_alerts(
             clock.wall,
             compute_issuer_id(self.epoch, self.ballot),
             self.epoch.emergency,
-            self._acceptor.get_records(),
+            (*own_records, *self._acceptor.get_records()),
             list(self._rounds),
         )
         for alert in alerts:
