@@ -34,6 +34,7 @@ _FLAT_SIGMA_S_MAX = 0.32
 _PARTIAL_MOVEOUT_EVIDENCE = 1.0
 _TINY_NETWORK_SITE_COUNT = 24
 _GLITCH_GROWTH_EVIDENCE_PER_PICK = -1.0
+_DECAYED_GROWTH_EVIDENCE = -40.0
 _LATE_GROWTH_EVIDENCE_MIN = 10.0
 _LATE_SHAKING_ALLOWANCE = 8.0
 
@@ -45,11 +46,14 @@ _DIFFUSE_SIGMA_S = 0.37
 _DIFFUSE_PICK_COUNT_MIN = 20
 _DIFFUSE_MOVEOUT_PER_PICK_MIN = 0.2
 _DIFFUSE_EVIDENCE_PER_PICK_MIN = 3.5
+_BLURRED_EVIDENCE_PER_PICK_MIN = 4.5
 
 
 def is_common_cause(features: Features) -> bool:
     candidate, is_growing = features.candidate, _is_growing_rupture(features)
     if not is_growing and (not _is_traveling(features) or _has_unexplained_picks(features.sites, candidate)):
+        return True
+    if features.growth_evidence < _DECAYED_GROWTH_EVIDENCE and not features.has_sharp_front:
         return True
     # With site delays, the first sites already shake strongly while few of their neighbors have picked.
     is_early_front = is_growing and features.sites.has_other_districts and features.earliness > 0
@@ -109,12 +113,12 @@ def _is_growing_rupture(features: Features) -> bool:
 def _is_too_diffuse(candidate: Candidate, core_share: float, moveout_evidence: float) -> bool:
     """Return whether the picks form no sharp front, and lack the clear moveout that would make up for it."""
     wave, pick_count = candidate.wave, len(candidate.sites)
-    if candidate.site_evidence.sum() < _DIFFUSE_EVIDENCE_PER_PICK_MIN * pick_count:
+    is_blurred = wave.sigma_s > _DIFFUSE_SIGMA_S and pick_count >= _DIFFUSE_PICK_COUNT_MIN
+    evidence_per_pick_min = _BLURRED_EVIDENCE_PER_PICK_MIN if is_blurred else _DIFFUSE_EVIDENCE_PER_PICK_MIN
+    if candidate.site_evidence.sum() < evidence_per_pick_min * pick_count:
         # Among many false triggers, any wave finds some that follow its moveout.
         return min(core_share, wave.pick_probability) < _SHARE_PER_SIGMA_MIN_HZ * wave.sigma_s
-    is_diffuse = core_share < _SHARE_PER_SIGMA_MIN_HZ * wave.sigma_s or (
-        wave.sigma_s > _DIFFUSE_SIGMA_S and pick_count >= _DIFFUSE_PICK_COUNT_MIN
-    )
+    is_diffuse = core_share < _SHARE_PER_SIGMA_MIN_HZ * wave.sigma_s or is_blurred
     return (
         is_diffuse and moveout_evidence < _EARLY_MOVEOUT_EVIDENCE + _DIFFUSE_MOVEOUT_PER_PICK_MIN * pick_count
     )

@@ -9,7 +9,7 @@ from quakemesh.seismology.site_map import LARGE_SITE_COUNT
 
 _EARLY_SHAKING_EVIDENCE = 10.0
 _LATE_SHAKING_EVIDENCE = 4.0
-_LARGE_NETWORK_SHAKING_EVIDENCE = 8.0  # Extrapolated: one bus in a million reaches this.
+_LARGE_NETWORK_SHAKING_EVIDENCE = 6.0  # About one generated bus in 50,000 reaches this.
 _SHAKEN_RADIUS_KM_MIN = 2.0
 
 _UNCOVERED_PICK_COUNT_MIN = 4
