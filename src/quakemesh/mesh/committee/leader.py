@@ -23,6 +23,7 @@ from quakemesh.protocol.messages import (
 from quakemesh.protocol.versions import compute_issuer_id
 
 _ROUND_TIMEOUT_RATIO = 1.5
+_SUBSTITUTE_TIMEOUT_RATIO = 0.6
 
 
 class _Round(NamedTuple):
@@ -89,10 +90,7 @@ class Leader:
         has_voter_majority = sum(promise.is_voter for promise in promises.values()) >= self.epoch.majority
         if self.epoch.emergency or not has_voter_majority:
             # No quorum is sure to hold every record, so read every member that answers.
-            is_overdue = self._context.peers.is_overdue
-            is_complete = all(member in promises or is_overdue(member) for member in self.epoch.members)
-            elapsed_s = self._context.clock.monotonic - self._start_time
-            if not is_complete and elapsed_s < self._context.congestion.timeout_s:
+            if any(map(self._is_promise_expected, self.epoch.members)):
                 return
             self._has_lost_state = True
         self.is_prepared = True
@@ -140,6 +138,15 @@ class Leader:
             update = EpochUpdate((EpochChange(successor, self.ballot, tuple(votes.values())),))
             peers = dict.fromkeys((*self.epoch.members, *successor.members, *context.roster.gateway_indexes))
             context.peers.broadcast(peers, EpochUpdate, update)
+
+    def _is_promise_expected(self, member: int) -> bool:
+        """A substitute that is slow to promise is still probing the majority, so it has not voted yet."""
+        context, timeout_s = self._context, self._context.congestion.timeout_s
+        if member in self._promises or context.peers.is_overdue(member):
+            return False
+        if member not in context.chain.current.members:
+            timeout_s *= _SUBSTITUTE_TIMEOUT_RATIO
+        return context.clock.monotonic - self._start_time < timeout_s
 
     def _broadcast(self, request: LeaderRequest, event_id: str | None = None) -> None:
         peers = self._context.peers
