@@ -46,3 +46,64 @@ With two members unreachable and a third that loses some pairs, nobody reached a
 refused emergency certificates. Alerts took 3-9 s, until the links recovered. Letting members vote in an emergency epoch
 after a deadline would not have helped those receivers. Members now find a path through other candidates; all nine sampled
 seeds passed with that.
+
+## Stalls under a flood of proposals
+
+Two alerts of the live 38,000-node run took 7 and 8 s, although about 50 associators had proposed within a second.
+`benchmarks/committee_load.py` reproduces that with real members whose CPU time counts. There were four causes.
+
+- Each change of suspects reviewed all proposals. That took long enough to count as a pause, which is a change of suspects.
+- A member took the other members' urgent heartbeats for claims to be associators, and probed 48 nodes for each, just before
+  voting. This was also much of its idle traffic.
+- The takeover timeout followed the round trips to overloaded associators.
+- The first proposal of a distant substitute started a search of 48 nodes in each district.
+
+Worst time from detection to a gateway, in seconds, of 4 to 6 quakes with seed 1:
+
+| Core share; proposers per district | 0.1; 3 | 0.1; 3, leader fails | 0.25; 12 | 0.5; 6, leader fails, acknowledgements 1 s late |
+|---|--:|--:|--:|--:|
+| `d468863` (the benchmark did not yet open links in advance) | 1.01 | 31.6 | 23.6 | 8.8 |
+| A queue for proposals, and a fixed first takeover timeout of 0.3 s | 2.31 | 1.42 | 2.86 | 0.31 |
+| No probes for members' heartbeats, and that timeout measured on the members | 0.14 | 0.29 | 1.64 | 0.27 |
+| One wide search in 3 s | | | 0.15 | |
+
+The fixed timeout was a mistake: members that were busy with their own probes preempted each other. The busiest member's CPU
+time per quake fell from 1.4 to 0.4 s in the first case. With 300 nodes it had grown from 143 to 294 ms over 30 quakes, and now grows from 106
+to 130 ms; only events within 150 s of each other are compared for merging.
+
+## Hops
+
+| Option | Outcome |
+|---|---|
+| Gateways count the votes | Kept. It saves one link delay, but with 7 ms of jitter per link only 4 ms on average (100 quakes each way), since the fastest of five members had sent the certificate. |
+| The leader acts inside the handler of the proposal, not in a timer | Kept; not measured alone |
+| The leader sends a draft on the first proposal, and members vote on the second | Not built. It saves at most one more link, and lets one stolen associator key reserve IDs. |
+
+## Leaders that preempt each other
+
+A member promises any ballot, but votes only if it has the proposals. A leader with a revoked member, or with its own choice of
+substitutes, therefore prepared again and again, and kept a working rival from finishing. Ten such seeds and other slow ones were
+run with several sequences of link delays. Eight of the 123 runs are always late because of the detector.
+
+| After | Alerts later than 1.5 s | Worst, s |
+|---|--:|--:|
+| No change | 34 | 5.9 |
+| A leader whose round stalls yields to a rival | 23 | 3.2 |
+| The stall is timed across its successive ballots | 18 | 1.8 |
+| A node without a waiting quake does not preempt | 15 | 2.1 |
+| The next two sections, and unrelated changes | 14 | 2.2 |
+| A preempted leader yields too | 12 | 2.0 |
+
+## Two more ways to a second ID
+
+- Seed 80627: two emergency epochs shared only their two best members, and each got the votes of its other three. A veto by the
+  best member was not built, since in the seeds above that member is often the faulty one. An ID without its vote waits 90 ms instead.
+  That narrows the race, and does not close it for epochs with different best members.
+- Seed 400060: a promise arrived after the leader's request, with the record of an unfinished regular round. The leader then issued
+  that ID too. Its own open rounds now outrank all records.
+
+## A flood that made a gateway trust forged certificates
+
+A gateway returned each forged emergency certificate to all five members. Messages behind them in the modelled uplink queue timed
+out before their first retransmission, so a few lost datagrams made it suspect the majority. A message now times out
+only after its departure, and a gateway does not return what the committee sent.

@@ -53,3 +53,21 @@ Single runs, with other work landing in between, so the steps are not exact gain
 At 50 reads a second, an idle node used 3.1% of a core with a thread handoff for each read (one run), 2.1 to 2.6%
 when it registered the descriptor with the event loop for each read, and 1.6 to 1.9% with the descriptor left
 registered (three runs each, on a machine with varying load).
+
+## Getting the associator under the limit
+
+Single runs with quakes 40 s apart, in MiB. The first row is the earlier soak.
+
+| After | Quakes | Resident at the end | Peak | Private | Ordinary node, idle |
+|---|--:|--:|--:|--:|--:|
+| No change | 30 | 72.2 | 74.2 | | 55.8 |
+| A SQLite cache of 128 KiB; fixed allocator thresholds; hashing the roster in chunks; unmapping library code after import | 12 | 65.7 | 66.8 | 41.4 | 51.4 |
+| Also unmapping read-only library data; one copy of a cell's records for its three aggregators | 30 | 61.6 | 62.2 | 41.3 | 46.2 |
+
+- **Most of the gain is the unmapping: about 7 MiB in an associator and 8 in an ordinary node.** Those are clean pages, mostly of OpenSSL and of
+  symbol tables, which the kernel could have reclaimed under pressure anyway. Without it an associator would peak near 69 MiB.
+- The other changes reduced private memory. Sharing the records saved 1.6 MiB after four quakes.
+- SQLite's default cache of 2 MiB filled with an associator's snapshots during a soak. Allocator fragmentation explains most of the
+  remaining growth: the count of Python objects is nearly constant from the second quake.
+- Plain `asyncio` without OpenSSL would save 6.5 MiB at import. It was not built, since `uvloop` and an HTTPS catalog both need it.
+- `PYTHONMALLOC=malloc` used 0.8 MiB more. `-OO` saves 2.5 MiB, but costs 5 where its bytecode is not installed.
