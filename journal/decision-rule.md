@@ -99,4 +99,97 @@ with them, and no false alert. The fastest other rules that refuse three bursts 
 | A fragment can accept shaking evidence just under 0 | Bursts without any update have exactly 0, and alerted in virtual seeds 21360 and 70546 | The growth must be positive |
 | Moveout can make up for weak shaking in a fragment | 10 of 1,260 bursts alerted | Only at the deadline, and by 3.5 at most: 4, and one M4.0 at 37 km is missed |
 
-Dominant frequency is not used: real P onsets (5 to 19 Hz) overlap the synthetic buses (8 to 16 Hz).
+Dominant frequency was not used at first: real P onsets (5 to 19 Hz) overlap the synthetic buses (8 to 16 Hz).
+
+## A rank test against common causes
+
+Sirens alerted twice in 30 days at 38,000 nodes. The moveout test compared a logistic residual with a grid of blurred intervals. Any
+mismatch of shapes adds evidence in proportion to the pick count: with 900 picks or more, sirens reached 4 to 7 with no moveout at all.
+The same mismatch gave a uniform crust −9 to −12 at 115 picks, and delayed it.
+
+A rank test has no shape. In 50 picks files of 1,000 dense nodes with site delays, its parts reached:
+
+| Source | Correlation with the arrivals, as evidence (min/p50/max) | Within blocks, as z (min/p50/max) |
+|---|---|---|
+| Sirens | 0/1/5 | 0/1/3 |
+| Quakes | 1/72/271 | 9/16/30 |
+| Quakes with independent site delays | 4/43/204 | 1/5/18 |
+| The same, 18 to 40 km deep | 1/9/32 | 0/2/5 |
+
+The last row overlaps the first, which is the limit of a small network's file. The threshold there leans to an alert. The other
+columns cannot help: the picker's amplitude at the trigger is 10 times the sensor's noise, with a log deviation of 0.38 for buses.
+
+| Change, on tuning seeds | Effect |
+|---|---|
+| Order evidence of 18 replaces the abrupt and site-delay shapes | 38,000 nodes, uniform crust: 0.26 to 0.22 s. Sirens in a file of 1,000 dense nodes: 18 to 2 of 30. That file's quakes with site delays: 0.72 to 0.82 s |
+| The same threshold of 11 for every lone network | A file of 1,000 nodes citywide took 1.07 s instead of 0.94. At 6 for a wide front it took 0.95, but sirens passed once in 200; 8 gives 0.96 |
+| Leaving out 8 blocks if adjacent residuals correlate, and sampling growth from all picks | A dip with two bursts at 400 dense nodes, live: 18 to 8 of 30 (15 before the rank test). Counting decay too: 5 |
+| Growing shaking beyond one burst confirms a small network early | 100 dense nodes with site delays: 0.86 to 0.65 s |
+| In a city, a growing front need not have filled its core | Site delays: mean 0.537 to 0.520 s, p90 0.66 to 0.62. The eleventh pick arrives at 0.41 s and the shaking evidence at 0.50 s, so the first amplitude update is now the limit |
+| A core share of 4.5% instead of 7.5% | 2 ms; reverted |
+
+## Chattering nodes
+
+Ten keys that each sent three random picks a second raised an alert in 23 of 40 runs at 40 nodes, and hid the quake in 11. Picks
+within 0.85 s merged before they were counted, and the others raised the noise rate of the whole region.
+
+| Attempt | Result |
+|---|---|
+| Mute a node at 3 picks in 2 s, 4 in 15 s or 5 in 35 s | No quake hidden at the detector, but 10 of 24 still alerted at 40 nodes, before the third pick. Ridgecrest's recall fell from 383 to 347, since its stations do pick that often |
+| Looser limits for files | Recall 384 |
+| Ten nodes wait while two have just repeated a pick | 0 of 24. At 0.3 and 1 picks a second, 3 and 2 of 24 remain: those are first picks, and so a fake wave |
+| A repeat within 1 s is suspicious | Virtual seed 26675 took 2.7 s: S followed P by 0.9 s. Of 56,076 nodes in generated quakes, none repeated within 0.5 s |
+
+A consistent fake wave can only be refused by waiting for its witnesses. Of 60 at 60, 80, 100 and 140 nodes citywide:
+
+| Wait | Confirmed | Real decisions over 1 s and 1.3 s, of 941 at 80 nodes |
+|---|---|---|
+| As before | 47, 31, 18, 5 | 5, 0 |
+| For 2 witnesses instead of 4 | 37, 15, 12, 0 | 11, 1 |
+| Always until the deadline, from 60 sites | 47, 15, 14, 3 | 7, 0; p90 0.61 to 0.75 s |
+| The same, and for witnesses up to 1.1 s | 47, 3, 4, 0 | 17, 2 |
+| For witnesses up to 1.2 s, from 120 sites (chosen) | 45, 25, 15, 0 | not measured apart |
+
+## Frequency in fragments
+
+In fragments of 400 nodes, the late quakes and the false bursts were the same weak, compact sets of picks. The features of every
+evaluation were recorded for 2,514 fragments, and linear scores were fitted to the best evaluation of each case:
+
+| Score | Over 1.25 s or never | Alerts from one burst, from two |
+|---|--:|---|
+| Three special cases (before) | 34 | 12, 22 |
+| 11 features without frequency | 33 | 5, 8 |
+| 15 features with frequency | 18 | 1, 2 |
+| 7 features with frequency | 22 | 1, 8 |
+
+The fit relies on the generator's frequencies more than real records allow, so the rule limits them: they never count against
+growing shaking, and give no credit above 500 sites. In the detector, bursts then alerted in 1 of 5,584 fragments instead of 24, and
+the mean decision came at 0.48 s instead of 0.55.
+
+| Wrong guess | Result |
+|---|---|
+| Ignore a high frequency at each strong site, or each site in a coda | That biases the sum of a burst upward: seeds 84757 and 85544. The total is clipped instead |
+| Low frequencies add to the shaking evidence without limit | A bus at 10 Hz at every site passed |
+| Most fragments that never alert are refused by the rule | Their quorum spanned two districts. An associator joins those, and `fragments` now does too |
+
+A burst just before a quake can supply two of the four evidence picks (seeds 21640, 22994, 28039, 85332): in 38 of 4,500 sparse
+networks and fragments with a burst up to 1.5 s before the fourth arrival. Ranking the evidence by frequency gave 33, and was reverted. Waiting
+when two picks have high frequencies, or counting the deadline from the first quorum within 15 km, repaired none of the seeds that
+they were tried on. The fit explains those picks better than a separate burst does, and often no true quorum exists yet.
+
+## The yearly rate
+
+Replaying three years of bursts would take 37 core-hours. `coincidences` instead oversamples adjacent groups and loud amplitude
+draws. By resampling sites, one generated bus in 5,000 reaches a shaking evidence of 4, and one in 150,000 reaches 7, so large networks
+now require 6. That fear was mostly wrong: with the threshold at −2, none of 1,600 sampled bursts alerted, since the other tests
+refuse them. The daily sources were the real risk. In 600 days at 1,000 nodes, the tail of a drill's sirens and a dip joined to a burst
+alerted once each, both as a wave with σ at its bound. Such a wave now needs 4.5 evidence per pick and shaking that has not died down.
+
+At 38,000 nodes, returning power then alerted on 3 of 40 days, because of the rank test: among so many triggers a wave selects picks
+that are in its order (10 to 16), and restarting appliances grow (5 to 9). Under 3.5 evidence per pick, growth no longer counts and the
+abrupt moveout test applies again.
+
+## CPU time
+
+One decision is a flat profile of small array operations: no line takes over 3%. Ending the fit at a gain of 0.2% saves about 0.5 ms of 6.
+Reusing the wave while only amplitudes change cut the searches of 12 burst groups from 1,075 to 300, and their time from 4.5 to 1.8 s.

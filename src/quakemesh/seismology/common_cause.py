@@ -1,5 +1,7 @@
 """Recognizes picks that share a cause which does not travel, such as a power dip or the return of power."""
 
+import math
+
 import numpy as np
 
 from quakemesh.seismology.burst_scan import is_wide_burst_plausible
@@ -68,9 +70,13 @@ def _is_traveling(features: Features) -> bool:
     if pick_count <= _TINY_NETWORK_SITE_COUNT and not sites.has_other_districts:
         decay_evidence = min(features.growth_evidence - _GLITCH_GROWTH_EVIDENCE_PER_PICK * pick_count, 0)
         return moveout.evidence + decay_evidence >= threshold
-    evidence = features.order_evidence + max(features.growth_evidence, _GROWTH_EVIDENCE_MIN)
+    # Among many false triggers, as when appliances restart, a wave selects picks that are in its order.
+    is_selected = features.candidate.site_evidence.sum() < _DIFFUSE_EVIDENCE_PER_PICK_MIN * pick_count
+    growth_max = 0.0 if is_selected and not features.is_in_strong_coda else math.inf
+    evidence = features.order_evidence + min(max(features.growth_evidence, _GROWTH_EVIDENCE_MIN), growth_max)
     if evidence >= _CONCLUSIVE_ORDER_EVIDENCE:
-        return (moveout.gradual if features.has_sharp_front else moveout.evidence) >= threshold
+        is_order_reliable = features.has_sharp_front and not is_selected
+        return (moveout.gradual if is_order_reliable else moveout.evidence) >= threshold
     if sites.has_other_districts or moveout.evidence < threshold:
         return False
     # Over a wide area the moveout test has already refused nearly every common cause.
