@@ -48,6 +48,45 @@ the other's onset is never separated by precedence. Three were coda picks at a d
 benchmark was then changed to give a late detector the alert, as the mesh does, except for each quake's first fragment.
 It then failed on 0, 0 and 3 of 1,000 quakes, those three in such first fragments.
 
+## Slow second quakes
+
+Two quakes of the 38,000-node run took 7.1 and 8.3 s, each 40 s after another. The guess was the coda. It was wrong: replayed from
+waveforms, the detector confirmed them after 0.77 and 0.81 s (0.65 and 0.69 s alone). The records of the run agree. Associators
+proposed from 0.8 s on, no vote was requested in the 3 s that were traced, and both alerts came under a new ballot.
+
+The coda did cost time, in three ways:
+
+| Change | Gain by itself, tuning seeds |
+|---|---|
+| The [high band](picker.md) of the picker | 12 s after an M5, 79% of nodes pick instead of 31% |
+| The coda rate is measured from the unclaimed picks behind the S wave. It had been fixed at 0.08 Hz, decaying over 6 s, which suits the pick-level generator; a node's picker makes almost no such picks. | At 30 nodes, 1 of 109 decisions came over 1.15 s after the qualifying pick, against 6 and a miss |
+| The stricter core share and thresholds apply only in a strong coda, and not for 60 s | Measured together with the previous one: at city density, the median delay over the same quake alone fell from 0.33 to 0.07 s (12 seeds) |
+
+Picks that a quake claims also leave each site's one-minute trigger count. That alone raised the recall on the Ridgecrest picks from
+383 to 403 of 469, and unmatched events from 46 to 62. Of 11 misses examined before that change, 10 stayed below the evidence floor,
+because smaller quakes kept the stations' trigger rates high. Associating S picks too would add evidence, and was not built.
+
+Where two quakes start within about 9 s, the first track claims every pick within 1.9 s of its S wave, and the second quake takes 3 to
+4.5 s. Claiming one pick per phase and site was not built. It would save an estimated 0.7 s, and every S pick that leaks is a chance
+of a split.
+
+## Long ruptures
+
+Of 420 quakes of M6.3 to M7.9 from waveforms, 3 got a second ID, and the first event then stayed 0.6 to 2.3 magnitudes too low. No
+earlier benchmark counted IDs on large quakes from waveforms. The growing P wave triggered a third of the nodes again after 1 to 4 s.
+
+| Attempt | Result |
+|---|---|
+| A wave within 2.5 rise times of the P or S of an earlier one is never separate | All three repaired, but of 40 pairs in a district 6 shared an ID instead of 4, and three citywide pairs became slow |
+| The same, unless its front is sharp. The false waves had a pick probability of 1.3 per second of σ; true ones 4.5 or more. | Kept: 4 of 40 again |
+| The picker [extrapolates growth](picker.md) | Kept. With both, 0 of 144 large quakes split. |
+
+## Two fronts beside dead nodes
+
+With the nearest fifth of 38,000 nodes dead but believed live (seed 200039), silence pushed two districts' epicenters to opposite rims
+of the gap, 12 km from the truth with σ 3.3 km. They looked like two simultaneous quakes. That rule now needs both to be located to
+1.5 km, so two real quakes within about 2 s are more likely to share an ID.
+
 ## Evidence
 
 Noise just before the P wave became the signed evidence in about 1 campaign seed in 1,000. Of 2,800 generated quakes

@@ -51,3 +51,27 @@ scatter per quake, so it is not used.
 
 A wrong guess: one posterior would also serve picks without updates. Their errors are so wide that the prior gave M5.4
 for an M7. They are now inverted sharply, with a fixed σ of 0.9.
+
+## The floor, and the number of versions
+
+The generator's source term can be read back from its seed. An estimator that measured the amplitudes perfectly would have a p90 of
+0.24 on 30 quakes at 8,000 nodes, and 0.30 on 120 at 400 nodes. At 3 s the estimate had 0.28 and 0.38. Most of the error is therefore
+the source term, which peak accelerations cannot remove.
+
+With site delays, the joint fit doubled the depth in the first 2 s (28 km for 12). Where the wave is still passing, only early picks
+have arrived, and a proposal has no silent sites to show that. The fit now omits picks predicted within 2 σ of a district's latest one.
+
+| Tuning seeds, 8,000 and 400 nodes | p90 at 3 s | Versions per event |
+|---|---|---|
+| Before | 0.28, 0.38 | 5.6, 4.0 |
+| Omit the passing front | 0.26, 0.38 | 5.5, 4.0 |
+| With 3 σ, and the posterior median | 0.23, 0.36 | 5.5, 3.8 |
+| With 3 σ, and a prior that falls from M4.5 | 0.23, 0.40 | 5.6, 3.7 |
+| With 3 σ, and only the longer half of the records | 0.32, 0.39 | 5.4, 3.8 |
+| A version needs 0.2 in magnitude (1 σ for a decrease), or 0.5 km and 1 σ | 0.33, 0.40 | 3.9, 2.7 |
+| **0.15 (0.7 σ for a decrease), or 0.5 km and 0.7 σ** | 0.29, 0.38 | 4.6, 3.3 |
+
+The median and the steeper prior lower the early versions by 0.1, which is the dangerous direction, so the mean stays.
+
+A detector of 2,500 nodes holds 3.8 MB after each of 12 successive quakes, with a peak of 6.5 MB (`tracemalloc`), so the growth of an
+associator's memory is not a leak in tracking.

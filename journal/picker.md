@@ -86,6 +86,40 @@ At first any vertical retrigger ended the amplitude updates of earlier picks, so
 the main shock's amplitude. That would also have frozen the magnitude of a growing rupture. Now updates end only if the
 earlier shaking was decaying. A foreshock a few seconds before its main shock can be overestimated, which is the safer error.
 
+## A second band for the coda
+
+Two virtual seeds (28679, 43082) missed an M4.2-4.3 about 37 s after an M7: 0 of 30 and 5 of 400 nodes picked it. The three-axis
+energy is the worst statistic for that. A coda is slow and horizontal, and a P wave fast and vertical, so the picker now also
+follows the second difference of the vertical axis, during shaking only. Share of nodes that pick the second P (360 each):
+
+| Main shock, interval | M5, 12 s | M5, 20 s | M6, 12 s | M6, 20 s | M7, 20 s | M7, 40 s |
+|---|--:|--:|--:|--:|--:|--:|
+| Three axes only | 31% | 68% | 1% | 40% | 0% | 1% |
+| High band, 4 times its peak | 79% | 87% | 15% | 83% | 6% | 36% |
+| The same with a third difference | 75% | 83% | 21% | 81% | 9% | 44% |
+| 2.8 times its peak | 83% | 87% | 19% | 85% | 7% | 46% |
+| **3 times, with growth extrapolated (below)** | 82% | 86% | 18% | 84% | 7% | 44% |
+
+The third difference amplifies sensor noise, and its gain probably depends on the narrow spectra of the generator.
+
+The Pleasant Hill records gave an unplanned check. The high band picked 8 of 11 stations about 37.8 s after their P, with the
+moveout of the main shock: a small aftershock that the three-axis trigger misses everywhere. Picks on those records rose from 41
+to 52, and on the OpenEEW records from 47 to 52.
+
+A spike of two samples covers six samples of the high band, and passed a test of the median energy. The median must now also reach
+15% of the mean. A rectangular pulse of 3 to 9 samples can still pass, during shaking only.
+
+## Growth
+
+An M6.5 keeps growing for longer than the 3 s in which the threshold was raised, and its retriggers formed a
+[second event](event-identity.md). The threshold is now multiplied by the rise of the STA in the last 0.75 s, up to 2.5.
+
+| Picks per node (480 each) | Between P and S: M6 | M6.5 | M7 | S of an M4 | P of an M6, 3 s after an M4 |
+|---|--:|--:|--:|--:|--:|
+| Before | 0.11 | 0.30 | 0.44 | 0.58 | 0.81 |
+| Extrapolated from 1.5 s on, up to 3 | 0.06 | 0.16 | 0.22 | 0.56 | 0.80 |
+| **Always, up to 2.5** | 0.02 | 0.08 | 0.13 | 0.56 | 0.77 |
+
 ## Is the generator as hard as real records?
 
 Medians with 0.003 m/s² of sensor noise, for Pleasant Hill (110 noisy copies) and a synthetic M4.46 (599 nodes):
