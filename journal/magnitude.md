@@ -55,7 +55,7 @@ for an M7. They are now inverted sharply, with a fixed σ of 0.9.
 ## The floor, and the number of versions
 
 The generator's source term can be read back from its seed. An estimator that measured the amplitudes perfectly would have a p90 of
-0.24 on 30 quakes at 8,000 nodes, and 0.30 on 120 at 400 nodes. At 3 s the estimate had 0.28 and 0.38. Most of the error is therefore
+0.24 on 30 quakes at 8,000 nodes, and 0.30 on 120 at 400 nodes. At 3 s the estimate had 0.28 and 0.38. Most of that error is
 the source term, which peak accelerations cannot remove.
 
 With site delays, the joint fit doubled the depth in the first 2 s (28 km for 12). Where the wave is still passing, only early picks
@@ -71,7 +71,8 @@ have arrived, and a proposal has no silent sites to show that. The fit now omits
 | A version needs 0.2 in magnitude (1 σ for a decrease), or 0.5 km and 1 σ | 0.33, 0.40 | 3.9, 2.7 |
 | **0.15 (0.7 σ for a decrease), or 0.5 km and 0.7 σ** | 0.29, 0.38 | 4.6, 3.3 |
 
-The median and the steeper prior lower the early versions by 0.1, which is the dangerous direction, so the mean stays.
+The median and the steeper prior lower the early versions by 0.1, which is the dangerous direction, so the mean stays. The tuning
+seeds were favorable: on new ones, the p90 at 3 s was 0.51 at 38,000 nodes (24 quakes) and 0.49 at 200 (100).
 
 A detector of 2,500 nodes holds 3.8 MB after each of 12 successive quakes, with a peak of 6.5 MB (`tracemalloc`), so the growth of an
 associator's memory is not a leak in tracking.
