@@ -179,5 +179,8 @@ async def run_node(
             async with asyncio.TaskGroup() as tasks:
                 for coroutine in coroutines:
                     tasks.create_task(coroutine)
-        except* InputError as errors:
-            raise errors.exceptions[0] from None
+        except ExceptionGroup as errors:
+            # Before Python 3.11.4, as in Debian 12, `except*` would wrap the error in a group again.
+            raise next(
+                (error for error in errors.exceptions if isinstance(error, InputError)), errors
+            ) from None
