@@ -31,6 +31,7 @@ _FRAGMENT_COST_PER_LOG_SITE = 1.25
 
 _FREQUENCY_EVIDENCE_MIN = 7.0
 _EARLY_FREQUENCY_MARGIN = 3.0
+_DISTANT_CLUSTERING_MAX = 0.5
 
 
 def shaking_excludes_wide_bursts(features: Features) -> bool:
@@ -68,6 +69,7 @@ def _is_distant_shaking(features: Features) -> bool:
         sites.live_site_count > LARGE_SITE_COUNT
         or not is_wide_burst_plausible(sites)
         or features.frequency_evidence <= 0
+        or features.clustering > _DISTANT_CLUSTERING_MAX
     ):
         return False
     if sites.live_site_count < _FRAGMENT_LIVE_SHARE_MAX * sites.site_count:
