@@ -170,6 +170,7 @@ the mean decision came at 0.48 s instead of 0.55.
 |---|---|
 | Ignore a high frequency at each strong site, or each site in a coda | That biases the sum of a burst upward: seeds 84757 and 85544. The total is clipped instead |
 | Low frequencies add to the shaking evidence without limit | A bus at 10 Hz at every site passed |
+| Any low frequency may excuse a wide burst | One pick at 10 Hz confirmed a burst joined to a distant quake (seed 21360). The picks must not be clustered |
 | Most fragments that never alert are refused by the rule | Their quorum spanned two districts. An associator joins those, and `fragments` now does too |
 
 A burst just before a quake can supply two of the four evidence picks (seeds 21640, 22994, 28039, 85332): in 38 of 4,500 sparse
@@ -181,7 +182,7 @@ they were tried on. The fit explains those picks better than a separate burst do
 
 Replaying three years of bursts would take 37 core-hours. `coincidences` instead oversamples adjacent groups and loud amplitude
 draws. By resampling sites, one generated bus in 5,000 reaches a shaking evidence of 4, and one in 150,000 reaches 7, so large networks
-now require 6. That fear was mostly wrong: with the threshold at −2, none of 1,600 sampled bursts alerted, since the other tests
+now require 6 (interpolated: one in 50,000). That fear was mostly wrong: with the threshold at −2, none of 1,600 sampled bursts alerted, since the other tests
 refuse them. The daily sources were the real risk. In 600 days at 1,000 nodes, the tail of a drill's sirens and a dip joined to a burst
 alerted once each, both as a wave with σ at its bound. Such a wave now needs 4.5 evidence per pick and shaking that has not died down.
 
