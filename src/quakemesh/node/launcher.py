@@ -7,7 +7,7 @@ from pathlib import Path
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.environment import Environment
-from quakemesh.node.memory import configure_allocator, unmap_start_up_code
+from quakemesh.node.memory import configure_allocator
 from quakemesh.node.roster_sync import ensure_roster, run_roster_sync
 from quakemesh.node.runtime import NodeRuntime, NodeService, run_node
 from quakemesh.node.sensors.factory import open_sensor
@@ -19,7 +19,6 @@ DEFAULT_CONFIG_FILE = Path("node.toml")
 
 def launch_node(config_file: Path = DEFAULT_CONFIG_FILE) -> None:
     configure_allocator()
-    unmap_start_up_code()
     run_service(run_configured_node(read_toml(config_file, NodeConfig)))
 
 
