@@ -5,11 +5,13 @@ import contextlib
 import logging
 import signal
 import time
-from collections.abc import Coroutine
+from collections.abc import AsyncIterator, Coroutine
 from typing import Any
 
 import uvloop
 from logfmter.formatter import Logfmter
+
+from quakemesh.errors import InputError
 
 
 def configure_logging() -> None:
@@ -21,6 +23,17 @@ def configure_logging() -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(formatter)
     logging.basicConfig(level=logging.INFO, handlers=[handler])
+
+
+@contextlib.asynccontextmanager
+async def open_task_group() -> AsyncIterator[asyncio.TaskGroup]:
+    """Open a task group that raises a task's `InputError` itself, and not an `ExceptionGroup`."""
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            yield tasks
+    except ExceptionGroup as errors:
+        # Before Python 3.11.4, as in Debian 12, `except*` would wrap the error in a group again.
+        raise next((error for error in errors.exceptions if isinstance(error, InputError)), errors) from None
 
 
 def run_service(service: Coroutine[Any, Any, None]) -> None:

@@ -24,6 +24,7 @@ from quakemesh.gateway.worker_pool import PushJob, StreamJob, WorkerPool
 from quakemesh.node.environment import Environment
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.orders import SignedOrder
+from quakemesh.service import open_task_group
 
 _logger = logging.getLogger(__name__)
 
@@ -76,16 +77,13 @@ async def serve_source(
         else:
             jobs = [StreamJob(config, server_socket.fileno()) for server_socket in server_sockets]
             workers = WorkerPool(jobs, submit_order)
-        try:
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(source.run(publish_update))
-                tasks.create_task(workers.run(report_ready))
-                for output in outputs:
-                    tasks.create_task(output.run())
-                if isinstance(source, MeshSource):
-                    tasks.create_task(_run_monitoring(config, source, publish_update))
-        except* InputError as errors:
-            raise errors.exceptions[0] from None
+        async with open_task_group() as tasks:
+            tasks.create_task(source.run(publish_update))
+            tasks.create_task(workers.run(report_ready))
+            for output in outputs:
+                tasks.create_task(output.run())
+            if isinstance(source, MeshSource):
+                tasks.create_task(_run_monitoring(config, source, publish_update))
 
 
 async def _run_monitoring(config: GatewayConfig, source: MeshSource, publish: PublishUpdate) -> None:

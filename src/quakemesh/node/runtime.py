@@ -19,6 +19,7 @@ from quakemesh.node.upload_slot import UploadSlot
 from quakemesh.protocol.upload import UPSTREAM_PEER_COUNT_MAX, Health
 from quakemesh.seismology.picker import Picker
 from quakemesh.seismology.types import SampleBlock, Trigger
+from quakemesh.service import open_task_group
 
 _SENSOR_TIMEOUT_S = 5.0
 _DEFAULT_ENVIRONMENT = Environment()
@@ -175,12 +176,6 @@ async def run_node(
                     runtime.get_slot_delay_s,
                 )
             )
-        try:
-            async with asyncio.TaskGroup() as tasks:
-                for coroutine in coroutines:
-                    tasks.create_task(coroutine)
-        except ExceptionGroup as errors:
-            # Before Python 3.11.4, as in Debian 12, `except*` would wrap the error in a group again.
-            raise next(
-                (error for error in errors.exceptions if isinstance(error, InputError)), errors
-            ) from None
+        async with open_task_group() as tasks:
+            for coroutine in coroutines:
+                tasks.create_task(coroutine)
