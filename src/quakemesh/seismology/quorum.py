@@ -26,6 +26,9 @@ _ROUNDING_MARGIN_S = 0.002
 _PREFERRED_SPACING_KM = 2.2 * FOOTPRINT_RADIUS_KM
 _PREFERRED_RESIDUAL_S = 0.25
 _RESIDUAL_WEIGHT = 1.5
+_FREQUENCY_WEIGHT_S_PER_HZ = 0.06
+_LOG_AMPLITUDE_WEIGHT_S = 0.2
+_AMPLITUDE_M_S2_MIN = 0.001
 _EXHAUSTIVE_COUNT_MAX = 10
 _CANDIDATE_COUNT_MAX = 64
 _SEARCH_STEP_COUNT_MAX = 2000
@@ -70,7 +73,10 @@ def _get_arrival_order(observation: Observation) -> tuple[float, int]:
 def _rank_observations(
     stations: StationTable, observations: Sequence[Observation], solution: Solution
 ) -> list[Observation]:
-    """A false trigger that was taken for the wave is early: in time, or else against the fitted front."""
+    """A false trigger that was taken for the wave is early: in time, or else against the fitted front.
+
+    It also tends to have a higher frequency and a lower amplitude than the quake's picks.
+    """
     nodes = [observation.node_index for observation in observations]
     times = np.array([observation.arrival_time for observation in observations])
     distances_km = compute_distance_km(
@@ -78,8 +84,13 @@ def _rank_observations(
     )
     residuals_s = times - np.hypot(distances_km, solution.depth_km) / P_VELOCITY_KM_S
     residuals_s -= np.sort(residuals_s)[len(nodes) // 2] + _PREFERRED_RESIDUAL_S
-    order = (_RESIDUAL_WEIGHT * np.abs(residuals_s) - times).argsort(kind="stable")
-    return [observations[index] for index in order.tolist()]
+    frequencies_hz = np.array([observation.frequency_hz for observation in observations])
+    # An unknown frequency is 0, and must not rank first.
+    frequencies_hz[frequencies_hz == 0] = frequencies_hz.max()
+    penalties_s = _RESIDUAL_WEIGHT * np.abs(residuals_s) + _FREQUENCY_WEIGHT_S_PER_HZ * frequencies_hz - times
+    amplitudes = np.array([observation.peak_amplitude for observation in observations])
+    penalties_s -= _LOG_AMPLITUDE_WEIGHT_S * np.log(np.maximum(amplitudes, _AMPLITUDE_M_S2_MIN))
+    return [observations[index] for index in penalties_s.argsort(kind="stable").tolist()]
 
 
 def _search_quorum(
