@@ -285,6 +285,15 @@ class TestDetection:
         history.outages.append(Outage("gateway", "kill", 0.0, 200.0))
         assert list_violations(history) == set()
 
+    @pytest.mark.parametrize(
+        ("end_time", "expected"), [(129.0, {"no_missed_quake: unwarned_subscriber"}), (131.0, set())]
+    )
+    def test_paused_subscriber_is_excused_only_if_the_alert_has_expired(self, end_time, expected):
+        history = build_alerted_history()
+        history.subscriber_gateways = {"phone": ["gateway"]}
+        history.outages.append(Outage("phone", "pause", 99.0, end_time))
+        assert list_violations(history) == expected
+
     def test_unwarned_node(self):
         history = build_silent_history()
         for station in history.stations[:-1]:

@@ -2,6 +2,7 @@
 
 from quakemesh.formats.timestamps import format_time
 from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
+from quakemesh.simulation.checker.timeliness import PICK_AGE_S_MAX
 from quakemesh.simulation.checker.verdict import Verdict
 
 _DELIVERY_WINDOW_S = 5.0
@@ -17,6 +18,12 @@ def could_receive_alert(truth: GroundTruth, quake: QuakeTruth, member_id: str) -
     )
 
 
+def _was_down_until_expiry(truth: GroundTruth, quake: QuakeTruth, member_id: str) -> bool:
+    """Return whether one outage lasted from the first P until promise 3 forbids a first warning."""
+    outages = truth.reachability.get_outages(member_id, quake.first_p_time, quake.first_p_time)
+    return any(outage.end_time > quake.first_p_time + PICK_AGE_S_MAX for outage in outages)
+
+
 def check_missed_quakes(truth: GroundTruth) -> Verdict:
     verdict = Verdict()
     for quake in truth.quakes:
@@ -28,9 +35,9 @@ def check_missed_quakes(truth: GroundTruth) -> Verdict:
         if not warned_ids:
             verdict.add_violation("missed_quake", f"no alert was received for {name}")
         for subscriber_id, gateway_ids in truth.history.subscriber_gateways.items():
-            if subscriber_id not in warned_ids and any(
-                could_receive_alert(truth, quake, gateway_id) for gateway_id in gateway_ids
-            ):
+            if subscriber_id in warned_ids or _was_down_until_expiry(truth, quake, subscriber_id):
+                continue
+            if any(could_receive_alert(truth, quake, gateway_id) for gateway_id in gateway_ids):
                 verdict.add_violation("unwarned_subscriber", f"{subscriber_id} received no alert for {name}")
         if warned_ids and quake.receipts[0].received_time + _DELIVERY_WINDOW_S <= truth.history.end_time:
             for node_id in truth.geometry.node_ids:

@@ -8,7 +8,7 @@ from quakemesh.simulation.checker.ground_truth import ALERT_LATENCY_S_MAX, Groun
 from quakemesh.simulation.checker.history import AlertRecord
 from quakemesh.simulation.checker.verdict import Verdict
 
-_PICK_AGE_S_MAX = 30.0
+PICK_AGE_S_MAX = 30.0
 # Age is observed at the receiver, so it includes the transit of an alert that was issued just in time.
 _TRANSIT_ALLOWANCE_S = 0.5
 
@@ -44,7 +44,7 @@ def _check_pick_ages(truth: GroundTruth, verdict: Verdict) -> None:
         pick_time = get_oldest_required_time(receipt.alert)
         if (
             pick_time is not None
-            and receipt.received_time - pick_time > _PICK_AGE_S_MAX + _TRANSIT_ALLOWANCE_S
+            and receipt.received_time - pick_time > PICK_AGE_S_MAX + _TRANSIT_ALLOWANCE_S
         ):
             verdict.add_violation(
                 "stale_alert",
