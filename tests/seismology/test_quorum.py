@@ -68,3 +68,15 @@ def test_evidence_avoids_a_burst_just_before_the_wave():
     observations = [Observation(node, time, 1, 1) for node, time in enumerate(times.tolist())]
     solution = Solution(0.0, stations.latitude.mean(), stations.longitude.mean(), 8.0, 4.0, 1.0, 1.0, 0.5, 40)
     assert not any(is_burst[item.node_index] for item in select_quorum(stations, observations, solution))
+
+
+@pytest.mark.parametrize(("burst_amplitude", "burst_frequency_hz"), [(0.01, 8.0), (0.3, 18.0)])
+def test_evidence_avoids_weak_or_high_frequency_picks_that_fit_the_wave(burst_amplitude, burst_frequency_hz):
+    azimuths = np.linspace(0, 2 * np.pi, 12, endpoint=False)
+    stations = build_stations(np.column_stack([5 * np.cos(azimuths), 5 * np.sin(azimuths)]).tolist())
+    burst = [
+        Observation(node, 1.05, burst_amplitude, 1, frequency_hz=burst_frequency_hz) for node in range(8)
+    ]
+    quake = [Observation(node, 1.0, 0.3, 1, frequency_hz=8.0) for node in range(8, 12)]
+    solution = Solution(0.0, stations.latitude.mean(), stations.longitude.mean(), 8.0, 4.0, 1.0, 1.0, 0.5, 12)
+    assert select_quorum(stations, burst + quake, solution) == quake
