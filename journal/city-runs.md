@@ -87,4 +87,21 @@ burst to a node that had missed 12 events from 36 announcements to under 12. It 
 
 There were also 1,900 associator starts for each quake, for 120 seats, so failover under saturation is a second suspect. The
 committee's CPU time for a quake grows about threefold as its table fills to 24 events (30 virtual nodes), partly in `plan_merges`.
-The 8.3 s of quake 18 (an M4.3 near the city's edge, 40 s after an M4.8) came before the collapse, and is unexplained.
+The 8.3 s of quake 18 (an M4.3 near the city's edge, 40 s after an M4.8) came before the collapse.
+
+That quake and the 7.1 s one were first blamed on the coda. The records show otherwise: proposals left after 0.8 s, and the committee
+then stalled for 6 s (`committee.md`).
+
+## After the repairs
+
+Updates now cost one copy, nodes request their own repairs, and a bus no longer causes polls (`failover.md`).
+
+| Run | Nodes per core | Result |
+|---|--:|---|
+| 1,800 citywide, 30 quakes 20 s apart, at `ef4ecee` | 180 | Every check passed; no trend in latency or unwarned nodes, although the cores were saturated for 82 s |
+| 1,800 in a district, 4 quakes 20 s apart, at `8bcb8c4` | 450 | Saturated throughout: alerts after 2.7 to 11.6 s and 4 missed deliveries, but only 1.5 times the datagrams of a healthy run |
+| 38,000, 6 quakes 25 s apart, at `a52e0dd` | 158 | Every check passed. The failed run, at 158 too, had left 120 nodes unwarned by its fifth quake. |
+
+For each node and quake, the last run sent 175 datagrams, 17 of them announcements; the failed one sent 565 and 137. It still started
+about 470 associators for each quake, at the peaks when ordinary nodes wait for a core. Six quakes cannot show that nothing builds up
+over a hundred. That run needs about 180 core-hours, which were not available.

@@ -194,3 +194,11 @@ abrupt moveout test applies again.
 
 One decision is a flat profile of small array operations: no line takes over 3%. Ending the fit at a gain of 0.2% saves about 0.5 ms of 6.
 Reusing the wave while only amplitudes change cut the searches of 12 burst groups from 1,075 to 300, and their time from 4.5 to 1.8 s.
+
+## Which picks an alert cites
+
+Seven failing virtual seeds had a burst within two seconds of a quake in a sparse network. The alert left during the quake, but most
+of its four cited picks were the burst's. Ranking the picks also by frequency (0.06 s for each hertz) repaired seed 1007031, and adding
+amplitude (0.2 s for each factor of e) repaired 3953. Together they broke 20956, whose bus is stronger than its quake. Half of both
+weights passes all three, and was chosen on those seeds. The other five have too few true picks at that moment, or prefer the wrong ones
+all the same. The fit still includes the burst, and a stolen key can get its pick cited by claiming a large amplitude.

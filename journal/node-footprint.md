@@ -71,3 +71,6 @@ Single runs with quakes 40 s apart, in MiB. The first row is the earlier soak.
   remaining growth: the count of Python objects is nearly constant from the second quake.
 - Plain `asyncio` without OpenSSL would save 6.5 MiB at import. It was not built, since `uvloop` and an HTTPS catalog both need it.
 - `PYTHONMALLOC=malloc` used 0.8 MiB more. `-OO` saves 2.5 MiB, but costs 5 where its bytecode is not installed.
+
+The unmapping was removed again. It freed nothing, and only moved pages out of the figure that the target is stated in. Without
+it, an associator peaks at 69.4 MiB (seed 5302), and grows by 0.1 MiB over the last ten quakes.
