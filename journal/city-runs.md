@@ -103,5 +103,5 @@ Updates now cost one copy, nodes request their own repairs, and a bus no longer 
 | 38,000, 6 quakes 25 s apart, at `a52e0dd` | 158 | Every check passed. The failed run, at 158 too, had left 120 nodes unwarned by its fifth quake. |
 
 For each node and quake, the last run sent 175 datagrams, 17 of them announcements; the failed one sent 565 and 137. It still started
-about 470 associators for each quake, at the peaks when ordinary nodes wait for a core. Six quakes cannot show that nothing builds up
+about 470 associators for each quake, probably at the peaks when ordinary nodes wait for a core. Six quakes cannot show that nothing builds up
 over a hundred. That run needs about 180 core-hours, which were not available.
