@@ -41,7 +41,7 @@ class CellRelay:
         self._repetition_timer = context.create_timer(self._repeat_updates)
         self._digest_timer = context.create_timer(self._send_digests_to_absent_members)
 
-    def relay_entry(self, entry: TableEntry) -> None:
+    def relay_entry(self, entry: TableEntry, cell: int) -> None:
         context, alert = self._context, entry.alert
         previous = self._versions.get(alert.event_id)
         version = self._versions[alert.event_id] = _RelayedVersion(entry)
@@ -53,7 +53,7 @@ class CellRelay:
             version.repetition_time = context.clock.monotonic + delay_s
             self._repetition_timer.start(delay_s)
         else:
-            self._send_to_all_members(entry)
+            self._send_to_all_members(entry, cell)
 
     def handle_suspects_changed(self) -> None:
         """Send the digest to members that have answered again, so that they request what they missed."""
@@ -78,11 +78,10 @@ class CellRelay:
         now = self._context.clock.wall
         return any(version.entry.can_start_warning(now) for version in self._versions.values())
 
-    def _send_to_all_members(self, entry: TableEntry) -> None:
+    def _send_to_all_members(self, entry: TableEntry, cell: int) -> None:
         """Each aggregator begins with another third of the members."""
-        context, members, aggregators = self._context, self._list_members(), self._list_aggregators()
-        node_index = context.node_index
-        position = aggregators.index(node_index) if node_index in aggregators else node_index % REPLICA_COUNT
+        context, members = self._context, self._list_members()
+        position = self._routes.get_cell_route(cell).get_own_position()
         start = position * len(members) // REPLICA_COUNT
         needs_ack = entry.is_first_delivery and entry.can_start_warning(context.clock.wall)
         announce_entry(context, members[start:] + members[:start], Role.MEMBER, entry, needs_ack)

@@ -26,7 +26,8 @@ class Relay:
 
     def relay_entry(self, entry: TableEntry) -> None:
         """Relay a trusted `entry` once in each role in which that was requested."""
-        if not entry.is_trusted or (district := self._context.district) is None:
+        cell, district = self._context.cell, self._context.district
+        if not entry.is_trusted or cell is None or district is None:
             return
         roles = entry.requested_roles - entry.relayed_roles
         entry.relayed_roles |= roles
@@ -35,7 +36,7 @@ class Relay:
         if Role.ASSOCIATOR in roles:
             self._relay_from_district(entry, district)
         if Role.AGGREGATOR in roles:
-            self._cell_relay.relay_entry(entry)
+            self._cell_relay.relay_entry(entry, cell)
 
     def handle_suspects_changed(self) -> None:
         self._cell_relay.handle_suspects_changed()
