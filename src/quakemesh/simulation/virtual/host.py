@@ -108,7 +108,10 @@ class VirtualHost:
         if deadline < self._timer_deadline:
             self._timer_deadline = deadline
             self._network.schedule_call(deadline, partial(self._run_timers, deadline))
-        self._execute_effects(effects)
+        if effects.deliveries or effects.certificates_to_upload or effects.epoch_changes:
+            self._record_effects(effects)
+        if effects.datagrams:
+            self._send_datagrams(effects.datagrams)
 
     def _run_input(self, node_input: NodeInput, node: MeshNode, now: Instant) -> Effects:
         return node_input(node, now)
@@ -123,7 +126,7 @@ class VirtualHost:
         if writer is self.node:
             self.stored_certificates[certificate.alert.event_id] = certificate
 
-    def _execute_effects(self, effects: Effects) -> None:
+    def _record_effects(self, effects: Effects) -> None:
         self.stored_changes += effects.epoch_changes
         for certificate in effects.certificates_to_upload:
             store = partial(self._store_certificate, self.node, certificate)
@@ -132,13 +135,15 @@ class VirtualHost:
             alert = convert_certificate(delivery.certificate, self._roster.get_node_id)
             member_id, now = self._roster.get_node_id(self._member), START_TIME + self._network.now
             self._history.receipts.append(Receipt(member_id, self._kind, now, alert, delivery.warning_id))
-        for index, datagram in enumerate(effects.datagrams):
+
+    def _send_datagrams(self, datagrams: list[Datagram]) -> None:
+        for index, datagram in enumerate(datagrams):
             self._network.transmit_datagram(self._member, self._address, datagram)
             # A hook can kill or pause the process between any two datagrams.
             for hook in self.send_hooks.copy():
                 hook(datagram)
             if self.node is None or self._pause_count:
-                self.apply_input(partial(_resume_sending, effects.datagrams[index + 1 :]))
+                self.apply_input(partial(_resume_sending, datagrams[index + 1 :]))
                 return
 
 

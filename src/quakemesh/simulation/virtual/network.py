@@ -96,10 +96,13 @@ class VirtualNetwork:
             )
 
     def _is_connected(self, sender: int, receiver: int) -> bool:
+        for groups in self.partitions:
+            if groups.get(sender) != groups.get(receiver):
+                return False
         for member in (sender, receiver):
             impairment = self._impairments.get(member)
             if self.offline_counts.get(member) or (
                 impairment and impairment.blocks_datagram(sender, receiver, self.now)
             ):
                 return False
-        return all(groups.get(sender) == groups.get(receiver) for groups in self.partitions)
+        return True
