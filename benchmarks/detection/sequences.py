@@ -54,12 +54,16 @@ def draw_sequence(city, seed):
     ]
 
 
-def pick_sequence(city, quakes, seed, duration_s=DURATION_S):
-    """Return the picks until `duration_s` after each node's last P arrival, in order of receipt."""
+def pick_sequence(city, quakes, seed, duration_s=DURATION_S, burst=None):
+    """Return the picks until `duration_s` after each node's last P arrival, in order of receipt.
+
+    With a `burst`, return only those of its nodes.
+    """
     p_times, picks = np.array([compute_p_arrival_times(city, quake) for quake in quakes]), []
-    for node_index, times in enumerate(p_times.T):
+    for node_index in burst.node_indexes if burst else range(len(city.stations)):
+        times = np.append(p_times[:, node_index], burst.start_time if burst else [])
         start = int(times.min() * SAMPLE_RATE_HZ) - WARM_UP_SAMPLE_COUNT - node_index % BLOCK_SAMPLE_COUNT
-        record = WaveformGenerator(city, node_index, quakes, [], seed).generate_block(
+        record = WaveformGenerator(city, node_index, quakes, [burst] if burst else [], seed).generate_block(
             start, round((times.max() + duration_s) * SAMPLE_RATE_HZ) - start
         )
         blocks = split_at_outputs(iter([record]), BLOCK_SAMPLE_COUNT / SAMPLE_RATE_HZ)

@@ -11,7 +11,7 @@ from quakemesh.mesh.event_planner import EventPlanner
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.mesh.timers import Timer
 from quakemesh.protocol.delivery import DeliveryFilter
-from quakemesh.seismology.quorum import select_quorum
+from quakemesh.seismology.quorum import select_evidence
 from quakemesh.simulation.scenario import KillFault, OfflineFault, PartitionFault
 from quakemesh.simulation.virtual.network import Anomalies
 from tests.mesh.harness import FIRST_P_S, ScriptedCluster
@@ -51,7 +51,8 @@ def test_unmodified_build_has_no_violation():
 
 def test_build_that_certifies_three_picks_is_caught(monkeypatch):
     monkeypatch.setattr(
-        "quakemesh.mesh.associator.select_quorum", lambda *arguments: (select_quorum(*arguments) or [])[:3]
+        "quakemesh.mesh.associator.select_evidence",
+        lambda *arguments: (select_evidence(*arguments) or [])[:3],
     )
     monkeypatch.setattr("quakemesh.protocol.certificates.QUORUM_NODE_COUNT", 3)
     monkeypatch.setattr("quakemesh.protocol.certificates.satisfies_quorum", lambda *_: True)

@@ -42,6 +42,7 @@ VALID_CERTIFICATES = {
     "first majority": CERTIFICATE,
     "last majority": sign_certificate(ALERT, voters=(2, 3, 4)),
     "three sites": sign_certificate(build_alert(evidence=sign_evidence((5, 6, *SCHOOL_NODES[:2])))),
+    "distant fifth pick": sign_certificate(build_alert(evidence=sign_evidence((5, 6, 7, 8, DISTANT_NODE)))),
     "emergency": sign_certificate(ALERT, EMERGENCY_EPOCH),
     "merge": sign_certificate(build_alert(status="merged", merged_into="b")),
     "cancellation": sign_certificate(build_alert(status="cancelled")),
@@ -67,6 +68,10 @@ INVALID_ALERTS = {
     "repeated node": build_alert(evidence=sign_evidence((5, 6, 7, 7))),
     "two sites": build_alert(evidence=sign_evidence((5, *SCHOOL_NODES))),
     "nodes 16 km apart": build_alert(evidence=sign_evidence((5, 6, 7, DISTANT_NODE))),
+    "distant first pick": build_alert(evidence=sign_evidence((DISTANT_NODE, 5, 6, 7, 8))),
+    "forged fifth pick": build_alert(
+        evidence=sign_evidence() + sign_evidence([DISTANT_NODE], get_key=lambda _: derive_key(5))
+    ),
     "no common wave": build_alert(evidence=sign_evidence((5, 6, 7)) + sign_evidence([8], NOW + 3)),
     "picks signed with one key": build_alert(evidence=sign_evidence(get_key=lambda _: derive_key(5))),
     "origin after the picks": build_alert(solution=build_solution(NOW + 20)),

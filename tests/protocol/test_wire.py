@@ -161,7 +161,7 @@ def build_largest_messages():
             (pick,) * SIGNED_PICK_COUNT_MAX,
             (2**32 - 1,) * 48,
         ),
-        messages.Proposal(integer, time_ms, solution, sample_records, evidence[:4], event_id),
+        messages.Proposal(integer, time_ms, solution, sample_records, evidence, event_id),
         messages.Promise(ballot, integer, True, True, records, ballot, messages.Succession(epoch, votes)),
         messages.Lead(epoch, ballot, (integer,) * alerts.COMMITTEE_SIZE, records),
         messages.Accept(epoch, ballot, alert),

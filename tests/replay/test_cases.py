@@ -37,7 +37,7 @@ def test_each_quake_is_one_event_with_a_quorum_and_increasing_versions(name, nod
     for truth, versions in zip(case.quakes, score.versions, strict=True):
         numbers = [alert.version for alert in versions]
         assert numbers == sorted(set(numbers))
-        assert satisfies_quorum(stations, [pick.to_observation() for pick in versions[0].evidence])
+        assert satisfies_quorum(stations, [pick.to_observation() for pick in versions[0].quorum])
         final = versions[-1].solution
         assert compute_error_km(final, truth.quake) < 1 + 3 * final.horizontal_uncertainty_km
 

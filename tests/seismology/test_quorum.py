@@ -5,8 +5,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from quakemesh.seismology.quorum import fits_one_footprint, satisfies_quorum, select_quorum
-from quakemesh.seismology.types import Observation, Solution
+from quakemesh.seismology.quorum import fits_one_footprint, satisfies_quorum, select_evidence, select_quorum
+from quakemesh.seismology.types import Observation
 from tests.seismology.networks import build_stations
 
 SQUARE = [(0, 0), (3, 0), (0, 3), (3, 3)]
@@ -66,17 +66,21 @@ def test_evidence_avoids_a_burst_just_before_the_wave():
     is_burst = positions[:, 0] < 0
     times[is_burst] = 0.6
     observations = [Observation(node, time, 1, 1) for node, time in enumerate(times.tolist())]
-    solution = Solution(0.0, stations.latitude.mean(), stations.longitude.mean(), 8.0, 4.0, 1.0, 1.0, 0.5, 40)
-    assert not any(is_burst[item.node_index] for item in select_quorum(stations, observations, solution))
+    assert not any(is_burst[item.node_index] for item in select_quorum(stations, observations))
 
 
-@pytest.mark.parametrize(("burst_amplitude", "burst_frequency_hz"), [(0.01, 8.0), (0.3, 18.0)])
-def test_evidence_avoids_weak_or_high_frequency_picks_that_fit_the_wave(burst_amplitude, burst_frequency_hz):
-    azimuths = np.linspace(0, 2 * np.pi, 12, endpoint=False)
-    stations = build_stations(np.column_stack([5 * np.cos(azimuths), 5 * np.sin(azimuths)]).tolist())
-    burst = [
-        Observation(node, 1.05, burst_amplitude, 1, frequency_hz=burst_frequency_hz) for node in range(8)
-    ]
-    quake = [Observation(node, 1.0, 0.3, 1, frequency_hz=8.0) for node in range(8, 12)]
-    solution = Solution(0.0, stations.latitude.mean(), stations.longitude.mean(), 8.0, 4.0, 1.0, 1.0, 0.5, 12)
-    assert select_quorum(stations, burst + quake, solution) == quake
+@pytest.mark.parametrize(
+    ("now", "expected_nodes"), [(2.0, [6, 5]), (29.0, [])], ids=["fresh", "about to expire"]
+)
+def test_quorum_that_needs_a_burst_is_corroborated_by_distant_picks(now, expected_nodes):
+    stations = build_stations([(0, 0), (0.3, 0), (0, 0.3), (6, 0), (0, 6), (-18, 0), (0, -20)])
+    evidence = select_evidence(stations, [Observation(node, 0.0, 1, 1) for node in range(7)], now)
+    assert satisfies_quorum(stations, evidence[:4])
+    assert [item.node_index for item in evidence[4:]] == expected_nodes
+
+
+def test_evidence_is_one_quorum_where_enough_separate_sites_are_near():
+    stations = build_stations([(east, north) for east in range(-12, 13, 3) for north in range(-9, 10, 3)])
+    evidence = select_evidence(stations, [Observation(node, 0.0, 1, 1) for node in range(63)], 1.0)
+    assert len(set(evidence)) == 6
+    assert satisfies_quorum(stations, evidence)

@@ -15,10 +15,10 @@ from quakemesh.protocol.observations import pack_observation
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.topology import REPLICA_COUNT
 from quakemesh.seismology.events import find_same_quake, sample_observations
-from quakemesh.seismology.quorum import select_quorum
+from quakemesh.seismology.quorum import select_evidence
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution
 
-PROPOSAL_OBSERVATION_COUNT = 40
+PROPOSAL_OBSERVATION_COUNT = 34
 
 _PROPOSAL_INTERVAL_S = 0.2
 _COMMITTEE_HEARTBEAT_INTERVAL_S_MIN = 2.0
@@ -151,20 +151,21 @@ class Associator(RoleMachine):
         self._routes.get_committee_route().start_monitoring()
 
     def _select_evidence(self, detection: Detection) -> tuple[Pick, ...]:
-        """Return verified picks of `detection` that form a quorum, or nothing if too few have arrived."""
+        """Return verified picks of `detection` that prove a quorum, or nothing if too few have arrived."""
         candidates = {
             observation: picks
             for observation in detection.observations
             if (picks := self._view.get_signed_picks(observation))
             and self._context.clock.is_fresh(observation.arrival_time)
         }
-        while quorum := select_quorum(self._context.roster.stations, list(candidates), detection.solution):
+        stations, now = self._context.roster.stations, self._context.clock.wall
+        while selected := select_evidence(stations, list(candidates), now):
             evidence = []
-            for observation in quorum:
+            for observation in selected:
                 if (pick := next(filter(self._context.is_pick_valid, candidates[observation]), None)) is None:
                     del candidates[observation]
                 else:
                     evidence.append(pick)
-            if len(evidence) == len(quorum):
+            if len(evidence) == len(selected):
                 return tuple(evidence)
         return ()

@@ -8,10 +8,10 @@ import msgspec
 from quakemesh.formats.timestamps import format_time
 from quakemesh.protocol.keys import Signature
 from quakemesh.protocol.picks import NodeIndex, Pick, SafeInteger, TimeMs
+from quakemesh.seismology.quorum import EVIDENCE_COUNT_MAX, QUORUM_NODE_COUNT
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Solution
 
 COMMITTEE_SIZE = 5
-EVIDENCE_COUNT_MAX = 6
 LINKED_EVENT_COUNT_MAX = 8
 
 Status = Literal["active", "merged", "cancelled"]
@@ -31,6 +31,11 @@ class Alert(msgspec.Struct, frozen=True, array_like=True):
     linked_event_ids: Annotated[tuple[EventId, ...], msgspec.Meta(max_length=LINKED_EVENT_COUNT_MAX)] = ()
     merged_into: EventId | None = None
     drill: bool = False
+
+    @property
+    def quorum(self) -> tuple[Pick, ...]:
+        """The picks that prove the quorum. Any further `evidence` only corroborates them."""
+        return self.evidence[:QUORUM_NODE_COUNT]
 
     @property
     def issued_time(self) -> float:

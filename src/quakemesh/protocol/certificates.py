@@ -110,13 +110,14 @@ def verify_solution(solution: Solution) -> None:
 
 def verify_evidence(keys: KeySource, evidence: Sequence[Pick], stations: StationTable | None) -> None:
     """Verify the picks' signatures and count, and with `stations` also the geometry of the quorum."""
-    node_count = len({pick.node_index for pick in evidence})
+    quorum = evidence[:QUORUM_NODE_COUNT]
+    node_count = len({pick.node_index for pick in quorum})
     if node_count < QUORUM_NODE_COUNT:
-        raise VerificationError(f"evidence from {node_count} nodes; expected {QUORUM_NODE_COUNT} or more")
+        raise VerificationError(f"a quorum of {node_count} nodes; expected {QUORUM_NODE_COUNT}")
     for pick in evidence:
         # A revocation reaches members minutes apart, and must not cost an alert meanwhile.
         _verify_evidence_pick(keys.get_public_key(pick.node_index, allow_revoked=True), pick)
-    if stations is not None and not satisfies_quorum(stations, [pick.to_observation() for pick in evidence]):
+    if stations is not None and not satisfies_quorum(stations, [pick.to_observation() for pick in quorum]):
         raise VerificationError("the sites, distances or arrival times of the evidence do not form a quorum")
 
 
@@ -133,7 +134,7 @@ def verify_alert(
     """
     if epoch.emergency and (alert.status == "cancelled" or alert.drill):
         raise VerificationError("an emergency epoch cannot cancel an event or start a drill")
-    if epoch.emergency and sum(keys.is_revoked(pick.node_index) for pick in alert.evidence) > 1:
+    if epoch.emergency and sum(keys.is_revoked(pick.node_index) for pick in alert.quorum) > 1:
         raise VerificationError("the evidence of an emergency alert has several revoked nodes")
     if not is_valid_version(alert.version, alert.status, epoch.emergency):
         raise VerificationError(f"version {alert.version} is outside the range of status {alert.status!r}")

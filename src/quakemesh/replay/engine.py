@@ -18,7 +18,7 @@ from quakemesh.protocol.topology import Topology
 from quakemesh.replay.rejections import RejectionLog
 from quakemesh.seismology.detector import Detector, Rejection
 from quakemesh.seismology.events import sample_observations
-from quakemesh.seismology.quorum import select_quorum
+from quakemesh.seismology.quorum import select_evidence
 from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Observation, Solution, StationTable
 
@@ -177,7 +177,7 @@ class Replay:
         return _Proposal(detection.solution, evidence)
 
     def _select_evidence(self, detection: Detection, now: float) -> tuple[Pick, ...]:
-        """Return a quorum as unsigned picks with the fields that an alert record shows."""
+        """Return the evidence as unsigned picks with the fields that an alert record shows."""
         fresh = [item for item in detection.observations if now - item.arrival_time < PICK_AGE_S_MAX]
         return tuple(
             Pick(
@@ -188,7 +188,7 @@ class Replay:
                 0,
                 b"",
             )
-            for item in select_quorum(self._stations, fresh, detection.solution) or ()
+            for item in select_evidence(self._stations, fresh, now) or ()
         )
 
     def _issue_alerts(self, now: float) -> list[Alert]:

@@ -9,12 +9,19 @@ from itertools import islice
 import numpy as np
 
 from quakemesh.seismology.geometry import compute_distance_km
-from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
-from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, Observation, Solution, StationTable
+from quakemesh.seismology.types import (
+    PICK_AGE_S_MAX,
+    BoolArray,
+    FloatArray,
+    IndexArray,
+    Observation,
+    StationTable,
+)
 
 QUORUM_NODE_COUNT = 4
 QUORUM_SITE_COUNT = 3
 QUORUM_DISTANCE_KM_MAX = 15.0
+EVIDENCE_COUNT_MAX = 6
 FOOTPRINT_RADIUS_KM = 1.0
 """The reach of one local noise source, such as a bus or a construction site."""
 
@@ -23,12 +30,10 @@ FOOTPRINT_RADIUS_KM = 1.0
 _TIMING_LIMITS = ((6.5, 0.02), (6.0, 0.25), (6.0, 0.5), (6.0, 0.95))
 _SELECTION_DISTANCE_KM_MAX = 14.9
 _ROUNDING_MARGIN_S = 0.002
-_PREFERRED_SPACING_KM = 2.2 * FOOTPRINT_RADIUS_KM
-_PREFERRED_RESIDUAL_S = 0.25
-_RESIDUAL_WEIGHT = 1.5
-_FREQUENCY_WEIGHT_S_PER_HZ = 0.03
-_LOG_AMPLITUDE_WEIGHT_S = 0.1
-_AMPLITUDE_M_S2_MIN = 0.001
+# In a sparse network, a burst of 30 adjacent nodes has this radius.
+_PREFERRED_SPACING_KM = 5.0
+# An alert expires with its oldest pick, so a corroborating pick must leave time for delivery.
+_CORROBORATION_AGE_S_MAX = PICK_AGE_S_MAX / 2
 _EXHAUSTIVE_COUNT_MAX = 10
 _CANDIDATE_COUNT_MAX = 64
 _SEARCH_STEP_COUNT_MAX = 2000
@@ -42,27 +47,48 @@ def satisfies_quorum(stations: StationTable, observations: Sequence[Observation]
         return False
     if len(set(stations.site_index[nodes].tolist())) < QUORUM_SITE_COUNT:
         return False
-    distance_km, interval_s = _compute_separations(stations, nodes, observations)
+    distance_km, interval_s = _compute_separations(stations, observations)
     velocity_km_s, tolerance_s = _TIMING_LIMITS[-1]
     is_consistent = interval_s <= distance_km / velocity_km_s + tolerance_s + _ROUNDING_MARGIN_S
     return bool(is_consistent.all() and distance_km.max() <= QUORUM_DISTANCE_KM_MAX)
 
 
-def select_quorum(
-    stations: StationTable, observations: Sequence[Observation], solution: Solution | None = None
+def select_evidence(
+    stations: StationTable, observations: Sequence[Observation], now: float
 ) -> list[Observation] | None:
+    """Return a quorum followed by up to two corroborating `observations`, or None if there is no quorum.
+
+    A wave can include the picks of a burst, and in a sparse network every quorum may need them. The picks
+    that are furthest from the others cannot come from the same local source. They may be beyond the
+    distance of a quorum only if one burst could explain two of its picks.
+    """
+    if (evidence := select_quorum(stations, observations)) is None:
+        return None
+    others = [item for item in observations if now - item.arrival_time < _CORROBORATION_AGE_S_MAX]
+    distance_km = _compute_distances_km(stations, evidence, evidence)
+    is_dispersed = distance_km[np.triu_indices(QUORUM_NODE_COUNT, 1)].min() > _PREFERRED_SPACING_KM
+    while len(evidence) < EVIDENCE_COUNT_MAX:
+        cited_nodes = {item.node_index for item in evidence}
+        others = [item for item in others if item.node_index not in cited_nodes]
+        distance_km = _compute_distances_km(stations, evidence, others)
+        indexes = np.flatnonzero((distance_km.max(axis=0) <= _SELECTION_DISTANCE_KM_MAX) | (not is_dispersed))
+        if not len(indexes):
+            break
+        evidence.append(others[indexes[distance_km.min(axis=0)[indexes].argmax()]])
+    return evidence
+
+
+def select_quorum(stations: StationTable, observations: Sequence[Observation]) -> list[Observation] | None:
     """Return 4 of `observations` that form a quorum, in order of arrival, or None if none is found.
 
-    It prefers picks that are further apart than one noise footprint and, given their `solution`, those that
-    are least likely to be false triggers.
+    It prefers the latest picks, since a false trigger that was taken for the wave is early, and among them
+    those that are too far apart for one burst.
     """
     ordered = sorted(observations, key=_get_arrival_order)
-    quorum = None
-    if solution is not None and len(ordered) > QUORUM_NODE_COUNT:
-        ranked = _rank_observations(stations, ordered, solution)
-        best = ranked[: max(len(ranked) // 3, QUORUM_NODE_COUNT)]
-        quorum = _search_quorum(stations, best, _TIMING_LIMITS[:-1]) or _search_quorum(stations, ranked)
-    quorum = quorum or _search_quorum(stations, ordered)
+    later_half = ordered[len(ordered) // 2 :][::-1]
+    quorum = _search_quorum(stations, later_half) or _search_quorum(stations, ordered[::-1])
+    if quorum is None and len(ordered) > _EXHAUSTIVE_COUNT_MAX:
+        quorum = _search_quorum(stations, ordered)
     return quorum and sorted(quorum, key=_get_arrival_order)
 
 
@@ -70,43 +96,16 @@ def _get_arrival_order(observation: Observation) -> tuple[float, int]:
     return observation.arrival_time, observation.node_index
 
 
-def _rank_observations(
-    stations: StationTable, observations: Sequence[Observation], solution: Solution
-) -> list[Observation]:
-    """A false trigger that was taken for the wave is early: in time, or else against the fitted front.
-
-    It also tends to have a higher frequency and a lower amplitude than the quake's picks.
-    """
-    nodes = [observation.node_index for observation in observations]
-    times = np.array([observation.arrival_time for observation in observations])
-    distances_km = compute_distance_km(
-        solution.latitude, solution.longitude, stations.latitude[nodes], stations.longitude[nodes]
-    )
-    residuals_s = times - np.hypot(distances_km, solution.depth_km) / P_VELOCITY_KM_S
-    residuals_s -= np.sort(residuals_s)[len(nodes) // 2] + _PREFERRED_RESIDUAL_S
-    frequencies_hz = np.array([observation.frequency_hz for observation in observations])
-    # An unknown frequency is 0, and must not rank first.
-    frequencies_hz[frequencies_hz == 0] = frequencies_hz.max()
-    penalties_s = _RESIDUAL_WEIGHT * np.abs(residuals_s) + _FREQUENCY_WEIGHT_S_PER_HZ * frequencies_hz - times
-    amplitudes = np.array([observation.peak_amplitude for observation in observations])
-    penalties_s -= _LOG_AMPLITUDE_WEIGHT_S * np.log(np.maximum(amplitudes, _AMPLITUDE_M_S2_MIN))
-    return [observations[index] for index in penalties_s.argsort(kind="stable").tolist()]
-
-
-def _search_quorum(
-    stations: StationTable,
-    observations: Sequence[Observation],
-    timing_limits: Sequence[tuple[float, float]] = _TIMING_LIMITS,
-) -> list[Observation] | None:
+def _search_quorum(stations: StationTable, observations: Sequence[Observation]) -> list[Observation] | None:
     if len(observations) < QUORUM_NODE_COUNT:
         return None
     candidates = _select_candidates(stations, observations)
     nodes = np.array([candidate.node_index for candidate in candidates], dtype=np.int64)
     sites = stations.site_index[nodes]
-    distance_km, interval_s = _compute_separations(stations, nodes, candidates)
+    distance_km, interval_s = _compute_separations(stations, candidates)
     for distance_km_max in (_SELECTION_DISTANCE_KM_MAX, QUORUM_DISTANCE_KM_MAX):
         is_near = (distance_km <= distance_km_max) & (nodes[:, None] != nodes)
-        for velocity_km_s, tolerance_s in timing_limits:
+        for velocity_km_s, tolerance_s in _TIMING_LIMITS:
             is_compatible = is_near & (interval_s <= distance_km / velocity_km_s + tolerance_s)
             is_eligible = is_compatible.sum(axis=1) >= QUORUM_NODE_COUNT - 1
             cliques = _extend_clique([], is_eligible, is_compatible, distance_km, sites)
@@ -146,13 +145,21 @@ def _select_candidates(stations: StationTable, observations: Sequence[Observatio
 
 
 def _compute_separations(
-    stations: StationTable, nodes: IndexArray, observations: Sequence[Observation]
+    stations: StationTable, observations: Sequence[Observation]
 ) -> tuple[FloatArray, FloatArray]:
     """Return the matrices of pairwise distances (km) and arrival time differences (s)."""
-    latitude, longitude = stations.latitude[nodes], stations.longitude[nodes]
     times = np.array([observation.arrival_time for observation in observations])
-    distance_km = compute_distance_km(latitude[:, None], longitude[:, None], latitude, longitude)
-    return distance_km, np.abs(times[:, None] - times)
+    return _compute_distances_km(stations, observations, observations), np.abs(times[:, None] - times)
+
+
+def _compute_distances_km(
+    stations: StationTable, rows: Sequence[Observation], columns: Sequence[Observation]
+) -> FloatArray:
+    row_nodes, nodes = ([item.node_index for item in items] for items in (rows, columns))
+    latitude, longitude = stations.latitude, stations.longitude
+    return compute_distance_km(
+        latitude[row_nodes, None], longitude[row_nodes, None], latitude[nodes], longitude[nodes]
+    )
 
 
 def _extend_clique(

@@ -243,7 +243,7 @@ class ProposalTable:
         if context.is_majority_missing():
             return
         is_cut_off = True
-        for pick in alert.evidence:
+        for pick in alert.quorum:
             cell = topology.get_cell(pick.node_index)
             members = () if cell is None else topology.rank_aggregators(cell)[:_CELL_PROBE_COUNT]
             for member in members:
