@@ -1,7 +1,8 @@
 """The time as the state machines see it: a monotonic clock, and a wall clock checked against peers."""
 
 import math
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 
@@ -16,14 +17,14 @@ _SAMPLE_RENEWAL_S = 90.0
 _DECISIVE_SAMPLE_COUNT = 8
 
 
-class Instant(NamedTuple):
+class Instant(Struct, frozen=True, gc=False):
     """Both clocks of the host, in seconds. `wall` is Unix time and may be wrong or step."""
 
     monotonic: float
     wall: float
 
 
-class _Sample(NamedTuple):
+class _Sample(Struct, frozen=True, gc=False):
     received_time: float
     wall_minus_monotonic: float
 
@@ -46,14 +47,14 @@ class Clock:
 
     def advance(self, now: Instant) -> bool:
         """Set the time, and return whether the host's or the corrected wall clock has stepped back."""
-        self.monotonic, self.host_wall = now
+        self.monotonic, self.host_wall = now.monotonic, now.wall
         error_s = self.measured_offset_s or 0.0
         self.correction_s = error_s if abs(error_s) > CLOCK_TOLERANCE_S else 0.0
         self.wall = now.wall + self.correction_s
         host_offset_s, offset_s = now.wall - now.monotonic, self.wall - now.monotonic
-        step_s = min(host_offset_s - self._host_offset_s, offset_s - self._offset_s)
+        host_step_s, step_s = host_offset_s - self._host_offset_s, offset_s - self._offset_s
         self._host_offset_s, self._offset_s = host_offset_s, offset_s
-        return step_s < -_STEP_S_MIN
+        return host_step_s < -_STEP_S_MIN or step_s < -_STEP_S_MIN
 
     @property
     def measured_offset_s(self) -> float | None:

@@ -1,14 +1,13 @@
 """What the state machines ask their runtime to do. No effect has to be durable before another is executed."""
 
-from dataclasses import dataclass, field
+from msgspec import Struct, field
 
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.roster import Address
 from quakemesh.protocol.upload import LivenessSnapshot
 
 
-@dataclass(frozen=True, slots=True)
-class Datagram:
+class Datagram(Struct, frozen=True, gc=False):
     """An authenticated UDP payload for the member `peer`. `message_type` is the message's class name."""
 
     peer: int
@@ -17,8 +16,7 @@ class Datagram:
     message_type: str
 
 
-@dataclass(frozen=True, slots=True)
-class Delivery:
+class Delivery(Struct, frozen=True):
     """A verified and trusted alert whose version is higher than any delivered before for its event ID.
 
     An expired alert is delivered only if it continues a warning that this receiver already delivered.
@@ -30,8 +28,7 @@ class Delivery:
     warning_id: str
 
 
-@dataclass(slots=True)
-class Effects:
+class Effects(Struct):
     datagrams: list[Datagram] = field(default_factory=list)
     deliveries: list[Delivery] = field(default_factory=list)
     certificates_to_upload: list[Certificate] = field(default_factory=list)

@@ -124,15 +124,16 @@ class Peers(PeerTable):
         received = self._links.receive_datagram(payload, source)
         if received is None:
             return None
-        (peer, counter, needs_ack), message = received
+        header, message = received
+        peer = header.sender
         state = self._get_state(peer)
         state.received_time = self._clock.monotonic
         self._end_isolation()
         if isinstance(message, Ack):
             self._handle_ack(peer, state, message, source)
             return None
-        if needs_ack:
-            self._send_ack(peer, counter)
+        if header.needs_ack:
+            self._send_ack(peer, header.counter)
         if peer in self.suspects:
             self.probe(peer)
         return None if isinstance(message, Ping) else (peer, message)

@@ -8,7 +8,7 @@ handshake.
 import hashlib
 import hmac
 import struct
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import msgspec
 from nacl.bindings import crypto_box_beforenm
@@ -36,7 +36,7 @@ _FRAME_DECODER: msgspec.msgpack.Decoder[Frame] = msgspec.msgpack.Decoder(Frame)
 _BodyT = TypeVar("_BodyT")
 
 
-class Header(NamedTuple):
+class Header(msgspec.Struct, frozen=True, gc=False):
     sender: int
     counter: int
     needs_ack: bool
