@@ -29,6 +29,8 @@ class Transmission:
 class PeerState:
     received_time: float = -math.inf
     ack_time: float = -math.inf
+    reached_time: float = -math.inf
+    """When the latest acknowledged datagram was sent. A delayed acknowledgement does not advance it."""
     timeout_time: float = -math.inf
     suspected_since: float = math.inf
     waiting_since: float = math.inf
@@ -57,6 +59,10 @@ class PeerTable:
         if state is None:
             return peer == self._node_index
         return state.ack_time >= start_time and peer not in self.suspects
+
+    def was_reached_since(self, peer: int, start_time: float) -> bool:
+        state = self._peers.get(peer)
+        return peer == self._node_index if state is None else state.reached_time >= start_time
 
     def has_failed_since(self, peer: int, start_time: float) -> bool:
         return peer in self.suspects and self._peers[peer].timeout_time >= start_time

@@ -63,6 +63,8 @@ class Peers(PeerTable):
         self._last_ack_time = self._outage_start_time = self._outage_end_time = -math.inf
         self._scan_timer = Timer(scheduler, self._scan_pending)
         self.loopback: deque[Message] = deque()
+        self.on_announced: Callable[[int, Announcement], None] = lambda peer, announcement: None
+        """Called when a peer has acknowledged an announcement."""
 
     @property
     def is_isolated(self) -> bool:
@@ -232,7 +234,10 @@ class Peers(PeerTable):
             self._outage_start_time, self._outage_end_time = self._last_ack_time, now
         self._timeout_count = 0
         self._last_ack_time = state.ack_time = now
+        state.reached_time = max(state.reached_time, transmission.sent_time)
         state.waiting_since = max(now, state.waiting_since)
+        if isinstance(transmission.message, Announcement):
+            self.on_announced(peer, transmission.message)
         pending = state.pending.get(transmission.key)
         if pending is not None and pending.message is transmission.message:
             self._remove_pending(peer, state, transmission.key)

@@ -129,6 +129,16 @@ class Election:
             < _LEADER_TIMEOUT_S * context.congestion.slowdown
         )
 
+    def _can_reach_majority(self, epoch: Epoch) -> bool:
+        context, promised = self._context, self._acceptor.promised_epoch
+        if context.is_urgent and not epoch.emergency and promised is not None and promised.emergency:
+            # One delayed acknowledgement of a failed member is enough to make the majority seem present.
+            start_time = context.clock.monotonic - context.congestion.timeout_s
+            answers = [context.peers.was_reached_since(member, start_time) for member in epoch.members]
+            return sum(answers) >= epoch.majority
+        waits_s = sorted(map(context.peers.get_wait_s, epoch.members))
+        return waits_s[epoch.majority - 1] <= 2 * context.congestion.answer_delay_s
+
     def start_ballot(self, epoch: Epoch) -> None:
         context = self._context
         now, timeout_s = context.clock.monotonic, context.congestion.timeout_s
@@ -136,9 +146,8 @@ class Election:
         if len(self._ballot_times) >= 2 or self._backoff.has_just_failed(epoch):
             # A node whose view keeps changing must not keep preempting the others.
             return
-        waits_s = sorted(map(context.peers.get_wait_s, epoch.members))
-        if waits_s[epoch.majority - 1] > 2 * context.congestion.answer_delay_s:
-            # This node may be able to send but not to receive, and would only preempt a working leader.
+        if not self._can_reach_majority(epoch):
+            # The ballot would only preempt a working leader.
             return
         # A counter that follows the clock usually exceeds every earlier one without first being rejected.
         highest_counter = max(self._ballot_counter, self._acceptor.promised_ballot.counter)

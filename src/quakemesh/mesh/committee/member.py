@@ -1,5 +1,7 @@
 """The committee role of one node: dispatches its messages and runs its timers."""
 
+from itertools import filterfalse, islice
+
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.committee.acceptor import Acceptor
 from quakemesh.mesh.committee.admission import Admission
@@ -36,6 +38,7 @@ _HEARTBEAT_INTERVAL_S = 1.0
 _BUSY_INTERVAL_S = 0.04
 _URGENT_PROBE_AGE_S_MAX = 0.1
 _EMERGENCY_DELAY_S = 0.055
+_ALERTED_CANDIDATE_COUNT = 8
 _BALLOT_COUNTER_MARGIN = 2**42
 
 
@@ -54,6 +57,7 @@ class CommitteeMember(RoleMachine):
         self._has_recent_proposal = ExpiringFlag(context.clock, _HEARTBEAT_INTERVAL_S)
         self._is_rechecking_majority = ExpiringFlag(context.clock, _EMERGENCY_DELAY_S)
         self._has_alerted_candidates = ExpiringFlag(context.clock, 2 * _HEARTBEAT_INTERVAL_S)
+        self._has_alerted_substitutes = ExpiringFlag(context.clock, _URGENT_PROBE_AGE_S_MAX)
         self._step_timer = self._create_timer(self._run_step)
         self._proposals = ProposalTable(
             context, routes, self._planner, self._create_timer, self._step_timer.start
@@ -156,6 +160,21 @@ class CommitteeMember(RoleMachine):
         route.probe_holders(_URGENT_PROBE_AGE_S_MAX)
         route.start_monitoring()
 
+    def _alert_substitutes(self) -> None:
+        """A substitute votes only after its own probe of the majority has timed out, so that starts early."""
+        context, epoch = self._context, self._context.chain.current
+        answering_count = len(epoch.members) - sum(map(context.peers.is_overdue, epoch.members))
+        if (
+            answering_count > epoch.majority
+            or self._has_alerted_substitutes
+            or context.congestion.is_congested
+        ):
+            return
+        self._has_alerted_substitutes.set()
+        candidates = filterfalse(context.peers.is_overdue, self._own_route.ranking)
+        heartbeat = context.build_heartbeat(Role.COMMITTEE, is_urgent=True)
+        context.peers.broadcast(islice(candidates, _ALERTED_CANDIDATE_COUNT), Heartbeat, heartbeat)
+
     def _verify_ballot(self, ballot: Ballot) -> None:
         # The limit grows faster than any honest counter, so no peer can exhaust the counters.
         if ballot.counter > _BALLOT_COUNTER_MARGIN + self._context.clock.wall_ms:
@@ -224,6 +243,7 @@ class CommitteeMember(RoleMachine):
         self._admission.retry_requests(is_quake_waiting)
         if is_quake_waiting:
             self._probe_urgently()
+            self._alert_substitutes()
         self._election.update_leadership(is_quake_waiting)
         if (leader := self._election.leader) is not None:
             leader.finish_preparation()
