@@ -84,6 +84,16 @@ def test_signer_that_crashes_at_its_first_copy_has_delivered_nothing():
     assert cluster.get_event_ids() == set(cluster.get_statuses(cluster.ordinary_nodes[0])) != set()
 
 
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_signer_delivers_a_new_id_only_after_a_node_outside_the_committee(seed):
+    cluster = ScriptedCluster(seed=seed)
+    cluster.add_fault(OfflineFault(at_s=FIRST_P_S), cluster.gateways)
+    cluster.start_sensors()
+    cluster.run_until_warned(cluster.committee[0])
+    committee_ids = {cluster.plan.member_ids[member] for member in cluster.committee}
+    assert cluster.history.receipts[0].receiver_id not in committee_ids
+
+
 @pytest.mark.parametrize("is_restored", [True, False])
 def test_id_that_only_a_disk_holds_is_linked_after_the_restart(is_restored):
     cluster = ScriptedCluster(duration_s=30)

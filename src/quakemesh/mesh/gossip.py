@@ -32,7 +32,7 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX
 _CACHE_SIZE = 64
 _PROBE_AGE_S_MAX = 0.1
 _FAILURE_AGE_S_MAX = 1.5
-_SIGNER_DELIVERY_DELAY_S = 0.001
+_SIGNER_DELIVERY_DELAY_S_MAX = 0.12
 _RESTORE_DELAY_S = 4.0
 
 
@@ -55,6 +55,7 @@ class Gossip:
         self._on_epoch_changed = on_epoch_changed
         self._delivery_filter = DeliveryFilter()
         self._delivery_timer = context.create_timer(self._emit_pending_deliveries)
+        context.peers.on_announced = self._handle_acknowledgement
 
     def handle_message(self, sender: int, message: GossipMessage) -> None:
         match message:
@@ -110,6 +111,18 @@ class Gossip:
             for entry in untrusted:
                 self._deliver_entry(entry)
             self._on_events_changed()
+        elif untrusted:
+            self._complete_probe(untrusted)
+
+    def _complete_probe(self, entries: list[TableEntry]) -> None:
+        """Probe the members that have no result, since suspicions are dropped after a presumed dropout."""
+        context, peers = self._context, self._context.peers
+        if start_times := [
+            entry.received_time for entry in entries if entry.alert.is_live(context.clock.wall)
+        ]:
+            for member in set(context.chain.current.members) - peers.suspects:
+                if not peers.has_answered_since(member, min(start_times) - _PROBE_AGE_S_MAX):
+                    peers.probe(member)
 
     def handle_roster_changed(self) -> None:
         context = self._context
@@ -235,12 +248,22 @@ class Gossip:
         if is_signer:
             entry.requested_roles.add(Role.COMMITTEE)
         if is_signer and entry.is_first_delivery and entry.can_start_warning(context.clock.wall):
-            # The copies leave first. Otherwise a crash could leave an ID that only a siren or a log has seen.
+            # If the committee crashed now, only a siren or a log would have seen this ID.
             entry.is_delivery_pending = True
-            self._delivery_timer.start(_SIGNER_DELIVERY_DELAY_S)
+            self._delivery_timer.start(_SIGNER_DELIVERY_DELAY_S_MAX)
         else:
             self._emit_delivery(entry)
         self._relay.relay_entry(entry)
+
+    def _handle_acknowledgement(self, peer: int, announcement: Announcement) -> None:
+        """A signer delivers a new ID once a node outside the regular committee holds it."""
+        entry = self._context.events.find_entry(announcement.certificate)
+        if (
+            entry is not None
+            and entry.is_delivery_pending
+            and peer not in self._context.chain.current.members
+        ):
+            self._delivery_timer.start()
 
     def _emit_pending_deliveries(self) -> None:
         for entry in self._context.events:
