@@ -16,6 +16,7 @@ import typer
 from msgspec.structs import replace
 
 from quakemesh.formats.toml_file import write_toml
+from quakemesh.protocol.topology import CELL_SIZE_MAX
 from quakemesh.simulation.checker.geometry import Geometry
 from quakemesh.simulation.checker.measurements import summarize_values
 from quakemesh.simulation.city import CITY_PROJECTION, Layout
@@ -49,6 +50,11 @@ EXPECTED_FIELDS = {
     "late-picks/": {"event_count": 1, "refined_event_count": 1},
     "oldest-pick/stale": {"event_count": 0},
     "oldest-pick/fresh": {"event_count": 1},
+}
+LATENCY_HEADINGS = {
+    "qualifying_pick_to_alert": "Qualifying pick to alert, s",
+    "heal_to_last_merge": "Healing to last merge, s",
+    "heal_to_catalog_merge": "Healing to catalog merge, s",
 }
 # Starting 100 siren commands costs CPU time, so only the families that could repeat or lose one have them.
 SIREN_FAMILIES = ("committee-5/", "partition/", "failing-disk/", "disk/")
@@ -104,6 +110,32 @@ def list_partition_cases() -> Cases:
         yield f"{name}-before", build_scenario(old, first_p_s=66)
         fresh = PartitionFault(at_s=FIRST_P_S, duration_s=40, gateway_count=1, **selection)
         yield f"{name}-during", build_scenario(fresh)
+    halves = PartitionFault(at_s=8, duration_s=16, order="west", share=0.5, gateway_count=1)
+    no_catalog = KillFault(role="catalog", at_s=23, duration_s=6)
+    yield "partition/catalog-killed-at-healing", build_scenario(halves, no_catalog)
+
+
+def list_district_cases() -> Cases:
+    partition = PartitionFault(at_s=FIRST_P_S, duration_s=10, share=0.35, gateway_count=1)
+    faults = {
+        "associators-killed": KillFault(at_s=FIRST_P_S - 0.1, duration_s=6, role="associator", count=3),
+        "committee-paused": PauseFault(at_s=FIRST_P_S - 0.1, duration_s=6, role="committee", count=3),
+        "partition-provider": partition,
+        "partition-west": replace(partition, order="west"),
+    }
+    for name, fault in faults.items():
+        yield f"districts/{name}", replace(build_scenario(fault), district_size_max=CELL_SIZE_MAX)
+
+
+def list_link_cases() -> Cases:
+    slow_links = LinkSpec(loss=0.05, uplink_kbit_s=1000)
+    yield "links/slow-and-lossy", Scenario(30, slow_links, (QuakeSpec(FIRST_P_S),))
+    for role in ("associator", "committee"):
+        outages = (
+            OfflineFault(at_s=FIRST_P_S + 0.7 * index, duration_s=0.35, role=role, count=2)
+            for index in range(-5, 8)
+        )
+        yield f"links/flapping-{role}", build_scenario(*outages)
 
 
 def list_age_cases() -> Cases:
@@ -233,10 +265,6 @@ def list_storm_cases(node_count: int) -> Cases:
     for delay_s in (12, 30):
         quakes = (QuakeSpec(FIRST_P_S, magnitude=5.0), QuakeSpec(FIRST_P_S + delay_s, magnitude=5.0))
         yield f"aftershock/{delay_s}s", Scenario(FIRST_P_S + delay_s + 14, quakes=quakes, faults=(power_cut,))
-    yield (
-        "links/slow-and-lossy",
-        Scenario(30, LinkSpec(loss=0.05, uplink_kbit_s=1000), (QuakeSpec(FIRST_P_S),)),
-    )
 
 
 def list_cancellation_cases() -> Cases:
@@ -254,6 +282,8 @@ def list_cases(node_count: int, layout: Layout, seed: int) -> Cases:
         list_role_cases(),
         list_gateway_cases(),
         list_partition_cases(),
+        list_district_cases(),
+        list_link_cases(),
         list_age_cases(),
         # A district is too small for picks of one wave to be a second apart.
         list_oldest_pick_cases(node_count, seed) if layout == "citywide" else (),
@@ -311,12 +341,10 @@ def format_latency(reports: list[Report], name: str) -> str:
 
 
 def print_tables(family_reports: dict[str, list[Report]]) -> None:
-    print("| Faults | Runs | Passed | Qualifying pick to alert, s | Healing to last merge, s |")
-    print("|---|--:|--:|--:|--:|")
+    print(f"| Faults | Runs | Passed | {' | '.join(LATENCY_HEADINGS.values())} |")
+    print("|---|--:|--:|" + "--:|" * len(LATENCY_HEADINGS))
     for family, reports in family_reports.items():
-        latencies = [
-            format_latency(reports, name) for name in ("qualifying_pick_to_alert", "heal_to_last_merge")
-        ]
+        latencies = [format_latency(reports, name) for name in LATENCY_HEADINGS]
         passed_count = sum(report["passed"] for report in reports)
         print(f"| {family} | {len(reports)} | {passed_count} | {' | '.join(latencies)} |")
     verdicts = defaultdict(list)

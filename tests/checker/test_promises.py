@@ -192,6 +192,20 @@ class TestOneEvent:
     def test_late_merge(self):
         assert list_violations(build_partitioned_history(merge_time=181.0)) == {"one_event: late_merge"}
 
+    @pytest.mark.parametrize(
+        ("merge_time", "outages", "expected"),
+        [
+            (179.0, [], set()),
+            (181.0, [], {"one_event: late_merge"}),
+            (181.0, [Outage("catalog", "kill", 110.0, 130.0)], set()),
+            (191.0, [Outage("catalog", "kill", 110.0, 130.0)], {"one_event: late_merge"}),
+        ],
+    )
+    def test_catalog_merge_deadline(self, merge_time, outages, expected):
+        history = build_partitioned_history(merge_time=125.0)
+        history = replace(history, catalog_merge_times={"b": merge_time}, outages=outages)
+        assert list_violations(history) == expected
+
     def test_later_outage_of_one_issuer_does_not_postpone_the_merge(self):
         history = build_partitioned_history(merge_time=181.0)
         history.outages.append(Outage("n0", "offline", 150.0, 170.0))

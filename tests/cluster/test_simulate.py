@@ -85,6 +85,7 @@ def test_partition_across_two_hosts_with_packed_nodes(tmp_path):
     assert report["process_count"] < 24
     assert len(report["quakes"][0]["event_ids"]) == 2
     assert report["latencies_s"]["heal_to_last_merge"]["count"] == 1
+    assert report["latencies_s"]["heal_to_catalog_merge"]["count"] == 1
     exit_code, output = run_command(
         "check", directories[1], "--lost-host=0", "--output", tmp_path / "partial"
     )

@@ -13,6 +13,7 @@ _LATENCY_LABELS = {
     "first_p_to_first_subscriber": "First P to first subscriber",
     "qualifying_pick_to_alert": "Qualifying pick to alert",
     "heal_to_last_merge": "Healing to last merge",
+    "heal_to_catalog_merge": "Healing to catalog merge",
 }
 
 

@@ -77,7 +77,8 @@ class Plan:
             )
             for index, station in enumerate([*self.world.stations, *gateways])
         ]
-        return build_roster(self.derive_key("network"), members)
+        key = self.derive_key("network")
+        return build_roster(key, members, district_size_max=self.scenario.district_size_max)
 
     def list_gateways(self, subscriber: int) -> list[int]:
         """A subscriber connects to both gateways, unless that would bridge a partition."""

@@ -10,6 +10,7 @@ import msgspec
 
 from quakemesh.errors import InputError
 from quakemesh.formats.toml_file import read_toml
+from quakemesh.protocol.topology import CELL_SIZE_MAX, DISTRICT_SIZE_MAX
 
 DURATION_S_MAX = 7 * 86_400
 
@@ -184,6 +185,10 @@ class Scenario(_Table, frozen=True):
     boards: tuple[BoardSpec, ...] = ()
     sirens: bool = False
     """Whether every node runs a siren command, which is recorded. It applies only to real processes."""
+    district_size_max: Annotated[int, msgspec.Meta(ge=CELL_SIZE_MAX, le=DISTRICT_SIZE_MAX)] = (
+        DISTRICT_SIZE_MAX
+    )
+    """A smaller value gives a small network several districts."""
 
     def __post_init__(self) -> None:
         if self.recording and (self.quakes or self.bursts):

@@ -142,4 +142,6 @@ class History(msgspec.Struct, kw_only=True):
     catalog_picks: list[PickRecord] | None = None
     catalog_statuses: dict[str, str] | None = None
     catalog_lookups: dict[str, EventLookup] | None = None
+    catalog_merge_times: dict[str, float] = msgspec.field(default_factory=dict)
+    """When a poll during the run first found each event ID merged or cancelled."""
     soundings: list[Sounding] | None = None

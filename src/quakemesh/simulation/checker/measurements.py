@@ -10,7 +10,7 @@ from quakemesh.simulation.checker.detection import could_receive_alert
 from quakemesh.simulation.checker.geometry import compute_distances_km, compute_positions_km
 from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth, get_latest_versions
 from quakemesh.simulation.checker.history import AlertRecord, TrueQuake
-from quakemesh.simulation.checker.uniqueness import measure_merge_delays
+from quakemesh.simulation.checker.uniqueness import measure_catalog_merge_delay, measure_merge_delays
 
 _VELOCITY_RATIO_P_TO_S = 6.0 / 3.5
 
@@ -52,6 +52,7 @@ def measure_latencies(truth: GroundTruth, quake: QuakeTruth) -> dict[str, float 
         "first_p_to_median_node": summarize_values(node_delays).get("p50"),
         "first_p_to_last_node": max(node_delays, default=None),
         "heal_to_last_merge": max(measure_merge_delays(truth, quake).values(), default=None),
+        "heal_to_catalog_merge": measure_catalog_merge_delay(truth, quake),
     }
     return {name: None if value is None else round(value, 3) for name, value in latencies.items()}
 

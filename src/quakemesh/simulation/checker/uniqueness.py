@@ -8,7 +8,7 @@ import msgspec
 
 from quakemesh.simulation.checker.catalog_events import check_catalog_events
 from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth, get_latest_versions
-from quakemesh.simulation.checker.history import AlertRecord, Receipt
+from quakemesh.simulation.checker.history import CATALOG_ID, AlertRecord, Receipt
 from quakemesh.simulation.checker.verdict import Verdict
 
 MERGE_DELAY_S_MAX = 60.0
@@ -34,20 +34,8 @@ def check_uniqueness(truth: GroundTruth) -> Verdict:
 def measure_merge_delays(truth: GroundTruth, quake: QuakeTruth) -> dict[str, float]:
     """Return the seconds from healing until each receiver of a duplicate ID saw it merged, or infinity."""
     reachability = truth.reachability
-    duplicate_ids = set(quake.event_ids) - set(_list_unmerged_ids(quake)[:1])
-    if not duplicate_ids:
+    if not (duplicate_ids := _find_duplicate_ids(quake)):
         return {}
-    issuer_ids = {
-        member for event_id in quake.event_ids for member in truth.first_receipts[event_id].alert.committee
-    }
-    last_issue_time = truth.first_receipts[quake.event_ids[-1]].received_time
-    # An issuer postpones the deadline only if its outage can have caused the second ID, and it returns.
-    issuer_ids = {
-        member
-        for member in issuer_ids
-        if reachability.get_outages(member, quake.first_p_time, last_issue_time)
-        and not _is_down_at_end(truth, member)
-    }
     active_times: dict[tuple[str, str], float] = {}
     merged_times: dict[tuple[str, str], float] = {}
     for receipt in quake.receipts:
@@ -59,12 +47,38 @@ def measure_merge_delays(truth: GroundTruth, quake: QuakeTruth) -> dict[str, flo
     delays_s: dict[str, float] = {}
     for key, active_time in active_times.items():
         receiver_id, merged_time = key[0], merged_times.get(key, math.inf)
-        path = {receiver_id, *truth.history.subscriber_gateways.get(receiver_id, ())}
-        heal_time = reachability.find_heal_time(issuer_ids | path, last_issue_time, MERGE_DELAY_S_MAX)
+        heal_time = _find_heal_time(truth, quake, receiver_id)
         has_lost_memory = reachability.get_outages(receiver_id, active_time, merged_time, ("kill",))
         if heal_time < truth.history.end_time and not has_lost_memory:
             delays_s[receiver_id] = max(delays_s.get(receiver_id, 0.0), merged_time - heal_time)
     return delays_s
+
+
+def measure_catalog_merge_delay(truth: GroundTruth, quake: QuakeTruth) -> float | None:
+    """Return the seconds from healing until the catalog's last merge of a duplicate ID, if it had any."""
+    merge_times = truth.history.catalog_merge_times
+    if not (merged_ids := _find_duplicate_ids(quake) & merge_times.keys()):
+        return None
+    last_merge_time = max(merge_times[event_id] for event_id in merged_ids)
+    return max(0.0, last_merge_time - _find_heal_time(truth, quake, CATALOG_ID))
+
+
+def _find_duplicate_ids(quake: QuakeTruth) -> set[str]:
+    return set(quake.event_ids) - set(_list_unmerged_ids(quake)[:1])
+
+
+def _find_heal_time(truth: GroundTruth, quake: QuakeTruth, receiver_id: str) -> float:
+    last_issue_time = truth.first_receipts[quake.event_ids[-1]].received_time
+    # An issuer postpones the deadline only if its outage can have caused the second ID, and it returns.
+    issuer_ids = {
+        member
+        for event_id in quake.event_ids
+        for member in truth.first_receipts[event_id].alert.committee
+        if truth.reachability.get_outages(member, quake.first_p_time, last_issue_time)
+        and not _is_down_at_end(truth, member)
+    }
+    path = {receiver_id, *truth.history.subscriber_gateways.get(receiver_id, ())}
+    return truth.reachability.find_heal_time(issuer_ids | path, last_issue_time, MERGE_DELAY_S_MAX)
 
 
 def _is_down_at_end(truth: GroundTruth, member_id: str) -> bool:
@@ -155,6 +169,8 @@ def _check_merges(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict) -> No
         elif survivor and survivor.status == "active" and alert.event_id not in survivor.linked_event_ids:
             verdict.add_violation("unmerged_id", f"event {survivor.event_id} does not link {alert.event_id}")
     delays_s = measure_merge_delays(truth, quake)
+    # An ID that the catalog never merged fails `check_catalog_events`.
+    delays_s[CATALOG_ID] = measure_catalog_merge_delay(truth, quake) or 0.0
     for receiver_id, delay_s in delays_s.items():
         if delay_s == math.inf:
             verdict.add_violation("unmerged_id", f"{receiver_id} never saw {quake.event_ids} merged")

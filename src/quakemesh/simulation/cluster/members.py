@@ -4,6 +4,7 @@ The HTTP libraries are imported after the fork, so that the nodes do not inherit
 """
 
 import asyncio
+import contextlib
 import encodings.idna  # noqa: F401 - otherwise every child imports it at its first upload.
 import logging
 import time
@@ -11,6 +12,7 @@ import time
 import msgspec
 import numpy as np
 
+from quakemesh.catalog.client import fetch_events
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.endpoint import MeshConfig
 from quakemesh.node.pick_log import PickLog
@@ -33,6 +35,7 @@ from quakemesh.simulation.scenario import OfflineFault
 
 _BACKLOG_AGE_S_MIN = 60.0
 _LISTEN_POLL_INTERVAL_S = 0.1
+_EVENT_POLL_INTERVAL_S = 1.0
 # Short enough for the demo's power cut to show on the map.
 _DEMO_HEALTH_INTERVAL_S = 10.0
 _DEMO_OFFLINE_TIMEOUT_S = 14.0
@@ -170,6 +173,19 @@ async def _run_catalog(host: Host, member: int) -> None:
         )
         await _wait_for_listener(advertised_host, port)
         host.pipe.write_record(records.Ready(member, time.time()))
+        await _record_catalog_merges(host, member)
+
+
+async def _record_catalog_merges(host: Host, member: int) -> None:
+    recorded_ids: set[str] = set()
+    while True:
+        await asyncio.sleep(_EVENT_POLL_INTERVAL_S)
+        with contextlib.suppress(OSError):
+            events = await asyncio.to_thread(fetch_events, format_url(host.addresses.catalog))
+            inactive_ids = {event["event_id"] for event in events if event["status"] != "active"}
+            for event_id in inactive_ids - recorded_ids:
+                host.pipe.write_record(records.CatalogMerge(member, time.time(), event_id))
+            recorded_ids = inactive_ids
 
 
 async def _wait_for_listener(host: str, port: int) -> None:

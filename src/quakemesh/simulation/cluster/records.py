@@ -135,6 +135,12 @@ class Control(BaseRecord, frozen=True):
     name: str
 
 
+class CatalogMerge(BaseRecord, frozen=True):
+    """A poll of the catalog found `event_id` merged or cancelled."""
+
+    event_id: str
+
+
 class CatalogRead(BaseRecord, frozen=True):
     """`received_times` has one entry for each of `picks`."""
 
@@ -175,6 +181,7 @@ Record = (
     | Usage
     | Load
     | Control
+    | CatalogMerge
     | CatalogRead
     | Compacted
 )

@@ -142,6 +142,17 @@ class RecordedRun:
             for emitted in self.select_records(records.Emitted)
         ]
 
+    def _find_catalog_merge_times(self) -> dict[str, float]:
+        """A merge after the last poll is found by the final read."""
+        read_times = {
+            event_id: read.time
+            for read in self.select_records(records.CatalogRead)
+            for event_id, status in read.event_statuses.items()
+            if status != "active"
+        }
+        merges = reversed(self.select_records(records.CatalogMerge))
+        return read_times | {merge.event_id: merge.time for merge in merges}
+
     def _build_history(self, last_record_time: float) -> History:
         plan, ids = self.plan, self.plan.member_ids
         history = History(
@@ -157,6 +168,7 @@ class RecordedRun:
             ],
             picks=self._list_picks(),
             receipts=self._list_receipts(),
+            catalog_merge_times=self._find_catalog_merge_times(),
             cancelled_event_ids=[order.event_id for order in self.select_records(records.CancelOrdered)],
             subscriber_gateways={
                 ids[subscriber]: [ids[gateway] for gateway in plan.list_gateways(subscriber)]

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from quakemesh.mesh.effects import Datagram
 from quakemesh.protocol.roster import Member, Roster, build_roster
-from quakemesh.protocol.topology import CELL_SIZE_MAX, DISTRICT_SIZE_MAX
+from quakemesh.protocol.topology import CELL_SIZE_MAX
 from quakemesh.simulation.checker.check import CheckResult, check_history
 from quakemesh.simulation.checker.history import History, Outage, OutageKind, Partition
 from quakemesh.simulation.checker.uniqueness import MERGE_DELAY_S_MAX
@@ -35,18 +35,18 @@ _OUTAGE_KINDS: dict[type[OutageSpec], OutageKind] = {
 
 
 class VirtualCluster:
-    """A smaller `district_size_max` gives a small network several districts."""
+    """`district_size_max` overrides that of the scenario."""
 
     def __init__(
         self,
         plan: Plan,
         anomalies: Anomalies = _NO_ANOMALIES,
-        district_size_max: int = DISTRICT_SIZE_MAX,
+        district_size_max: int | None = None,
         host_type: type[VirtualHost] = VirtualHost,
     ) -> None:
         self.plan = plan
         self.network = VirtualNetwork(plan.scenario.links, anomalies, plan.settings.seed)
-        self._district_size_max = district_size_max
+        self._district_size_max = district_size_max or plan.scenario.district_size_max
         self._members = [
             replace(plan.roster.get_member(member), address=build_address(member))
             for member in range(len(plan.roster))
