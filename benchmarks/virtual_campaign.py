@@ -28,6 +28,8 @@ class Outcome:
     violations: list[str]
     latencies_s: list[float] = field(default_factory=list)
     merge_delays_s: list[float] = field(default_factory=list)
+    has_noisy_quorum: bool = False
+    """A true alert has two or more picks of noise among its first four."""
 
 
 def run_seed(seed: int) -> Outcome:
@@ -49,6 +51,10 @@ def run_seed(seed: int) -> Outcome:
                 outcome.latencies_s.append(float(receipt.received_time - qualification.time))
         if delays_s := measure_merge_delays(result.truth, quake):
             outcome.merge_delays_s.append(float(max(delays_s.values())))
+    outcome.has_noisy_quorum = any(
+        result.truth.find_cause(result.truth.first_receipts[event_id].alert.quorum) is None
+        for event_id in result.truth.event_quakes
+    )
     return outcome
 
 
@@ -71,6 +77,8 @@ def print_table(outcomes: list[Outcome]) -> None:
         latencies = format_percentiles([value for outcome in group for value in outcome.latencies_s])
         merges = format_percentiles([value for outcome in group for value in outcome.merge_delays_s])
         print(f"| {name} | {len(group)} | {failed_count} | {latencies} | {merges} |")
+    noisy_count = sum(outcome.has_noisy_quorum for outcome in outcomes)
+    print(f"\nRuns in which the quorum of a true alert had two or more picks of noise: {noisy_count}")
     failed_seeds = defaultdict(list)
     for outcome in outcomes:
         for kind in {violation.partition(":")[0] for violation in outcome.violations}:

@@ -64,7 +64,7 @@ class TestDurable:
 
 
 class TestQuorum:
-    @pytest.mark.parametrize("nodes", [(0, 1, 2), (0, 1, 2, 2)])
+    @pytest.mark.parametrize("nodes", [(0, 1, 2), (0, 1, 2, 2), (0, 1, 2, 2, 3)])
     def test_three_nodes(self, nodes):
         history = build_silent_history()
         deliver_alert(history, build_alert(history, nodes=nodes), 100.8)
@@ -114,6 +114,12 @@ class TestTimely:
 
     def test_one_stale_pick_hidden_by_a_wrong_clock(self):
         history = build_alerted_history()
+        history.picks[3].true_arrival_time -= 31
+        assert list_violations(history) == {"timely: stale_alert"}
+
+    def test_further_evidence_does_not_replace_a_stale_pick(self):
+        history = build_silent_history()
+        deliver_alert(history, build_alert(history, nodes=range(6)), 100.8)
         history.picks[3].true_arrival_time -= 31
         assert list_violations(history) == {"timely: stale_alert"}
 

@@ -11,11 +11,11 @@ from quakemesh.simulation.checker.reachability import Side
 from quakemesh.simulation.checker.verdict import Verdict
 
 
-def contains_quorum(geometry: Geometry, evidence: Sequence[PickRecord]) -> bool:
-    """Return whether any four picks of `evidence` satisfy promise 2."""
+def is_quorum(geometry: Geometry, picks: Sequence[PickRecord]) -> bool:
+    """Return whether `picks` satisfy promise 2."""
     arrivals = {
         geometry.node_indexes[pick.node_id]: pick.arrival_time
-        for pick in evidence
+        for pick in picks
         if pick.node_id in geometry.node_indexes
     }
     return geometry.has_quorum(list(arrivals), arrivals)
@@ -26,8 +26,8 @@ def check_quorum(truth: GroundTruth) -> Verdict:
     for alert in dict.fromkeys(receipt.alert for receipt in truth.receipts):
         verdict.checked_count += 1
         name = f"event {alert.event_id} version {alert.version}"
-        if not contains_quorum(truth.geometry, alert.evidence):
-            verdict.add_violation("no_quorum", f"the evidence of {name} is no quorum: {alert.evidence}")
+        if not is_quorum(truth.geometry, alert.quorum):
+            verdict.add_violation("no_quorum", f"the evidence of {name} is no quorum: {alert.quorum}")
         for pick in alert.evidence:
             if not is_genuine_pick(truth, pick):
                 verdict.add_violation("invented_evidence", f"{name} cites {pick}, which no node emitted")
@@ -45,7 +45,7 @@ def check_refusal(truth: GroundTruth) -> Verdict:
         )
 
     first_pick_times = {
-        event_id: min(map(truth.get_true_arrival_time, first.alert.evidence), default=first.received_time)
+        event_id: min(map(truth.get_true_arrival_time, first.alert.quorum), default=first.received_time)
         for event_id, first in truth.first_receipts.items()
     }
     for receipt in truth.receipts:

@@ -209,13 +209,13 @@ class GroundTruth:
         event_id = receipt.alert.event_id
         if event_id not in self.first_receipts:
             self.first_receipts[event_id] = receipt
-            if cause := self._find_cause(receipt.alert.evidence):
+            if cause := self.find_cause(receipt.alert.evidence):
                 self.event_quakes[event_id] = cause
                 cause.event_ids.append(event_id)
         if truth := self.event_quakes.get(event_id):
             truth.receipts.append(receipt)
 
-    def _find_cause(self, evidence: Sequence[PickRecord]) -> QuakeTruth | None:
+    def find_cause(self, evidence: Sequence[PickRecord]) -> QuakeTruth | None:
         """Return the quake that was shaking the nodes of `evidence` when they picked."""
         arrivals = [
             (self.geometry.node_indexes[pick.node_id], self.get_true_arrival_time(pick))

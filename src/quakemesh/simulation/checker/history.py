@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 
 from quakemesh.seismology.types import Station
+from quakemesh.simulation.checker.geometry import QUORUM_NODE_COUNT
 
 CATALOG_ID = "catalog"
 """The ID under which the catalog appears in outages and partitions."""
@@ -67,6 +68,11 @@ class AlertRecord(msgspec.Struct, frozen=True, array_like=True, cache_hash=True)
     linked_event_ids: tuple[str, ...] = ()
     merged_into: str | None = None
     drill: bool = False
+
+    @property
+    def quorum(self) -> tuple[PickRecord, ...]:
+        """The picks that must satisfy promise 2 and be fresh. Further `evidence` cannot replace them."""
+        return self.evidence[:QUORUM_NODE_COUNT]
 
 
 class Receipt(msgspec.Struct, frozen=True, gc=False):

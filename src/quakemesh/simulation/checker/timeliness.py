@@ -3,7 +3,6 @@
 from functools import cache
 
 from quakemesh.formats.timestamps import format_time
-from quakemesh.simulation.checker.geometry import QUORUM_NODE_COUNT
 from quakemesh.simulation.checker.ground_truth import ALERT_LATENCY_S_MAX, GroundTruth
 from quakemesh.simulation.checker.history import AlertRecord
 from quakemesh.simulation.checker.verdict import Verdict
@@ -32,8 +31,7 @@ def check_timeliness(truth: GroundTruth) -> Verdict:
 def _check_pick_ages(truth: GroundTruth, verdict: Verdict) -> None:
     @cache
     def get_oldest_required_time(alert: AlertRecord) -> float | None:
-        times = sorted(map(truth.get_true_arrival_time, alert.evidence))
-        return min(times[-QUORUM_NODE_COUNT:], default=None)
+        return min(map(truth.get_true_arrival_time, alert.quorum), default=None)
 
     warnings = set()
     for receipt in truth.receipts:
