@@ -25,6 +25,9 @@ _INTERVAL_RATIO_AFTER_WARNING = 7
 # A change is repeated in every summary for this long, so only the latest summary needs retransmission.
 _REPETITION_S = 3.0
 _REPETITION_AFTER_WARNING_S = SUMMARY_INTERVAL_S_MAX + 0.1
+# What a change is worth to an associator, in new picks.
+_AMPLITUDE_WEIGHT = 0.15
+_POLL_WEIGHT = 30.0
 # After a common boot, an associator's first answer does not yet show how slow its board is.
 _SECOND_HEARTBEAT_DELAY_S = 7.0
 _MEMBER_PICK_COUNT_MAX = 3
@@ -40,6 +43,8 @@ class _CellPick:
     updated_time: float
     expiry_time: float
     signed_count: int = 0
+    published_time: float = math.inf
+    """When a summary first contained `record`."""
 
 
 class Aggregator(RoleMachine):
@@ -55,7 +60,6 @@ class Aggregator(RoleMachine):
         self._picks: dict[int, dict[int, _CellPick]] = {member: {} for member in self._members}
         self._members_without_sensor: set[int] = set()
         self._sent_offline_nodes: tuple[int, ...] = ()
-        self._summary_time = -math.inf
         self._start_time = context.clock.monotonic
         self._is_polled = ExpiringFlag(context.clock, TIMEOUT_S_MIN)
         self._is_in_fragment = ExpiringFlag(context.clock, PICK_AGE_S_MAX)
@@ -89,6 +93,8 @@ class Aggregator(RoleMachine):
             picks[pick.sequence] = _CellPick(report, record, now, expiry_time)
         else:
             previous.report, previous.record, previous.updated_time = report, record, now
+            previous.published_time = math.inf
+        context.peers.add_summary_weight(1.0 if previous is None else _AMPLITUDE_WEIGHT)
         if len(picks) > _MEMBER_PICK_COUNT_MAX:
             del picks[next(iter(picks))]
         self._members_without_sensor.discard(sender)
@@ -114,6 +120,8 @@ class Aggregator(RoleMachine):
             self._probe_members(self._members, TIMEOUT_S_MIN / 2)
         elif not self._is_polled:
             self._probe_sample()
+        if poll.is_degraded and is_credible:
+            self._context.peers.add_summary_weight(_POLL_WEIGHT)
         self._is_polled.set()
         if self._sent_offline_nodes or self._list_recent_picks():
             self._summary_timer.start_throttled(_PICK_INTERVAL_S)
@@ -197,8 +205,8 @@ class Aggregator(RoleMachine):
         picks = [pick for member_picks in self._picks.values() for pick in member_picks.values()]
         now = self._context.clock.monotonic
         repetition_s = _REPETITION_AFTER_WARNING_S if self._context.has_warned else _REPETITION_S
-        cutoff = -math.inf if self._is_polled else min(self._summary_time, now - repetition_s)
-        recent = [pick for pick in picks if pick.updated_time >= cutoff and pick.expiry_time > now]
+        cutoff = -math.inf if self._is_polled else now - repetition_s
+        recent = [pick for pick in picks if pick.published_time >= cutoff and pick.expiry_time > now]
         # In the datagram, two offline nodes take no more space than one observation.
         count_max = OBSERVATION_COUNT_MAX - math.ceil(len(self._list_offline_nodes()) / 2)
         return sorted(recent, key=lambda pick: pick.updated_time)[-count_max:]
@@ -206,8 +214,12 @@ class Aggregator(RoleMachine):
     def _send_summary(self) -> None:
         clock = self._context.clock
         recent = self._list_recent_picks()
-        self._summary_time = clock.monotonic
-        self._sent_offline_nodes = self._list_offline_nodes()
+        for pick in recent:
+            pick.published_time = min(pick.published_time, clock.monotonic)
+        offline_nodes = self._list_offline_nodes()
+        change_count = len(set(offline_nodes).symmetric_difference(self._sent_offline_nodes))
+        self._context.peers.add_summary_weight(change_count)
+        self._sent_offline_nodes = offline_nodes
         summary = Summary(
             clock.wall_ms,
             b"".join(pick.record for pick in recent),

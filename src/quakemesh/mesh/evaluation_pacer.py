@@ -9,13 +9,12 @@ from quakemesh.mesh.timers import Timer
 _INTERVAL_S = 0.02
 _INTERVAL_AFTER_WARNING_S = 0.08
 _DURATION_S_MAX = 0.2
-_READING_S_MAX = 0.3
 # A timer this short runs after the datagrams that are already waiting.
 _YIELD_S = 0.001
 
 
 class EvaluationPacer:
-    """After an evaluation, reading gets as much time. It gets more while summaries are still waiting."""
+    """After an evaluation, reading gets as much time. Before a warning, that ends once no summary waits."""
 
     def __init__(
         self,
@@ -52,5 +51,6 @@ class EvaluationPacer:
 
     def _finish_evaluation(self) -> None:
         now = self._context.clock.monotonic
-        self._earliest_time = now + min(_DURATION_S_MAX, now - self._start_time - _YIELD_S)
-        self._reading_end_time = now + min(_READING_S_MAX, self._context.congestion.backlog_s / 2)
+        self._reading_end_time = now + min(_DURATION_S_MAX, now - self._start_time - _YIELD_S)
+        if self._context.has_warned:
+            self._earliest_time = self._reading_end_time

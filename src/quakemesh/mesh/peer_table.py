@@ -5,7 +5,7 @@ from collections.abc import Hashable
 from dataclasses import dataclass, field
 
 from quakemesh.mesh.clock import Clock
-from quakemesh.mesh.congestion import ATTEMPT_COUNT, ROUND_TRIP_S_MAX, CongestionEstimator
+from quakemesh.mesh.congestion import ATTEMPT_COUNT, ROUND_TRIP_S_MAX, SUMMARY_INTERVAL_S_MAX, CongestionEstimator
 from quakemesh.mesh.links import PEER_COUNT_MAX
 from quakemesh.protocol.messages import Message
 
@@ -13,6 +13,9 @@ _OVERDUE_TIMEOUT_SHARE = 0.45
 _ROUND_TRIP_AGE_S_MAX = 2.0
 _ROUND_TRIP_DECAY = 0.7
 _SUMMARY_DELAY_S_MIN = 0.01
+# A queue this short costs less time than batching would.
+_TOLERATED_BACKLOG_S = 0.1
+_SUMMARY_BATCH_SIZE = 5
 
 
 @dataclass(slots=True)
@@ -39,7 +42,8 @@ class PeerState:
     round_trip_s: float = 0.0
     backlog_s: float = 0.0
     summary_interval_s: float = 0.0
-    summary_time: float = -math.inf
+    summary_held_since: float = math.inf
+    sent_summary_weight: float = 0.0
     sample_sent_time: float = -math.inf
     pending: dict[Hashable, Transmission] = field(default_factory=dict)
     transmissions: dict[int, Transmission] = field(default_factory=dict)
@@ -52,6 +56,7 @@ class PeerTable:
         self._congestion = congestion
         self._peers: dict[int, PeerState] = {}
         self._waiting_peers: dict[int, PeerState] = {}
+        self._summary_weight = 0.0
         self.suspects: set[int] = set()
 
     def has_answered_since(self, peer: int, start_time: float) -> bool:
@@ -98,14 +103,24 @@ class PeerTable:
         state = self._peers.get(peer)
         return 0.0 if state is None else state.summary_interval_s
 
+    def add_summary_weight(self, weight: float) -> None:
+        """Record a change of this node's summary that is worth as much as `weight` new picks."""
+        self._summary_weight += weight
+
     def try_start_summary(self, peer: int) -> float:
-        """Record that a summary is sent to `peer` and return 0, or return the delay until `peer` is ready."""
+        """Record that a summary is sent to `peer` and return 0, or return the delay until one is due.
+
+        A slow peer pays for each datagram, so a summary waits in inverse proportion to what is new in it.
+        """
         if (state := self._peers.get(peer)) is None:
             return 0.0
-        delay_s = state.summary_time + state.summary_interval_s - self._clock.monotonic
-        if delay_s >= _SUMMARY_DELAY_S_MIN:
+        now, weight = self._clock.monotonic, self._summary_weight - state.sent_summary_weight
+        backlog_s = max(state.summary_interval_s, min(state.backlog_s, SUMMARY_INTERVAL_S_MAX))
+        hold_s = (backlog_s - _TOLERATED_BACKLOG_S) / max(1.0, weight / _SUMMARY_BATCH_SIZE)
+        state.summary_held_since = min(state.summary_held_since, now)
+        if (delay_s := state.summary_held_since + hold_s - now) >= _SUMMARY_DELAY_S_MIN:
             return delay_s
-        state.summary_time = self._clock.monotonic
+        state.summary_held_since, state.sent_summary_weight = math.inf, self._summary_weight
         return 0.0
 
     def list_reachable(self, age_s_max: float) -> list[int]:
