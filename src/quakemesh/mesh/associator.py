@@ -154,9 +154,8 @@ class Associator(RoleMachine):
         """Return verified picks of `detection` that prove a quorum, or nothing if too few have arrived."""
         candidates = {
             observation: picks
-            for observation in detection.observations
-            if (picks := self._view.get_signed_picks(observation))
-            and self._context.clock.is_fresh(observation.arrival_time)
+            for observation, picks in self._view.find_signed_picks(detection.observations).items()
+            if self._context.clock.is_fresh(observation.arrival_time)
         }
         stations, now = self._context.roster.stations, self._context.clock.wall
         while selected := select_evidence(stations, list(candidates), now):

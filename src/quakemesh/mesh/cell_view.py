@@ -2,33 +2,23 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from functools import lru_cache
-from typing import Any
 
 import numpy as np
 
 from quakemesh.mesh.context import Context
+from quakemesh.mesh.record_table import RECORD_COUNT_MAX, RecordTable
 from quakemesh.mesh.role import IDLE_TIMEOUT_S
 from quakemesh.mesh.routing import Route
 from quakemesh.protocol.messages import Summary
-from quakemesh.protocol.observations import (
-    PICK_KEY_BYTES,
-    pack_observation,
-    split_records,
-    unpack_observation,
-)
+from quakemesh.protocol.observations import PICK_KEY_BYTES, pack_observation, unpack_observation
 from quakemesh.protocol.picks import Pick
 from quakemesh.seismology.types import PICK_AGE_S_MAX, BoolArray, Observation
 
-_REPORTED_PICK_COUNT_MAX = 128
 _SIGNED_PICK_COUNT_MAX = 12
 _SIGNED_PICK_COUNT_AFTER_WARNING = 4
 _REORDERING_MS_MAX = 1000
 _CLEANUP_INTERVAL_S = 5.0
 _FAILURE_AGE_S_MAX = 1.0
-
-PickKey = tuple[int, float]
-"""A pick's node index and arrival time."""
 
 
 @dataclass(slots=True)
@@ -38,21 +28,9 @@ class _Replica:
     received_time: float = 0.0
     reference_time_ms: int = 0
     offline_nodes: tuple[int, ...] = ()
-    # Keyed by their first `PICK_KEY_BYTES`. They are decoded only when enough aggregators agree.
-    records: dict[bytes, bytes] = field(default_factory=dict)
-    signed_picks: dict[PickKey, Pick] = field(default_factory=dict)
+    records: RecordTable = field(default_factory=RecordTable)
+    signed_picks: tuple[Pick, ...] = ()
     unchecked_picks: tuple[Pick, ...] = ()
-
-
-@lru_cache(maxsize=1024)
-def _intern_value(value: Any) -> Any:
-    """Return an equal recent object, so that the copies from a cell's aggregators are stored once."""
-    return value
-
-
-def _trim_table(table: dict[Any, Any], count_max: int) -> None:
-    while len(table) > count_max:
-        del table[next(iter(table))]
 
 
 class CellView:
@@ -60,13 +38,14 @@ class CellView:
         self._context = context
         self.route = route
         self.members = context.roster.topology.cell_members[cell]
-        self._quarantined_nodes = frozenset(filter(context.roster.is_quarantined, self.members.tolist()))
-        self._member_set: frozenset[int] = frozenset(self.members.tolist()) - self._quarantined_nodes
+        members = frozenset(route.ranking)
+        self._quarantined_nodes = members.intersection(context.roster.quarantined_indexes.tolist())
+        self._member_set = members - self._quarantined_nodes
         self._replicas: dict[int, _Replica] = {}
         self._holders: list[int] = []
         self._required_agreement = 2
         self._changed_keys: dict[bytes, None] = {}
-        self._agreed_records: dict[bytes, bytes] = {}
+        self._agreed_records = RecordTable()
         self._cleanup_time = context.clock.monotonic
         self.offline_nodes: frozenset[int] = frozenset()
 
@@ -86,7 +65,7 @@ class CellView:
     def reset_changes(self) -> None:
         """Make the next `collect_changes` return everything, for a new detector."""
         self._holders, self.offline_nodes = [], frozenset()
-        self._agreed_records.clear()
+        self._agreed_records = RecordTable()
 
     def collect_changes(self) -> tuple[dict[bytes, Observation], BoolArray | None]:
         """Return the newly agreed observations by record, and the members' liveness if that has changed."""
@@ -96,34 +75,30 @@ class CellView:
         required_agreement = self.route.get_required_agreement()
         if (holders, required_agreement) != (self._holders, self._required_agreement):
             self._holders, self._required_agreement = holders, required_agreement
-            self._changed_keys = {key: None for replica in replicas for key in replica.records}
+            self._changed_keys = {key: None for replica in replicas for key in replica.records.list_keys()}
         has_failed_holder = not self._context.peers.suspects.isdisjoint(self.route.default_holders)
         observations: dict[bytes, Observation] = {}
         for key in self._changed_keys:
-            records = sorted([replica.records[key] for replica in replicas if key in replica.records])
+            records = sorted([record for replica in replicas if (record := replica.records.get_record(key))])
             if len(records) >= required_agreement:
                 self._accept_record(records[-required_agreement], observations)
         if (has_failed_holder or self._context.has_recent_roster_change) and not self._context.has_warned:
             for pick in self._list_unagreed_picks(replicas):
                 self._accept_record(pack_observation(pick.to_observation()), observations)
-        _trim_table(self._agreed_records, _REPORTED_PICK_COUNT_MAX)
         self._changed_keys = {}
         return observations, self._update_liveness()
 
-    def get_signed_picks(self, key: PickKey) -> list[Pick]:
-        """Return the unverified picks that aggregators sent for `key`."""
-        return [
-            replica.signed_picks[key] for replica in self._replicas.values() if key in replica.signed_picks
-        ]
+    def list_signed_picks(self) -> list[Pick]:
+        """Return the unverified picks that the aggregators sent most recently, with repetitions."""
+        return [pick for replica in self._replicas.values() for pick in replica.signed_picks]
 
     def discard_signed_picks(self) -> None:
         for replica in self._replicas.values():
-            replica.signed_picks.clear()
+            replica.signed_picks = ()
 
     def _accept_record(self, record: bytes, observations: dict[bytes, Observation]) -> None:
-        clock, key = self._context.clock, record[:PICK_KEY_BYTES]
-        if record != self._agreed_records.get(key):
-            self._agreed_records[key] = record
+        clock = self._context.clock
+        if self._agreed_records.add_record(record):
             observation = unpack_observation(record, clock.wall_ms)
             if observation.node_index in self._member_set and clock.is_fresh(observation.arrival_time):
                 observations[record] = observation
@@ -133,28 +108,24 @@ class CellView:
         for replica in replicas:
             for pick in replica.unchecked_picks:
                 key = pack_observation(pick.to_observation())[:PICK_KEY_BYTES]
-                if key not in self._agreed_records and self._context.is_pick_valid(pick):
+                if not self._agreed_records.get_record(key) and self._context.is_pick_valid(pick):
                     yield pick
             replica.unchecked_picks = ()
 
     def _add_picks(self, replica: _Replica, summary: Summary) -> None:
-        for record in split_records(summary.observations):
-            key = record[:PICK_KEY_BYTES]
-            if record > replica.records.get(key, b""):
-                key = _intern_value(key)
-                replica.records[key] = _intern_value(record)
-                self._changed_keys[key] = None
-        signed_picks = tuple(map(_intern_value, summary.signed_picks))
-        for pick in signed_picks:
-            replica.signed_picks[pick.node_index, pick.arrival_time] = pick
+        self._changed_keys |= dict.fromkeys(replica.records.add_records(summary.observations))
+        new_picks = [
+            pick
+            for pick in summary.signed_picks
+            if pick not in replica.signed_picks and pick.node_index in self._member_set
+        ]
         # After a warning, only a second quake needs signed picks, and its own are the latest.
         count_max = _SIGNED_PICK_COUNT_AFTER_WARNING if self._context.has_warned else _SIGNED_PICK_COUNT_MAX
-        replica.unchecked_picks = (replica.unchecked_picks + signed_picks)[-count_max:]
-        _trim_table(replica.records, _REPORTED_PICK_COUNT_MAX)
-        _trim_table(replica.signed_picks, count_max)
+        replica.unchecked_picks = (replica.unchecked_picks + summary.signed_picks)[-count_max:]
+        replica.signed_picks = (*replica.signed_picks, *new_picks)[-count_max:]
         if self._changed_keys:
             self._context.is_urgent.set()
-        if len(self._changed_keys) > _REPORTED_PICK_COUNT_MAX:
+        if len(self._changed_keys) > RECORD_COUNT_MAX:
             self._changed_keys, self._holders = {}, []
 
     def _remove_expired(self) -> None:
@@ -168,10 +139,12 @@ class CellView:
             if clock.monotonic - replica.received_time > IDLE_TIMEOUT_S:
                 del self._replicas[peer]
         for records in (self._agreed_records, *(replica.records for replica in self._replicas.values())):
-            for key, record in list(records.items()):
-                arrival_time = unpack_observation(record, clock.wall_ms).arrival_time
-                if elapsed_s > PICK_AGE_S_MAX or not clock.is_fresh(arrival_time):
-                    del records[key]
+            records.retain_records(
+                lambda record: (
+                    elapsed_s <= PICK_AGE_S_MAX
+                    and clock.is_fresh(unpack_observation(record, clock.wall_ms).arrival_time)
+                )
+            )
 
     def _update_liveness(self) -> BoolArray | None:
         """A member is offline if all reachable holders say so, or if it has just failed a probe from here.

@@ -75,13 +75,18 @@ class DistrictView:
     def list_cell_routes(self) -> Iterator[Route]:
         return (self._views[cell].route for cell in self._detector_cells)
 
-    def get_signed_picks(self, observation: Observation) -> list[Pick]:
-        """Return the unverified picks for `observation` that every receiver could verify."""
-        cell = self._context.roster.topology.get_cell(observation.node_index)
-        key = (observation.node_index, round(observation.arrival_time * 1000) / 1000)
-        if cell is None or self._context.is_new_member(observation.node_index):
-            return []
-        return self._views[cell].get_signed_picks(key)
+    def find_signed_picks(self, observations: Sequence[Observation]) -> dict[Observation, list[Pick]]:
+        """Return the unverified picks of those `observations` that every receiver could verify."""
+        picks: dict[tuple[int, int], list[Pick]] = {}
+        for view in self._views.values():
+            for pick in view.list_signed_picks():
+                picks.setdefault((pick.node_index, pick.arrival_time_ms), []).append(pick)
+        return {
+            observation: matches
+            for observation in observations
+            if (matches := picks.get((observation.node_index, round(observation.arrival_time * 1000))))
+            and not self._context.is_new_member(observation.node_index)
+        }
 
     def discard_signed_picks(self) -> None:
         for view in self._views.values():

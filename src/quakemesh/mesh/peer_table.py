@@ -5,7 +5,12 @@ from collections.abc import Hashable
 from dataclasses import dataclass, field
 
 from quakemesh.mesh.clock import Clock
-from quakemesh.mesh.congestion import ATTEMPT_COUNT, ROUND_TRIP_S_MAX, SUMMARY_INTERVAL_S_MAX, CongestionEstimator
+from quakemesh.mesh.congestion import (
+    ATTEMPT_COUNT,
+    ROUND_TRIP_S_MAX,
+    SUMMARY_INTERVAL_S_MAX,
+    CongestionEstimator,
+)
 from quakemesh.mesh.links import PEER_COUNT_MAX
 from quakemesh.protocol.messages import Message
 
