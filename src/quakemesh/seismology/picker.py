@@ -1,7 +1,7 @@
 """The node's trigger: three-axis samples in, onsets and amplitude updates out.
 
 1. The STA crosses the threshold: `TRIGGER_RATIO` times the LTA, and during shaking the `RetriggerThreshold`.
-   During shaking, the STA of the high band can cross its own threshold instead.
+   During shaking, the STA of the `WhiteningFilter` can cross its own threshold instead.
 2. `CONFIRMATION_S` later the crossing becomes a `Trigger`, unless spikes or steps explain it. If so, the
    test repeats until `GLITCH_TIMEOUT_S`, and then the glitch is removed from the filter and the averages.
 3. An `AmplitudeTracker` follows each trigger.
@@ -21,10 +21,9 @@ from quakemesh.seismology.picker_onset import (
     measure_deglitched_energy,
     measure_frequency_hz,
     measure_peak,
-    measure_sustained_energy,
 )
 from quakemesh.seismology.picker_rearm import NOISE_FLOOR_M_S2, RetriggerThreshold
-from quakemesh.seismology.sta_lta import StaLta
+from quakemesh.seismology.sta_lta import StaLta, Vector, compute_energy
 from quakemesh.seismology.types import AmplitudeUpdate, SampleBlock, Trigger
 
 STA_S = 0.1
@@ -57,7 +56,7 @@ class _Crossing:
     due_count: int
     background_energy: float
     previous_lta: float
-    is_high_band: bool
+    is_whitened: bool
 
 
 class Picker:
@@ -125,11 +124,11 @@ class _StreamPicker:
         return due_count if self._crossing is None else min(due_count, self._crossing.due_count)
 
     def _get_thresholds(self) -> tuple[float, float]:
-        """Return those of the STA and the high-band STA. A crossing of the STA takes precedence."""
+        """Return those of the STA and the whitened STA. A crossing of the STA takes precedence."""
         sta_min = max(self._retrigger.sta_min, TRIGGER_RATIO * NOISE_FLOOR_M_S2**2)
         if self._crossing is None:
-            return sta_min, self._retrigger.high_band_sta_min
-        return sta_min if self._crossing.is_high_band else math.inf, math.inf
+            return sta_min, self._retrigger.whitened_sta_min
+        return sta_min if self._crossing.is_whitened else math.inf, math.inf
 
     def _get_background_energy(self, lta: float) -> float:
         return max(lta, self._retrigger.shaking_energy, NOISE_FLOOR_M_S2**2)
@@ -164,17 +163,15 @@ class _StreamPicker:
     def _handle_crossing(self) -> None:
         sample_count, previous_lta = self._sta_lta.sample_count, self._sta_lta.previous_lta
         due_count = sample_count + self._confirmation_length
-        is_high_band = self._sta_lta.sta <= max(TRIGGER_RATIO * self._sta_lta.lta, self._get_thresholds()[0])
-        energy = (
-            self._retrigger.high_band_energy if is_high_band else self._get_background_energy(previous_lta)
-        )
-        self._crossing = _Crossing(sample_count, due_count, energy, previous_lta, is_high_band)
+        is_whitened = self._sta_lta.sta <= max(TRIGGER_RATIO * self._sta_lta.lta, self._get_thresholds()[0])
+        energy = self._retrigger.whitened_energy if is_whitened else self._get_background_energy(previous_lta)
+        self._crossing = _Crossing(sample_count, due_count, energy, previous_lta, is_whitened)
 
     def _is_ground_motion(self, crossing: _Crossing, elapsed_count: int) -> bool:
         energy_min = _DEGLITCHED_RATIO * crossing.background_energy
-        if crossing.is_high_band:
-            samples = self._sta_lta.get_high_band(self._sta_length + self._confirmation_length)
-            return measure_sustained_energy(samples) > energy_min
+        if crossing.is_whitened:
+            whitening = self._sta_lta.whitening
+            return whitening.measure_deglitched_energy(whitening.sta_length + elapsed_count) > energy_min
         raw_samples = self._sta_lta.get_raw(2 * self._sta_length + elapsed_count)
         deadline_ratio = self._deadline_ratios.get(elapsed_count)
         return measure_deglitched_energy(raw_samples, self._sta_length) > energy_min or (
@@ -200,21 +197,39 @@ class _StreamPicker:
 
     def _remove_glitch(self, crossing: _Crossing) -> None:
         self._crossing = None
-        self._sta_lta.high_band_sta = self._sta_lta.high_band_sta_peak = 0.0
-        if not crossing.is_high_band:
+        if crossing.is_whitened:
+            whitening = self._sta_lta.whitening
+            whitening.remove_glitch(whitening.sta_length + self._sta_lta.sample_count - crossing.sample_count)
+        else:
             self._sta_lta.restart_filter()
             self._sta_lta.sta = self._sta_lta.sta_peak = self._sta_lta.lta = crossing.previous_lta
 
+    def _get_onset_samples(self, crossing: _Crossing) -> list[Vector]:
+        """Return the samples since the onset. In a coda that is their high band, which has a known gain."""
+        sta_lta, search_count = self._sta_lta, self._count_samples(_ONSET_SEARCH_S)
+        if crossing.is_whitened:
+            get_samples, energies = (
+                sta_lta.compute_high_band,
+                (sta_lta.whitening.compute_errors(search_count) ** 2).tolist(),
+            )
+        else:
+            get_samples, energies = (
+                sta_lta.get_filtered,
+                list(map(compute_energy, sta_lta.get_filtered(search_count))),
+            )
+        crossing_index = len(energies) - 1 - (sta_lta.sample_count - crossing.sample_count)
+        return get_samples(
+            len(energies) - find_onset_index(energies, crossing.background_energy, crossing_index)
+        )
+
     def _emit_trigger(self, crossing: _Crossing) -> Trigger:
         sta_lta = self._sta_lta
-        get_history, sta, coda_peak = (
-            (sta_lta.get_high_band, sta_lta.high_band_sta, self._retrigger.shaking_peak)
-            if crossing.is_high_band
-            else (sta_lta.get_filtered, sta_lta.sta, 0.0)
+        signal = self._get_onset_samples(crossing)
+        sta, coda_peak = (
+            (sta_lta.whitening.sta, self._retrigger.shaking_peak)
+            if crossing.is_whitened
+            else (sta_lta.sta, 0.0)
         )
-        history = get_history(self._count_samples(_ONSET_SEARCH_S))
-        crossing_index = len(history) - 1 - (sta_lta.sample_count - crossing.sample_count)
-        signal = history[find_onset_index(history, crossing.background_energy, crossing_index) :]
         # Rounding removes the floating-point error, which depends on the block boundaries.
         arrival_time = round(self._latest_time - (len(signal) - 1) / self.sample_rate_hz, 4)
         if is_mostly_vertical(signal):

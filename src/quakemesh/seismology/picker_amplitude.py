@@ -47,7 +47,7 @@ class AmplitudeTracker:
         """Return the latest samples, or only their high band while the coda may be the stronger part."""
         samples = self._sta_lta.get_filtered(sample_count)
         if self._coda_peak and measure_peak(samples) <= self._coda_peak:
-            return min(samples, self._sta_lta.get_high_band(sample_count), key=measure_peak)
+            return min(samples, self._sta_lta.compute_high_band(sample_count), key=measure_peak)
         return samples
 
     def measure_update(self) -> AmplitudeUpdate | None:

@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 from itertools import accumulate, chain, pairwise
 from operator import add, mul
-from statistics import fmean, median, median_low
+from statistics import fmean, median
 
 from quakemesh.seismology.sta_lta import Vector, compute_energy
 
@@ -12,7 +12,6 @@ from quakemesh.seismology.sta_lta import Vector, compute_energy
 _SEGMENT_LENGTH_MIN = 3
 _SPIKE_COUNT_MAX = 2
 _ISOLATED_JUMP_RATIO = 3.0
-_MEDIAN_PER_MEAN_ENERGY_MIN = 0.15
 
 
 def measure_peak(samples: Sequence[Vector]) -> float:
@@ -34,22 +33,15 @@ def measure_deglitched_energy(raw_samples: Sequence[Vector], recent_count: int) 
     return min(_measure_residual_energy(raw_samples, sorted(indexes), recent_count) for indexes in candidates)
 
 
-def measure_sustained_energy(samples: Sequence[Vector]) -> float:
-    """Return the median energy of high-band `samples`, or 0 if a few hold nearly all, as after a glitch."""
-    energies = list(map(compute_energy, samples)) or [0.0]
-    energy = median_low(energies)
-    return energy if energy >= _MEDIAN_PER_MEAN_ENERGY_MIN * fmean(energies) else 0.0
-
-
-def find_onset_index(samples: Sequence[Vector], background_energy: float, index_max: int) -> int:
+def find_onset_index(energies: Sequence[float], background_energy: float, index_max: int) -> int:
     """Return the most likely index, up to `index_max`, at which the energy rose above `background_energy`.
 
     This is the variance change point of Gaussian samples, as in an AIC picker with a known noise level.
     """
     best_index, best_likelihood = index_max, 0.0
-    energy_sums = accumulate(map(compute_energy, reversed(samples)))
+    energy_sums = accumulate(reversed(energies))
     for length, energy_sum in enumerate(energy_sums, start=1):
-        index = len(samples) - length
+        index = len(energies) - length
         ratio = energy_sum / (length * background_energy)
         if index <= index_max and ratio > 1:
             likelihood = length * (ratio - 1 - math.log(ratio))

@@ -2,7 +2,7 @@
 
 After a trigger, the STA must exceed `RETRIGGER_RATIO` times its own largest value of the last seconds. A coda
 only decays and never gets there; a stronger arrival does. There is no fixed dead time beyond `HOLDOFF_S`.
-A similar rule applies to the high band, in which an aftershock can exceed a far stronger coda.
+A similar rule applies to the whitened signal, in which an aftershock can exceed a far stronger coda.
 """
 
 import math
@@ -16,7 +16,8 @@ HOLDOFF_S = 1.25
 NOISE_FLOOR_M_S2 = 5e-4
 """A quieter sensor is treated as having this RMS noise, so that it ignores motion far below a felt quake."""
 
-_HIGH_BAND_RETRIGGER_RATIO = 3.0
+_WHITENED_RETRIGGER_RATIO = 2.5
+_WHITENING_INTERVAL_S = 0.5
 _INTERVAL_S = 0.25
 _WINDOW_S = 3.0
 # The latest intervals may already hold the beginning of an emergent arrival.
@@ -45,24 +46,23 @@ class RetriggerThreshold:
     """Call `close_interval` when the `StaLta.sample_count` reaches `due_count`.
 
     `sta_min` is the threshold and `shaking_energy` the mean energy of the shaking. Both are 0 in quiet.
-    `high_band_sta_min` and `high_band_energy` are those of the high band, which never triggers in quiet.
+    `whitened_sta_min` and `whitened_energy` are those of the whitened signal, which never triggers in quiet.
     """
 
     def __init__(self, sta_lta: StaLta, sample_rate_hz: float) -> None:
         self._sta_lta = sta_lta
         self._interval_length = math.ceil(_INTERVAL_S * sample_rate_hz)
         self._sta_peaks: deque[float] = deque(maxlen=round(_WINDOW_S / _INTERVAL_S))
-        self._high_band_sta_peaks = self._sta_peaks.copy()
         self._shaking_s: float | None = None
         self._quiet_sta = 0.0
         self.due_count = self._interval_length
         self.sta_min = 0.0
         self.shaking_energy = 0.0
-        self.high_band_energy = math.inf
+        self.whitened_energy = math.inf
 
     @property
-    def high_band_sta_min(self) -> float:
-        return _HIGH_BAND_RETRIGGER_RATIO * _STA_PEAK_PER_MEAN * self.high_band_energy
+    def whitened_sta_min(self) -> float:
+        return _WHITENED_RETRIGGER_RATIO * _STA_PEAK_PER_MEAN * self.whitened_energy
 
     @property
     def shaking_peak(self) -> float:
@@ -78,8 +78,8 @@ class RetriggerThreshold:
         if not self.is_shaking:
             self._quiet_sta = quiet_sta
         self._shaking_s = 0.0
-        self.sta_min = self.high_band_energy = math.inf
-        self._sta_lta.is_high_band_enabled = True
+        self.sta_min = self.whitened_energy = math.inf
+        self._sta_lta.is_shaking = True
         self.due_count = self._sta_lta.sample_count + self._interval_length
 
     def skip_interval(self) -> None:
@@ -89,8 +89,7 @@ class RetriggerThreshold:
         sta_lta = self._sta_lta
         self.due_count += self._interval_length
         self._sta_peaks.append(sta_lta.sta_peak)
-        self._high_band_sta_peaks.append(sta_lta.high_band_sta_peak)
-        sta_lta.sta_peak = sta_lta.high_band_sta_peak = 0.0
+        sta_lta.sta_peak = 0.0
         window_peak = max(self._sta_peaks)
         # An unconstrained LTA would remember strong shaking for minutes and hide the aftershocks.
         sta_lta.lta = min(sta_lta.lta, window_peak)
@@ -100,12 +99,15 @@ class RetriggerThreshold:
         if self._shaking_s > (_WINDOW_S if window_peak < self._quiet_sta else _SHAKING_S_MAX):
             self._shaking_s = None
             self.sta_min = self.shaking_energy = 0.0
-            self.high_band_energy, sta_lta.is_high_band_enabled = math.inf, False
+            self.whitened_energy, sta_lta.is_shaking = math.inf, False
+            sta_lta.whitening.reset()
         elif self._shaking_s >= HOLDOFF_S:
             level = _find_earlier_peak(self._sta_peaks)
             growth = _measure_growth(self._sta_peaks)
             self.sta_min = RETRIGGER_RATIO * max(1.0, _GROWTH_S / self._shaking_s) * growth * level
             self.shaking_energy = level / _STA_PEAK_PER_MEAN
-            if self._shaking_s >= _GROWTH_S:
-                high_band_level = growth * _find_earlier_peak(self._high_band_sta_peaks)
-                self.high_band_energy = max(high_band_level / _STA_PEAK_PER_MEAN, NOISE_FLOOR_M_S2**2)
+            if growth == _GROWTH_RATIO_MAX:
+                # The whitening filter assumes stationary shaking.
+                self.whitened_energy = math.inf
+            elif self._shaking_s >= _GROWTH_S and self._shaking_s % _WHITENING_INTERVAL_S == 0:
+                self.whitened_energy = growth * sta_lta.whitening.fit_shaking() / _STA_PEAK_PER_MEAN

@@ -3,14 +3,16 @@
 The averages are those of ObsPy's `recursive_sta_lta`, applied to the length of the filtered acceleration
 vector. The one difference is that the LTA starts as a plain mean, so it is unbiased from the start.
 
-During shaking, a second STA follows the high band: the second difference of the vertical axis. A coda is
-slow and mostly horizontal, whereas the P wave of the next quake is fast and mostly vertical.
+During shaking, the loop also runs the `WhiteningFilter` and its STA.
 """
 
 import math
 from collections import deque
 from collections.abc import Iterator
 from itertools import islice
+from operator import mul
+
+from quakemesh.seismology.picker_whitening import WhiteningFilter
 
 Vector = tuple[float, float, float]
 
@@ -29,7 +31,7 @@ def compute_energy(vector: Vector) -> float:
 class StaLta:
     """`sta` and `lta` are mean energies in (m/s²)². `sta_peak` is the largest STA since it was last reset.
 
-    `high_band_sta` and its peak are updated only while `is_high_band_enabled`.
+    `whitening` is updated only while `is_shaking`.
     """
 
     def __init__(self, sample_rate_hz: float, sta_length: int, lta_length: int, history_length: int) -> None:
@@ -38,9 +40,8 @@ class StaLta:
         self.lta = 0.0
         self.previous_lta = 0.0
         self.sta_peak = 0.0
-        self.high_band_sta = 0.0
-        self.high_band_sta_peak = 0.0
-        self.is_high_band_enabled = False
+        self.whitening = WhiteningFilter(sample_rate_hz)
+        self.is_shaking = False
         self.sample_count = 0
         self.is_above_threshold = False
         self._baseline_weight = 1 - math.exp(-math.tau * HIGH_PASS_HZ / sample_rate_hz)
@@ -49,7 +50,6 @@ class StaLta:
         self._baseline: Vector | None = None
         self._raw: deque[Vector] = deque(maxlen=history_length)
         self._filtered: deque[Vector] = deque(maxlen=history_length)
-        self._high_band: deque[float] = deque(maxlen=history_length)
         self._lag_length = max(1, round(_HIGH_BAND_LAG_S * sample_rate_hz))
 
     def get_raw(self, sample_count: int) -> list[Vector]:
@@ -60,28 +60,31 @@ class StaLta:
         """Return up to `sample_count` of the latest high-passed samples, oldest first."""
         return list(islice(reversed(self._filtered), sample_count))[::-1]
 
-    def get_high_band(self, sample_count: int) -> list[Vector]:
-        """Return up to `sample_count` of the latest high-band samples, oldest first."""
-        return [(0.0, 0.0, value) for value in islice(reversed(self._high_band), sample_count)][::-1]
+    def compute_high_band(self, sample_count: int) -> list[Vector]:
+        """Return up to `sample_count` of the latest second differences of the vertical axis, oldest first."""
+        lag = self._lag_length
+        values = [sample[2] for sample in self.get_raw(sample_count + 2 * lag)]
+        triples = zip(values, values[lag:], values[2 * lag :], strict=False)
+        return [(0.0, 0.0, first - 2 * middle + last) for first, middle, last in triples]
 
     def restart_filter(self) -> None:
         """Take the next sample as the constant offset, so that a changed offset leaves no transient."""
         self._baseline = None
         self._raw.clear()
         self._filtered.clear()
-        self._high_band.clear()
+        self.whitening.reset()
 
     def consume_samples(
         self,
         samples: Iterator[Vector],
         trigger_ratio: float,
         sta_min: float,
-        high_band_sta_min: float = math.inf,
+        whitened_sta_min: float = math.inf,
     ) -> int:
         """Consume `samples` and return how many were consumed.
 
         It returns early after a sample that puts the STA above both `trigger_ratio` times the LTA and
-        `sta_min`, or the high-band STA above `high_band_sta_min`. That sets `is_above_threshold`, and
+        `sta_min`, or the whitened STA above `whitened_sta_min`. That sets `is_above_threshold`, and
         `previous_lta` to the LTA before the sample. It also returns after a sample that is unusable: not
         finite, impossibly large, or equal to its predecessor on all axes. `sample_count` excludes those.
         """
@@ -100,9 +103,9 @@ class StaLta:
         sta, lta, sta_peak, sample_count = self.sta, self.lta, self.sta_peak, self.sample_count
         baseline_weight, sta_weight, lta_length = self._baseline_weight, self._sta_weight, self._lta_length
         raw, filtered = self._raw, self._filtered
-        high_band, high_sta, high_sta_peak = self._high_band, self.high_band_sta, self.high_band_sta_peak
-        is_high_band_enabled = self.is_high_band_enabled
-        middle_index, oldest_index = -1 - self._lag_length, -1 - 2 * self._lag_length
+        whitening, is_shaking = self.whitening, self.is_shaking
+        differences, coefficients = whitening.differences, whitening.coefficients
+        whitened_sta, whitened_weight = whitening.sta, 1 / whitening.sta_length
         previous_sample = raw[-1]
         unusable_count = 0
         for sample in samples:
@@ -114,7 +117,6 @@ class StaLta:
             if not energy < _ENERGY_MAX or sample == previous_sample:
                 unusable_count = 1
                 break
-            previous_sample = sample
             raw.append(sample)
             filtered.append((east, north, vertical))
             east_baseline += baseline_weight * east
@@ -126,17 +128,17 @@ class StaLta:
             lta += (energy - lta) / (lta_length if sample_count > lta_length else sample_count)
             if sta > sta_peak:
                 sta_peak = sta
-            if is_high_band_enabled and len(raw) >= -oldest_index:
-                difference = sample[2] - 2 * raw[middle_index][2] + raw[oldest_index][2]
-                high_band.append(difference)
-                high_sta += sta_weight * (difference * difference - high_sta)
-                if high_sta > high_sta_peak:
-                    high_sta_peak = high_sta
-            if (sta > trigger_ratio * lta and sta > sta_min) or high_sta > high_band_sta_min:
+            if is_shaking:
+                differences.appendleft(sample[2] - previous_sample[2])
+                if coefficients:
+                    error = sum(map(mul, coefficients, differences))
+                    whitened_sta += whitened_weight * (error * error - whitened_sta)
+            previous_sample = sample
+            if (sta > trigger_ratio * lta and sta > sta_min) or whitened_sta > whitened_sta_min:
                 self.is_above_threshold, self.previous_lta = True, previous_lta
                 break
         consumed_count = sample_count - self.sample_count + unusable_count
         self._baseline = east_baseline, north_baseline, vertical_baseline
         self.sta, self.lta, self.sta_peak, self.sample_count = sta, lta, sta_peak, sample_count
-        self.high_band_sta, self.high_band_sta_peak = high_sta, high_sta_peak
+        whitening.sta = whitened_sta
         return consumed_count
