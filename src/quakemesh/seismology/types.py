@@ -87,7 +87,7 @@ class AmplitudeUpdate(msgspec.Struct, frozen=True):
     frequency_hz: float = 0.0
 
 
-class Observation(msgspec.Struct, frozen=True, array_like=True):
+class Observation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A pick with its latest amplitude update.
 
     `duration_s` is 0 before the first update, and always for a row of a picks file: `peak_amplitude` is
