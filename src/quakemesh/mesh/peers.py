@@ -136,6 +136,9 @@ class Peers(PeerTable):
             return None
         if header.needs_ack:
             self._send_ack(peer, header.counter)
+        if self._links.received_via is not None and (state.relay is None or self.is_overdue(peer)):
+            # Otherwise `peer` would get acknowledgements, but no replies.
+            state.relay = self._links.received_via
         if peer in self.suspects:
             self.probe(peer)
         return None if isinstance(message, Ping) else (peer, message)

@@ -16,6 +16,7 @@ from quakemesh.protocol.messages import Heartbeat, Message, Role, Summary
 from quakemesh.protocol.topology import COMMITTEE_CANDIDATE_COUNT, Ranking
 
 _SEARCH_GROWTH = 4
+_SUBSTITUTE_COUNT = 10
 _RESULT_DELAY_SHARE = 0.7
 _OUTSIDE_WIDTH_MAX = 256
 _ISOLATED_BATCH_SIZE = 32
@@ -113,6 +114,9 @@ class Route(Candidates):
         if not self._publications:
             return
         targets = self.get_holders() + self._get_responders()
+        if self.role is Role.COMMITTEE and self._is_monitored and self._context.is_majority_missing():
+            # Where links are not transitive, a leader chooses other substitutes than this node does.
+            targets += self._get_candidates(_SUBSTITUTE_COUNT)
         if self.role is not Role.AGGREGATOR and self._is_alone():
             # A node alone can confirm nothing, so it spares itself the upper roles.
             targets = [target for target in targets if target != self._context.node_index]

@@ -8,7 +8,7 @@ import math
 from quakemesh.mesh.committee.acceptor import Acceptor
 from quakemesh.mesh.committee.ballot_timing import Backoff, TakeoverLimit
 from quakemesh.mesh.committee.leader import Leader
-from quakemesh.mesh.context import Context
+from quakemesh.mesh.context import Context, ExpiringFlag
 from quakemesh.mesh.routing import Routes
 from quakemesh.protocol.alerts import Ballot, Epoch
 from quakemesh.protocol.messages import Lead, LeaderRequest
@@ -34,6 +34,7 @@ class Election:
         self._waiting_since = math.inf
         self._had_leader = False
         self._rival, self._rejected_time = context.node_index, -math.inf
+        self._has_emergency_ballot = ExpiringFlag(context.clock, _LEADER_TIMEOUT_S)
         # When each regular member last led an emergency ballot, so that it could not lead a regular one.
         self._emergency_times: dict[int, float] = {}
 
@@ -43,6 +44,8 @@ class Election:
             self._takeover_limit.extend_limit()
         if leader != self._context.node_index:
             self._backoff.record_rival()
+        if request.epoch.emergency:
+            self._has_emergency_ballot.set()
         self._emergency_times.pop(leader, None)
         if request.epoch.emergency and leader in self._context.chain.current.members:
             self._emergency_times[leader] = self._context.clock.monotonic
@@ -117,9 +120,12 @@ class Election:
     def _has_other_leader(self, epoch: Epoch) -> bool:
         context, acceptor = self._context, self._acceptor
         leader, promised = acceptor.promised_ballot.leader, acceptor.promised_epoch
-        if epoch.emergency and promised is not None and not promised.emergency:
-            # Links need not be transitive: a regular leader that has just prepared may reach a majority.
-            return context.clock.monotonic - acceptor.promised_time < context.congestion.timeout_s / 2
+        if promised is not None and promised.emergency != epoch.emergency:
+            # Links need not be transitive: a leader with another view that has just prepared may succeed.
+            age_s_max = context.congestion.timeout_s * (1.0 if promised.emergency else 0.5)
+            return (
+                leader != context.node_index and context.clock.monotonic - acceptor.promised_time < age_s_max
+            )
         return (
             promised is not None
             and (epoch.emergency or promised == epoch)
@@ -130,8 +136,8 @@ class Election:
         )
 
     def _can_reach_majority(self, epoch: Epoch) -> bool:
-        context, promised = self._context, self._acceptor.promised_epoch
-        if context.is_urgent and not epoch.emergency and promised is not None and promised.emergency:
+        context = self._context
+        if context.is_urgent and not epoch.emergency and self._has_emergency_ballot:
             # One delayed acknowledgement of a failed member is enough to make the majority seem present.
             start_time = context.clock.monotonic - context.congestion.timeout_s
             answers = [context.peers.was_reached_since(member, start_time) for member in epoch.members]
