@@ -80,7 +80,7 @@ class Topology:
         self.cell_members: list[IndexArray] = []
         self.district_cells: list[range] = []
         self._cell_districts: list[int] = []
-        self._node_cells = np.full(len(stations.latitude), -1, dtype=np.int64)
+        self._node_cells = np.full(len(stations.latitude), -1, dtype=np.int32)
         degrees = np.stack([(stations.longitude + 180) % 360, stations.latitude + 90])
         grid = (degrees / 360 * 2 ** (_GRID_DEPTH_MAX // 2)).astype(np.int64)
         for district, (members, depth) in enumerate(_bisect_groups(grid, sensor_indexes, district_size_max)):
