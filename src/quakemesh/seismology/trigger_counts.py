@@ -36,9 +36,9 @@ class TriggerCounts:
 
     def remove_triggers(self, sites: IndexArray) -> None:
         """Remove triggers that a quake caused, so that an aftershock sequence does not count as noise."""
+        removed_counts = np.bincount(sites, minlength=len(self._prior_counts))
         for counts in (self._short_counts, self._long_counts):
-            np.subtract.at(counts, sites, 1)
-            np.maximum(counts, 0, out=counts)
+            np.maximum(counts - removed_counts, 0, out=counts)
 
     def _add_distinct_triggers(self, sites: IndexArray, times: FloatArray) -> FloatArray:
         elapsed_s = np.maximum(times - self._count_times[sites], 0)

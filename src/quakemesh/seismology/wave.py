@@ -62,7 +62,8 @@ class Wave:
 
     def predict_arrivals(self, positions: FloatArray) -> FloatArray:
         height_km = self.depth_km + self.elevation_factor * positions[2]
-        path_km: FloatArray = np.sqrt(self.compute_distances_km(positions) ** 2 + height_km**2)
+        east_km, north_km = positions[0] - self.east_km, positions[1] - self.north_km
+        path_km: FloatArray = np.sqrt(east_km**2 + north_km**2 + height_km**2)
         return self.origin_time + path_km / self.velocity_km_s
 
     def predict_phases(self, positions: FloatArray) -> tuple[FloatArray, FloatArray]:

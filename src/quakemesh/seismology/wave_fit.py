@@ -43,6 +43,7 @@ _REFERENCE_LOG_SIGMA = math.log(0.25)
 _STEP_SIZES = np.array([0.08, 0.35, 1.0, 2.0])[:, None]
 _ITERATION_COUNT_MAX = 10
 _CONVERGED_GAIN = 0.1
+_PATH_KM_MIN = 1e-4  # Rounding cannot make its square negative.
 # Residuals beyond the picking error come from the ground, and nearby sites share a part of them.
 _PICKING_SIGMA_S = 0.06
 _SHARED_VARIANCE_SHARE = 0.4
@@ -127,7 +128,9 @@ class _Problem:
         membership = picked / (picked + unpicked) + 1e-9
         self._center = data.positions @ membership / membership.sum() * (1, 1, 0)
         self._reference_time = start.predict_arrivals(self._center[:, None]).item()
-        self._east, self._north, self._up = data.positions - self._center[:, None]
+        east, north, up = data.positions - self._center[:, None]
+        # A squared path length is linear in these rows, so one matrix product gives it or its derivatives.
+        self._basis = np.array([np.ones(len(east)), east, north, up, up**2, east**2 + north**2])
         self._times = data.times - self._reference_time
 
     def encode_wave(self, wave: Wave) -> FloatArray:
@@ -162,16 +165,12 @@ class _Problem:
     def select_best(self, candidates: FloatArray) -> _Point:
         """Evaluate each row of `candidates` in one batch, and return the best."""
         candidates = np.minimum(np.maximum(candidates, _LOWER_BOUND), _UPPER_BOUND)
-        east, north, _, time, _, elevation, _, _ = candidates.T[:, :, None]
-        depth, _, slowness, _, sigma_s, odds = np.exp(candidates.T[_LOG_DEPTH:, :, None])
-        scale_s = sigma_s * SCALE_PER_SIGMA
-        path_km = np.sqrt(
-            (self._east - east) ** 2 + (self._north - north) ** 2 + (depth + elevation * self._up) ** 2
-        )
-        moveout_s = (path_km - np.sqrt(east**2 + north**2 + depth**2)) * (slowness / self._velocity_km_s)
-        residuals = (self._times - time - moveout_s) / scale_s
+        values = np.array([self._expand_parameters(*row) for row in candidates.tolist()])
+        origin_time, slowness, scale_s, probability = values.T[len(self._basis) :, :, None]
+        path_km = np.sqrt(values[:, : len(self._basis)] @ self._basis)
+        residuals = (self._times - origin_time - slowness * path_km) / scale_s
         passed = compute_logistic(residuals)
-        unpicked, picked = compute_likelihood_terms(self._data, passed, scale_s, odds / (1 + odds))
+        unpicked, picked = compute_likelihood_terms(self._data, passed, scale_s, probability)
         log_priors = (
             _ABSORBED_DEGREE_COUNT * (candidates[:, _LOG_SIGMA] - _REFERENCE_LOG_SIGMA)
             - 0.5 * (candidates - _PRIOR_MEAN) ** 2 @ _PRIOR_PRECISION
@@ -179,7 +178,7 @@ class _Problem:
         )
         log_posteriors = np.log(unpicked + picked) @ self._data.weights + log_priors
         best = log_posteriors.argmax()
-        rows = (values[best] for values in (path_km, residuals, passed, unpicked, picked))
+        rows = path_km[best], residuals[best], passed[best], unpicked[best], picked[best]
         return _Point(candidates[best], log_posteriors.item(best), log_priors.item(best), *rows)
 
     def compute_derivatives(self, point: _Point) -> tuple[FloatArray, FloatArray]:
@@ -210,18 +209,43 @@ class _Problem:
     def measure_picks(self, point: _Point) -> tuple[float, float]:
         """Return the number of picks of the wave, and their mean square distance (km²) from their center."""
         weights = self._data.weights * point.picked / (point.picked + point.unpicked) + 1e-9
-        return float(weights.sum()), float(np.average(self._east**2 + self._north**2, weights=weights))
+        return float(weights.sum()), float(self._basis[-1] @ weights / weights.sum())
+
+    def _expand_parameters(self, *parameters: float) -> tuple[float, ...]:
+        """Return the coefficients of the basis, and then the origin time, slowness, scale and probability."""
+        east, north, log_depth, time, log_slowness, elevation, log_sigma, logit = parameters
+        depth, slowness = math.exp(log_depth), math.exp(log_slowness) / self._velocity_km_s
+        center_km = math.hypot(east, north, depth, _PATH_KM_MIN)
+        return (
+            *(center_km**2, -2 * east, -2 * north, 2 * depth * elevation, elevation**2, 1.0),
+            time - slowness * center_km,
+            slowness,
+            math.exp(log_sigma) * SCALE_PER_SIGMA,
+            1 / (1 + math.exp(-logit)),
+        )
 
     def _compute_arrival_jacobian(self, point: _Point) -> FloatArray:
         east, north, log_depth, _, log_slowness, elevation = point.parameters[:_LOG_SIGMA].tolist()
         depth, slowness = math.exp(log_depth), math.exp(log_slowness) / self._velocity_km_s
         center_km = math.hypot(east, north, depth)
-        cosine = (depth + elevation * self._up) / point.path_km
-        jacobian = np.empty((_LOG_SIGMA, len(cosine)))
-        jacobian[_EAST] = (east - self._east) / point.path_km - east / center_km
-        jacobian[_NORTH] = (north - self._north) / point.path_km - north / center_km
-        jacobian[_LOG_DEPTH] = depth * (cosine - depth / center_km)
-        jacobian[_TIME] = 1 / slowness
-        jacobian[_LOG_SLOWNESS] = point.path_km - center_km
-        jacobian[_ELEVATION] = cosine * self._up
-        return jacobian * slowness
+        half_square_derivatives = np.array(
+            [
+                (east, -1.0, 0.0, 0.0, 0.0),
+                (north, 0.0, -1.0, 0.0, 0.0),
+                (depth**2, 0.0, 0.0, depth * elevation, 0.0),
+                (0.0, 0.0, 0.0, depth, elevation),
+            ]
+        )
+        by_east, by_north, by_log_depth, by_elevation = (
+            half_square_derivatives @ self._basis[:-1] / point.path_km
+        )
+        return slowness * np.array(
+            [
+                by_east - east / center_km,
+                by_north - north / center_km,
+                by_log_depth - depth**2 / center_km,
+                self._basis[0] / slowness,
+                point.path_km - center_km,
+                by_elevation,
+            ]
+        )

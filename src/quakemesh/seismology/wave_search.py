@@ -17,6 +17,7 @@ _CACHED_WAVE_COUNT = 3
 _CACHED_PICK_COUNT_MIN = 11
 _CACHED_SILENCE_SHARE = 0.5
 _CONVERGED_GAIN_SHARE = 0.002
+_PRIOR_DISTANCE_KM = 25.0
 _BIN_S = 0.2
 _BIN_COUNT = 80
 _STACK_HALF_WIDTH_S = 0.7
@@ -40,6 +41,15 @@ def _build_trials() -> FloatArray:
 
 _TRIALS = _build_trials()
 _IS_S_TRIAL = _TRIALS[3] < P_VELOCITY_KM_S
+_TRIAL_DISTANCES_KM = np.linalg.norm(_TRIALS[:3], axis=0)
+_TRIAL_LOG_PRIORS = S_WAVE_LOG_PRIOR * _IS_S_TRIAL - _TRIAL_DISTANCES_KM / _PRIOR_DISTANCE_KM
+# In bins: the travel time to the center, and its square at a site as weights of (1, east, north, radius²).
+_TRIAL_CENTER_BINS = (_TRIAL_DISTANCES_KM / _TRIALS[3] / _BIN_S).astype(np.float32)[:, None]
+_TRIAL_COEFFICIENTS = (
+    np.vstack([_TRIAL_DISTANCES_KM**2, -2 * _TRIALS[:2], np.ones(len(_IS_S_TRIAL))])
+    / (_TRIALS[3] * _BIN_S) ** 2
+).T.astype(np.float32)
+_TRIAL_FIRST_CELLS = 2 * _BIN_COUNT * np.arange(len(_IS_S_TRIAL))[:, None]
 _BIN_OFFSETS_S = _BIN_S * (np.arange(_BIN_COUNT)[:, None] - np.arange(_BIN_COUNT)).astype(np.float64)
 _PICK_KERNEL = np.maximum(0, 1 - (_BIN_OFFSETS_S / _STACK_HALF_WIDTH_S) ** 2)
 _PICK_KERNEL[[0, -1]] = 0  # The outermost bins collect all times outside the range.
@@ -110,25 +120,23 @@ def _find_best_trials(data: WaveData) -> list[Wave]:
     gains = np.log1p(0.7 * data.noise_intervals_s) * data.weights
     center_east, center_north = (data.positions[:2] @ gains / gains.sum()).tolist()
     start_time = float(data.times[is_pick].mean()) - _BIN_S * _BIN_COUNT / 2
-    east, north, depth, velocity = _TRIALS.astype(np.float32)[:, :, None]
-    site_east, site_north = (data.positions[:2] - [[center_east], [center_north]]).astype(np.float32)
-    center_km = np.sqrt(east**2 + north**2 + depth**2)
-    moveout_s = (
-        np.sqrt((site_east - east) ** 2 + (site_north - north) ** 2 + depth**2) - center_km
-    ) / velocity
-    bins = ((data.times - start_time).astype(np.float32) - moveout_s) / _BIN_S
-    cells = bins.clip(0, _BIN_COUNT - 1).astype(np.int64) + _BIN_COUNT * ~is_pick
-    cells += 2 * _BIN_COUNT * np.arange(len(east))[:, None]
-    values = np.tile(np.where(is_pick, gains, data.weights), len(east))
-    histogram = np.bincount(cells.ravel(), values, 2 * _BIN_COUNT * len(east)).reshape(len(east), -1)
+    east, north = data.positions[0] - center_east, data.positions[1] - center_north
+    basis = np.array([np.ones(len(east)), east, north, east**2 + north**2], dtype=np.float32)
+    bins = _TRIAL_CENTER_BINS - np.sqrt(_TRIAL_COEFFICIENTS @ basis)
+    bins += ((data.times - start_time) / _BIN_S).astype(np.float32)
+    cells = bins.clip(0, _BIN_COUNT - 1, out=bins).astype(np.int64)
+    cells += _BIN_COUNT * ~is_pick
+    cells += _TRIAL_FIRST_CELLS
+    values = np.where(is_pick, gains, data.weights)[None].repeat(len(cells), axis=0).ravel()
+    histogram = np.bincount(cells.ravel(), values, 2 * _BIN_COUNT * len(cells)).reshape(len(cells), -1)
     stack = histogram.astype(np.float32) @ _KERNEL
-    scores = stack.max(axis=1) + S_WAVE_LOG_PRIOR * _IS_S_TRIAL - center_km[:, 0] / 25
+    scores = stack.max(axis=1) + _TRIAL_LOG_PRIORS
     waves = []
     # Near the epicenter an S wave resembles a shallower P wave, so the best P trial is always fitted too.
     for trial in sorted({int(scores.argmax()), int(scores[~_IS_S_TRIAL].argmax())}):
         east_km, north_km, depth_km, velocity_km_s = _TRIALS[:, trial].tolist()
         center_time = start_time + _BIN_S * (int(stack[trial].argmax()) + 0.5)
-        origin_time = center_time - center_km.item(trial) / velocity_km_s
+        origin_time = center_time - _TRIAL_DISTANCES_KM.item(trial) / velocity_km_s
         source = (center_east + east_km, center_north + north_km, depth_km, origin_time)
         waves.append(Wave(*source, velocity_km_s, bool(_IS_S_TRIAL[trial])))
     return waves
