@@ -25,20 +25,18 @@ class ChatterFilter:
         self._sites = sites
         self._repeat_times: dict[int, float] = {}
         self._suspicion_times: dict[int, float] = {}
-        self.muted_nodes: set[int] = set()
 
     def add_pick(
         self, node_index: int, arrival_times: Collection[float], now: float, is_from_file: bool
     ) -> bool:
         """Return whether the node is muted, given the distinct `arrival_times` that no quake explains."""
-        if node_index in self.muted_nodes or len(arrival_times) > 1:
+        if node_index in self._sites.muted_nodes or len(arrival_times) > 1:
             self._repeat_times[node_index], times = now, sorted(arrival_times)
             if _is_chatter(times, _QUICK_REPEAT_SPANS_S):
                 self._suspicion_times[node_index] = now
             if _is_chatter(times, _FILE_CHATTER_SPANS_S if is_from_file else _NODE_CHATTER_SPANS_S):
-                self.muted_nodes.add(node_index)
                 self._sites.set_muted(node_index, is_muted=True)
-        return node_index in self.muted_nodes
+        return node_index in self._sites.muted_nodes
 
     def remove_expired(self, now: float) -> None:
         for node, time in list(self._repeat_times.items()):
@@ -46,16 +44,14 @@ class ChatterFilter:
             if abs(now - time) > MUTE_DURATION_S:
                 del self._repeat_times[node]
                 self._suspicion_times.pop(node, None)
-                if node in self.muted_nodes:
-                    self.muted_nodes.remove(node)
-                    self._sites.set_muted(node, is_muted=False)
+                self._sites.set_muted(node, is_muted=False)
 
     def count_suspects(self, now: float, includes_any_repeat: bool) -> int:
         """Return how many nodes have just begun to repeat their picks faster than P and S usually do."""
         times = self._suspicion_times
         if includes_any_repeat:
             times = times | {
-                node: time for node, time in self._repeat_times.items() if node not in self.muted_nodes
+                node: time for node, time in self._repeat_times.items() if node not in self._sites.muted_nodes
             }
         return sum(abs(now - time) < _SUSPICION_DURATION_S for time in times.values())
 

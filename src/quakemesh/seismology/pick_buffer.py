@@ -64,7 +64,7 @@ class PickBuffer:
         self._repeating_node_sites: dict[int, int] = {}
         self.chatter = ChatterFilter(sites)
         self.revision = 0
-        self.has_amplitude_updates = False
+        self.has_amplitude_updates = self.has_frequencies = False
 
     @property
     def times(self) -> FloatArray:
@@ -121,12 +121,13 @@ class PickBuffer:
         site = self._site_map.get_site(observation.node_index)
         if site is None or not self._expired_time < observation.arrival_time < math.inf:
             return
-        if observation.node_index in self.chatter.muted_nodes:
+        if observation.node_index in self._site_map.muted_nodes:
             self._repeating_node_sites[observation.node_index] = site
             return
         if observation.duration_s or observation.frequency_hz:
             # Only a node's picker measures the frequency, and it always follows up with updates.
             self.has_amplitude_updates = True
+            self.has_frequencies |= observation.frequency_hz > 0
         for pick in self._site_picks[site]:
             if abs(pick.first.arrival_time - observation.arrival_time) <= _SITE_COINCIDENCE_S:
                 self._merge_observation(pick, observation)
@@ -155,12 +156,10 @@ class PickBuffer:
                 [pick for pick in self._picks if self._expired_time < pick.first.arrival_time <= latest_time]
             )
         start, stop = self._admitted_count, len(self._picks)
-        if start < stop:
-            times = [pick.first.arrival_time for pick in self._picks[start:]]
-            self._floats[_TIME, start:stop] = times
-            self._floats[_DELAY, start:stop] = [now - time for time in times]
-            self._integers[_SITE, start:stop] = [pick.site for pick in self._picks[start:]]
-            self._integers[_CLAIM, start:stop] = UNCLAIMED
+        for pick in self._picks[start:]:
+            row, time = pick.row, pick.first.arrival_time
+            self._floats[_TIME, row], self._floats[_DELAY, row] = time, now - time
+            self._integers[_SITE, row], self._integers[_CLAIM, row] = pick.site, UNCLAIMED
         self._admitted_count = stop
         return range(start, stop)
 
@@ -228,12 +227,13 @@ class PickBuffer:
         if len(picks) == len(self._picks):
             return
         self._count_triggers()
-        rows = [pick.row for pick in picks if pick.row < self._admitted_count]
-        self._floats[:, : len(rows)] = self._floats[:, rows]
-        self._integers[:, : len(rows)] = self._integers[:, rows]
+        rows = np.array([pick.row for pick in picks if pick.row < self._admitted_count], dtype=np.int64)
+        self._floats[:, : len(rows)] = self._floats.take(rows, axis=1)
+        self._integers[:, : len(rows)] = self._integers.take(rows, axis=1)
+        for pick in self._picks:
+            self._site_picks[pick.site] = ()
         self._picks = picks
         self._admitted_count = self._rated_count = len(rows)
-        self._site_picks = [()] * len(self._site_picks)
         for row, pick in enumerate(picks):
             pick.row = row
             self._site_picks[pick.site] += (pick,)

@@ -75,7 +75,7 @@ class SiteMap:
         self._node_sites = np.argsort(order)[node_sites]
         self._node_rows = {node: row for row, node in enumerate(node_indexes.tolist())}
         self._is_node_live = np.ones(len(node_indexes), dtype=np.bool_)
-        self._is_node_muted = np.zeros(len(node_indexes), dtype=np.bool_)
+        self.muted_nodes: set[int] = set()
         self.node_counts = np.bincount(self._node_sites)
         self.is_live: BoolArray = np.ones(self.site_count, dtype=np.bool_)
         self.live_site_count = self.site_count
@@ -120,8 +120,9 @@ class SiteMap:
 
     def set_muted(self, node_index: int, is_muted: bool) -> None:
         """A muted node counts as not live, whatever `set_live` says."""
-        self._is_node_muted[self._node_rows[node_index]] = is_muted
-        self._update_live_sites()
+        if is_muted != (node_index in self.muted_nodes):
+            self.muted_nodes ^= {node_index}
+            self._update_live_sites()
 
     def find_neighbors(self, sites: IndexArray) -> tuple[IndexArray, FloatArray]:
         """Return the nearest sites of each of `sites`, itself included, and their distances in km."""
@@ -135,6 +136,7 @@ class SiteMap:
         return self._neighbors[sites].astype(np.int64), self._neighbor_distances_km[sites].astype(np.float64)
 
     def _update_live_sites(self) -> None:
-        live_sites = self._node_sites[self._is_node_live & ~self._is_node_muted]
-        self.is_live = np.bincount(live_sites, minlength=self.site_count) > 0
+        is_counted = self._is_node_live.copy()
+        is_counted[[self._node_rows[node] for node in self.muted_nodes]] = False
+        self.is_live = np.bincount(self._node_sites[is_counted], minlength=self.site_count) > 0
         self.live_site_count = int(np.count_nonzero(self.is_live))

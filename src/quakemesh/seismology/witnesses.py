@@ -56,6 +56,6 @@ def _is_chatter_spreading(features: Features, node_count: int) -> bool:
     return (
         features.picks.has_amplitude_updates
         and chatter.count_suspects(features.now, includes_any_repeat=features.earliness > 0) > 1
-        and node_count + len(chatter.muted_nodes) < FORGED_NODE_COUNT_MAX + _WITNESS_COUNT_MIN
+        and node_count + len(features.sites.muted_nodes) < FORGED_NODE_COUNT_MAX + _WITNESS_COUNT_MIN
         and features.sites.live_site_count >= FORGED_NODE_COUNT_MAX + _WITNESS_COUNT_MIN
     )
