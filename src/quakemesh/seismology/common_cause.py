@@ -1,7 +1,5 @@
 """Recognizes picks that share a cause which does not travel, such as a power dip or the return of power."""
 
-import math
-
 import numpy as np
 
 from quakemesh.seismology.burst_scan import is_wide_burst_plausible
@@ -18,6 +16,7 @@ _CONCLUSIVE_ORDER_EVIDENCE = 18.0
 _ORDER_EVIDENCE_MIN = 11.0
 _WIDE_ORDER_EVIDENCE_MIN = 8.0
 _GROWTH_EVIDENCE_MIN = -5.0  # A small quake does not grow either.
+_WEAK_SHAKING_ALLOWANCE = 18.0
 _CROSSED_SHARE_MIN = 0.9
 _FLAT_PICK_COUNTS = (100, 700)
 _FLAT_ORDER_EVIDENCE_RANGE = (-1.5, 3.5)
@@ -72,7 +71,10 @@ def _is_traveling(features: Features) -> bool:
         return moveout.evidence + decay_evidence >= threshold
     # Among many false triggers, as when appliances restart, a wave selects picks that are in its order.
     is_selected = features.candidate.site_evidence.sum() < _DIFFUSE_EVIDENCE_PER_PICK_MIN * pick_count
-    growth_max = 0.0 if is_selected and not features.is_in_strong_coda else math.inf
+    # Their shaking also grows, but stays weak. A quake that weak is far away, and shows order instead.
+    growth_max = max(features.shaking_evidence + _WEAK_SHAKING_ALLOWANCE, 0.0)
+    if is_selected and not features.is_in_strong_coda:
+        growth_max = 0.0
     evidence = features.order_evidence + min(max(features.growth_evidence, _GROWTH_EVIDENCE_MIN), growth_max)
     if evidence >= _CONCLUSIVE_ORDER_EVIDENCE:
         is_order_reliable = features.has_sharp_front and not is_selected

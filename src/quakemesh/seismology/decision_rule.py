@@ -9,12 +9,7 @@ import numpy as np
 
 from quakemesh.seismology.common_cause import is_common_cause
 from quakemesh.seismology.features import Features
-from quakemesh.seismology.local_sources import (
-    COMPACT_RADIUS_KM,
-    WIDESPREAD_PICK_COUNT,
-    excludes_local_sources,
-    is_shaken_throughout,
-)
+from quakemesh.seismology.local_sources import WIDESPREAD_PICK_COUNT, excludes_local_sources
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.shaking import GROWING_SHAKING_EVIDENCE
 from quakemesh.seismology.site_map import LARGE_SITE_COUNT
@@ -33,11 +28,10 @@ _CLUSTERING_PICK_COUNT_MIN = 12
 _CONCLUSIVE_PICK_COUNT = 450
 
 _SLOW_FRONT_SHARE_MAX = 0.5
-_COMPACT_SLOW_FRONT_SHARE_MAX = 0.75
 _S_ONLY_PATH_KM_MIN = 8.0
 _S_ONLY_PICK_PROBABILITY_MIN = 0.5
 _RESIDUAL_CORRELATION_MAX = 0.55
-_SMOOTH_RESIDUAL_CORRELATION = 0.67
+_SMOOTHNESS_MAX = 0.65
 _SMOOTH_PICK_COUNT_MIN = 32
 _SPREAD_PICK_SHARE = 0.35
 
@@ -70,7 +64,7 @@ def judge_candidate(features: Features) -> Verdict:
     )
     if is_patchy and not (is_conclusive or (pick_count >= WIDESPREAD_PICK_COUNT and features.is_widespread)):
         return Verdict.LOCAL_SOURCES
-    if not features.is_widespread and _is_slow_front(features, is_patchy):
+    if _is_slow_front(features, is_patchy):
         return Verdict.SLOW_FRONT
     if is_common_cause(features):
         return Verdict.COMMON_CAUSE
@@ -93,19 +87,15 @@ def _has_sparse_core(features: Features) -> bool:
 
 def _is_slow_front(features: Features, is_patchy: bool) -> bool:
     sites, candidate, wave = features.sites, features.candidate, features.candidate.wave
+    # A long air wave crosses a fitted S wave in a band, which is also wide and has a clear moveout.
+    if features.is_widespread and not wave.is_s_wave:
+        return False
     if (
         features.pick_count >= _SMOOTH_PICK_COUNT_MIN
         and features.is_partial
-        and features.residual_correlation > _SMOOTH_RESIDUAL_CORRELATION
+        and features.residual_correlation + features.slow_front_share / 2 > _SMOOTHNESS_MAX
     ):
         return True
-    # Across a network this small, smooth site delays can also imitate a slow front.
-    if (
-        not sites.has_other_districts
-        and candidate.radius_km < COMPACT_RADIUS_KM
-        and is_shaken_throughout(features)
-    ):
-        return features.slow_front_share > _COMPACT_SLOW_FRONT_SHARE_MAX
     # Thunder is best fitted by a poor S wave from close by. So near a real source, P would have been picked.
     path_km = (candidate.times[0] - wave.origin_time) * wave.velocity_km_s
     if (

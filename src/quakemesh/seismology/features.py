@@ -30,7 +30,7 @@ DECISION_DEADLINE_S = 0.85
 _EVIDENCE_BASE = 15.0
 _EVIDENCE_PER_LOG_SITE = 2.5
 _EVIDENCE_FLOOR_MAX = 25.0
-_SMALL_FRAGMENT_SITE_COUNT = 24
+_SMALL_FRAGMENT_SITE_COUNT = 45
 _SMALL_FRAGMENT_SHARE = 0.7
 _FRAGMENT_EVIDENCE_ALLOWANCE = 2.0
 _STRICTNESS_SITE_COUNTS = (10, 100)
@@ -80,9 +80,12 @@ class Features:
         floor = min(_EVIDENCE_BASE + _EVIDENCE_PER_LOG_SITE * log_site_count, _EVIDENCE_FLOOR_MAX)
         return floor - _FRAGMENT_EVIDENCE_ALLOWANCE * self.is_small_fragment + self.settings.evidence_margin
 
-    @property
+    @cached_property
     def quorum_time(self) -> float:
-        return float(self.candidate.times[:QUORUM_NODE_COUNT][-1])
+        """The arrival by which enough nodes at enough sites have picked, and from which an alert is due."""
+        observations = self.picks.get_all_observations(self.candidate.rows[:QUORUM_NODE_COUNT])
+        node_time = sorted(item.arrival_time for item in observations)[:QUORUM_NODE_COUNT][-1]
+        return max(node_time, self.candidate.times[:QUORUM_SITE_COUNT].item(-1))
 
     @property
     def earliness(self) -> float:
@@ -163,6 +166,12 @@ class Features:
     def is_widespread(self) -> bool:
         return self.candidate.radius_km > wave_shape.WIDESPREAD_RADIUS_KM and self.has_clear_moveout
 
+    @property
+    def source_distance_ratio(self) -> float:
+        """The distance from the epicenter to the nearest pick, as a multiple of the radius of the picks."""
+        distances_km = self.candidate.wave.compute_distances_km(self.sites.positions[:, self.candidate.sites])
+        return float(distances_km.min()) / self.candidate.radius_km
+
     @cached_property
     def shaking_evidence(self) -> float:
         return self._sum_shaking_evidence(
@@ -185,7 +194,8 @@ class Features:
 
         Those are no evidence against a near quake, nor in a coda, where the nodes pick in a high band.
         """
-        evidence = compute_frequency_evidence(self.picks, self.candidate.rows[:_SHAKING_SITE_COUNT_MAX])
+        rows = self.candidate.rows[:_SHAKING_SITE_COUNT_MAX]
+        evidence = float(compute_frequency_evidence(self.picks, rows).sum())
         if self.is_in_strong_coda or self.shaking_evidence >= GROWING_SHAKING_EVIDENCE:
             return max(evidence, 0.0)
         return evidence

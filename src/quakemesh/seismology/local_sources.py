@@ -14,7 +14,7 @@ from quakemesh.seismology.types import IndexArray
 from quakemesh.seismology.wave_shape import WIDESPREAD_RADIUS_KM
 from quakemesh.seismology.wide_bursts import extent_excludes_wide_bursts, shaking_excludes_wide_bursts
 
-COMPACT_RADIUS_KM = 1.2
+_COMPACT_RADIUS_KM = 1.2
 _COMPACT_PICK_COUNT_MIN = 12
 WIDESPREAD_PICK_COUNT = 150
 _CONCLUSIVE_MOVEOUT_EVIDENCE = 20.0
@@ -50,14 +50,14 @@ def excludes_local_sources(features: Features) -> bool:
     ):
         return True
     if fits_one_footprint(*sites.positions[:2, candidate.sites]):
-        return is_shaken_throughout(features)
-    is_compact = candidate.radius_km < COMPACT_RADIUS_KM and features.pick_count >= _COMPACT_PICK_COUNT_MIN
+        return _is_shaken_throughout(features)
+    is_compact = candidate.radius_km < _COMPACT_RADIUS_KM and features.pick_count >= _COMPACT_PICK_COUNT_MIN
     evidence_min = math.inf if is_compact else features.evidence_floor
     is_shaken = shaking_excludes_wide_bursts(features)
     scan = scan_bursts(sites, candidate, evidence_min, allows_wide_bursts=not is_shaken)
     evidence = scan.evidence + _compute_second_node_evidence(features, scan.strongest_sites)
     if features.is_small_fragment:
-        evidence += max(features.shaking_evidence + features.frequency_evidence, 0)
+        evidence += max(features.growth_evidence + features.frequency_evidence, 0)
     if evidence < evidence_min:
         return _is_saturated(features, scan.strongest_sites)
     if is_shaken:
@@ -73,7 +73,7 @@ def excludes_local_sources(features: Features) -> bool:
     return extent_excludes_wide_bursts(features)
 
 
-def is_shaken_throughout(features: Features) -> bool:
+def _is_shaken_throughout(features: Features) -> bool:
     """Return whether the wave has crossed the network, and most sites shake more than a local source can."""
     candidate, is_available = features.candidate, features.is_available
     return bool(

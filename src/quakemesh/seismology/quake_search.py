@@ -13,7 +13,7 @@ from quakemesh.seismology.noise_rates import compute_coda_rates, compute_precurs
 from quakemesh.seismology.pick_buffer import UNCLAIMED, PickBuffer
 from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM, QUORUM_SITE_COUNT, select_quorum
 from quakemesh.seismology.settings import DetectorSettings
-from quakemesh.seismology.shaking import compute_shaking_evidence
+from quakemesh.seismology.shaking import compute_frequency_evidence, compute_shaking_evidence
 from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.tracker import Tracker
 from quakemesh.seismology.trigger_counts import NODE_NOISE_RATE_HZ
@@ -105,7 +105,9 @@ class QuakeSearch:
             shaking = compute_shaking_evidence(
                 picks, rows, self._settings.strong_shaking_m_s2, is_in_coda=False
             )
-            is_burst = find_separate_burst(self._sites, picks.sites[rows], times, shaking)
+            is_burst = find_separate_burst(
+                self._sites, picks.sites[rows], times, shaking + compute_frequency_evidence(picks, rows)
+            )
             if np.count_nonzero(is_burst) > 1 and np.count_nonzero(~is_burst) >= count_min:
                 features = self._fit_candidate(rows[~is_burst], end_time, now, picks.sites[rows[is_burst]])
                 if not features.is_in_strong_coda and self._confirm_candidate(features) is Verdict.QUAKE:

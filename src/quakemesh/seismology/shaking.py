@@ -69,10 +69,12 @@ def compute_shaking_evidence(
     return evidence
 
 
-def compute_frequency_evidence(picks: PickBuffer, rows: IndexArray) -> float:
-    """Return the log-likelihood ratio of a distant quake against traffic, from the dominant frequencies."""
-    frequencies_hz = np.array([item.frequency_hz for item in picks.get_first_observations(rows)])
-    evidence = _EVIDENCE_PER_LOG_FREQUENCY * np.log(
-        frequencies_hz[frequencies_hz > 0] / _NEUTRAL_FREQUENCY_HZ
+def compute_frequency_evidence(picks: PickBuffer, rows: IndexArray) -> FloatArray:
+    """Return each row's log-likelihood ratio of a distant quake against traffic, or 0 without a frequency."""
+    frequencies_hz = [
+        item.frequency_hz or _NEUTRAL_FREQUENCY_HZ for item in picks.get_first_observations(rows)
+    ]
+    evidence: FloatArray = _EVIDENCE_PER_LOG_FREQUENCY * np.log(
+        np.array(frequencies_hz) / _NEUTRAL_FREQUENCY_HZ
     )
-    return float(evidence.clip(-_SITE_FREQUENCY_EVIDENCE_MAX, _SITE_FREQUENCY_EVIDENCE_MAX).sum())
+    return evidence.clip(-_SITE_FREQUENCY_EVIDENCE_MAX, _SITE_FREQUENCY_EVIDENCE_MAX)
