@@ -1,9 +1,9 @@
 """The recent picks of one detector, merged by site."""
 
 import math
-from dataclasses import dataclass
 
 import numpy as np
+from msgspec import Struct
 from msgspec.structs import replace
 
 from quakemesh.seismology.chatter import ChatterFilter
@@ -14,7 +14,8 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, IndexArray, O
 RETENTION_S = PICK_AGE_S_MAX + 5.0
 UNCLAIMED = 0
 
-_EXPIRY_INTERVAL_S = 10.0
+_QUIET_EXPIRY_INTERVAL_S = 10.0  # Saves CPU time.
+_BUSY_EXPIRY_INTERVAL_S = 2.0  # Saves memory.
 _SITE_COINCIDENCE_S = 0.85  # A noisy sensor picks a weak onset this much later than a good one.
 _CLOCK_LEAD_S_MAX = 2.0
 _CHANCE_REPEAT_COUNT_MAX = 3
@@ -25,8 +26,7 @@ _TIME, _NOISE_RATE, _DELAY = range(3)
 _SITE, _CLAIM = range(2)
 
 
-@dataclass(slots=True)
-class _SitePick:
+class _SitePick(Struct, gc=False):
     """The picks of one site's nodes that coincide. `first` is the earliest of them.
 
     `trigger_amplitude` is the peak of `first` before any update, or 0 if unknown. `repeats` has the node and
@@ -145,9 +145,11 @@ class PickBuffer:
         """Drop expired rows, create the rows of the picks added since the last call, and return those."""
         self._counts.start_time = min(self._counts.start_time, now)
         self._mute_chattering_nodes(now)
+        is_busy = len(self._picks) > self._site_map.site_count
+        interval_s = _BUSY_EXPIRY_INTERVAL_S if is_busy else _QUIET_EXPIRY_INTERVAL_S
         # A pick from the future proves that its node's clock is wrong.
         latest_time = now + _CLOCK_LEAD_S_MAX
-        if abs(now - RETENTION_S - self._expired_time) > _EXPIRY_INTERVAL_S or any(
+        if abs(now - RETENTION_S - self._expired_time) > interval_s or any(
             pick.first.arrival_time > latest_time for pick in self._picks[self._admitted_count :]
         ):
             self._expired_time = now - RETENTION_S
