@@ -129,7 +129,21 @@ class QuakeSearch:
             first_half = self._fit_candidate(rows[self._picks.times[rows] <= middle_time], middle_time, now)
             if self._confirm_candidate(first_half) is Verdict.QUAKE:
                 return None
+        if verdict is Verdict.NO_QUORUM and self._confirm_quorum_alone(rows, end_time, now):
+            return None
         return None if verdict is Verdict.QUAKE else Refusal(verdict, features.candidate.rows)
+
+    def _confirm_quorum_alone(self, rows: IndexArray, end_time: float, now: float) -> bool:
+        """Among a few picks, the best wave may take in a distant false trigger and leave out a true pick."""
+        if len(rows) > FORGED_NODE_COUNT_MAX:
+            return False
+        quorum = select_quorum(self._stations, self._picks.get_all_observations(rows))
+        if not quorum:
+            return False
+        sites = self._picks.sites[rows]
+        is_member = np.isin(sites, np.array([self._sites.get_site(item.node_index) for item in quorum]))
+        features = self._fit_candidate(rows[is_member], end_time, now, sites[~is_member])
+        return self._confirm_candidate(features) is Verdict.QUAKE
 
     def _fit_candidate(
         self, rows: IndexArray, end_time: float, now: float, ignored_sites: IndexArray | None = None

@@ -25,7 +25,9 @@ _IRREGULARITY_PER_UNCOVERED_PICK = 0.03
 _FRAGMENT_SITE_COUNT_MIN = 16
 _FRAGMENT_PICK_SHARE_MIN = 0.4
 _FRAGMENT_LIVE_SHARE_MAX = 0.8
-_TRAFFIC_FREQUENCY_EVIDENCE = -3.0
+# At first, the picks may be a burst joined to a quake that has reached too few nodes for a quorum.
+_FREQUENCY_EVIDENCE_RANGE = (-3.0, 4.0)
+_SITE_DELAY_SIGMA_S = 0.25
 _MOVEOUT_EVIDENCE_MAX = 10.0
 
 
@@ -47,7 +49,8 @@ def shaking_excludes_wide_bursts(features: Features) -> bool:
         and is_wide_burst_plausible(sites)
         and sites.live_site_count <= LARGE_SITE_COUNT
         and features.picks.has_frequencies
-        and features.frequency_evidence > _TRAFFIC_FREQUENCY_EVIDENCE
+        and features.frequency_evidence
+        > np.interp(features.earliness, (0, 1), _FREQUENCY_EVIDENCE_RANGE).item()
         and _compute_quake_log_odds(features, _UNCOVERED_PICK_COUNT_MIN) >= 0
     )
 
@@ -63,6 +66,9 @@ def _compute_quake_log_odds(features: Features, uncovered_count_max: float = mat
 
     The weights are rounded from a logistic regression: see journal/decision-rule.md.
     """
+    if features.candidate.radius_km < _SHAKEN_RADIUS_KM_MIN:
+        # The live sites of a dense fragment are too few to serve as the centers of its bursts.
+        uncovered_count_max = 0
     single_count, pair_count = (min(count, uncovered_count_max) for count in features.uncovered_counts)
     return (
         features.frequency_evidence
@@ -73,7 +79,7 @@ def _compute_quake_log_odds(features: Features, uncovered_count_max: float = mat
         + 2.5 * math.log(features.pick_count)
         - 2.1 * math.log(max(features.sites.live_site_count, features.pick_count))
         + 1.7 * math.log1p(features.source_distance_ratio)
-        + 2.0 * math.log(features.candidate.wave.sigma_s)
+        + 2.0 * math.log(min(features.candidate.wave.sigma_s, _SITE_DELAY_SIGMA_S))
         - 1.5 * features.earliness
         + 1.5
     )
@@ -111,7 +117,7 @@ def _is_burst_in_fragment(features: Features) -> bool:
     sites = features.sites
     if sites.network_node_count < LARGE_NETWORK_NODE_COUNT:
         return False
-    if features.picks.has_amplitude_updates:
+    if features.picks.has_frequencies:
         return _compute_quake_log_odds(features) < 0
     return (
         not features.uncovered_counts[0]
