@@ -8,18 +8,19 @@ from msgspec.structs import replace
 
 from quakemesh.protocol.alerts import LINKED_EVENT_COUNT_MAX, Alert
 from quakemesh.seismology.events import (
+    ONSET_INTERVAL_S_MAX,
     are_marked_separate,
     compute_onset_residual_s,
     find_same_quake,
     is_same_quake,
 )
+from quakemesh.seismology.solutions import get_onset
 from quakemesh.seismology.types import Solution
 
 # A cancelled ID survives, so that a merge cannot undo a cancellation. Otherwise the earliest active one does.
 _SURVIVOR_PRIORITIES = {"cancelled": 0, "active": 1, "merged": 2}
 _ONSET_RESIDUAL_S_MAX = 2.5
 _EXPIRY_MARGIN_S = 15.0
-_ORIGIN_INTERVAL_S_MAX = 150.0
 _UNTRUSTED_MERGE_INTERVAL_S = 5.0
 
 # A new version changes one solution, so most pairs have been compared before.
@@ -96,10 +97,11 @@ def _select_possible_duplicates(events: Sequence[KnownEvent]) -> list[KnownEvent
     for alert in alerts:
         if alert.linked_event_ids or alert.merged_into:
             event_ids |= alert.related_event_ids
-    alerts.sort(key=lambda alert: alert.solution.origin_time)
+    alerts.sort(key=lambda alert: get_onset(alert.solution).time)
     for index, alert in enumerate(alerts):
         for later in alerts[index + 1 :]:
-            if later.solution.origin_time - alert.solution.origin_time > _ORIGIN_INTERVAL_S_MAX:
+            # Distant pairs would displace the others from the cache.
+            if get_onset(later.solution).time - get_onset(alert.solution).time > ONSET_INTERVAL_S_MAX:
                 break
             if _is_same_quake_cached(alert.solution, later.solution):
                 event_ids |= {alert.event_id, later.event_id}

@@ -18,13 +18,14 @@ from quakemesh.seismology.wave_search import search_wave, select_evenly, thin_da
 
 KeyT = TypeVar("KeyT")
 
+ONSET_INTERVAL_S_MAX = 75.0
+"""Onsets that are further apart are never one quake. An S wave travels over 200 km in this time."""
+
 _SLOWEST_S_VELOCITY_KM_S = 3.0
 _FASTEST_P_VELOCITY_KM_S = 7.5
 _SLOWEST_P_VELOCITY_KM_S = 5.0
 _S_MINUS_P_S_PER_KM_MAX = 0.14
 _ONSET_TOLERANCE_S = 1.0
-# An S wave travels over 200 km in this time.
-_ONSET_INTERVAL_S_MAX = 75.0
 _SOURCE_DISTANCE_SIGMA_COUNT = 2.5
 _PATH_KM_MAX = 120.0
 _NEAR_SOURCE_KM = 5.0
@@ -54,7 +55,7 @@ def is_same_quake(a: Solution, b: Solution) -> bool:
 
     First solutions can be tens of kilometers and several seconds apart, but their onsets are measured.
     """
-    if abs(get_onset(a).time - get_onset(b).time) > _ONSET_INTERVAL_S_MAX:
+    if abs(get_onset(a).time - get_onset(b).time) > ONSET_INTERVAL_S_MAX:
         return False
     first, second = sorted((a, b), key=lambda item: (get_onset(item), item.horizontal_uncertainty_km))
     first_onset, second_onset = get_onset(first), get_onset(second)
