@@ -11,9 +11,11 @@ DISTANCES_KM = np.linspace(3, 30, 40)
 POSITIONS = np.outer([1, 0, 0], DISTANCES_KM)
 
 
-def estimate_from_peaks(peaks, duration_s):
+def estimate_from_peaks(peaks, duration_s, recent_share=0.0):
     rows = enumerate(zip(SOURCE.wave.predict_arrivals(POSITIONS), peaks, strict=True))
-    observations = [Observation(node, time, peak, 1.0, duration_s) for node, (time, peak) in rows]
+    observations = [
+        Observation(node, time, peak, 1.0, duration_s, recent_share * peak) for node, (time, peak) in rows
+    ]
     return estimate_magnitude(SOURCE, POSITIONS, observations)
 
 
@@ -34,3 +36,10 @@ def test_a_fifth_of_the_sensors_with_a_wrong_gain_do_not_move_the_magnitude(gain
 def test_the_same_peaks_in_a_shorter_record_mean_a_larger_and_less_certain_magnitude():
     peaks = compute_peak_acceleration(P_VERTICAL_SOIL, 4.0, DISTANCES_KM)
     assert np.all(np.greater(estimate_from_peaks(peaks, 0.25), estimate_from_peaks(peaks, 1.0)))
+
+
+def test_records_that_still_grow_leave_room_for_a_large_quake():
+    peaks = compute_peak_acceleration(P_VERTICAL_SOIL, 5.0, DISTANCES_KM)
+    growing, decayed = (estimate_from_peaks(peaks, 1.0, recent_share) for recent_share in (1.0, 0.7))
+    assert growing[0] > decayed[0] + 0.3
+    assert growing[0] + 2 * growing[1] > 6.5

@@ -137,6 +137,14 @@ def test_aftershock_weaker_than_the_coda_is_picked_for_any_block_size(sample_rat
         assert pick_arrival_times(signal.build_blocks(sample_count)) == pytest.approx([5.0, 20.0], abs=0.07)
 
 
+@pytest.mark.parametrize(("coda_frequency_hz", "frequency_hz"), [(5.0, 12.0), (14.0, 6.0)])
+def test_aftershock_with_another_spectrum_is_picked_in_ten_times_its_amplitude(
+    coda_frequency_hz, frequency_hz
+):
+    signal = Signal(30).add_wave(5.0, 2.0, 30.0, coda_frequency_hz).add_wave(20.0, 0.12, 3.0, frequency_hz)
+    assert pick_arrival_times(signal.build_blocks()) == pytest.approx([5.0, 20.0], abs=0.07)
+
+
 def test_aftershock_does_not_inherit_the_amplitude_of_the_coda():
     updates = select_updates(build_coda().add_wave(20.0, 0.1, frequency_hz=8.0), 20.0)
     assert [update.peak_amplitude for update in updates] == pytest.approx(5 * [0.1], rel=0.3)
