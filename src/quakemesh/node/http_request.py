@@ -2,11 +2,20 @@
 
 import contextlib
 import http.client
+import ssl
 import urllib.error
 import urllib.request
+from functools import cache
 
 _TIMEOUT_S = 15.0
 _REASON_BYTES_MAX = 300
+
+
+@cache
+def _build_opener(is_https: bool) -> urllib.request.OpenerDirector:
+    """Without a shared context, each HTTPS request would parse all trusted certificates again."""
+    https_handler = urllib.request.HTTPSHandler(context=ssl.create_default_context() if is_https else None)
+    return urllib.request.build_opener(urllib.request.ProxyHandler({}), https_handler)
 
 
 def send_request(
@@ -17,7 +26,7 @@ def send_request(
     Raises OSError. An HTTPError's `reason` is the server's plain-text explanation, if it gave one. Like
     the mesh, requests bypass any configured proxy.
     """
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    opener = _build_opener(url.startswith("https:"))
     try:
         request = urllib.request.Request(url, body, {"Content-Type": "application/octet-stream"})
         if token is not None:
