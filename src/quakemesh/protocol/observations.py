@@ -26,6 +26,7 @@ _AMPLITUDES = [0.0] + [10 ** (_LOG_AMPLITUDE_MIN + code * _LOG_AMPLITUDE_STEP) f
 # A detector keeps thousands of observations, which share these floats.
 _QUALITIES = [code / 100 for code in range(101)]
 _FREQUENCIES_HZ = [code / 4 for code in range(256)]
+_DURATIONS_S = [code / 100 for code in range(301)]
 
 
 def _encode_amplitude(amplitude: float) -> int:
@@ -76,7 +77,7 @@ def unpack_observation(record: bytes, reference_time_ms: int) -> Observation:
         (latest_ms - (latest_ms - time_residue) % _TIME_MODULUS_MS) / 1000,
         _AMPLITUDES[max(1, peak)],
         _QUALITIES[min(quality, 100)],
-        duration / 100,
+        _DURATIONS_S[duration] if duration < len(_DURATIONS_S) else duration / 100,
         _AMPLITUDES[recent],
         _FREQUENCIES_HZ[frequency],
         _AMPLITUDES[first],
