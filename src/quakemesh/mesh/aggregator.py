@@ -42,7 +42,7 @@ class _CellPick:
     record: bytes
     updated_time: float
     expiry_time: float
-    signed_count: int = 0
+    signed_time: float = -math.inf
     published_time: float = math.inf
     """When a summary first contained `record`."""
 
@@ -232,11 +232,11 @@ class Aggregator(RoleMachine):
             route.probe_suspects()
 
     def _select_signed_picks(self, picks: list[_CellPick]) -> tuple[Pick, ...]:
-        """Return the least often sent picks, one per site first, so that summaries add up to a quorum."""
+        """Return the least recently sent picks, one per site first, so that summaries add up to a quorum."""
         site_indexes = self._context.roster.stations.site_index
         first_of_site: dict[int, _CellPick] = {}
         others = []
-        for pick in sorted(picks, key=lambda pick: pick.signed_count):
+        for pick in sorted(picks, key=lambda pick: pick.signed_time):
             if first_of_site.setdefault(site_indexes.item(pick.report.pick.node_index), pick) is not pick:
                 others.append(pick)
         # Where many cells pick, one or two from each are enough.
@@ -246,5 +246,5 @@ class Aggregator(RoleMachine):
             count = 1 if self._context.has_warned else 2 if is_dense else count
         selected = [*first_of_site.values(), *others][:count]
         for pick in selected:
-            pick.signed_count += 1
+            pick.signed_time = self._context.clock.monotonic
         return tuple(pick.report.pick for pick in selected)
