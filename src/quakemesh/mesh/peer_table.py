@@ -5,12 +5,7 @@ from collections.abc import Hashable
 from dataclasses import dataclass, field
 
 from quakemesh.mesh.clock import Clock
-from quakemesh.mesh.congestion import (
-    ATTEMPT_COUNT,
-    ROUND_TRIP_S_MAX,
-    SUMMARY_INTERVAL_S_MAX,
-    CongestionEstimator,
-)
+from quakemesh.mesh.congestion import ATTEMPT_COUNT, ROUND_TRIP_S_MAX, CongestionEstimator
 from quakemesh.mesh.links import PEER_COUNT_MAX
 from quakemesh.protocol.messages import Message
 
@@ -120,7 +115,7 @@ class PeerTable:
         if (state := self._peers.get(peer)) is None:
             return 0.0
         now, weight = self._clock.monotonic, self._summary_weight - state.sent_summary_weight
-        backlog_s = max(state.summary_interval_s, min(state.backlog_s, SUMMARY_INTERVAL_S_MAX))
+        backlog_s = max(state.summary_interval_s, min(state.backlog_s, ROUND_TRIP_S_MAX))
         hold_s = (backlog_s - _TOLERATED_BACKLOG_S) / max(1.0, weight / _SUMMARY_BATCH_SIZE)
         state.summary_held_since = min(state.summary_held_since, now)
         if (delay_s := state.summary_held_since + hold_s - now) >= _SUMMARY_DELAY_S_MIN:
