@@ -63,13 +63,17 @@ class Tracer:
             self._reports, self._hops, self._sender_counts = set(), set(), Counter()
         return elapsed_s < self._end_s
 
+    def _is_throttled(self) -> bool:
+        """Such a node would be charged ten times for the tracer's own decoding."""
+        return bool(self._host.state.cpu_cores.item(self._member) < 1)
+
     def _send_datagram(self, send: SendDatagram, datagram: Datagram) -> None:
         send(datagram)
         if datagram.message_type in _TRACED_MESSAGE_TYPES and self._is_tracing():
             match _decode_direct_message(datagram.payload):
                 case PickReport() as report if report not in self._reports:
                     self._record_report(report)
-                case Summary() as summary:
+                case Summary() as summary if not self._is_throttled():
                     self._record_summary("summary_sent", self._member, summary)
                 case Proposal(evidence=evidence) if self._is_of_traced_quake(evidence):
                     self._record_hop("proposal_sent", self._member)
@@ -77,8 +81,7 @@ class Tracer:
                     self._record_hop("accept_sent", self._member)
 
     def _receive_datagram(self, receive: ReceiveDatagram, payload: bytes, source: Address) -> None:
-        # A throttled node would be charged ten times for the tracer's own decoding.
-        if self._is_tracing() and self._host.state.cpu_cores.item(self._member) >= 1:
+        if self._is_tracing() and not self._is_throttled():
             with contextlib.suppress(VerificationError):
                 self._trace_message(wire.decode_header(payload).sender, _decode_direct_message(payload))
         receive(payload, source)
