@@ -22,6 +22,8 @@ _CODA_DURATION_S = 60.0
 _TRACK_COUNT_MAX = 12
 _SUPERSEDING_SITE_RATIO = 4
 _MISLOCATION_KM = 8.0
+# A smaller difference between receipt and arrival is the usual delay of a pick.
+_CLOCK_ERROR_S_MIN = 0.8
 
 
 def _supersedes_track(track: Track, reported: Track) -> bool:
@@ -154,6 +156,8 @@ class Tracker:
 
     def _is_known_event_on_wrong_clocks(self, track: Track, delay_s: float) -> bool:
         """Return whether a known event matches the receipt times of the picks but not their arrival times."""
+        if abs(delay_s) < _CLOCK_ERROR_S_MIN:
+            return False
         solution = track.solution
         as_received = replace(solution, onset_time=solution.onset_time + delay_s)
         return not any(is_same_quake(event, solution) for event in self.known_events) and any(
