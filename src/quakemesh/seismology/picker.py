@@ -205,22 +205,16 @@ class _StreamPicker:
             self._sta_lta.sta = self._sta_lta.sta_peak = self._sta_lta.lta = crossing.previous_lta
 
     def _get_onset_samples(self, crossing: _Crossing) -> list[Vector]:
-        """Return the samples since the onset. In a coda that is their high band, which has a known gain."""
+        """Return the samples since the onset, of the signal that crossed its threshold."""
         sta_lta, search_count = self._sta_lta, self._count_samples(_ONSET_SEARCH_S)
         if crossing.is_whitened:
-            get_samples, energies = (
-                sta_lta.compute_high_band,
-                (sta_lta.whitening.compute_errors(search_count) ** 2).tolist(),
-            )
+            history = sta_lta.compute_whitened(sta_lta.whitening.compute_response(), search_count)
+            energies = (sta_lta.whitening.compute_errors(len(history)) ** 2).tolist()
         else:
-            get_samples, energies = (
-                sta_lta.get_filtered,
-                list(map(compute_energy, sta_lta.get_filtered(search_count))),
-            )
-        crossing_index = len(energies) - 1 - (sta_lta.sample_count - crossing.sample_count)
-        return get_samples(
-            len(energies) - find_onset_index(energies, crossing.background_energy, crossing_index)
-        )
+            history = sta_lta.get_filtered(search_count)
+            energies = list(map(compute_energy, history))
+        crossing_index = len(history) - 1 - (sta_lta.sample_count - crossing.sample_count)
+        return history[find_onset_index(energies, crossing.background_energy, crossing_index) :]
 
     def _emit_trigger(self, crossing: _Crossing) -> Trigger:
         sta_lta = self._sta_lta

@@ -29,6 +29,8 @@ class AmplitudeTracker:
         Shaking up to `coda_peak` (m/s²) may be that of an earlier quake.
         """
         self._coda_peak = coda_peak
+        # The filter soon adapts to the new wave, so its present response is kept.
+        self._response = sta_lta.whitening.compute_response() if coda_peak else None
         self._sta_lta = sta_lta
         self._sample_rate_hz = sample_rate_hz
         self._arrival_time = arrival_time
@@ -44,10 +46,12 @@ class AmplitudeTracker:
         self._schedule_check()
 
     def get_samples(self, sample_count: int) -> list[Vector]:
-        """Return the latest samples, or only their high band while the coda may be the stronger part."""
+        """Return the latest samples, which are whitened while the coda may be the stronger part."""
         samples = self._sta_lta.get_filtered(sample_count)
-        if self._coda_peak and measure_peak(samples) <= self._coda_peak:
-            return min(samples, self._sta_lta.compute_high_band(sample_count), key=measure_peak)
+        if self._response is not None and measure_peak(samples) <= self._coda_peak:
+            return min(
+                samples, self._sta_lta.compute_whitened(self._response, sample_count), key=measure_peak
+            )
         return samples
 
     def measure_update(self) -> AmplitudeUpdate | None:

@@ -19,6 +19,7 @@ _STA_LENGTH_MIN = 16
 _FILTER_S = 0.12
 _TAP_INTERVAL_S = 0.01
 _ORDER_MIN = 2
+_P_FREQUENCIES_HZ = np.geomspace(4.0, 20.0, 12)
 _HISTORY_S = 5.0
 # The latest samples may already hold the beginning of an emergent arrival.
 _EXCLUDED_S = 0.5
@@ -38,6 +39,7 @@ class WhiteningFilter:
         self.differences: deque[float] = deque(maxlen=round(_HISTORY_S * sample_rate_hz))
         self.coefficients: list[float] = []
         self._stride = max(1, round(_TAP_INTERVAL_S * sample_rate_hz))
+        self._sample_rate_hz = sample_rate_hz
         self.sta = 0.0
         self.sta_length = max(round(_STA_S * sample_rate_hz), _STA_LENGTH_MIN)
         self._lags = self._stride * np.arange(
@@ -66,6 +68,12 @@ class WhiteningFilter:
         self.coefficients = response.tolist()
         sta_peak = self._update_sta(values)[: lagged.shape[1]].max()
         return float(sta_peak + floor_energy * response @ response)
+
+    def compute_response(self) -> FloatArray:
+        """Return the impulse response for raw samples, scaled to a mean gain of 1 in the band of a P wave."""
+        response = np.convolve(self.coefficients, [1.0, -1.0])
+        phases = np.outer(_P_FREQUENCIES_HZ / self._sample_rate_hz, np.arange(len(response)))
+        return response / float(np.abs(np.exp(1j * math.tau * phases) @ response).mean())
 
     def compute_errors(self, sample_count: int) -> FloatArray:
         """Return up to `sample_count` of the latest prediction errors, oldest first."""

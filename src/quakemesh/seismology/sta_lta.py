@@ -12,13 +12,14 @@ from collections.abc import Iterator
 from itertools import islice
 from operator import mul
 
+import numpy as np
+
 from quakemesh.seismology.picker_whitening import WhiteningFilter
+from quakemesh.seismology.types import FloatArray
 
 Vector = tuple[float, float, float]
 
 HIGH_PASS_HZ = 1.0
-# A second difference with this lag has a gain of 1 at 8 Hz, and of 1/16 at 2 Hz.
-_HIGH_BAND_LAG_S = 0.02
 # 100 g is beyond any accelerometer that records ground motion.
 _ENERGY_MAX = 1000.0**2
 
@@ -50,7 +51,6 @@ class StaLta:
         self._baseline: Vector | None = None
         self._raw: deque[Vector] = deque(maxlen=history_length)
         self._filtered: deque[Vector] = deque(maxlen=history_length)
-        self._lag_length = max(1, round(_HIGH_BAND_LAG_S * sample_rate_hz))
 
     def get_raw(self, sample_count: int) -> list[Vector]:
         """Return up to `sample_count` of the latest accepted samples, oldest first."""
@@ -60,12 +60,11 @@ class StaLta:
         """Return up to `sample_count` of the latest high-passed samples, oldest first."""
         return list(islice(reversed(self._filtered), sample_count))[::-1]
 
-    def compute_high_band(self, sample_count: int) -> list[Vector]:
-        """Return up to `sample_count` of the latest second differences of the vertical axis, oldest first."""
-        lag = self._lag_length
-        values = [sample[2] for sample in self.get_raw(sample_count + 2 * lag)]
-        triples = zip(values, values[lag:], values[2 * lag :], strict=False)
-        return [(0.0, 0.0, first - 2 * middle + last) for first, middle, last in triples]
+    def compute_whitened(self, response: FloatArray, sample_count: int) -> list[Vector]:
+        """Return up to `sample_count` of the latest vertical samples through `response`, oldest first."""
+        values = [sample[2] for sample in self.get_raw(sample_count + len(response) - 1)]
+        errors = np.convolve(values, response, "valid").tolist() if len(values) >= len(response) else []
+        return [(0.0, 0.0, error) for error in errors]
 
     def restart_filter(self) -> None:
         """Take the next sample as the constant offset, so that a changed offset leaves no transient."""
