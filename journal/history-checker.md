@@ -175,6 +175,18 @@ simulator's and the mesh's work for each datagram, with no function above 3%. **
 | Memoize link keys, which both ends derive | At most 2.4% in the profile | Not built |
 | End a run early when nothing is pending | About 15% | No: late second IDs occur in that interval |
 
+A second attempt aimed at another factor of 2, from 7.9 core-seconds, and **gained 7%**. The profile was still flat. Runs minutes
+apart differed by more than any change, so the variants below ran at the same time on the same cores (6 seeds).
+
+| Variant | Core-seconds | Kept |
+|---|--:|---|
+| Before | 105.8 | |
+| msgspec structs for the values of each datagram, and no work for empty effects (30 digests unchanged) | 98.0 | Yes |
+| That, with mimalloc | 103.6 | No |
+| That, with Python 3.15 and its JIT compiler | 96.3 | No |
+
+Sharing results between nodes was not built: signature checks take about 1%, and link keys 5%, of which half is repeated.
+
 ## Sirens and lookups
 
 A receipt showed only that a node was told. The siren has its own state on disk, which no campaign used, and a restart excused
@@ -215,3 +227,22 @@ The run on 20 machines first failed with two unwarned subscribers. Both had been
 until 42 s after it, when promise 3 forbids a warning. No scenario can pause a subscriber, so the check had never considered its
 own outage. It is now excused only if one outage lasts from the first P until 30 s later; after a shorter one it must catch up.
 The same records were judged again, and the run was not repeated.
+
+## Six picks of evidence
+
+Alerts gained up to two distant picks after their four. No checker rule changed with that, but three became looser.
+
+| Rule | With six picks | Now |
+|---|---|---|
+| Any four picks form a quorum | 15 subsets instead of one | The first four |
+| The newest four are fresh | Two stale picks would pass | The first four |
+| A side lacks a quorum from the earliest pick on | A longer interval, which fewer partitions span | From the earliest of the first four |
+| An alert is true if the quake caused three of its picks | Three picks of noise can pass, instead of one | Kept: three nodes still prove the quake |
+
+The five seeds that the change repaired (21640, 22994, 28039, 85332, 1004751) **still have two or more burst picks among the first
+four**. They pass because of the further picks. The virtual campaign therefore counts such runs separately.
+
+## The catalog's merge deadline
+
+The catalog was read only at the end, so a link that took over 60 s could pass in a long run. It is now polled each second through
+its API. Its own `updated_time` was not used, because later versions change it and it is the product's own account.
