@@ -30,14 +30,11 @@ _MOVEOUT_PER_PICK_MIN = 0.45
 # The logistic fits Gaussian residuals worse, by this much, than the more flexible common-cause density.
 _SHAPE_TOLERANCE_PER_PICK = 0.015
 _FLAT_MOVEOUT_EVIDENCE = -8.0
-_FLAT_DEPTH_KM_MAX = 22.0
 _FLAT_SIGMA_S_MAX = 0.32
 _PARTIAL_MOVEOUT_EVIDENCE = 1.0
 _TINY_NETWORK_SITE_COUNT = 24
 _GLITCH_GROWTH_EVIDENCE_PER_PICK = -1.0
 _DECAYED_GROWTH_EVIDENCE = -40.0
-_LATE_GROWTH_EVIDENCE_MIN = 10.0
-_LATE_SHAKING_ALLOWANCE = 8.0
 
 _UNEXPLAINED_LEAD_S = 1.0
 _UNEXPLAINED_AREAS_PER_PICK_MAX = 0.55
@@ -108,8 +105,6 @@ def _is_growing_rupture(features: Features) -> bool:
         return True
     # Machines that start can grow like that, but they do not start within a fraction of a second.
     excess = features.shaking_evidence - GROWING_SHAKING_EVIDENCE
-    if not features.earliness and features.growth_evidence >= _LATE_GROWTH_EVIDENCE_MIN:
-        excess += _LATE_SHAKING_ALLOWANCE
     return (
         excess >= 0
         and (features.has_sharp_front or not is_wide_burst_plausible(features.sites))
@@ -138,11 +133,7 @@ def _compute_moveout_threshold(features: Features) -> float:
     if sites.has_other_districts:
         return _EARLY_MOVEOUT_EVIDENCE
     wave, pick_count = candidate.wave, len(candidate.sites)
-    if (
-        candidate.radius_km < WIDESPREAD_RADIUS_KM
-        and wave.depth_km < _FLAT_DEPTH_KM_MAX
-        and wave.sigma_s < _FLAT_SIGMA_S_MAX
-    ):
+    if candidate.radius_km < WIDESPREAD_RADIUS_KM and wave.sigma_s < _FLAT_SIGMA_S_MAX:
         late_threshold = _FLAT_MOVEOUT_EVIDENCE - _SHAPE_TOLERANCE_PER_PICK * pick_count
         if features.is_partial and not features.picks.has_amplitude_updates:
             late_threshold = _PARTIAL_MOVEOUT_EVIDENCE

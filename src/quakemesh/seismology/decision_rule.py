@@ -13,6 +13,7 @@ from quakemesh.seismology.local_sources import WIDESPREAD_PICK_COUNT, excludes_l
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.shaking import GROWING_SHAKING_EVIDENCE
 from quakemesh.seismology.site_map import LARGE_SITE_COUNT
+from quakemesh.seismology.wave_shape import WIDESPREAD_RADIUS_KM
 from quakemesh.seismology.witnesses import lacks_witnesses
 
 _SHAKING_CREDIT_MAX = 4.0
@@ -31,8 +32,7 @@ _SLOW_FRONT_SHARE_MAX = 0.5
 _S_ONLY_PATH_KM_MIN = 8.0
 _S_ONLY_PICK_PROBABILITY_MIN = 0.5
 _RESIDUAL_CORRELATION_MAX = 0.55
-_SMOOTHNESS_MAX = 0.65
-_SMOOTH_PICK_COUNT_MIN = 32
+_SMOOTHNESS_MAX = 0.6
 _SPREAD_PICK_SHARE = 0.35
 
 
@@ -91,7 +91,7 @@ def _is_slow_front(features: Features, is_patchy: bool) -> bool:
     if features.is_widespread and not wave.is_s_wave:
         return False
     if (
-        features.pick_count >= _SMOOTH_PICK_COUNT_MIN
+        candidate.radius_km < WIDESPREAD_RADIUS_KM
         and features.is_partial
         and features.residual_correlation + features.slow_front_share / 2 > _SMOOTHNESS_MAX
     ):

@@ -16,8 +16,6 @@ _SHAKEN_RADIUS_KM_MIN = 2.0
 _THUNDER_VELOCITY_KM_S_MAX = 15.0
 
 _UNCOVERED_PICK_COUNT_MIN = 4
-_TWO_BURST_CLUSTERING_MAX = 0.12
-_TWO_BURST_SLOW_FRONT_SHARE_MAX = 0.2
 _TWO_BURST_GROWTH_EVIDENCE_MIN = -15.0
 _IRREGULARITY_MAX = 0.2
 _IRREGULARITY_PER_UNCOVERED_PICK = 0.03
@@ -90,13 +88,12 @@ def _exceeds_two_bursts(features: Features) -> bool:
 
     Timing alone therefore never confirms the picks of one burst, and those of two only if nothing is amiss.
     """
-    sites, wave = features.sites, features.candidate.wave
     single_count, pair_count = features.uncovered_counts
     # One burst can also be joined to the first few picks of a quake, or of a second burst.
-    is_like_traffic = max(features.frequency_evidence, features.shaking_evidence) < 0
-    if single_count < _UNCOVERED_PICK_COUNT_MIN * (2 if is_like_traffic else 1):
+    waveform_evidence = max(features.frequency_evidence, features.shaking_evidence)
+    if single_count < _UNCOVERED_PICK_COUNT_MIN * (2 if waveform_evidence < 0 else 1):
         return False
-    if sites.live_site_count > LARGE_SITE_COUNT and features.shaking_evidence < _SHAKING_EVIDENCE_MIN:
+    if waveform_evidence < _SHAKING_EVIDENCE_MIN:
         # Adjacent bursts can pass each of these tests narrowly, but seldom all of them clearly.
         irregularity = 2 * features.clustering + features.slow_front_share + features.residual_correlation
         if irregularity > _IRREGULARITY_MAX + _IRREGULARITY_PER_UNCOVERED_PICK * pair_count:
@@ -104,11 +101,9 @@ def _exceeds_two_bursts(features: Features) -> bool:
     if pair_count >= _UNCOVERED_PICK_COUNT_MIN:
         return True
     return bool(
-        not (wave.is_s_wave or features.is_in_strong_coda)
+        not (features.candidate.wave.is_s_wave or features.is_in_strong_coda)
         and (features.source_distance_ratio < 1 or features.has_clear_moveout)
         and features.growth_evidence + features.frequency_evidence > _TWO_BURST_GROWTH_EVIDENCE_MIN
-        and features.clustering < _TWO_BURST_CLUSTERING_MAX
-        and features.slow_front_share < _TWO_BURST_SLOW_FRONT_SHARE_MAX
     )
 
 

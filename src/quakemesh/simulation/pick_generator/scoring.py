@@ -40,7 +40,7 @@ def score_alerts(case: Case, alerts: Iterable[Alert]) -> Score:
             if 0 < first.issued_time - quake.first_p_time < _ATTRIBUTION_WINDOW_S
             and len(
                 keys
-                & _collect_keys(case.picks.select_rows(np.array([pick.sequence for pick in first.evidence])))
+                & _collect_keys(case.picks.select_rows(np.array([pick.sequence for pick in first.quorum])))
             )
             >= 2
         )
