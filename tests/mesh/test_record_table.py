@@ -1,29 +1,31 @@
-from hypothesis import given
-from hypothesis import strategies as st
+import pytest
 
-from quakemesh.mesh.record_table import RECORD_COUNT_MAX, RecordTable
-from quakemesh.protocol.observations import OBSERVATION_BYTES, PICK_KEY_BYTES
-
-# With only two byte values, keys often also occur across the boundaries of records.
-RECORDS = st.lists(st.integers(0, 1), min_size=OBSERVATION_BYTES, max_size=OBSERVATION_BYTES).map(bytes)
+from quakemesh.errors import VerificationError
+from quakemesh.mesh.record_table import RECORD_COUNT_MAX, RecordTable, iterate_items
+from quakemesh.protocol.observations import pack_observation
+from quakemesh.seismology.types import Observation
 
 
-@given(st.lists(RECORDS, max_size=40))
-def test_table_keeps_the_greatest_record_of_each_key(records):
-    table, expected = RecordTable(), {}
-    for record in records:
-        key = record[:PICK_KEY_BYTES]
-        previous = expected.get(key, b"")
-        assert table.get_record(key) == previous
-        assert table.add_record(record) == (record > previous)
-        expected[key] = max(record, previous)
-    assert [table.get_record(key) for key in table.list_keys()] == list(expected.values())
+def build_items(node_indexes, duration_s=0.0):
+    records = (pack_observation(Observation(node, 100.0, 0.1, 0.9, duration_s)) for node in node_indexes)
+    return dict(iterate_items(b"".join(records)))
 
 
-def test_full_table_evicts_its_oldest_pick_and_ignores_repetitions():
-    keys = [index.to_bytes(PICK_KEY_BYTES) for index in range(RECORD_COUNT_MAX + 1)]
-    records = [key.ljust(OBSERVATION_BYTES, b"\xff") for key in keys]
+def test_table_stores_only_new_picks_and_later_updates():
     table = RecordTable()
-    assert table.add_records(b"".join(records)) == keys
-    assert table.list_keys() == keys[1:]
-    assert table.add_records(b"".join(records[1:])) == []
+    table.add_items(build_items([1, 2]).items())
+    update = build_items([2], duration_s=0.25)
+    assert table.add_items(update.items()) == update
+    assert table.add_items(build_items([1, 2, 3]).items()) == build_items([3])
+    assert table.to_dict() == build_items([1, 3]) | update
+
+
+def test_full_table_evicts_its_oldest_pick():
+    table = RecordTable()
+    table.add_items(build_items(range(RECORD_COUNT_MAX + 1)).items())
+    assert table.to_dict() == build_items(range(1, RECORD_COUNT_MAX + 1))
+
+
+def test_incomplete_record_is_refused():
+    with pytest.raises(VerificationError, match="15 bytes"):
+        iterate_items(bytes(15))

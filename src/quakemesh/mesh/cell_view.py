@@ -1,16 +1,16 @@
 """What an associator believes about one cell: only what two of the cell's aggregators agree on."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from quakemesh.mesh.context import Context
-from quakemesh.mesh.record_table import RECORD_COUNT_MAX, RecordTable
+from quakemesh.mesh.record_table import RECORD_COUNT_MAX, RecordItem, RecordTable, iterate_items
 from quakemesh.mesh.role import IDLE_TIMEOUT_S
 from quakemesh.mesh.routing import Route
 from quakemesh.protocol.messages import Summary
-from quakemesh.protocol.observations import PICK_KEY_BYTES, pack_observation, unpack_observation
+from quakemesh.protocol.observations import pack_observation, unpack_observation
 from quakemesh.protocol.picks import Pick
 from quakemesh.seismology.types import PICK_AGE_S_MAX, BoolArray, Observation
 
@@ -44,7 +44,7 @@ class CellView:
         self._replicas: dict[int, _Replica] = {}
         self._holders: list[int] = []
         self._required_agreement = 2
-        self._changed_keys: dict[bytes, None] = {}
+        self._changed_items: dict[bytes, bytes] = {}
         self._agreed_records = RecordTable()
         self._cleanup_time = context.clock.monotonic
         self.offline_nodes: frozenset[int] = frozenset()
@@ -73,19 +73,22 @@ class CellView:
         holders = self.route.select_holders(self._replicas, self._context.peers.suspects.__contains__)
         replicas = [self._replicas[holder] for holder in holders]
         required_agreement = self.route.get_required_agreement()
+        tables = [replica.records.to_dict() for replica in replicas]
         if (holders, required_agreement) != (self._holders, self._required_agreement):
             self._holders, self._required_agreement = holders, required_agreement
-            self._changed_keys = {key: None for replica in replicas for key in replica.records.list_keys()}
+            for table in tables:
+                self._changed_items |= table
+        agreed_items = [
+            (key, sorted(values)[-required_agreement])
+            for key in self._changed_items
+            if len(values := [table[key] for table in tables if key in table]) >= required_agreement
+        ]
+        observations = self._accept_items(agreed_items)
         has_failed_holder = not self._context.peers.suspects.isdisjoint(self.route.default_holders)
-        observations: dict[bytes, Observation] = {}
-        for key in self._changed_keys:
-            records = sorted([record for replica in replicas if (record := replica.records.get_record(key))])
-            if len(records) >= required_agreement:
-                self._accept_record(records[-required_agreement], observations)
         if (has_failed_holder or self._context.has_recent_roster_change) and not self._context.has_warned:
-            for pick in self._list_unagreed_picks(replicas):
-                self._accept_record(pack_observation(pick.to_observation()), observations)
-        self._changed_keys = {}
+            for replica in replicas:
+                observations |= self._accept_items(self._check_signed_picks(replica))
+        self._changed_items = {}
         return observations, self._update_liveness()
 
     def list_signed_picks(self) -> list[Pick]:
@@ -96,24 +99,28 @@ class CellView:
         for replica in self._replicas.values():
             replica.signed_picks = ()
 
-    def _accept_record(self, record: bytes, observations: dict[bytes, Observation]) -> None:
-        clock = self._context.clock
-        if self._agreed_records.add_record(record):
-            observation = unpack_observation(record, clock.wall_ms)
+    def _accept_items(self, items: Iterable[RecordItem]) -> dict[bytes, Observation]:
+        clock, observations = self._context.clock, {}
+        now_ms = clock.wall_ms
+        for key, value in self._agreed_records.add_items(items).items():
+            observation = unpack_observation(record := key + value, now_ms)
             if observation.node_index in self._member_set and clock.is_fresh(observation.arrival_time):
                 observations[record] = observation
+        return observations
 
-    def _list_unagreed_picks(self, replicas: list[_Replica]) -> Iterator[Pick]:
+    def _check_signed_picks(self, replica: _Replica) -> list[RecordItem]:
         """A pick's own signature replaces a second aggregator, whom its node may not have addressed."""
-        for replica in replicas:
-            for pick in replica.unchecked_picks:
-                key = pack_observation(pick.to_observation())[:PICK_KEY_BYTES]
-                if not self._agreed_records.get_record(key) and self._context.is_pick_valid(pick):
-                    yield pick
-            replica.unchecked_picks = ()
+        picks, replica.unchecked_picks = replica.unchecked_picks, ()
+        agreed = self._agreed_records.to_dict()
+        return [
+            (key, value)
+            for pick in dict.fromkeys(picks)
+            for key, value in iterate_items(pack_observation(pick.to_observation()))
+            if key not in agreed and self._context.is_pick_valid(pick)
+        ]
 
     def _add_picks(self, replica: _Replica, summary: Summary) -> None:
-        self._changed_keys |= dict.fromkeys(replica.records.add_records(summary.observations))
+        self._changed_items |= replica.records.add_items(iterate_items(summary.observations))
         new_picks = [
             pick
             for pick in summary.signed_picks
@@ -123,10 +130,10 @@ class CellView:
         count_max = _SIGNED_PICK_COUNT_AFTER_WARNING if self._context.has_warned else _SIGNED_PICK_COUNT_MAX
         replica.unchecked_picks = (replica.unchecked_picks + summary.signed_picks)[-count_max:]
         replica.signed_picks = (*replica.signed_picks, *new_picks)[-count_max:]
-        if self._changed_keys:
+        if self._changed_items:
             self._context.is_urgent.set()
-        if len(self._changed_keys) > RECORD_COUNT_MAX:
-            self._changed_keys, self._holders = {}, []
+        if len(self._changed_items) > RECORD_COUNT_MAX:
+            self._changed_items, self._holders = {}, []
 
     def _remove_expired(self) -> None:
         """A record's time wraps around after a minute, so it must be gone before it looks fresh again."""

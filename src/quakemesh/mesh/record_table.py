@@ -1,52 +1,48 @@
 """A bounded table of packed observations. An associator has hundreds, so it keeps no object per record."""
 
-from collections.abc import Callable
+import struct
+from collections.abc import Callable, Iterable
+from itertools import chain
 
+from quakemesh.errors import VerificationError
 from quakemesh.protocol.observations import OBSERVATION_BYTES, PICK_KEY_BYTES, split_records
 
 RECORD_COUNT_MAX = 128
 
+_ITEM = struct.Struct(f"{PICK_KEY_BYTES}s{OBSERVATION_BYTES - PICK_KEY_BYTES}s")
+
+RecordItem = tuple[bytes, bytes]
+"""A record in two parts: the key that identifies its pick, and a value that grows with each update."""
+
+
+def iterate_items(records: bytes) -> Iterable[RecordItem]:
+    try:
+        return _ITEM.iter_unpack(records)
+    except struct.error as error:
+        raise VerificationError(f"{len(records)} bytes of observations: {error}") from error
+
 
 class RecordTable:
-    """One record for each pick, whose key is its first `PICK_KEY_BYTES`. The oldest pick is evicted first."""
+    """The latest update of each pick. The oldest pick is evicted first."""
 
     __slots__ = ("_data",)
 
     def __init__(self) -> None:
         self._data = b""
 
-    def get_record(self, key: bytes) -> bytes:
-        """Return the record of `key`, or empty bytes."""
-        offset = self._find_offset(key)
-        return self._data[offset : offset + OBSERVATION_BYTES]
+    def to_dict(self) -> dict[bytes, bytes]:
+        return dict(_ITEM.iter_unpack(self._data))
 
-    def list_keys(self) -> list[bytes]:
-        return [record[:PICK_KEY_BYTES] for record in split_records(self._data)]
-
-    def add_record(self, record: bytes) -> bool:
-        """Store `record` and return True, unless the table has the same or a later update of its pick."""
-        data, start = self._data, self._find_offset(record[:PICK_KEY_BYTES])
-        end = start + OBSERVATION_BYTES
-        if record <= data[start:end]:
-            return False
-        self._data = (data[:start] + record + data[end:])[-RECORD_COUNT_MAX * OBSERVATION_BYTES :]
-        return True
-
-    def add_records(self, records: bytes) -> list[bytes]:
-        """Add the concatenated `records`, and return the keys of those that were stored."""
-        return [
-            record[:PICK_KEY_BYTES]
-            for record in split_records(records)
-            if record not in self._data and self.add_record(record)
-        ]
+    def add_items(self, items: Iterable[RecordItem]) -> dict[bytes, bytes]:
+        """Store and return those `items` that are new picks or later updates."""
+        values, changes = self.to_dict(), {}
+        for key, value in items:
+            if value > values.get(key, b""):
+                values[key] = changes[key] = value
+        if changes:
+            data = b"".join(chain.from_iterable(values.items()))
+            self._data = data[-RECORD_COUNT_MAX * OBSERVATION_BYTES :]
+        return changes
 
     def retain_records(self, predicate: Callable[[bytes], bool]) -> None:
         self._data = b"".join(record for record in split_records(self._data) if predicate(record))
-
-    def _find_offset(self, key: bytes) -> int:
-        """Return the offset of the record of `key`, or the end of the data if there is none."""
-        data = self._data
-        offset = data.rfind(key)
-        while offset > 0 and offset % OBSERVATION_BYTES:
-            offset = data.rfind(key, 0, offset - offset % OBSERVATION_BYTES + PICK_KEY_BYTES)
-        return len(data) if offset < 0 else offset
