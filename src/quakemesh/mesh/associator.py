@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass
 
 from quakemesh.mesh.context import Context
+from quakemesh.mesh.detector_warm_up import warm_up_detector
 from quakemesh.mesh.district_view import DistrictView
 from quakemesh.mesh.evaluation_pacer import EvaluationPacer
 from quakemesh.mesh.event_merging import KnownEvent, match_event
@@ -25,6 +26,8 @@ _COMMITTEE_HEARTBEAT_INTERVAL_S_MIN = 2.0
 # The interval grows with the number of districts, so that the committee's load does not.
 _COMMITTEE_HEARTBEAT_INTERVAL_S_PER_DISTRICT = 0.2
 _REFINING_DISTRICT_COUNT = 16
+# If a quake started the role, its warning has left by then.
+_WARM_UP_DELAY_S = 3.0
 
 
 @dataclass(slots=True)
@@ -55,6 +58,7 @@ class Associator(RoleMachine):
         self._pacer = EvaluationPacer(context, self._create_timer, self._evaluate)
         self._heartbeat_timer = self._create_timer(self._send_heartbeat)
         self._heartbeat_timer.start()
+        self._create_timer(self._warm_up_detector).start(_WARM_UP_DELAY_S)
         self.handle_events_changed()
 
     def stop(self) -> None:
@@ -86,6 +90,10 @@ class Associator(RoleMachine):
         for track in self._tracks:
             if track.event_id is None:
                 track.evidence = ()
+
+    def _warm_up_detector(self) -> None:
+        if not self._tracks and self._own_route.is_holder(self._context.node_index):
+            warm_up_detector()
 
     def _send_heartbeat(self) -> None:
         interval_s = max(

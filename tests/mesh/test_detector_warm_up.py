@@ -1,0 +1,5 @@
+from quakemesh.mesh.detector_warm_up import warm_up_detector
+
+
+def test_synthetic_quake_is_confirmed():
+    assert warm_up_detector()
