@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import lru_cache
 
 import numpy as np
 
@@ -31,6 +32,12 @@ class _Replica:
     records: RecordTable = field(default_factory=RecordTable)
     signed_picks: tuple[Pick, ...] = ()
     unchecked_picks: tuple[Pick, ...] = ()
+
+
+@lru_cache(maxsize=256)
+def _intern_pick(pick: Pick) -> Pick:
+    """Return an equal recent pick, so that the copies from a cell's aggregators are stored once."""
+    return pick
 
 
 class CellView:
@@ -121,14 +128,15 @@ class CellView:
 
     def _add_picks(self, replica: _Replica, summary: Summary) -> None:
         self._changed_items |= replica.records.add_items(iterate_items(summary.observations))
+        signed_picks = tuple(map(_intern_pick, summary.signed_picks))
         new_picks = [
             pick
-            for pick in summary.signed_picks
+            for pick in signed_picks
             if pick not in replica.signed_picks and pick.node_index in self._member_set
         ]
         # After a warning, only a second quake needs signed picks, and its own are the latest.
         count_max = _SIGNED_PICK_COUNT_AFTER_WARNING if self._context.has_warned else _SIGNED_PICK_COUNT_MAX
-        replica.unchecked_picks = (replica.unchecked_picks + summary.signed_picks)[-count_max:]
+        replica.unchecked_picks = (replica.unchecked_picks + signed_picks)[-count_max:]
         replica.signed_picks = (*replica.signed_picks, *new_picks)[-count_max:]
         if self._changed_items:
             self._context.is_urgent.set()
