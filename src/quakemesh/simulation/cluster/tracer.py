@@ -4,7 +4,7 @@ import bisect
 import contextlib
 import math
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
@@ -48,6 +48,7 @@ class Tracer:
         self._reports: set[PickReport] = set()
         self._hops: set[tuple[records.HopName, int, int]] = set()
         self._sender_counts: Counter[int] = Counter()
+        self._known_records: defaultdict[tuple[records.HopName, int], set[bytes]] = defaultdict(set)
 
     def wrap_environment(self, environment: Environment) -> Environment:
         return replace(
@@ -61,6 +62,7 @@ class Tracer:
         if (quake_count := bisect.bisect(first_p_times_s, elapsed_s)) > self._quake_count:
             self._quake_count, self._end_s = quake_count, first_p_times_s[quake_count - 1] + TRACE_S_MAX
             self._reports, self._hops, self._sender_counts = set(), set(), Counter()
+            self._known_records.clear()
         return elapsed_s < self._end_s
 
     def _is_throttled(self) -> bool:
@@ -108,12 +110,16 @@ class Tracer:
         )
 
     def _record_summary(self, name: records.HopName, sender: int, summary: Summary) -> None:
-        for record in split_records(summary.observations):
-            # Decoding every record would slow the associators that are being timed.
-            if read_node_index(record) % self._sample_stride == 0:
+        # Summaries repeat their records, and decoding them all would slow the nodes that are being timed.
+        known_records = self._known_records[name, sender]
+        new_records = set(split_records(summary.observations)) - known_records
+        known_records |= new_records
+        for record in new_records:
+            node_index = read_node_index(record)
+            if node_index % self._sample_stride == 0 and (name, sender, node_index) not in self._hops:
                 observation = unpack_observation(record, summary.reference_time_ms)
                 if self._is_of_traced_quake([observation]):
-                    self._record_hop(name, sender, observation.node_index)
+                    self._record_hop(name, sender, node_index)
 
     def _record_hop(self, name: records.HopName, sender: int, node_index: int = 0) -> None:
         if node_index % self._sample_stride or (name, sender, node_index) in self._hops:
