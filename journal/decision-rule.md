@@ -202,3 +202,86 @@ of its four cited picks were the burst's. Ranking the picks also by frequency (0
 amplitude (0.2 s for each factor of e) repaired 3953. Together they broke 20956, whose bus is stronger than its quake. Half of both
 weights passes all three, and was chosen on those seeds. The other five have too few true picks at that moment, or prefer the wrong ones
 all the same. The fit still includes the burst, and a stolen key can get its pick cited by claiming a large amplitude.
+
+## Air waves that passed
+
+`coincidences` gave three false alerts: thunder in seeds 500015 and 500320, and a sonic boom in 500232. The first guess, an air wave
+joined to bursts, was wrong: forcing one or two bursts beside 1,200 thunderclaps and 600 booms gave alerts in one city only, with
+either number of bursts.
+
+Both thunderclaps came from a long channel overhead, whose first 15 picks spanned a radius of 2.3 km and grew like a quake's. That class
+was oversampled by keeping only loud thunder with 11 picks over a radius of 1.9 km in its first 1.1 s. The boom was a band of picks along
+a fitted S wave. A slow front explained 96% of its residual variance, but a radius over 3 km exempted it from that test.
+
+| Change, on tuning seeds | Effect |
+|---|---|
+| None | 11 of 500 such thunderclaps alert at 1,000 nodes, and 4 of 100 at 400 |
+| The radius must exceed the duration of the picks times 4 km/s | 7 of 2,000: the fit drops the first picks, which shortens the duration |
+| It must exceed σ times 15 km/s (chosen) | 0 of 2,000, and 0 of 300 at 400 nodes. The mean decision on 50 quakes with site delays stays at 0.70 s |
+| Only a wide P wave is exempt from the slow-front tests | Refuses the boom. Recall on the Italy and Ridgecrest picks is unchanged |
+| No looser slow-front limit for a compact network, and the two smoothness statistics are added | Thunder above 100 dense nodes: 18 of 300 to 11 of 400 other cases |
+| That sum applies within 3 km instead of from 32 picks, at 0.6 instead of 0.65 | 8 of 400. Most of those trigger over 70% of the sites, as a quake on smooth geology would |
+| Growth adds to the order evidence only if the shaking is not very weak | Refuses the returning power of seed 400015 and the sirens of 400001 |
+
+A fitted 340 m/s source was not tried. With up to six loud points it would have about as many parameters as there are picks.
+
+## One score for wide bursts
+
+Fragments used a regression, and whole networks of up to 500 sites two special cases. Scores were fitted again to the recorded
+evaluations of 640 networks of 400 nodes and their fragments: 1,590 quakes (all slow ones and a fifth of the others) and 8,924 cases of
+one or two bursts. The counts are on the training set.
+
+| Score | Over 1 s | Over 1.25 s | Alerts from one burst, from two |
+|---|--:|--:|---|
+| Before | 73 | 21 | 0, 2 |
+| The same features, for whole networks too | 41 | 13 | 1, 3 |
+| With the pick count and the distance of the source | 40 | 13 | 0, 1 |
+| With σ too (chosen) | 37 | 9 | 0, 2 |
+| The same, with a threshold lower by 1 | 29 | 5 | 5, 10 |
+| One per-site regression on frequency and amplitudes, instead of the two sums | 104 | 44 | 6, 14 |
+
+Two virtual seeds then failed. In 84757, two bursts in a dense fragment counted as picks outside any burst, since no live site was near
+their centers; those counts are now ignored within a 2 km radius. In 3953, a burst joined to four picks of a quake passed at once; the
+frequency evidence must now be positive at first. In the detector, none of 7,327 burst cases of the same cities then alerted; six in seven of
+them were not in the training set.
+
+Tracing every decision after 1.1 s found three more causes, which were repaired together:
+
+- The deadline counted from the fourth site, whereas the promise counts nodes.
+- A burst simultaneous with a quake was not set aside, since time and amplitude did not separate them. Frequency does.
+- Three adjacent sites and two others lacked 2 to 3 units of evidence. Fragments of up to 45 sites, not 24, now get the lower floor, and
+  growth counts there even if it is weak. A burst plus one stray pick alerted in 0 of 3,564 cases, before and after.
+
+| Nodes | Fragments | Decisions over 1.1 s, before and after |
+|---|--:|---|
+| 30 | 3,319 | 5, 2 |
+| 80 | 3,106 | 2, 0 |
+| 200 | 1,348 | 3, 2 |
+| 400 | 4,462 | 13, 8 |
+
+With further seeds (19,074 fragments of 30 to 200 nodes in all), three decisions came after 1.2 s or never. One had no quorum with consistent
+times, one was a weak quake that half of the sites missed, and the second fit below repairs the third.
+
+Virtual seed 1000090 was not slow to gain evidence. Its best wave took in a false trigger 15 km away, left out a true pick, and so had no
+quorum. Fitting the quorum alone decides after 0.55 s instead of 1.52.
+
+## Irregular fronts
+
+Quakes that 40% of the nodes pick were late because the sum of three shape statistics had a fixed limit of 0.2, about its sampling error
+at 40 picks. The limit now rises by 0.03 for each pick outside the best two bursts: 1 of 150 is unconfirmed at 1.5 s instead of 4, and
+3,000 adjacent triples and 2,000 pairs of bursts gave no alert. Applying it under 500 sites too removed two other limits. Two bursts in a
+file of 400 nodes then alert in 0 of 1,000 cases instead of 3 of 500 (adjacent ones still in 2 of 600), and its quakes take 0.01 to 0.04 s longer.
+
+## Ablation
+
+Each of 27 special cases was disabled in turn, on 3,705 quakes, 9,827 noise cases and a sixth of the real picks.
+
+| Result | Special cases |
+|---|---|
+| No effect; removed | The depth limit of a flat front; the allowance for late, weak growth |
+| No effect; kept, since they concern cases that the sample lacks or has too few of | Core share in a coda; *p* of an S wave; residual correlation in a city; died-down shaking; evidence per pick of a blurred wave; the cap on the order evidence; a site's second node; growth with two bursts; fragments in a file; the shortcut past the burst scan |
+| Changed alerts or latency | The other 15. Largest: the compact-network test (17 more false alerts) and the weak saturated network (17) |
+
+Writing the squared path lengths as matrix products took the decision of `comparison` from about 4.6 to 4.0 ms in a loop, which is within
+the variation between runs. Timing a second call, with warm caches, did not change the ratio to PyOcto much. Of that decision, the
+search takes a quarter and the tests an eighth; location uncertainty, magnitude and the buffer take most of the rest.

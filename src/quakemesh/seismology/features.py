@@ -25,7 +25,7 @@ from quakemesh.seismology.types import BoolArray, IndexArray
 from quakemesh.seismology.wave_search import select_evenly
 
 DECISION_DEADLINE_S = 0.85
-"""The time after the fourth pick by which every threshold has fallen to its floor."""
+"""The time after the fourth node's pick by which every threshold has fallen to its floor."""
 
 _EVIDENCE_BASE = 15.0
 _EVIDENCE_PER_LOG_SITE = 2.5

@@ -137,12 +137,14 @@ class QuakeSearch:
         """Among a few picks, the best wave may take in a distant false trigger and leave out a true pick."""
         if len(rows) > FORGED_NODE_COUNT_MAX:
             return False
-        quorum = select_quorum(self._stations, self._picks.get_all_observations(rows))
+        picks = self._picks
+        quorum = select_quorum(self._stations, picks.get_all_observations(rows))
         if not quorum:
             return False
-        sites = self._picks.sites[rows]
-        is_member = np.isin(sites, np.array([self._sites.get_site(item.node_index) for item in quorum]))
-        features = self._fit_candidate(rows[is_member], end_time, now, sites[~is_member])
+        is_other = np.array(
+            [set(quorum).isdisjoint(picks.get_all_observations(row)) for row in rows[:, None]]
+        )
+        features = self._fit_candidate(rows[~is_other], end_time, now, picks.sites[rows[is_other]])
         return self._confirm_candidate(features) is Verdict.QUAKE
 
     def _fit_candidate(
