@@ -108,3 +108,16 @@ def test_slow_associator_gets_fewer_summaries_than_its_fast_replicas():
     cluster.assert_promises()
     slow_count, fast_count = (cluster.get_node(node).counters["received.Summary"] for node in (slow, fast))
     assert 0 < slow_count < fast_count / 2
+
+
+@pytest.mark.parametrize(("layout", "expects_pings"), [("citywide", True), ("district", False)])
+def test_node_pings_its_aggregators_after_a_pick_only_in_a_sparse_cell(layout, expects_pings):
+    links = replace(LINKS, loss=0)
+    cluster = ScriptedCluster(duration_s=8, quakes=(), node_count=250, layout=layout, links=links)
+    node = cluster.ordinary_nodes[0]
+    cluster.run_until(5)
+    counters = cluster.get_node(node).counters
+    ping_count = counters["sent.Ping"]
+    cluster.hosts[node].report_picker_output(Trigger(5, 0.02, 0.9))
+    cluster.run_until(6)
+    assert (counters["sent.Ping"] > ping_count) == expects_pings

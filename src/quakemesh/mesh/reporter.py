@@ -9,10 +9,12 @@ from quakemesh.mesh.context import SMALL_NETWORK_SIZE, Context
 from quakemesh.mesh.routing import Routes
 from quakemesh.protocol.messages import PickReport
 from quakemesh.protocol.picks import Pick, sign_pick
+from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 
 _OPEN_PICK_COUNT_MAX = 4
 _WARNING_DELAY_S = 0.2
+_DENSE_CELL_KM_MAX = 2.5
 EARLY_UPDATE_S = 0.75
 
 
@@ -21,12 +23,22 @@ class _OpenPick(NamedTuple):
     created_time: float
 
 
+def _is_cell_dense(context: Context) -> bool:
+    if context.cell is None or len(context.roster) <= SMALL_NETWORK_SIZE:
+        return False
+    latitude, longitude = context.roster.stations.latitude, context.roster.stations.longitude
+    node, members = context.node_index, context.roster.topology.cell_members[context.cell]
+    distances_km = compute_distance_km(latitude[node], longitude[node], latitude[members], longitude[members])
+    return bool(distances_km.max() <= _DENSE_CELL_KM_MAX)
+
+
 class Reporter:
     def __init__(self, context: Context, routes: Routes) -> None:
         self._context = context
         self._routes = routes
         # Keyed by the picker's arrival time, which lacks the clock correction.
         self._open_picks: FIFOCache[float, _OpenPick] = FIFOCache(_OPEN_PICK_COUNT_MAX)
+        self._is_cell_dense = _is_cell_dense(context)
 
     def report_trigger(self, trigger: Trigger, sequence: int) -> Pick:
         context = self._context
@@ -60,6 +72,7 @@ class Reporter:
 
     def resend_reports(self) -> None:
         """Send the fresh picks to the aggregators of a new roster version."""
+        self._is_cell_dense = _is_cell_dense(self._context)
         for open_pick in self._open_picks.values():
             self._send_report(open_pick.report, needs_ack=True)
 
@@ -79,5 +92,7 @@ class Reporter:
             route.probe_suspects()
         else:
             route.send(report)
-        if not report.duration_s:
+        # A dense cell's nodes all pick at once, and their pings would double the aggregators' load. There,
+        # the acknowledged updates are enough to detect a failure.
+        if not report.duration_s and not self._is_cell_dense:
             route.start_monitoring()

@@ -125,7 +125,7 @@ class Topology:
     @cached_property
     def committee_ranking(self) -> Ranking:
         members = np.flatnonzero(self._node_cells >= 0)
-        cells = self._node_cells[members]
+        cells = self._node_cells[members].astype(np.int64)
         domains = (cells, np.array(self._cell_districts)[cells])
         return self._rank_members(members, _COMMITTEE_POINT, domains, COMMITTEE_CANDIDATE_COUNT)
 
