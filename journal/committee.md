@@ -107,3 +107,32 @@ run with several sequences of link delays. Eight of the 123 runs are always late
 A gateway returned each forged emergency certificate to all five members. Messages behind them in the modelled uplink queue timed
 out before their first retransmission, so a few lost datagrams made it suspect the majority. A message now times out
 only after its departure, and a gateway does not return what the committee sent.
+
+## Substitutes that start late, and leaders with different views
+
+1,200 seeds were selected for several faults on the committee at once. None was late, but 16 of 1,686 alerts took over 1.3 s. The
+slowest twelve seeds were then run with 10 to 20 sequences of link delays each, since one run of a slow seed mostly measures its luck.
+
+| After | Alerts | Later than 1.5 s | Than 1.3 s | Median, s |
+|---|--:|--:|--:|--:|
+| `cb0ba70` | 180 | 20 | 54 | 1.15 |
+| Members alert the substitutes when one more failure would lose the majority, and a delayed acknowledgement starts no regular ballot | 180 | 4 | 30 | 1.00 |
+| Associators send proposals to ten candidates while the majority is missing | 180 | 3 | 19 | 0.93 |
+| A member replies through the relay that brought a request | 280 | 6 | 24 | 0.96 |
+| A member that has promised an emergency ballot waits before it starts a regular one | 280 | 5 | 21 | 0.93 |
+| A working relay replaces a stale one, and any emergency ballot demands fresh answers | 280 | 3 | 13 | 0.92 |
+| The alert goes out after one unanswered transmission, not two | 280 | 3 | 16 | 0.92 |
+| So do the proposals | 280 | 7 | 21 | 0.91 |
+
+Two of these runs had an alert after 7.7 and 8.0 s: a leader got acknowledgements through a relay, while the promises took a dead path, so
+it saw a majority and preempted the emergency leader until the partition healed. The last step is probably a small loss on these seeds,
+which have three or four members with broken links. It was kept for the plain loss of a majority: seed 80761 went from a median of 1.54 to
+1.49 s (15 runs), of which the rule takes 1.04 s.
+
+## An ID that only one signer had seen
+
+A signer sounded 1 ms after sending its copies, and a real-process case killed all five members 2 ms later. The ID was never linked. A signer
+now waits until a node outside the committee has acknowledged the certificate, for at most 0.12 s. That delays five sirens by one round trip.
+
+Seed 1004435 left a node unwarned, which had been blamed on a flapping majority. In fact the node took the partition for its own dropout,
+dropped its suspicions in the middle of its probe, and never probed again.

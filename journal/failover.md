@@ -149,3 +149,10 @@ With twice the CPU cost, half of the runs still take over 15 s, before and after
 An offline node walks down each ranking until it reaches itself, and on its return polled the district as its associator. On
 3,900 real nodes that was half of a quake's datagrams. It now first probes four recent suspects. With 600 virtual nodes and
 four times the usual dropouts, starts fell from 12 to 2, and datagrams by 40%.
+
+## Signed picks for a substitute
+
+A summary carried the least often sent signed picks. The earliest picks had been sent many times to the failed associators, so a substitute
+that needed them for its quorum waited through up to eight polls. They now rotate by the time of their last use, which took seed 25610 from a median
+of 1.17 to 0.63 s (20 sequences of link delays). Of 800 further seeds with two faults below the committee, three added over 0.7 s to the
+rule's time, and none was late.

@@ -135,6 +135,9 @@ class Context:
         for member in self.chain.current.members:
             self.peers.probe(member, age_s_max)
 
+    def count_answering_members(self) -> int:
+        return sum(map(self.peers.is_answering, self.chain.current.members))
+
     def is_majority_missing(self, age_s_max: float = math.inf) -> bool:
         """Return whether timeouts in the last `age_s_max` leave the regular epoch without a majority."""
         epoch, start_time = self.chain.current, self.clock.monotonic - age_s_max * self.congestion.slowdown

@@ -77,6 +77,10 @@ class PeerTable:
         state = self._waiting_peers.get(peer)
         return -math.inf if state is None else self._clock.monotonic - state.waiting_since
 
+    def is_answering(self, peer: int) -> bool:
+        """Return whether `peer` is unsuspected, and has left no transmission unanswered."""
+        return peer not in self.suspects and self.get_wait_s(peer) < self._congestion.answer_delay_s
+
     def is_overdue(self, peer: int) -> bool:
         """Return whether `peer` is suspected, or has left two transmissions unanswered."""
         state = self._waiting_peers.get(peer)

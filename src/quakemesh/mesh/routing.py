@@ -114,7 +114,7 @@ class Route(Candidates):
         if not self._publications:
             return
         targets = self.get_holders() + self._get_responders()
-        if self.role is Role.COMMITTEE and self._is_monitored and self._context.is_majority_missing():
+        if self.role is Role.COMMITTEE and self._is_monitored and self._is_majority_silent():
             # Where links are not transitive, a leader chooses other substitutes than this node does.
             targets += self._get_candidates(_SUBSTITUTE_COUNT)
         if self.role is not Role.AGGREGATOR and self._is_alone():
@@ -158,6 +158,9 @@ class Route(Candidates):
             for holder in self.default_holders if self.role is not Role.AGGREGATOR else ():
                 self._peers.probe(holder, age_s_max)
             self._monitor_timer.start(_MONITOR_INTERVAL_S * context.congestion.slowdown)
+
+    def _is_majority_silent(self) -> bool:
+        return self._context.count_answering_members() < self._context.chain.current.majority
 
     def _is_alone(self) -> bool:
         return self._peers.is_isolated and self._context.node_index not in self.default_holders

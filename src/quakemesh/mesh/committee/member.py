@@ -1,6 +1,6 @@
 """The committee role of one node: dispatches its messages and runs its timers."""
 
-from itertools import filterfalse, islice
+from itertools import islice
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.committee.acceptor import Acceptor
@@ -163,17 +163,15 @@ class CommitteeMember(RoleMachine):
     def _alert_substitutes(self) -> None:
         """A substitute votes only after its own probe of the majority has timed out, so that starts early."""
         context, epoch = self._context, self._context.chain.current
-        answering_count = len(epoch.members) - sum(map(context.peers.is_overdue, epoch.members))
-        if (
-            answering_count > epoch.majority
-            or self._has_alerted_substitutes
-            or context.congestion.is_congested
-        ):
+        if self._has_alerted_substitutes or context.congestion.is_congested:
             return
-        self._has_alerted_substitutes.set()
-        candidates = filterfalse(context.peers.is_overdue, self._own_route.ranking)
-        heartbeat = context.build_heartbeat(Role.COMMITTEE, is_urgent=True)
-        context.peers.broadcast(islice(candidates, _ALERTED_CANDIDATE_COUNT), Heartbeat, heartbeat)
+        if context.count_answering_members() <= epoch.majority:
+            self._has_alerted_substitutes.set()
+            candidates = islice(
+                filter(context.peers.is_answering, self._own_route.ranking), _ALERTED_CANDIDATE_COUNT
+            )
+            heartbeat = context.build_heartbeat(Role.COMMITTEE, is_urgent=True)
+            context.peers.broadcast(candidates, Heartbeat, heartbeat)
 
     def _verify_ballot(self, ballot: Ballot) -> None:
         # The limit grows faster than any honest counter, so no peer can exhaust the counters.
