@@ -106,7 +106,7 @@ class Roster:
     def __len__(self) -> int:
         return len(self._records)
 
-    @cached_property
+    @property
     def sensor_indexes(self) -> IndexArray:
         return np.flatnonzero(self._records["kind"] == _SENSOR)
 
