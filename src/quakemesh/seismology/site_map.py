@@ -94,7 +94,6 @@ class SiteMap:
         shape = (self.site_count, min(NEIGHBOR_COUNT, self.site_count))
         self._neighbors = np.zeros(shape, dtype=np.min_scalar_type(self.site_count))
         self._has_neighbors = np.zeros(self.site_count, dtype=np.bool_)
-        self._neighbor_distances_km = np.zeros(shape, dtype=np.float32)
 
     @property
     def has_other_districts(self) -> bool:
@@ -130,10 +129,14 @@ class SiteMap:
         missing = sites[~self._has_neighbors[sites]]
         if len(missing):
             self._has_neighbors[missing] = True
-            self._neighbors[missing], self._neighbor_distances_km[missing] = _find_nearest(
+            self._neighbors[missing], _ = _find_nearest(
                 self.positions[:, missing], self.positions, self._neighbors.shape[1]
             )
-        return self._neighbors[sites].astype(np.int64), self._neighbor_distances_km[sites].astype(np.float64)
+        neighbors = self._neighbors[sites].astype(np.int64)
+        east, north = (
+            axis.take(neighbors) - axis[sites, None] for axis in self.positions[:2].astype(np.float32)
+        )
+        return neighbors, np.sqrt(east**2 + north**2, dtype=np.float64)
 
     def _update_live_sites(self) -> None:
         is_counted = self._is_node_live.copy()
