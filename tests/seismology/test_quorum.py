@@ -79,6 +79,14 @@ def test_quorum_that_needs_a_burst_is_corroborated_by_distant_picks(now, expecte
     assert [item.node_index for item in evidence[4:]] == expected_nodes
 
 
+@pytest.mark.parametrize(("now", "has_evidence"), [(3.2, False), (4.0, True)])
+def test_old_quorum_is_withheld_briefly_when_new_picks_begin(now, has_evidence):
+    stations = build_stations([*SQUARE, (20, 0), (20, 5)])
+    observations = [Observation(node, 0.0, 1, 1) for node in range(4)]
+    observations += [Observation(node, 3.0, 1, 1) for node in (4, 5)]
+    assert (select_evidence(stations, observations, now) is not None) is has_evidence
+
+
 def test_evidence_is_one_quorum_where_enough_separate_sites_are_near():
     stations = build_stations([(east, north) for east in range(-12, 13, 3) for north in range(-9, 10, 3)])
     evidence = select_evidence(stations, [Observation(node, 0.0, 1, 1) for node in range(63)], 1.0)

@@ -163,9 +163,13 @@ class Replay:
     def _propose_detection(self, index: int, detection: Detection, now: float) -> _Proposal:
         previous = self._districts[index].proposals.get(detection.solution.onset_time)
         # The silence after the end of a recording refutes nothing.
-        if previous is not None and (
-            previous.solution == detection.solution
-            or (detection.solution.is_refuted and self._has_input_ended)
+        if (
+            previous is not None
+            and previous.evidence
+            and (
+                previous.solution == detection.solution
+                or (detection.solution.is_refuted and self._has_input_ended)
+            )
         ):
             return previous
         is_new = previous is None or not previous.evidence
@@ -174,6 +178,8 @@ class Replay:
             sample = sample_observations(self._stations, detection, PROPOSAL_OBSERVATION_COUNT)
             self._planner.add_detection(index, Detection(detection.solution, sample), evidence, now)
             self._start_timer(_PLANNER, now if is_new else now + _PLANNING_INTERVAL_S)
+        else:
+            self._start_timer(index, now + _PLANNING_INTERVAL_S)
         return _Proposal(detection.solution, evidence)
 
     def _select_evidence(self, detection: Detection, now: float) -> tuple[Pick, ...]:

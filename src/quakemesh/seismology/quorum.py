@@ -9,6 +9,7 @@ from itertools import islice
 import numpy as np
 
 from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
 from quakemesh.seismology.types import (
     PICK_AGE_S_MAX,
     BoolArray,
@@ -34,6 +35,9 @@ _ROUNDING_MARGIN_S = 0.002
 _PREFERRED_SPACING_KM = 5.0
 # An alert expires with its oldest pick, so a corroborating pick must leave time for delivery.
 _CORROBORATION_AGE_S_MAX = PICK_AGE_S_MAX / 2
+# After this gap, an alert on the earlier quorum would be late in any case.
+_LATER_QUORUM_GAP_S = 1.5
+_LATER_QUORUM_TIMEOUT_S = 0.9
 _EXHAUSTIVE_COUNT_MAX = 10
 _CANDIDATE_COUNT_MAX = 64
 _SEARCH_STEP_COUNT_MAX = 2000
@@ -56,13 +60,14 @@ def satisfies_quorum(stations: StationTable, observations: Sequence[Observation]
 def select_evidence(
     stations: StationTable, observations: Sequence[Observation], now: float
 ) -> list[Observation] | None:
-    """Return a quorum followed by up to two corroborating `observations`, or None if there is no quorum.
+    """Return a quorum followed by up to two corroborating `observations`, or None if there is none yet.
 
     A wave can include the picks of a burst, and in a sparse network every quorum may need them. The picks
-    that are furthest from the others cannot come from the same local source. They may be beyond the
+    that are furthest from the others, and latest, are not of the same local source. They may be beyond the
     distance of a quorum only if one burst could explain two of its picks.
     """
-    if (evidence := select_quorum(stations, observations)) is None:
+    evidence = select_quorum(stations, observations)
+    if evidence is None or _is_later_quorum_due(evidence, observations, now):
         return None
     others = [item for item in observations if now - item.arrival_time < _CORROBORATION_AGE_S_MAX]
     distance_km = _compute_distances_km(stations, evidence, evidence)
@@ -74,8 +79,19 @@ def select_evidence(
         indexes = np.flatnonzero((distance_km.max(axis=0) <= _SELECTION_DISTANCE_KM_MAX) | (not is_dispersed))
         if not len(indexes):
             break
-        evidence.append(others[indexes[distance_km.min(axis=0)[indexes].argmax()]])
+        ages_s = now - np.array([item.arrival_time for item in others])
+        scores_km = distance_km.min(axis=0) - P_VELOCITY_KM_S * ages_s
+        evidence.append(others[indexes[scores_km[indexes].argmax()]])
     return evidence
+
+
+def _is_later_quorum_due(
+    quorum: Sequence[Observation], observations: Sequence[Observation], now: float
+) -> bool:
+    """Return whether picks have just begun long after `quorum`, which is then probably an earlier burst."""
+    start_time = quorum[-1].arrival_time + _LATER_QUORUM_GAP_S
+    times = [item.arrival_time for item in observations if item.arrival_time > start_time]
+    return bool(times) and now - min(times) < _LATER_QUORUM_TIMEOUT_S
 
 
 def select_quorum(stations: StationTable, observations: Sequence[Observation]) -> list[Observation] | None:
