@@ -35,8 +35,9 @@ _ROUNDING_MARGIN_S = 0.002
 _PREFERRED_SPACING_KM = 5.0
 # An alert expires with its oldest pick, so a corroborating pick must leave time for delivery.
 _CORROBORATION_AGE_S_MAX = PICK_AGE_S_MAX / 2
-# After this gap, an alert on the earlier quorum would be late in any case.
-_LATER_QUORUM_GAP_S = 1.5
+# A quake would have been confirmed before its first quorum is this old, or its alert is late in any case.
+_OVERDUE_AGE_S = 1.4
+_BURST_GAP_S_MIN = 0.5
 _LATER_QUORUM_TIMEOUT_S = 0.9
 _EXHAUSTIVE_COUNT_MAX = 10
 _CANDIDATE_COUNT_MAX = 64
@@ -67,7 +68,7 @@ def select_evidence(
     distance of a quorum only if one burst could explain two of its picks.
     """
     evidence = select_quorum(stations, observations)
-    if evidence is None or _is_later_quorum_due(evidence, observations, now):
+    if evidence is None or _is_later_quorum_due(stations, evidence, observations, now):
         return None
     others = [item for item in observations if now - item.arrival_time < _CORROBORATION_AGE_S_MAX]
     distance_km = _compute_distances_km(stations, evidence, evidence)
@@ -86,12 +87,18 @@ def select_evidence(
 
 
 def _is_later_quorum_due(
-    quorum: Sequence[Observation], observations: Sequence[Observation], now: float
+    stations: StationTable, quorum: Sequence[Observation], observations: Sequence[Observation], now: float
 ) -> bool:
-    """Return whether picks have just begun long after `quorum`, which is then probably an earlier burst."""
-    start_time = quorum[-1].arrival_time + _LATER_QUORUM_GAP_S
-    times = [item.arrival_time for item in observations if item.arrival_time > start_time]
-    return bool(times) and now - min(times) < _LATER_QUORUM_TIMEOUT_S
+    """Return whether picks have just resumed after a probable burst, from which `quorum` needs several."""
+    times = np.sort([item.arrival_time for item in observations])
+    gaps_s = np.diff(times)
+    resumed_time = times.item(gaps_s.argmax() + 1)
+    if gaps_s.max() < _BURST_GAP_S_MIN or resumed_time <= max(
+        quorum[1].arrival_time, now - _LATER_QUORUM_TIMEOUT_S
+    ):
+        return False
+    overdue = [item for item in observations if now - item.arrival_time > _OVERDUE_AGE_S]
+    return select_quorum(stations, overdue) is not None
 
 
 def select_quorum(stations: StationTable, observations: Sequence[Observation]) -> list[Observation] | None:
