@@ -272,6 +272,9 @@ at 40 picks. The limit now rises by 0.03 for each pick outside the best two burs
 3,000 adjacent triples and 2,000 pairs of bursts gave no alert. Applying it under 500 sites too removed two other limits. Two bursts in a
 file of 400 nodes then alert in 0 of 1,000 cases instead of 3 of 500 (adjacent ones still in 2 of 600), and its quakes take 0.01 to 0.04 s longer.
 
+On the 40 seeds from 500,000, three such quakes remain unconfirmed instead of four. They are picks files with site delays, which the
+test for common causes still refuses at 1.5 s.
+
 ## Ablation
 
 Each of 27 special cases was disabled in turn, on 3,705 quakes, 9,827 noise cases and a sixth of the real picks.
