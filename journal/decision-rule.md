@@ -265,6 +265,9 @@ times, one was a weak quake that half of the sites missed, and the second fit be
 Virtual seed 1000090 was not slow to gain evidence. Its best wave took in a false trigger 15 km away, left out a true pick, and so had no
 quorum. Fitting the quorum alone decides after 0.55 s instead of 1.52.
 
+In virtual seed 8686, dozens of weak, high-frequency picks just before the quake blur the fit of 170 picks, and the decision comes 1.76 s
+after the first P. Setting a burst aside among up to 192 picks instead of 96 did not make it earlier, and was reverted.
+
 ## Irregular fronts
 
 Quakes that 40% of the nodes pick were late because the sum of three shape statistics had a fixed limit of 0.2, about its sampling error
