@@ -105,3 +105,19 @@ Updates now cost one copy, nodes request their own repairs, and a bus no longer 
 For each node and quake, the last run sent 175 datagrams, 17 of them announcements; the failed one sent 565 and 137. It still started
 about 470 associators for each quake, probably at the peaks when ordinary nodes wait for a core. Six quakes cannot show that nothing builds up
 over a hundred. That run needs about 180 core-hours, which were not available.
+
+## The backlog's 101 s
+
+The forwarder's backoff was suspected, but it is at most 8 s after an outage of two minutes. Wi-Fi dropouts last 20 s on average, exponentially
+distributed, and 90 to 150 of the 8,000 returning nodes are in one or enter one before their upload. The expected longest of that many is 100 to 110 s.
+That is a calculation, not a trace of the run. The backoff was left alone.
+
+## Dense networks without site delays
+
+In virtual time with a core for each node ([the cost model](weak-boards.md), slowed 1.5 times), eight first quakes among 1,000 nodes took 0.31 s
+on average. Removing the summary pacing changed nothing. Halving the aggregators' interval or shortening the detector's gained at most 0.007 s. The excess on real
+processes is therefore not the pacing.
+
+With 1,000 processes on 8 cores, which a quake saturates, batching by content gave 0.63 s against 0.61 (medians of three quakes). In the first 0.4 s,
+the ordinary nodes spent 23% of their CPU time in the picker, 23% on signing and sending picks and 14% outside the main thread, where they save. No
+single function stood out.

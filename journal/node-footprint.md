@@ -74,3 +74,20 @@ Single runs with quakes 40 s apart, in MiB. The first row is the earlier soak.
 
 The unmapping was removed again. It freed nothing, and only moved pages out of the figure that the target is stated in. Without
 it, an associator peaks at 69.4 MiB (seed 5302), and grows by 0.1 MiB over the last ten quakes.
+
+## Packed records
+
+`tracemalloc` found no large item in the 9 MiB that quakes add to an associator. The largest were 1.8 MiB for the records of each
+cell's aggregators and about 2 MiB for 5,000 picks in the detector. Single runs of seed 5302, in MiB:
+
+| After | Peak in quake 1 | In quake 3 | Peak of the run (quakes) |
+|---|--:|--:|--:|
+| No change | 64.4 | 67.3 | 69.4 (30, the earlier soak) |
+| Records as one `bytes` object for each aggregator; picks without garbage collector headers, and expired every 2 s instead of 10 | 62.6 | 64.2 | 65.3 (7) |
+| Neighbor distances on demand (0.47 by `tracemalloc`), uncached sensor indexes (0.3) and shared signed picks, with other work landing in between | 62.5 | 64.1 | 65.6 (20) |
+| The same on Debian's Python | 61.9 | 63.6 | 65.2 (20) |
+
+Two options would close the rest, and were rejected:
+
+- Running without OpenSSL saves about 6 MiB only for a plain HTTP catalog, and the documentation recommends HTTPS.
+- `-OO` needs its own bytecode of the standard library, which the service cannot write and a system upgrade invalidates.
