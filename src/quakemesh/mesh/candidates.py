@@ -8,7 +8,7 @@ from itertools import filterfalse, islice, takewhile
 
 from quakemesh.mesh.context import Context
 from quakemesh.protocol.alerts import COMMITTEE_SIZE
-from quakemesh.protocol.messages import Role
+from quakemesh.protocol.messages import Heartbeat, Role
 from quakemesh.protocol.topology import REPLICA_COUNT, Ranking
 
 RESULT_AGE_S_MAX = 0.2
@@ -99,6 +99,13 @@ class Candidates:
             if self._holder_count in (len(responders), len(responders) + probe_count - 2 * silent_count):
                 break
         return None if probe_count else responders
+
+    def alert_candidates(self, count: int) -> None:
+        """Make the best `count` candidates that may be reachable check their role's holders at once."""
+        heartbeat = self._context.build_heartbeat(self.role, is_urgent=True)
+        self._peers.broadcast(
+            islice(filter(self._peers.is_answering, self.ranking), count), Heartbeat, heartbeat
+        )
 
     def probe_all_candidates(self) -> None:
         for candidate in self._iterate_unsuspected():

@@ -51,6 +51,7 @@ class CellView:
         self._replicas: dict[int, _Replica] = {}
         self._holders: list[int] = []
         self._required_agreement = 2
+        self._overdue_members: frozenset[int] = frozenset()
         self._changed_items: dict[bytes, bytes] = {}
         self._agreed_records = RecordTable()
         self._cleanup_time = context.clock.monotonic
@@ -69,6 +70,11 @@ class CellView:
         replica.received_time = clock.monotonic
         self.route.verify_claim(sender)
 
+    def set_overdue_peers(self, peers: Iterable[int]) -> bool:
+        """Count `peers` as failed before their timeout. Return whether that changes anything in this cell."""
+        previous, self._overdue_members = self._overdue_members, self._member_set.intersection(peers)
+        return previous != self._overdue_members
+
     def reset_changes(self) -> None:
         """Make the next `collect_changes` return everything, for a new detector."""
         self._holders, self.offline_nodes = [], frozenset()
@@ -77,7 +83,8 @@ class CellView:
     def collect_changes(self) -> tuple[dict[bytes, Observation], BoolArray | None]:
         """Return the newly agreed observations by record, and the members' liveness if that has changed."""
         self._remove_expired()
-        holders = self.route.select_holders(self._replicas, self._context.peers.suspects.__contains__)
+        failed = self._context.peers.suspects.intersection(self.route.ranking) | self._overdue_members
+        holders = self.route.select_holders(self._replicas, failed.__contains__)
         replicas = [self._replicas[holder] for holder in holders]
         required_agreement = self.route.get_required_agreement()
         tables = [replica.records.to_dict() for replica in replicas]
@@ -91,7 +98,7 @@ class CellView:
             if len(values := [table[key] for table in tables if key in table]) >= required_agreement
         ]
         observations = self._accept_items(agreed_items)
-        has_failed_holder = not self._context.peers.suspects.isdisjoint(self.route.default_holders)
+        has_failed_holder = not failed.isdisjoint(self.route.default_holders)
         if (has_failed_holder or self._context.has_recent_roster_change) and not self._context.has_warned:
             for replica in replicas:
                 observations |= self._accept_items(self._check_signed_picks(replica))
@@ -171,7 +178,7 @@ class CellView:
         own_report = [suspects] if len(reports) < self._required_agreement else []
         offline_nodes = self._member_set.intersection(*reports, *own_report) | self._quarantined_nodes
         start_time = self._context.clock.monotonic - _FAILURE_AGE_S_MAX
-        offline_nodes |= {
+        offline_nodes |= self._overdue_members | {
             node
             for node in (self._member_set - offline_nodes) & suspects
             if self._context.peers.has_failed_since(node, start_time)

@@ -58,6 +58,7 @@ class DistrictView:
         if self._detector is None or (cells != self._detector_cells and not is_tracking):
             self._detector = self._build_detector(cells)
         self._detector.set_known_events(self._known_events)
+        self._update_overdue_peers()
         has_liveness_changed = False
         for cell in sorted(self._changed_cells.intersection(self._detector_cells)):
             observations, is_live = self._views[cell].collect_changes()
@@ -95,6 +96,15 @@ class DistrictView:
     def start_snapshot(self) -> None:
         self._detector_log.start_snapshot(
             node for view in self._views.values() for node in view.offline_nodes
+        )
+
+    def _update_overdue_peers(self) -> None:
+        """In a fresh partition, waiting for the timeouts of a poll would cost half of the failover."""
+        context = self._context
+        is_partitioned = context.is_degraded and not (context.has_warned or context.congestion.is_congested)
+        overdue = context.peers.list_newly_overdue() if is_partitioned else []
+        self._changed_cells.update(
+            cell for cell, view in self._views.items() if view.set_overdue_peers(overdue)
         )
 
     def _get_view(self, cell: int) -> CellView:

@@ -127,6 +127,9 @@ class PeerTable:
         state.summary_held_since, state.sent_summary_weight = math.inf, self._summary_weight
         return 0.0
 
+    def list_newly_overdue(self) -> list[int]:
+        return [peer for peer in self._waiting_peers if peer not in self.suspects and self.is_overdue(peer)]
+
     def list_reachable(self, age_s_max: float) -> list[int]:
         start_time = self._clock.monotonic - age_s_max
         return [peer for peer in self._peers if self.has_answered_since(peer, start_time)]

@@ -18,6 +18,7 @@ _FRAGMENT_INTERVAL_S = 5.0
 # Noise causes polls too, and the committee's load must not grow with the city.
 _NOTICE_INTERVAL_S_PER_DISTRICT = 1.0
 _NOTICE_INTERVAL_S_MIN = 0.5
+_ALERTED_CANDIDATE_COUNT = 48
 _SENDER_COUNT_MIN = 16
 _EXHAUSTIVE_SHARE_MAX = 0.2
 # Up to this size, a poll is cheap enough to need no sign of an outage.
@@ -88,6 +89,16 @@ class Poller:
     def _is_district_small(self) -> bool:
         return self._view.cell_count <= _SMALL_DISTRICT_CELL_COUNT
 
+    def _is_exhaustive(self) -> bool:
+        """Where few nodes answer, probing all at once saves the stages of a search, if that is affordable."""
+        context = self._context
+        return (
+            bool(context.is_degraded)
+            and context.reachable_share <= _EXHAUSTIVE_SHARE_MAX
+            and self._is_district_small()
+            and not context.congestion.is_congested
+        )
+
     def _notify_committee(self) -> None:
         """Make the committee check its leader while the quake is still being detected."""
         if (self._needs_liveness or self._needs_summaries) and not self._has_notified_committee:
@@ -95,6 +106,8 @@ class Poller:
             committee_route = self._routes.get_committee_route()
             committee_route.send_heartbeat(is_urgent=True)
             committee_route.start_monitoring()
+            if self._is_exhaustive():
+                committee_route.alert_candidates(_ALERTED_CANDIDATE_COUNT)
 
     def _poll_cells(self) -> None:
         if not (self._needs_liveness or self._needs_summaries):
@@ -106,15 +119,8 @@ class Poller:
             self._has_polled_degraded.set()
         if poll.is_fragment:
             self._has_polled_fragment.set()
-        # Where few nodes answer, probing all at once saves the stages of a search, if that is affordable.
-        is_exhaustive = (
-            poll.is_degraded
-            and self._context.reachable_share <= _EXHAUSTIVE_SHARE_MAX
-            and self._is_district_small()
-            and not self._context.congestion.is_congested
-        )
         for route in self._view.list_cell_routes():
-            if is_exhaustive:
+            if self._is_exhaustive():
                 route.probe_all_candidates()
             route.publish(Poll, poll)
             route.probe_suspects()

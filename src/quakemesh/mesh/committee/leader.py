@@ -145,6 +145,8 @@ class Leader:
         if member in self._promises or context.peers.is_overdue(member):
             return False
         if member not in context.chain.current.members:
+            if len(self._promises) > self.epoch.majority:
+                return False
             timeout_s *= _SUBSTITUTE_TIMEOUT_RATIO
         return context.clock.monotonic - self._start_time < timeout_s
 

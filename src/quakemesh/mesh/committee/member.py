@@ -1,7 +1,5 @@
 """The committee role of one node: dispatches its messages and runs its timers."""
 
-from itertools import islice
-
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.committee.acceptor import Acceptor
 from quakemesh.mesh.committee.admission import Admission
@@ -167,11 +165,7 @@ class CommitteeMember(RoleMachine):
             return
         if context.count_answering_members() <= epoch.majority:
             self._has_alerted_substitutes.set()
-            candidates = islice(
-                filter(context.peers.is_answering, self._own_route.ranking), _ALERTED_CANDIDATE_COUNT
-            )
-            heartbeat = context.build_heartbeat(Role.COMMITTEE, is_urgent=True)
-            context.peers.broadcast(candidates, Heartbeat, heartbeat)
+            self._own_route.alert_candidates(_ALERTED_CANDIDATE_COUNT)
 
     def _verify_ballot(self, ballot: Ballot) -> None:
         # The limit grows faster than any honest counter, so no peer can exhaust the counters.
