@@ -246,3 +246,21 @@ four**. They pass because of the further picks. The virtual campaign therefore c
 
 The catalog was read only at the end, so a link that took over 60 s could pass in a long run. It is now polled each second through
 its API. Its own `updated_time` was not used, because later versions change it and it is the product's own account.
+
+## New seeds against recorded ones
+
+To find rare failures cheaply, new seeds were selected for small networks, fragments, two faults or a burst during the quake, and
+run only until 8 s after the last P. None of 2,407 failed, on four successive commits, and one exceeded 1.35 s (2003372, 1.43 s). One
+of 382 full runs with committee faults was late (5148800, 1.82 s; now 1.44 s). The 347 recorded seeds found more, at `c858ff2`:
+
+| Seed | Violation | Cause | At `765fcd0` |
+|---|---|---|---|
+| 21360 | False alert | All four picks of the quorum came from a burst | Passes |
+| 87911 | False alert | The furthest picks were noise, as were three of the quorum | Passes |
+| 49584 | Late, 2.61 s | Three members with impaired links preempted each other | Passes |
+| 44348 | Late, 1.56 s | A second partition, 0.82 s after the qualifying pick, required new holders of every role | **1.55 s** |
+
+The repairs were made on those seeds, so their passing says little about new ones. Seed 8686 passes at 1.496 s.
+
+`weak-boards/partition` with `--seed 20002` took 2.41 s on six cores that it shared with another case and idle-priority work, and
+1.30 s alone, two commits later.
