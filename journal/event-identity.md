@@ -58,7 +58,7 @@ The coda did cost time, in three ways:
 
 | Change | Gain by itself, tuning seeds |
 |---|---|
-| The [high band](picker.md) of the picker | 12 s after an M5, 79% of nodes pick instead of 31% |
+| The [high band](picker.md) of the picker, since replaced by whitening | 12 s after an M5, 79% of nodes pick instead of 31% |
 | The coda rate is measured from the unclaimed picks behind the S wave. It had been fixed at 0.08 Hz, decaying over 6 s, which suits the pick-level generator; a node's picker makes almost no such picks. | At 30 nodes, 1 of 109 decisions came over 1.15 s after the qualifying pick, against 6 and a miss |
 | The stricter core share and thresholds apply only in a strong coda, and not for 60 s | Measured together with the previous one: at city density, the median delay over the same quake alone fell from 0.33 to 0.07 s (12 seeds) |
 
@@ -99,6 +99,40 @@ with a burst nearby in time, these had under three true picks as evidence:
 | Latest first | 10 |
 | Latest first, 10 km apart if possible | 8, but more with one false pick (69 against 43) |
 | Late, with a residual near +0.3 s | 5. In all five, the true picks formed no quorum. |
+
+Weights for frequency and amplitude were then tuned on three campaign seeds, and five others still failed. `benchmarks/detection/evidence.py`
+measured the rate instead. It showed that ranking was the wrong tool: in a sparse network, usually *every* quorum needs two picks of the
+burst, while true picks exist over 15 km away. Alerts with under three true picks, although the detection had three (tuning seeds):
+
+| Selection | Failures | Of alerts |
+|---|--:|--:|
+| Four picks, tuned weights | 123 | 8,331 |
+| Four picks: latest, lowest frequency, or least crowded | 150, 143, 152 | 8,331 |
+| Tuned weights, and two more picks within 15 km of all | 81 (98 without them) | 6,372 |
+| Tuned weights, and the furthest one or two picks | 8, 5 | 8,331 |
+| Latest first, and the furthest one or two picks | 13, 6 | 8,331 |
+| The same two picks always; beyond 15 km only if two of the quorum are within 2.2 km; or within 5 km | 13, 28, 14 | 20,625 |
+| The last of those, on a sample with more wide bursts | 36 | 25,511 |
+| **Distance less 6 km/s times the pick's age** | 18 | 25,511 |
+
+The weights were removed. In another 74 of the 25,511, the detection itself had under three true picks, which no selection can repair.
+Two more picks cost a proposal 6 of its 40 observations, and each receiver two signature checks.
+
+Two campaign seeds (21360, 87911) then had a burst of seven picks and the first two to four of the quake. The associator now waits
+for a later quorum if picks resume after one that is already overdue. That holds back 19 of the 3,621 detections with false picks.
+Letting the committee prefer the proposal with the latest quorum did not help: the alert had left before the second proposal.
+
+On new seeds (from 600,000), 15 of 3,516 alerts had under three true picks, two of them none. Those were not traced.
+
+## Remaining errors
+
+Of 5 citywide pairs in 150 that shared an ID, one was a bug: the usual delay of its picks was taken for a wrong clock. In the other
+four, the second quake began 2 to 4 s after the first, whose P wave was about to cross its epicenter and claimed its picks. They would need
+a joint fit of both waves, which was not built.
+
+`identity --first-seed 20000 --seeds 1000` had 5 quakes with a mismatch, also before the changes above. In four, the detector had neither the
+first 2 to 8 s of picks nor the alert, and joined S picks far away with coda picks nearby. Refusing such waves would also refuse a quake
+during a failover, so nothing was changed. In the fifth (20312), 11 coda picks lined up by chance at a detector with the whole history.
 
 ## Links
 

@@ -74,5 +74,38 @@ have arrived, and a proposal has no silent sites to show that. The fit now omits
 The median and the steeper prior lower the early versions by 0.1, which is the dangerous direction, so the mean stays. The tuning
 seeds were favorable: on new ones, the p90 at 3 s was 0.51 at 38,000 nodes (24 quakes) and 0.49 at 200 (100).
 
+## Growth as a second measure
+
+Mean log peaks of generated P records (m/s², citywide) show what no estimator can recover.
+
+| Record | M3 | M4 | M5 | M6 | M7 |
+|---|--:|--:|--:|--:|--:|
+| At the trigger | -1.86 | -1.69 | -1.61 | -1.61 | -1.58 |
+| 0.25 s | -1.67 | -1.29 | -1.15 | -1.18 | -1.16 |
+| 1 s | -1.62 | -1.02 | -0.53 | -0.43 | -0.42 |
+| Share of 1 s records whose peak is in the last third | 11% | 40% | 79% | 91% | 91% |
+| The same at 2 s | 0% | 6% | 40% | 82% | 93% |
+
+That share is logistic in magnitude, and independent of distance, gain and the source term. The generator gives durations no scatter per
+quake, so the estimator assumes a heavy-tailed one of 0.3 in magnitude. The rise also got the exponent 1.3, and now shortens below M4.5.
+The same recorded inputs, 157 quakes a column:
+
+| | M5.5-7.5 at 3 s: bias, within 2σ | At 6 s | M4+ at 3 s: p50/p90 | M2.5-4, first version: bias |
+|---|---|---|---|--:|
+| Before | -1.36, 35% | -0.63, 71% | 0.17/0.43 | +0.20 |
+| New rise | -1.37, 36% | -0.64, 68% | 0.17/0.41 | +0.05 |
+| And growth | -1.23, 47% | -0.46, 80% | 0.19/0.43 | +0.06 |
+| And b = 0.8 from M4.6 | -1.25, 44% | -0.49, 80% | 0.15/0.43 | +0.06 |
+| Or b = 0.5 from M4 | -0.97, 74% | -0.29, 92% | 0.19/0.53 | +0.04 |
+| Or b = 0.6 from M4.3 | -1.12, 64% | -0.35, 89% | 0.16/0.46 | +0.06 |
+| **The same, with records up to the predicted S** | -1.07, 66% | -0.32, 94% | 0.15/0.46 | +0.06 |
+
+**The p90 at 3 s again did not improve.** At city density the first version has little but triggers: its bias was -0.85 for M4 or more, and
++0.14 for M2.5 to M4. Removing the first would add as much to the second, and sound sirens for small quakes, so it stays.
+
+On new seeds (from 600,000; 200 nodes), M4+ had 0.14/0.33 at 3 s (100 quakes), and M5.5-7.5 a bias of -0.64, with 92% within 2σ (60).
+
+## Memory
+
 A detector of 2,500 nodes holds 3.8 MB after each of 12 successive quakes, with a peak of 6.5 MB (`tracemalloc`), so the growth of an
 associator's memory is not a leak in tracking.

@@ -109,6 +109,33 @@ to 52, and on the OpenEEW records from 47 to 52.
 A spike of two samples covers six samples of the high band, and passed a test of the median energy. The median must now also reach
 15% of the mean. A rectangular pulse of 3 to 9 samples can still pass, during shaking only.
 
+## Whitening instead of a fixed band
+
+Seed 28679 still failed, and the guess was that its aftershock was physically hidden. It was not: without sensor noise, the fourth difference
+of its P wave was over 10 times that of the coda at 13 of 30 nodes. The useful band differs by node, so fixed filters gained little. Share
+of nodes whose statistic crosses its threshold within 1 s, offline (180 generated records a column; 88 sums of a Pleasant Hill
+coda and that station's own P wave at a quarter of its RMS):
+
+| Filter | M6, 12 s | M7, 12 s | M7, 20 s | M7, 40 s | Real |
+|---|--:|--:|--:|--:|--:|
+| Second difference | 14% | 2% | 2% | 46% | 15% |
+| Fourth-order high-pass, 13 Hz | 27% | 12% | 7% | 58% | 26% |
+| Sixth-order high-pass, 12 Hz | 31% | 23% | 18% | 58% | 24% |
+| **Prediction error, order 12** | 54% | 54% | 46% | 74% | 57% |
+| Order 16 | 61% | 61% | 52% | 78% | 58% |
+
+The generator's carriers have 12 tones, so a high order would predict them unrealistically well. The real column shows the same gain at order 12.
+
+| Problem | Change |
+|---|---|
+| Clicks in the real coda gave 2 or 3 more picks on 11 records | A median test and a threshold of 3 left some. A history of 5 s instead of 3.6 s removed them, and cost 6 points after an M5 at 12 s. |
+| With the floor of the main trigger, only 3 stations picked the small real aftershock | The fit assumes white noise of 0.0001 m/s²: 8 stations. |
+| The end of a rupture's growth was picked | The filter is disarmed while the shaking grows fast. |
+| The second difference overstated the aftershock's peak by 0.78 log units, 12 s after an M7 | The peak is measured on the whitened signal: 0.12. |
+| A spike rings for the length of the filter | Two impulses are fitted. Of 300 spikes, double spikes, pulses and steps each in a coda, the fixed band picked 1, 7, 66 and 1, and this picks none. |
+
+The picker's CPU time during shaking rose about threefold, to 0.3 or 0.4 ms a second.
+
 ## Growth
 
 An M6.5 keeps growing for longer than the 3 s in which the threshold was raised, and its retriggers formed a
