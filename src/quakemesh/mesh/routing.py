@@ -20,7 +20,8 @@ _SUBSTITUTE_COUNT = 10
 _RESULT_DELAY_SHARE = 0.7
 _OUTSIDE_WIDTH_MAX = 256
 _ISOLATED_BATCH_SIZE = 32
-_MONITOR_INTERVAL_S = 0.15
+# An aggregator is monitored by a whole cell.
+_MONITOR_INTERVALS_S = {Role.AGGREGATOR: 0.15, Role.ASSOCIATOR: 0.1, Role.COMMITTEE: 0.1}
 _MONITOR_DURATION_S = 1.5
 _BUSY_PROBE_RATIO = 2
 _PUBLICATION_COUNT_MAX = 32
@@ -67,7 +68,7 @@ class Route(Candidates):
     def start_monitoring(self) -> None:
         """Keep probing the holders while a warning is awaited, since they can fail after acknowledging."""
         self._is_monitored.set()
-        self._monitor_timer.start(_MONITOR_INTERVAL_S * self._context.congestion.slowdown)
+        self._monitor_timer.start(_MONITOR_INTERVALS_S[self.role] * self._context.congestion.slowdown)
 
     def send(self, message: Message) -> None:
         """Send `message` once to each holder, without acknowledgement."""
@@ -152,12 +153,12 @@ class Route(Candidates):
         context = self._context
         if self._is_monitored and not context.has_warned and not context.congestion.is_congested:
             busy_s = min(map(self._peers.get_summary_interval_s, self.get_holders()), default=0.0)
-            age_s_max = max(_MONITOR_INTERVAL_S / 2, _BUSY_PROBE_RATIO * busy_s)
+            age_s_max = max(_MONITOR_INTERVALS_S[self.role] / 2, _BUSY_PROBE_RATIO * busy_s)
             self.probe_holders(age_s_max)
             # If a partition has just healed, the receivers no longer believe the substitutes.
             for holder in self.default_holders if self.role is not Role.AGGREGATOR else ():
                 self._peers.probe(holder, age_s_max)
-            self._monitor_timer.start(_MONITOR_INTERVAL_S * context.congestion.slowdown)
+            self._monitor_timer.start(_MONITOR_INTERVALS_S[self.role] * context.congestion.slowdown)
 
     def _is_majority_silent(self) -> bool:
         return self._context.count_answering_members() < self._context.chain.current.majority
