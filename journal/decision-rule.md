@@ -291,3 +291,18 @@ Each of 27 special cases was disabled in turn, on 3,705 quakes, 9,827 noise case
 Writing the squared path lengths as matrix products took the decision of `comparison` from about 4.6 to 4.0 ms in a loop, which is within
 the variation between runs. Timing a second call, with warm caches, did not change the ratio to PyOcto much. Of that decision, the
 search takes a quarter and the tests an eighth; location uncertainty, magnitude and the buffer take most of the rest.
+
+Virtual seed 6743 then alerted falsely. A district saw only the edge of a burst, whose small radius made the source seem distant, and
+that term outweighed the waveforms. Picks that one burst covers are now refused if neither their frequency nor their growth suggests a quake.
+
+## Bursts just before a quake in a dense network
+
+In virtual seed 8686, two bursts preceded the P wave by under a second. One blurred wave fitted all three, and its first 32 picks showed no
+shaking. Setting one burst aside among up to 200 picks, instead of 96, changed nothing. The search now cuts the picks at the change point
+of their cumulative shaking evidence and fits again, which took that alert from 1.50 to 0.77 s.
+
+| One or two bursts 0.1 to 1.2 s earlier, 320 tuning seeds | 400 nodes, before | After | 1,000 nodes, before | After |
+|---|---|---|---|---|
+| First P to decision, p90/p99 (s) | 1.02/1.19 | 0.81/0.99 | 0.93/1.05 | 0.77/0.94 |
+| Quakes never confirmed from their P picks | 2 | 0 | 0 | 0 |
+| Alerts with thunder in place of the quake | 2 | 2 | 0 | 0 |

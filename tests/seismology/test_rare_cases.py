@@ -7,9 +7,13 @@ import pytest
 
 from benchmarks.detection.cases import run_case
 from benchmarks.detection.coincidences import iterate_samples
-from benchmarks.detection.common import build_city, find_decision_time, list_districts
+from benchmarks.detection.common import build_city, find_decision_time, list_districts, list_picks
 from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.types import Observation, StationTable
+from quakemesh.simulation.pick_generator.batch import merge_batches
+from quakemesh.simulation.pick_generator.cases import EVENT_TIME, NOISE_SOURCES
+from quakemesh.simulation.pick_generator.quakes import Crust, generate_quake_picks
+from quakemesh.simulation.quake import draw_quake
 from tests.seismology.networks import ORIGIN_TIME, build_stations, stream_observations
 
 
@@ -38,6 +42,19 @@ def test_noise_that_covers_much_of_a_small_network_causes_no_alert(
     name, node_count, layout, has_updates, seed
 ):
     assert run_case(name, node_count, layout, has_updates, seed).extra_event_count == 0
+
+
+@pytest.mark.parametrize("seed", [50_030, 50_034, 50_059])
+def test_two_bursts_just_before_a_quake_delay_its_confirmation_by_little(seed):
+    city, rng = build_city(400, "district", seed), np.random.default_rng(seed)
+    stations = StationTable.from_stations(city.stations)
+    quake = generate_quake_picks(rng, city, draw_quake(city, seed, EVENT_TIME), Crust())
+    bursts = NOISE_SOURCES["2-bursts"](rng, city, quake.first_p_time - rng.uniform(0.1, 1.2))
+    alone_time, mixed_time = (
+        find_decision_time(stations, list_districts(stations), list_picks(merge_batches(batches), True, seed))
+        for batches in ([quake.p_picks], [quake.p_picks, bursts])
+    )
+    assert quake.first_p_time < mixed_time < alone_time + 0.4
 
 
 def test_quorum_is_confirmed_although_a_distant_false_trigger_fits_better_than_one_of_its_picks():

@@ -17,7 +17,7 @@ from quakemesh.seismology.shaking import compute_frequency_evidence, compute_sha
 from quakemesh.seismology.site_map import SiteMap
 from quakemesh.seismology.tracker import Tracker
 from quakemesh.seismology.trigger_counts import NODE_NOISE_RATE_HZ
-from quakemesh.seismology.types import IndexArray, StationTable
+from quakemesh.seismology.types import FloatArray, IndexArray, StationTable
 from quakemesh.seismology.wave_search import WaveCache
 from quakemesh.seismology.witnesses import FORGED_NODE_COUNT_MAX
 
@@ -32,6 +32,9 @@ _QUORUM_SEARCH_SITE_COUNTS = (8, 128)
 # Among more picks than this, one burst no longer distorts the fit.
 _DISTORTED_PICK_COUNT_MAX = 96
 _OLD_BURST_GAP_S = 1.0
+_LEADING_BURST_EVIDENCE_MAX = -8.0
+_TRAILING_QUAKE_EVIDENCE_MIN = 30.0
+_BURST_PICK_EVIDENCE_MAX = 1.0
 
 
 class Refusal(NamedTuple):
@@ -102,9 +105,7 @@ class QuakeSearch:
         picks = self._picks
         if count_min < len(rows) <= _DISTORTED_PICK_COUNT_MAX and not self._sites.has_other_districts:
             times = picks.times[rows]
-            shaking = compute_shaking_evidence(
-                picks, rows, self._settings.strong_shaking_m_s2, is_in_coda=False
-            )
+            shaking = self._compute_shaking_evidence(rows)
             is_burst = find_separate_burst(
                 self._sites, picks.sites[rows], times, shaking + compute_frequency_evidence(picks, rows)
             )
@@ -129,9 +130,34 @@ class QuakeSearch:
             first_half = self._fit_candidate(rows[self._picks.times[rows] <= middle_time], middle_time, now)
             if self._confirm_candidate(first_half) is Verdict.QUAKE:
                 return None
+        if verdict is not Verdict.QUAKE and self._confirm_after_bursts(features, end_time):
+            return None
         if verdict is Verdict.NO_QUORUM and self._confirm_quorum_alone(rows, end_time, now):
             return None
         return None if verdict is Verdict.QUAKE else Refusal(verdict, features.candidate.rows)
+
+    def _confirm_after_bursts(self, features: Features, end_time: float) -> bool:
+        """Bursts just before a quake blur its front. Their picks end where the waveforms change."""
+        picks, rows = self._picks, features.candidate.rows
+        if (
+            len(rows) <= _DISTORTED_PICK_COUNT_MAX
+            or features.is_in_strong_coda
+            or features.shaking_evidence > _LEADING_BURST_EVIDENCE_MAX
+        ):
+            return False
+        evidence = self._compute_shaking_evidence(rows)
+        change_index = evidence.cumsum().argmin()
+        if evidence[change_index:].sum() < _TRAILING_QUAKE_EVIDENCE_MIN:
+            return False
+        is_burst = evidence + compute_frequency_evidence(picks, rows) < _BURST_PICK_EVIDENCE_MAX
+        is_burst[change_index + 1 :] = False
+        remainder = self._fit_candidate(rows[~is_burst], end_time, features.now, picks.sites[rows[is_burst]])
+        return self._confirm_candidate(remainder) is Verdict.QUAKE
+
+    def _compute_shaking_evidence(self, rows: IndexArray) -> FloatArray:
+        return compute_shaking_evidence(
+            self._picks, rows, self._settings.strong_shaking_m_s2, is_in_coda=False
+        )
 
     def _confirm_quorum_alone(self, rows: IndexArray, end_time: float, now: float) -> bool:
         """Among a few picks, the best wave may take in a distant false trigger and leave out a true pick."""

@@ -113,7 +113,10 @@ def _is_burst_in_fragment(features: Features) -> bool:
     if sites.network_node_count < LARGE_NETWORK_NODE_COUNT:
         return False
     if features.picks.has_frequencies:
-        return _compute_quake_log_odds(features) < 0
+        has_timing_alone = max(features.frequency_evidence, features.growth_evidence) < 0
+        return (has_timing_alone and not features.uncovered_counts[0]) or _compute_quake_log_odds(
+            features
+        ) < 0
     return (
         not features.uncovered_counts[0]
         and sites.live_site_count >= _FRAGMENT_SITE_COUNT_MIN
