@@ -306,3 +306,9 @@ of their cumulative shaking evidence and fits again, which took that alert from 
 | First P to decision, p90/p99 (s) | 1.02/1.19 | 0.81/0.99 | 0.93/1.05 | 0.77/0.94 |
 | Quakes never confirmed from their P picks | 2 | 0 | 0 | 0 |
 | Alerts with thunder in place of the quake | 2 | 2 | 0 | 0 |
+
+## Two bursts in a coda
+
+In virtual seed 3000203, two adjacent bursts with low frequencies alerted a fragment of 400 nodes, 21 s after a quake. `cb0ba70` did so too.
+Refusing every weak wave with its source beneath the picks raised the decisions after 1.3 s from 8 to 11 of 6,274 fragments of that network.
+That test is therefore applied only in a coda, where people have just been warned. It was made on this one seed.

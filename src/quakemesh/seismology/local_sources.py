@@ -12,7 +12,11 @@ from quakemesh.seismology.quorum import QUORUM_SITE_COUNT, fits_one_footprint
 from quakemesh.seismology.shaking import measure_shaking
 from quakemesh.seismology.types import IndexArray
 from quakemesh.seismology.wave_shape import WIDESPREAD_RADIUS_KM
-from quakemesh.seismology.wide_bursts import extent_excludes_wide_bursts, shaking_excludes_wide_bursts
+from quakemesh.seismology.wide_bursts import (
+    extent_excludes_wide_bursts,
+    is_weak_wave_in_coda,
+    shaking_excludes_wide_bursts,
+)
 
 _COMPACT_RADIUS_KM = 1.2
 _COMPACT_PICK_COUNT_MIN = 12
@@ -51,6 +55,8 @@ def excludes_local_sources(features: Features) -> bool:
         return True
     if fits_one_footprint(*sites.positions[:2, candidate.sites]):
         return _is_shaken_throughout(features)
+    if is_weak_wave_in_coda(features):
+        return False
     is_compact = candidate.radius_km < _COMPACT_RADIUS_KM and features.pick_count >= _COMPACT_PICK_COUNT_MIN
     evidence_min = math.inf if is_compact else features.evidence_floor
     is_shaken = shaking_excludes_wide_bursts(features)

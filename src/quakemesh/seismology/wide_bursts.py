@@ -53,6 +53,22 @@ def shaking_excludes_wide_bursts(features: Features) -> bool:
     )
 
 
+def is_weak_wave_in_coda(features: Features) -> bool:
+    """Return whether two bursts cover picks that are too weak for a damaging aftershock beneath them.
+
+    Coda picks help bursts to imitate a wave, and a second warning of so small a quake can wait.
+    """
+    return (
+        features.coda_rate_hz > 0
+        and not features.is_in_strong_coda
+        and features.sites.network_node_count >= LARGE_NETWORK_NODE_COUNT
+        and features.source_distance_ratio < 1
+        and features.shaking_evidence < 0
+        and features.shaking_evidence + features.frequency_evidence < 0
+        and features.uncovered_counts[1] < _UNCOVERED_PICK_COUNT_MIN
+    )
+
+
 def extent_excludes_wide_bursts(features: Features) -> bool:
     if is_wide_burst_plausible(features.sites):
         return _exceeds_two_bursts(features)
