@@ -129,6 +129,10 @@ it saw a majority and preempted the emergency leader until the partition healed.
 which have three or four members with broken links. It was kept for the plain loss of a majority: seed 80761 went from a median of 1.54 to
 1.49 s (15 runs), of which the rule takes 1.04 s.
 
+Virtual time hid a cost. On saturated cores, members seem silent, and every alerted substitute alerted further ones. With only the leader killed
+(100 real nodes on about one core), 6 to 38 nodes started the role, against 6 at `cb0ba70`. Now only holders alert, only the first nine candidates, and only
+while nothing is slow; 6 to 10 then started it (8 runs). A campaign of 145 real cases that had shared its cores with batch jobs had shown 8 late alerts.
+
 ## An ID that only one signer had seen
 
 A signer sounded 1 ms after sending its copies, and a real-process case killed all five members 2 ms later. The ID was never linked. A signer

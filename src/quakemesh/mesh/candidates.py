@@ -101,11 +101,9 @@ class Candidates:
         return None if probe_count else responders
 
     def alert_candidates(self, count: int) -> None:
-        """Make the best `count` candidates that may be reachable check their role's holders at once."""
+        """Make the best `count` unsuspected candidates check their role's holders at once."""
         heartbeat = self._context.build_heartbeat(self.role, is_urgent=True)
-        self._peers.broadcast(
-            islice(filter(self._peers.is_answering, self.ranking), count), Heartbeat, heartbeat
-        )
+        self._peers.broadcast(self._get_candidates(count), Heartbeat, heartbeat)
 
     def probe_all_candidates(self) -> None:
         for candidate in self._iterate_unsuspected():

@@ -24,6 +24,7 @@ _COST_STEP_RATIO = 1.1
 _TIMEOUT_S_MAX = 10.0
 _ROUND_TRIP_COUNT = 7
 _LAG_RATIO = 3.0
+_PROMPT_SLOWDOWN_MAX = 1.25
 _CONGESTED_SLOWDOWN = 2.5
 _GROWTH_RATIO = 2.0
 # The rest of the time is for the detector, and for the senders that a spreading wave adds.
@@ -78,6 +79,11 @@ class CongestionEstimator:
     def is_congested(self) -> bool:
         """If so, searches grow only with actual timeouts: speculation would add load."""
         return self.slowdown >= _CONGESTED_SLOWDOWN
+
+    @property
+    def is_prompt(self) -> bool:
+        """True while nothing is slow, so that a peer which is briefly silent has probably failed."""
+        return self.slowdown < _PROMPT_SLOWDOWN_MAX
 
     def add_active_sender(self, peer: int) -> None:
         self._sender_times[peer] = self._clock.monotonic

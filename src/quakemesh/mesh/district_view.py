@@ -101,7 +101,7 @@ class DistrictView:
     def _update_overdue_peers(self) -> None:
         """In a fresh partition, waiting for the timeouts of a poll would cost half of the failover."""
         context = self._context
-        is_partitioned = context.is_degraded and not (context.has_warned or context.congestion.is_congested)
+        is_partitioned = context.is_degraded and context.congestion.is_prompt and not context.has_warned
         overdue = context.peers.list_newly_overdue() if is_partitioned else []
         self._changed_cells.update(
             cell for cell, view in self._views.items() if view.set_overdue_peers(overdue)

@@ -78,8 +78,9 @@ class PeerTable:
         return -math.inf if state is None else self._clock.monotonic - state.waiting_since
 
     def is_answering(self, peer: int) -> bool:
-        """Return whether `peer` is unsuspected, and has left no transmission unanswered."""
-        return peer not in self.suspects and self.get_wait_s(peer) < self._congestion.answer_delay_s
+        """Return False for a suspect, and for a peer that is silent after an unanswered transmission."""
+        silence_s = min(self.get_wait_s(peer), self.get_silence_s(peer))
+        return peer not in self.suspects and silence_s < self._congestion.answer_delay_s
 
     def is_overdue(self, peer: int) -> bool:
         """Return whether `peer` is suspected, or has left two transmissions unanswered."""

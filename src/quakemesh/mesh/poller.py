@@ -106,7 +106,7 @@ class Poller:
             committee_route = self._routes.get_committee_route()
             committee_route.send_heartbeat(is_urgent=True)
             committee_route.start_monitoring()
-            if self._is_exhaustive():
+            if self._is_exhaustive() and self._context.congestion.is_prompt:
                 committee_route.alert_candidates(_ALERTED_CANDIDATE_COUNT)
 
     def _poll_cells(self) -> None:

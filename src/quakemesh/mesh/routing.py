@@ -161,7 +161,9 @@ class Route(Candidates):
             self._monitor_timer.start(_MONITOR_INTERVALS_S[self.role] * context.congestion.slowdown)
 
     def _is_majority_silent(self) -> bool:
-        return self._context.count_answering_members() < self._context.chain.current.majority
+        context = self._context
+        is_silent = context.count_answering_members() < context.chain.current.majority
+        return is_silent and not context.congestion.is_congested
 
     def _is_alone(self) -> bool:
         return self._peers.is_isolated and self._context.node_index not in self.default_holders

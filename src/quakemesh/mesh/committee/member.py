@@ -36,7 +36,7 @@ _HEARTBEAT_INTERVAL_S = 1.0
 _BUSY_INTERVAL_S = 0.04
 _URGENT_PROBE_AGE_S_MAX = 0.1
 _EMERGENCY_DELAY_S = 0.055
-_ALERTED_CANDIDATE_COUNT = 8
+_ALERTED_CANDIDATE_COUNT = 9
 _BALLOT_COUNTER_MARGIN = 2**42
 
 
@@ -55,7 +55,7 @@ class CommitteeMember(RoleMachine):
         self._has_recent_proposal = ExpiringFlag(context.clock, _HEARTBEAT_INTERVAL_S)
         self._is_rechecking_majority = ExpiringFlag(context.clock, _EMERGENCY_DELAY_S)
         self._has_alerted_candidates = ExpiringFlag(context.clock, 2 * _HEARTBEAT_INTERVAL_S)
-        self._has_alerted_substitutes = ExpiringFlag(context.clock, _URGENT_PROBE_AGE_S_MAX)
+        self._has_alerted_substitutes = ExpiringFlag(context.clock, 2 * _URGENT_PROBE_AGE_S_MAX)
         self._step_timer = self._create_timer(self._run_step)
         self._proposals = ProposalTable(
             context, routes, self._planner, self._create_timer, self._step_timer.start
@@ -161,9 +161,11 @@ class CommitteeMember(RoleMachine):
     def _alert_substitutes(self) -> None:
         """A substitute votes only after its own probe of the majority has timed out, so that starts early."""
         context, epoch = self._context, self._context.chain.current
-        if self._has_alerted_substitutes or context.congestion.is_congested:
+        if self._has_alerted_substitutes or not context.congestion.is_prompt:
             return
-        if context.count_answering_members() <= epoch.majority:
+        if context.count_answering_members() <= epoch.majority and self._own_route.is_holder(
+            context.node_index
+        ):
             self._has_alerted_substitutes.set()
             self._own_route.alert_candidates(_ALERTED_CANDIDATE_COUNT)
 
