@@ -312,3 +312,9 @@ of their cumulative shaking evidence and fits again, which took that alert from 
 In virtual seed 3000203, two adjacent bursts with low frequencies alerted a fragment of 400 nodes, 21 s after a quake. `cb0ba70` did so too.
 Refusing every weak wave with its source beneath the picks raised the decisions after 1.3 s from 8 to 11 of 6,274 fragments of that network.
 That test is therefore applied only in a coda, where people have just been warned. It was made on this one seed.
+
+## A power dip that seemed to grow
+
+The one alert in a new year at 38,000 nodes (seed 700020) was a power dip whose first 32 glitches reached a shaking evidence of 3.17. That
+skipped the test for simultaneous picks, which stood at -265. Slight growth no longer outweighs a value under -50. The year before had also had one
+alert, of another kind, so further such causes are likely. The year was not repeated after the repair.

@@ -19,9 +19,14 @@ from tests.seismology.networks import ORIGIN_TIME, build_stations, stream_observ
 
 @pytest.mark.parametrize(
     ("source", "node_count", "group_count", "seed"),
-    [("thunder", 1000, 5, 500_015), ("thunder", 1000, 5, 500_320), ("sonic-boom", 38_000, 8, 500_232)],
+    [
+        ("thunder", 1000, 5, 500_015),
+        ("thunder", 1000, 5, 500_320),
+        ("sonic-boom", 38_000, 8, 500_232),
+        ("power-dip", 38_000, 3, 700_020),
+    ],
 )
-def test_air_wave_that_fits_a_seismic_wave_is_not_confirmed(source, node_count, group_count, seed):
+def test_daily_source_that_fits_a_seismic_wave_is_not_confirmed(source, node_count, group_count, seed):
     city = build_city(node_count, "citywide", seed)
     stations = StationTable.from_stations(city.stations)
     samples = iterate_samples(city, list_districts(stations), group_count, True, seed)

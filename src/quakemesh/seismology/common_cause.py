@@ -32,6 +32,9 @@ _SHAPE_TOLERANCE_PER_PICK = 0.015
 _FLAT_MOVEOUT_EVIDENCE = -8.0
 _FLAT_SIGMA_S_MAX = 0.32
 _PARTIAL_MOVEOUT_EVIDENCE = 1.0
+# Glitches can seem to grow a little, which must not outweigh picks that are clearly simultaneous.
+_ABRUPT_EVIDENCE_MIN = -50.0
+_ABRUPT_EVIDENCE_PER_GROWTH = 10.0
 _TINY_NETWORK_SITE_COUNT = 24
 _GLITCH_GROWTH_EVIDENCE_PER_PICK = -1.0
 _DECAYED_GROWTH_EVIDENCE = -40.0
@@ -110,6 +113,7 @@ def _is_growing_rupture(features: Features) -> bool:
         and (features.has_sharp_front or not is_wide_burst_plausible(features.sites))
         and not (features.is_in_strong_coda and features.sites.has_other_districts)
         and features.moveout.gradual + excess >= _compute_moveout_threshold(features)
+        and features.moveout.abrupt + _ABRUPT_EVIDENCE_PER_GROWTH * excess >= _ABRUPT_EVIDENCE_MIN
     )
 
 
