@@ -140,3 +140,8 @@ now waits until a node outside the committee has acknowledged the certificate, f
 
 Seed 1004435 left a node unwarned, which had been blamed on a flapping majority. In fact the node took the partition for its own dropout,
 dropped its suspicions in the middle of its probe, and never probed again.
+
+## A flapping leader
+
+Seed 85094 is late again at `62ce49a`. Its emergency leader is offline for half of every 0.2 s, and prepares three ballots whose promises it never gets.
+Each Prepare appears to restart the other members' takeover time. Counting that time from a leader's first ballot for the waiting quake has not been tried.

@@ -53,3 +53,15 @@ alternately. The later commit also has changes to the picker and the rule.
   cores for each 950 nodes.
 - A late cell still counts as silent. Replaying both seeds with each cell delayed by up to 0.3 s postponed the decision by one step of 0.12 s,
   about the mean delay, so a separate horizon for each cell was not built.
+
+## 3,800 real nodes
+
+Alternating runs on 32 idle cores, after the refit without leading bursts. Qualifying pick to alert, in s:
+
+| Seed | 6301 | 6302 | 6303 | 6312 | 6313 | 26 |
+|---|--:|--:|--:|--:|--:|--:|
+| `cb0ba70` | 1.47 | 1.30 | 1.36 | 1.21 | 0.99 | 1.39 |
+| `bf96ce9` | 1.15 | 1.17 | 1.20 | 0.69 | 1.13 | **1.68** |
+
+The later commit no longer charges a throttled node for the tracer, so a part of the gain is not the product's. Its runs used 8% more CPU time in all.
+Seed 26 was not traced; the refit may cost a weak associator more than it saves.
