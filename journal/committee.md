@@ -144,4 +144,5 @@ dropped its suspicions in the middle of its probe, and never probed again.
 ## A flapping leader
 
 Seed 85094 is late again at `62ce49a`. Its emergency leader is offline for half of every 0.2 s, and prepares three ballots whose promises it never gets.
-Each Prepare appears to restart the other members' takeover time. Counting that time from a leader's first ballot for the waiting quake has not been tried.
+Each Prepare appears to restart the other members' takeover time. Counting that time from a leader's first ballot for the waiting quake passed this seed,
+but left 2 of 32 sequences of link delays late instead of 3. That is within chance, so it was not kept.
