@@ -257,14 +257,19 @@ class Peers(PeerTable):
                 self._outage_start_time < state.suspected_since
                 and now - self._outage_end_time < TIMEOUT_S_MIN
             ):
-                # Nobody answered meanwhile, so it was this node's own link that failed.
-                self.suspects.clear()
-                for other in self._waiting_peers.values():
-                    other.waiting_since = now
+                self._end_own_outage()
             elif self.get_outage_s(peer) >= _OUTAGE_S_MIN:
                 self._probe_suspects()
             self.suspects.discard(peer)
             self._on_change()
+
+    def _end_own_outage(self) -> None:
+        """Nobody answered for a while, so this node's own link had failed. Earlier suspicions still hold."""
+        self.suspects.intersection_update(
+            [peer for peer in self.suspects if self._peers[peer].suspected_since <= self._outage_start_time]
+        )
+        for state in self._waiting_peers.values():
+            state.waiting_since = self._clock.monotonic
 
     def _scan_pending(self) -> None:
         now, is_isolated = self._clock.monotonic, self.is_isolated
