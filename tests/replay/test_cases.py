@@ -2,7 +2,7 @@
 
 import pytest
 
-from benchmarks.detection.common import compute_error_km
+from benchmarks.detection.common import build_city, compute_error_km, list_picks
 from benchmarks.detection.recordings import load_openeew, load_pleasant_hill
 from quakemesh.replay.engine import replay_picks
 from quakemesh.seismology.quorum import satisfies_quorum
@@ -45,6 +45,27 @@ def test_each_quake_is_one_event_with_a_quorum_and_increasing_versions(name, nod
 @pytest.mark.parametrize("seed", [21, 145])
 def test_eight_bursts_that_line_up_along_a_wave_cause_no_alert(seed):
     assert replay_case("8-bursts", seed=seed)[2] == []
+
+
+@pytest.mark.parametrize(
+    ("name", "node_count", "layout", "seed"),
+    [
+        ("burst", 5, "district", 1038),
+        ("thunder", 12, "district", 3),
+        ("sonic-boom", 20, "district", 44),
+        ("thunder", 40, "district", 89),
+        ("thunder", 200, "district", 136),
+        ("sirens", 12, "citywide", 2),
+        ("power-return", 80, "citywide", 13),
+        ("power-dip", 80, "citywide", 5),
+    ],
+)
+def test_small_live_network_refuses_noise_but_alerts_on_a_quake(name, node_count, layout, seed):
+    city = build_city(node_count, layout, seed)
+    stations = StationTable.from_stations(city.stations)
+    for case_name, expected_count in ((name, 0), ("quake", 1)):
+        alerts = replay_picks(stations, list_picks(generate_case(case_name, city, seed).picks, True, seed))
+        assert len({alert.event_id for alert in alerts}) == expected_count
 
 
 def test_scoring_reports_missed_and_extra_events():

@@ -119,8 +119,9 @@ class Poller:
             self._has_polled_degraded.set()
         if poll.is_fragment:
             self._has_polled_fragment.set()
+        is_exhaustive = self._is_exhaustive()
         for route in self._view.list_cell_routes():
-            if self._is_exhaustive():
+            if is_exhaustive:
                 route.probe_all_candidates()
             route.publish(Poll, poll)
             route.probe_suspects()

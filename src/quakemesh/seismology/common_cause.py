@@ -51,6 +51,8 @@ _BLURRED_EVIDENCE_PER_PICK_MIN = 4.5
 
 
 def is_common_cause(features: Features) -> bool:
+    if _is_chance_alignment(features):
+        return True
     candidate, is_growing = features.candidate, _is_growing_rupture(features)
     if not is_growing and (not _is_traveling(features) or _has_unexplained_picks(features.sites, candidate)):
         return True
@@ -60,6 +62,32 @@ def is_common_cause(features: Features) -> bool:
     is_early_front = is_growing and features.sites.has_other_districts and features.earliness > 0
     share = candidate.wave.pick_probability if is_early_front else features.core_share
     return _is_too_diffuse(candidate, share, features.moveout.evidence)
+
+
+def _is_chance_alignment(features: Features) -> bool:
+    """Decide for a few picks of a sparse live network, whose times alone often fit a wave by chance.
+
+    The weights are rounded from a logistic regression: see journal/decision-rule.md.
+    """
+    if (
+        features.pick_count > _TINY_NETWORK_SITE_COUNT
+        or features.candidate.radius_km < FOOTPRINT_RADIUS_KM
+        or not features.picks.has_amplitude_updates
+        or features.is_small_fragment
+        or features.coda_rate_hz > 0
+    ):
+        return False
+    waveform_evidence = (
+        features.growth_evidence + max(features.shaking_evidence, -8.0) + features.frequency_evidence
+    )
+    log_odds = (
+        0.55 * features.moveout.evidence
+        + 0.3 * waveform_evidence
+        + 1.5 * features.candidate.evidence / features.pick_count
+        - 4.0 * features.earliness
+        - 8.0
+    )
+    return log_odds < 0
 
 
 def _is_traveling(features: Features) -> bool:

@@ -27,6 +27,9 @@ from quakemesh.seismology.wave_search import select_evenly
 DECISION_DEADLINE_S = 0.85
 """The time after the fourth node's pick by which every threshold has fallen to its floor."""
 
+CONCLUSIVE_PICK_COUNT = 450
+"""More picks than separate sources or one thunderclap line up along a wave."""
+
 _EVIDENCE_BASE = 15.0
 _EVIDENCE_PER_LOG_SITE = 2.5
 _EVIDENCE_FLOOR_MAX = 25.0
@@ -35,6 +38,8 @@ _SMALL_FRAGMENT_SHARE = 0.7
 _FRAGMENT_EVIDENCE_ALLOWANCE = 2.0
 _STRICTNESS_SITE_COUNTS = (10, 100)
 _RECOVERY_S = 8.0
+_CLUSTERING_MAX = 0.25
+_CLUSTERING_PICK_COUNT_MIN = 12
 _SHARP_SIGMA_S_MAX = 0.33
 _SHARP_MOVEOUT_EVIDENCE = 1.0
 _COMPLETE_PICK_SHARE = 0.7
@@ -124,6 +129,10 @@ class Features:
     @cached_property
     def clustering(self) -> float:
         return wave_shape.compute_clustering(self.sites, self.candidate, self.is_available)
+
+    @property
+    def is_patchy(self) -> bool:
+        return self.pick_count >= _CLUSTERING_PICK_COUNT_MIN and self.clustering > _CLUSTERING_MAX
 
     @cached_property
     def moveout(self) -> wave_shape.Moveout:

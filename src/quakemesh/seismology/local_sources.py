@@ -4,9 +4,7 @@ import math
 
 import numpy as np
 
-from quakemesh.seismology.burst_scan import (
-    scan_bursts,
-)
+from quakemesh.seismology.burst_scan import scan_bursts
 from quakemesh.seismology.features import Features
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT, fits_one_footprint
 from quakemesh.seismology.shaking import measure_shaking
@@ -34,6 +32,8 @@ _SHAKING_WEIGHT = 2.0
 # The wider the area, the less strongly a local source can shake most of it.
 _FOOTPRINT_RADII_KM = (0.45, 0.65)
 _FOOTPRINT_SHAKING_RATIOS = (2.0, 4 / 3)
+_FOOTPRINT_SITE_COUNT_MAX = 16
+_FOOTPRINT_EVIDENCE_MIN = 5.0
 
 _SATURATED_SHARE_MIN = 0.3
 _SATURATED_CORRELATION_MAX = 0.3
@@ -64,7 +64,8 @@ def excludes_local_sources(features: Features) -> bool:
     evidence = scan.evidence + _compute_second_node_evidence(features, scan.strongest_sites)
     if features.is_small_fragment:
         evidence += max(features.growth_evidence + features.frequency_evidence, 0)
-    if evidence < evidence_min:
+    # Where no burst lowers the evidence, the wave has already passed the floor, if only by its shaking.
+    if evidence < evidence_min and (is_compact or len(scan.strongest_sites) or not is_shaken):
         return _is_saturated(features, scan.strongest_sites)
     if is_shaken:
         return True
@@ -82,11 +83,16 @@ def excludes_local_sources(features: Features) -> bool:
 def _is_shaken_throughout(features: Features) -> bool:
     """Return whether the wave has crossed the network, and most sites shake more than a local source can."""
     candidate, is_available = features.candidate, features.is_available
-    return bool(
-        min(candidate.site_passed[is_available].min(), candidate.site_has_pick[is_available].mean()) > 0.5
-        and features.sustained_shaking_ratio
-        >= np.interp(candidate.radius_km, _FOOTPRINT_RADII_KM, _FOOTPRINT_SHAKING_RATIOS)
+    ratio_min = np.interp(candidate.radius_km, _FOOTPRINT_RADII_KM, _FOOTPRINT_SHAKING_RATIOS).item()
+    covered_share = min(
+        candidate.site_passed[is_available].min(), candidate.site_has_pick[is_available].mean()
     )
+    if covered_share <= 0.5 or features.sustained_shaking_ratio < ratio_min:
+        return False
+    # A bus can shake a few sites this much by chance, so the fewer they are, the more they must grow.
+    site_evidence = math.log(features.sustained_shaking_ratio / ratio_min) - 1
+    site_count = min(features.pick_count, _FOOTPRINT_SITE_COUNT_MAX)
+    return features.growth_evidence + site_count * site_evidence >= _FOOTPRINT_EVIDENCE_MIN
 
 
 def _compute_second_node_evidence(features: Features, burst_sites: IndexArray) -> float:

@@ -6,7 +6,7 @@ import numpy as np
 
 from quakemesh.seismology.candidate import Candidate
 from quakemesh.seismology.site_map import SiteMap
-from quakemesh.seismology.types import BoolArray
+from quakemesh.seismology.types import BoolArray, FloatArray
 from quakemesh.seismology.wave import SCALE_PER_SIGMA, compute_logistic
 from quakemesh.seismology.wave_search import select_evenly
 
@@ -15,6 +15,8 @@ WIDESPREAD_RADIUS_KM = 3.0
 
 WIDESPREAD_MOVEOUT_PER_PICK = 0.4
 """More moveout evidence per pick than independent sources reach by chance."""
+
+SURFACE_TERM_COUNT = 6
 
 _CORE_SITE_SHARE = 0.04
 _CORE_SITE_COUNT_MIN = 4
@@ -107,12 +109,26 @@ def compute_slow_front_share(sites: SiteMap, candidate: Candidate) -> float:
     """
     if len(candidate.sites) < _SLOW_FRONT_PICK_COUNT_MIN:
         return 0.0
-    east, north = sites.positions[:2, candidate.sites] - sites.positions[:2, candidate.sites[:1]]
-    residuals = candidate.times - candidate.site_arrivals[candidate.sites]
-    terms = np.array([np.ones(len(east)), east, north, east**2, north**2, east * north])
-    coefficients = np.linalg.solve(terms @ terms.T + 1e-6 * np.eye(len(terms)), terms @ residuals)
-    unexplained = ((residuals - coefficients @ terms) ** 2).sum() / (len(east) - len(terms))
-    return float(1 - (unexplained + _JITTER_VARIANCE_S2) / (residuals.var() + _JITTER_VARIANCE_S2))
+    offsets = sites.positions[:2, candidate.sites] - sites.positions[:2, candidate.sites[:1]]
+    return fit_surface(offsets, candidate.times - candidate.site_arrivals[candidate.sites])[0]
+
+
+def fit_surface(
+    offsets: FloatArray, residuals_s: FloatArray, term_count: int = SURFACE_TERM_COUNT
+) -> tuple[float, float]:
+    """Return the share of the variance of `residuals_s` that position explains, and the remaining scatter.
+
+    A `term_count` of 3 fits a plane, 4 a circular front and 6 any quadratic surface.
+    """
+    east, north = offsets
+    terms = np.array([np.ones(len(east)), east, north, east**2 + north**2, east**2, east * north])[
+        :term_count
+    ]
+    coefficients = np.linalg.solve(terms @ terms.T + 1e-6 * np.eye(term_count), terms @ residuals_s)
+    variance = ((residuals_s - coefficients @ terms) ** 2).sum() / (len(east) - term_count)
+    return float(
+        1 - (variance + _JITTER_VARIANCE_S2) / (residuals_s.var() + _JITTER_VARIANCE_S2)
+    ), variance**0.5
 
 
 def compute_residual_correlation(sites: SiteMap, candidate: Candidate) -> float:

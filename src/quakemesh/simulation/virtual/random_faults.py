@@ -128,9 +128,8 @@ _FAULT_KINDS: dict[str, Callable[[Trial], None]] = {
 def build_random_cluster(seed: int) -> tuple[VirtualCluster, Trial]:
     """Return a cluster with one or two kinds of fault, on links that lose, duplicate and reorder."""
     rng = random.Random(f"faults {seed}")
-    layout, node_count, district_size_max, _ = rng.choices(_NETWORKS, [network[3] for network in _NETWORKS])[
-        0
-    ]
+    weights = [network[3] for network in _NETWORKS]
+    layout, node_count, district_size_max, _ = rng.choices(_NETWORKS, weights)[0]
     trial = Trial(rng, node_count, first_p_s=rng.choice([12.0, 20.0, 80.0]))
     trial.quakes.append(QuakeSpec(trial.first_p_s))
     trial.names = rng.sample(list(_FAULT_KINDS), rng.randint(1, 2), counts=[4, 4, 3, 3, 3, 2, 2, 1])
