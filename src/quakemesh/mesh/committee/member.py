@@ -37,6 +37,8 @@ _BUSY_INTERVAL_S = 0.04
 _URGENT_PROBE_AGE_S_MAX = 0.1
 _EMERGENCY_DELAY_S = 0.055
 _ALERTED_CANDIDATE_COUNT = 9
+# A quake that is proposed this long after its onset leaves too little time for an unprepared failover.
+_LATE_S = 1.0
 _BALLOT_COUNTER_MARGIN = 2**42
 
 
@@ -138,6 +140,8 @@ class CommitteeMember(RoleMachine):
             if not self._has_recent_proposal and max(outages_s) > _HEARTBEAT_INTERVAL_S:
                 # If the partition has just healed, the probe's answers prevent a second event ID.
                 self._is_rechecking_majority.set()
+            if not self._has_recent_proposal and context.clock.wall - proposal.solution.onset_time > _LATE_S:
+                self._alert_substitutes()
             self._has_recent_proposal.set()
         if self._proposals.add_proposal(sender, proposal):
             if is_new_quake:
@@ -160,13 +164,7 @@ class CommitteeMember(RoleMachine):
 
     def _alert_substitutes(self) -> None:
         """A substitute votes only after its own probe of the majority has timed out, so that starts early."""
-        context, epoch = self._context, self._context.chain.current
-        if self._has_alerted_substitutes or not context.congestion.is_prompt:
-            return
-        if context.count_answering_members() <= epoch.majority and self._own_route.is_holder(
-            context.node_index
-        ):
-            self._has_alerted_substitutes.set()
+        if self._context.congestion.is_prompt and self._own_route.is_holder(self._context.node_index):
             self._own_route.alert_candidates(_ALERTED_CANDIDATE_COUNT)
 
     def _verify_ballot(self, ballot: Ballot) -> None:
@@ -237,7 +235,10 @@ class CommitteeMember(RoleMachine):
         self._admission.retry_requests(is_quake_waiting)
         if is_quake_waiting:
             self._probe_urgently()
-            self._alert_substitutes()
+            is_at_risk = self._context.count_answering_members() <= self._context.chain.current.majority
+            if is_at_risk and not self._has_alerted_substitutes:
+                self._has_alerted_substitutes.set()
+                self._alert_substitutes()
         self._election.update_leadership(is_quake_waiting)
         if (leader := self._election.leader) is not None:
             leader.finish_preparation()
