@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from quakemesh.mesh.clock import Instant
 from quakemesh.protocol.orders import Cancellation, Drill, sign_order
+from quakemesh.protocol.topology import DISTRICT_SIZE_MAX
 from quakemesh.simulation.faults import Fault
 from quakemesh.simulation.plan import Plan, RunSettings
 from quakemesh.simulation.roles import list_replica_groups
@@ -44,9 +45,12 @@ class ScriptedCluster(VirtualCluster):
         layout="citywide",
         seed=1,
         links=LINKS,
+        district_size_max=DISTRICT_SIZE_MAX,
         **options,
     ):
-        scenario = Scenario(duration_s, links, tuple(quakes), faults=tuple(faults))
+        scenario = Scenario(
+            duration_s, links, tuple(quakes), faults=tuple(faults), district_size_max=district_size_max
+        )
         super().__init__(Plan(RunSettings(scenario, node_count, layout, seed, subscriber_count=0)), **options)
         self.nodes = list(range(node_count))
         self.gateways = self.roster.gateway_indexes

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from quakemesh.mesh.effects import Datagram
 from quakemesh.protocol.roster import Member, Roster, build_roster
-from quakemesh.protocol.topology import CELL_SIZE_MAX
 from quakemesh.simulation.checker.check import CheckResult, check_history
 from quakemesh.simulation.checker.history import History, Outage, OutageKind, Partition
 from quakemesh.simulation.checker.uniqueness import MERGE_DELAY_S_MAX
@@ -35,18 +34,11 @@ _OUTAGE_KINDS: dict[type[OutageSpec], OutageKind] = {
 
 
 class VirtualCluster:
-    """`district_size_max` overrides that of the scenario."""
-
     def __init__(
-        self,
-        plan: Plan,
-        anomalies: Anomalies = _NO_ANOMALIES,
-        district_size_max: int | None = None,
-        host_type: type[VirtualHost] = VirtualHost,
+        self, plan: Plan, anomalies: Anomalies = _NO_ANOMALIES, host_type: type[VirtualHost] = VirtualHost
     ) -> None:
         self.plan = plan
         self.network = VirtualNetwork(plan.scenario.links, anomalies, plan.settings.seed)
-        self._district_size_max = district_size_max or plan.scenario.district_size_max
         self._members = [
             replace(plan.roster.get_member(member), address=build_address(member))
             for member in range(len(plan.roster))
@@ -78,7 +70,9 @@ class VirtualCluster:
     def build_roster(self, members: list[Member], version: int) -> Roster:
         initial_epoch = self.roster.initial_epoch if version > 1 else None
         key = self.plan.derive_key("network")
-        data = build_roster(key, members, version, initial_epoch, CELL_SIZE_MAX, self._district_size_max)
+        data = build_roster(
+            key, members, version, initial_epoch, district_size_max=self.plan.scenario.district_size_max
+        )
         return Roster(data, self.plan.network_key)
 
     def schedule_revocation(self, revoked: set[int], start_s: float, end_s: float) -> None:

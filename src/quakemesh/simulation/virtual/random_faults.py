@@ -137,7 +137,13 @@ def build_random_cluster(seed: int) -> tuple[VirtualCluster, Trial]:
         _FAULT_KINDS[name](trial)
     duration_s = trial.first_p_s + 55.0
     links = LinkSpec(loss=rng.choice([0.01, 0.01, 0.05]))
-    scenario = Scenario(duration_s, links, tuple(trial.quakes), faults=tuple(trial.faults))
+    scenario = Scenario(
+        duration_s,
+        links,
+        tuple(trial.quakes),
+        faults=tuple(trial.faults),
+        district_size_max=district_size_max,
+    )
     plan = Plan(RunSettings(scenario, node_count, layout, seed, rng.choice([0.0, 0.2]), subscriber_count=0))
     holders = [member for member, role in enumerate(plan.roles) if role == trial.impaired_role]
     impairments = tuple(
@@ -153,7 +159,7 @@ def build_random_cluster(seed: int) -> tuple[VirtualCluster, Trial]:
     anomalies = Anomalies(
         rng.choice([0.0, 0.05]), rng.choice([0.0, 0.02]), rng.choice([0.3, 5.0]), impairments
     )
-    cluster = VirtualCluster(plan, anomalies, district_size_max)
+    cluster = VirtualCluster(plan, anomalies)
     if trial.revocation_s is not None:
         revoked = set(rng.sample(range(node_count), node_count // 30))
         cluster.schedule_revocation(revoked, trial.revocation_s, trial.first_p_s + rng.uniform(2, 30))
