@@ -100,6 +100,16 @@ class Candidates:
                 break
         return None if probe_count else responders
 
+    def list_best_answering(self, age_s_max: float) -> list[int]:
+        """Return the holders as they would be among the candidates that answered within `age_s_max`."""
+        peers, start_time = self._peers, self._get_cutoff_time(age_s_max)
+        answering = (
+            peer
+            for peer in self.ranking
+            if peers.has_answered_since(peer, start_time) and peers.is_answering(peer)
+        )
+        return list(islice(answering, self._holder_count))
+
     def alert_candidates(self, count: int) -> None:
         """Make the best `count` unsuspected candidates check their role's holders at once."""
         heartbeat = self._context.build_heartbeat(self.role, is_urgent=True)

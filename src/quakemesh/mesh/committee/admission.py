@@ -4,9 +4,11 @@ import math
 from collections.abc import Hashable
 
 from quakemesh.errors import VerificationError
+from quakemesh.mesh.candidates import RESULT_AGE_S_MAX, Candidates
 from quakemesh.mesh.committee.acceptor import Acceptor
 from quakemesh.mesh.context import Context
 from quakemesh.mesh.event_planner import EventPlanner
+from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.certificates import verify_alert
 from quakemesh.protocol.messages import Accept, AcceptSuccession, LeaderRequest, Prepare, Role
 
@@ -18,8 +20,11 @@ _STALL_TIMEOUT_COUNT = 2
 
 
 class Admission:
-    def __init__(self, context: Context, acceptor: Acceptor, planner: EventPlanner) -> None:
+    def __init__(
+        self, context: Context, candidates: Candidates, acceptor: Acceptor, planner: EventPlanner
+    ) -> None:
         self._context = context
+        self._candidates = candidates
         self._acceptor = acceptor
         self._planner = planner
         self._deferred: dict[Hashable, tuple[float, LeaderRequest]] = {}
@@ -62,15 +67,24 @@ class Admission:
                 del self._deferred[key]
                 self._acceptor.handle_request(request)
 
-    def _can_answer(self, request: LeaderRequest) -> bool:
-        context, epoch = self._context, request.epoch
-        # A majority can answer and still be unable to vote, for example while a revocation spreads.
-        is_stalled = (
+    def _is_emergency_epoch_needed(self, epoch: Epoch) -> bool:
+        context = self._context
+        if (
             context.clock.monotonic - self._waiting_since
             > _STALL_TIMEOUT_COUNT * context.congestion.timeout_s
-        )
+        ):
+            # A majority can answer and still be unable to vote, for example while a revocation spreads.
+            return True
+        if not context.is_majority_missing():
+            return False
+        # Better candidates that only the leader cannot reach would issue a second ID in their own epoch.
+        omitted = set(self._candidates.list_best_answering(RESULT_AGE_S_MAX)).difference(epoch.members)
+        return len(omitted) < epoch.majority
+
+    def _can_answer(self, request: LeaderRequest) -> bool:
+        context, epoch = self._context, request.epoch
         if not (
-            is_stalled or context.is_majority_missing() if epoch.emergency else epoch == context.chain.current
+            self._is_emergency_epoch_needed(epoch) if epoch.emergency else epoch == context.chain.current
         ):
             return False
         if isinstance(request, Prepare) and request.ballot.leader != self._acceptor.promised_ballot.leader:

@@ -53,7 +53,7 @@ class CommitteeMember(RoleMachine):
         self._tally = Tally(context)
         self._acceptor = Acceptor(context, self._tally)
         self._election = Election(context, routes, self._acceptor)
-        self._admission = Admission(context, self._acceptor, self._planner)
+        self._admission = Admission(context, self._own_route, self._acceptor, self._planner)
         self._has_recent_proposal = ExpiringFlag(context.clock, _HEARTBEAT_INTERVAL_S)
         self._is_rechecking_majority = ExpiringFlag(context.clock, _EMERGENCY_DELAY_S)
         self._has_alerted_candidates = ExpiringFlag(context.clock, 2 * _HEARTBEAT_INTERVAL_S)
