@@ -146,3 +146,22 @@ dropped its suspicions in the middle of its probe, and never probed again.
 Seed 85094 is late again at `62ce49a`. Its emergency leader is offline for half of every 0.2 s, and prepares three ballots whose promises it never gets.
 Each Prepare appears to restart the other members' takeover time. Counting that time from a leader's first ballot for the waiting quake passed this seed,
 but left 2 of 32 sequences of link delays late instead of 3. That is within chance, so it was not kept.
+
+That guess was wrong. A trace of the leader showed that it gave up its own ballots: after each dropout it cleared all suspicions, also those of
+three members that had been cut off for 14 s, and waited another timeout for them. It now clears only the suspicions that began in the dropout.
+Late sequences of link delays fell from 3 to 0 of 48.
+
+## A failover after a slow detection
+
+In seed 80761 the detector needs 1.07 s, and four members are then paused as they vote. The substitutes began to probe the majority only when a member
+had noticed that, 0.1 s later. Alerting them at every quake had overloaded saturated cores. They are now alerted at once if the quake is proposed over 1 s after its
+onset, and nothing is slow. Late sequences fell from 11 to 5 of 16, so the case remains marginal. Seed 44348 (1.4 s) did not change.
+
+## Two emergency epochs in one partition
+
+In seed 4000911 a partition began while a revocation spread. The revoked committee member got no answer from the nodes with the new roster, so it led an
+epoch of lower-ranked nodes with the old one. The two epochs shared no member, and each issued an ID. They were merged within 0.04 s.
+
+A substitute had checked only that the regular majority was missing. It now also refuses an epoch that omits three of the five best candidates that answer it,
+until the quake has waited for two timeouts. Of 280 hard variants of earlier seeds, 2 were late afterwards and 3 before. Where neither the leader nor its
+substitutes reach the better candidates, two IDs remain possible, as in any partition.

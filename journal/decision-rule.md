@@ -318,3 +318,43 @@ That test is therefore applied only in a coda, where people have just been warne
 The one alert in a new year at 38,000 nodes (seed 700020) was a power dip whose first 32 glitches reached a shaking evidence of 3.17. That
 skipped the test for simultaneous picks, which stood at -265. Slight growth no longer outweighs a value under -50. The year before had also had one
 alert, of another kind, so further such causes are likely. The year was not repeated after the repair.
+
+## Noise in small live networks
+
+The daily sources had been tried only from 100 dense or 1,000 sparse nodes on. A sweep down to 5 nodes, with amplitude updates, found high rates.
+All counts are from tuning seeds.
+
+**Thunder over a few streets.** Both tests for a slow front need 16 picks, and used only the picks of the fitted wave. That was often one band of the air wave: 5 to 12 of
+38 sites. A plane, circular or quadratic surface through all nearby picks explained over 85% of the residual variance of most thunderclaps, and at most 83% with a quake and other noise.
+
+| Alerts in 500, at city density | 6 nodes | 12 | 20 | 40 | 100 |
+|---|--:|--:|--:|--:|--:|
+| Thunder, before | 78 | 105 | 89 | 21 | 11 |
+| With a significant surface (evidence 6) | 75 | 52 | 25 | 4 | 8 |
+| And a wait of 2.4 s for any surface, within one footprint | 21 | 13 | 18 | 4 | 8 |
+| Missed quakes, before and with the first step | 24 | 9 | 2 | 0 | 0 |
+| Missed quakes, with both | 41 | 12 | 2 | 0 | 0 |
+
+**A bus at five homes** alerted 25 times in 4,000, which is three times a day on a bus route. The median of five amplitudes is not a safe statistic.
+Requiring growth or excess amplitude in inverse proportion to the site count took buses from 9 to 0 and sirens from 34 to 0 of 3,000 cases on 5 to 20 nodes, trains from 24 to 3
+and thunder from 106 to 34. Missed quakes rose from 182 to 248 of 3,000. The design gives such a group reduced coverage, so we took that side.
+
+**Sirens and power faults in sparse networks.** The rule decided 0.15 s after the fourth pick, before any amplitude update, and up to 24 sites any sustained shaking counted
+as a rupture. Logistic regressions on the evaluations that it passed had these weighted losses: 898 with moveout and growth, 617 with amplitude and evidence per pick too, 497
+with 15 features. We kept four terms and a margin that falls until the deadline.
+
+| Alerts in 1,000, citywide: before, after | 12 nodes | 30 | 80 |
+|---|---|---|---|
+| Sirens | 442, 39 | 79, 10 | 5, 0 |
+| Power dip | 25, 3 | 25, 3 | 8, 0 |
+| Power returning | 49, 35 | 156, 98 | 138, 45 |
+
+Through the picker, decisions after 1.3 s rose from 0 to 2 of 1,205 fragments of 12 nodes (one quake, with a burst), and stayed at 0 of 9,591 at 30 and 80 nodes.
+A threshold higher by 1 gave 70 instead of 98, and twice as many late fragments. Returning power is not solved: the generated appliances grow like a weak quake.
+In a picks file the same score removed at most a third of the alerts, so it is not applied there.
+
+**Three sites with strong shaking** were 2.5 s late in virtual seed 3001334. Their shaking made up for a deficit of 0.4 at the evidence floor, and the test for local
+sources then applied the floor again without that credit.
+
+**Growth does not help against wide bursts.** At 400 nodes citywide, adding 0.2 times the growth evidence to their log odds took decisions after 1.1 s from 7 to 5 of 4,071, but raised
+the highest odds of bursts from 2.7 to 4.8. Generated buses reach a growth evidence of 24. It was not kept.

@@ -264,3 +264,8 @@ The repairs were made on those seeds, so their passing says little about new one
 
 `weak-boards/partition` with `--seed 20002` took 2.41 s on six cores that it shared with another case and idle-priority work, and
 1.30 s alone, two commits later.
+
+## Link faults that missed the associators
+
+The virtual cluster took its district size as an argument, while the plan computed its roles from the scenario's. In the networks of several districts, a tenth of the seeds,
+one-way and flapping links that were meant for associators therefore hit other nodes. Both now use the scenario's. The 350 recorded seeds still passed.
