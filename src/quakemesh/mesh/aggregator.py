@@ -122,6 +122,9 @@ class Aggregator(RoleMachine):
             self._probe_sample()
         if poll.is_degraded and is_credible:
             self._context.peers.add_summary_weight(_POLL_WEIGHT)
+        if poll.is_majority_missing and is_credible and self._context.congestion.is_prompt:
+            # An emergency certificate is relayed only after this node's own probe has timed out.
+            self._context.probe_committee(2 * TIMEOUT_S_MIN)
         self._is_polled.set()
         if self._sent_offline_nodes or self._list_recent_picks():
             self._summary_timer.start_throttled(_PICK_INTERVAL_S)

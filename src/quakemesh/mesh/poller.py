@@ -114,7 +114,9 @@ class Poller:
             return
         self._notify_committee()
         self._poll_time, self._needs_summaries = self._context.clock.monotonic, False
-        poll = Poll(bool(self._context.is_degraded), self._view.is_fragment)
+        poll = Poll(
+            bool(self._context.is_degraded), self._view.is_fragment, self._context.is_majority_missing()
+        )
         if poll.is_degraded:
             self._has_polled_degraded.set()
         if poll.is_fragment:

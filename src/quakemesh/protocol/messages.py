@@ -96,10 +96,12 @@ class Poll(_Record, frozen=True, tag=5):
 
     `is_degraded`: many peers have just failed, so a sample of the members is not enough.
     `is_fragment`: the district may have too few live nodes for a quorum, so report to its neighbors too.
+    `is_majority_missing`: an alert would be an emergency one, so probe the committee ahead of it.
     """
 
     is_degraded: bool = False
     is_fragment: bool = False
+    is_majority_missing: bool = False
 
 
 class Proposal(_Record, frozen=True, tag=6):

@@ -136,12 +136,8 @@ class CommitteeMember(RoleMachine):
         context, is_new_quake = self._context, proposal.event_id is None
         if is_new_quake:
             context.is_urgent.set()
-            outages_s = map(context.peers.get_outage_s, context.chain.current.members)
-            if not self._has_recent_proposal and max(outages_s) > _HEARTBEAT_INTERVAL_S:
-                # If the partition has just healed, the probe's answers prevent a second event ID.
-                self._is_rechecking_majority.set()
-            if not self._has_recent_proposal and context.clock.wall - proposal.solution.onset_time > _LATE_S:
-                self._alert_substitutes()
+            if not self._has_recent_proposal:
+                self._prepare_for_quake(context.clock.wall - proposal.solution.onset_time > _LATE_S)
             self._has_recent_proposal.set()
         if self._proposals.add_proposal(sender, proposal):
             if is_new_quake:
@@ -150,6 +146,16 @@ class CommitteeMember(RoleMachine):
                 self._review_timer.start(context.congestion.timeout_s + _BUSY_INTERVAL_S)
             # A timer would run only after the datagrams that are waiting in the socket.
             self._step_timer.callback()
+
+    def _prepare_for_quake(self, is_late: bool) -> None:
+        context = self._context
+        if is_late:
+            self._alert_substitutes()
+        has_failed_since_onset = is_late and context.is_majority_missing(_LATE_S / 3)
+        outages_s = map(context.peers.get_outage_s, context.chain.current.members)
+        if max(outages_s) > _HEARTBEAT_INTERVAL_S and not has_failed_since_onset:
+            # If the partition has just healed, the probe's answers prevent a second event ID.
+            self._is_rechecking_majority.set()
 
     def _probe_urgently(self) -> None:
         self._context.is_urgent.set()
