@@ -6,6 +6,7 @@ import numpy as np
 
 from quakemesh.seismology.burst_scan import LARGE_NETWORK_NODE_COUNT, is_wide_burst_plausible
 from quakemesh.seismology.features import Features
+from quakemesh.seismology.shaking import GROWING_SHAKING_EVIDENCE
 from quakemesh.seismology.site_map import LARGE_SITE_COUNT
 
 _SHAKING_EVIDENCE_MIN = 4.0
@@ -41,6 +42,9 @@ def shaking_excludes_wide_bursts(features: Features) -> bool:
     evidence_min = np.interp(features.strictness, (0, 1), _LARGE_NETWORK_SHAKING_EVIDENCE_RANGE)
     if is_seismic_front and features.shaking_evidence >= evidence_min:
         return True
+    if features.is_in_strong_coda and features.shaking_evidence < GROWING_SHAKING_EVIDENCE:
+        # The log odds rely on high frequencies to refuse bursts, but in a coda those are no evidence.
+        return False
     # A fragment may see only a part of the front, and lasts too briefly to meet much thunder.
     return (
         (is_seismic_front or sites.live_site_count < _FRAGMENT_LIVE_SHARE_MAX * sites.site_count)
