@@ -25,11 +25,12 @@ _S_PICK_SHARE_MIN = 0.25
 _S_SPREAD_RATIO_MIN = 0.6
 _RESOLVED_DEPTH_UNCERTAINTY_SHARE = 0.15
 _UNRESOLVED_S_DELAY_S_MAX = 8.0
+_RECEIPT_LAG_S_MAX = 10.0
 
 
 def are_separate_quakes(sites: SiteMap, picks: PickBuffer, known: Track, new: Track) -> bool:
     """Return whether `new` is neither the P wave nor the S wave of the quake of `known`."""
-    if _is_on_wrong_clocks(sites, known, new):
+    if _is_on_wrong_clocks(sites, picks, known, new):
         return False
     first, second = sorted((known, new), key=lambda track: track.onset.time)
     if _is_same_rupture(sites, first, second):
@@ -56,8 +57,12 @@ def are_separate_quakes(sites: SiteMap, picks: PickBuffer, known: Track, new: Tr
     )
 
 
-def _is_on_wrong_clocks(sites: SiteMap, known: Track, new: Track) -> bool:
+def _is_on_wrong_clocks(sites: SiteMap, picks: PickBuffer, known: Track, new: Track) -> bool:
     """Nodes with a wrong clock seemed silent when their neighbors picked."""
+    # So did those behind a partition. In a live network, the time of receipt tells them apart.
+    lag_s = new.start_time - known.site_arrivals[new.site_has_pick].max()
+    if picks.has_amplitude_updates and lag_s > _RECEIPT_LAG_S_MAX and not new.is_from_backlog:
+        return False
     has_passed = known.site_arrivals < max(known.updated_time, new.updated_time)
     share = known.site_has_pick[sites.is_live | known.site_has_pick].mean()
     return bool(
