@@ -17,6 +17,7 @@ _SHAKEN_RADIUS_KM_MIN = 2.0
 _THUNDER_VELOCITY_KM_S_MAX = 15.0
 
 _UNCOVERED_PICK_COUNT_MIN = 4
+_NEAR_SOURCE_DISTANCE_RATIO = 3.0
 _TWO_BURST_GROWTH_EVIDENCE_MIN = -15.0
 _IRREGULARITY_MAX = 0.2
 _IRREGULARITY_PER_UNCOVERED_PICK = 0.03
@@ -58,7 +59,7 @@ def shaking_excludes_wide_bursts(features: Features) -> bool:
 
 
 def is_weak_wave_in_coda(features: Features) -> bool:
-    """Return whether two bursts cover picks that are too weak for a damaging aftershock beneath them.
+    """Return whether two bursts cover picks that are too weak for a damaging aftershock close to them.
 
     Coda picks help bursts to imitate a wave, and a second warning of so small a quake can wait.
     """
@@ -66,7 +67,7 @@ def is_weak_wave_in_coda(features: Features) -> bool:
         features.coda_rate_hz > 0
         and not features.is_in_strong_coda
         and features.sites.network_node_count >= LARGE_NETWORK_NODE_COUNT
-        and features.source_distance_ratio < 1
+        and features.source_distance_ratio < _NEAR_SOURCE_DISTANCE_RATIO
         and features.shaking_evidence < 0
         and features.shaking_evidence + features.frequency_evidence < 0
         and features.uncovered_counts[1] < _UNCOVERED_PICK_COUNT_MIN
