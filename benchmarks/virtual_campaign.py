@@ -49,8 +49,9 @@ def run_seed(seed: int) -> Outcome:
         for qualification in quake.qualifications:
             if receipt := result.truth.find_leaving_receipt(quake, qualification.side):
                 outcome.latencies_s.append(float(receipt.received_time - qualification.time))
-        if delays_s := measure_merge_delays(result.truth, quake):
-            outcome.merge_delays_s.append(float(max(delays_s.values())))
+        # JSON has no infinity, and an ID that was never merged is already a violation.
+        if (delay_s := max(measure_merge_delays(result.truth, quake).values(), default=np.inf)) < np.inf:
+            outcome.merge_delays_s.append(float(delay_s))
     outcome.has_noisy_quorum = any(
         result.truth.find_cause(result.truth.first_receipts[event_id].alert.quorum) is None
         for event_id in result.truth.event_quakes
