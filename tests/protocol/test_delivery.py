@@ -59,6 +59,10 @@ def test_cancelled_event_does_not_absorb_a_new_quake():
     assert admit_alerts(build_alert(), build_alert(status="cancelled"), new_quake) == ["a", "a", "b"]
 
 
+def test_second_id_of_a_cancelled_quake_starts_no_new_warning():
+    assert admit_alerts(build_alert(), build_alert(status="cancelled"), build_alert("b")) == ["a", "a", "a"]
+
+
 def test_merged_id_of_a_cancelled_event_does_not_absorb_a_new_quake():
     merge, new_quake = (
         build_alert("b", status="merged", merged_into="a"),

@@ -3,9 +3,11 @@
 from typing import NamedTuple
 
 from quakemesh.protocol.alerts import Alert
-from quakemesh.seismology.events import find_same_quake
+from quakemesh.seismology.events import compute_onset_residual_s, find_same_quake
 
 _EVENT_COUNT_MAX = 256
+# Narrower than the limit for a merge, because a missed warning is worse than a repeated one.
+_CANCELLED_RESIDUAL_S_MAX = 1.5
 
 
 class _Entry(NamedTuple):
@@ -50,6 +52,7 @@ class DeliveryFilter:
             if known.related_event_ids & related_ids:
                 return warning_id
         # A warning that has ended must not absorb a new quake, not even through one of its merged IDs.
+        # It still covers another ID for its own P wave, as from the other side of a partition.
         cancelled_ids = {warning_id for known, warning_id in entries if known.status == "cancelled"}
         return find_same_quake(
             alert.solution,
@@ -57,5 +60,6 @@ class DeliveryFilter:
                 (warning_id, known.solution)
                 for known, warning_id in entries
                 if warning_id not in cancelled_ids
+                or compute_onset_residual_s(known.solution, alert.solution) < _CANCELLED_RESIDUAL_S_MAX
             ),
         )
