@@ -165,3 +165,17 @@ epoch of lower-ranked nodes with the old one. The two epochs shared no member, a
 A substitute had checked only that the regular majority was missing. It now also refuses an epoch that omits three of the five best candidates that answer it,
 until the quake has waited for two timeouts. Of 280 hard variants of earlier seeds, 2 were late afterwards and 3 before. Where neither the leader nor its
 substitutes reach the better candidates, two IDs remain possible, as in any partition.
+
+## Two waits in a standing partition
+
+In seed 4004907 the whole committee was dead. Each tier relayed the emergency certificate only after its own probe had timed out, and a partition cut five nodes off meanwhile.
+Relaying before the probe would let four stolen keys make the whole city ping the committee. The associator's poll now tells the aggregators to probe ahead. That
+seed went from 1.52 s to under 1.2 s, as did three other sequences of link delays.
+
+A leader also waited 55 ms in case the partition had just healed. It skips that if the majority has timed out since the quake began: seed 4003823 went from 1.52 to 1.48 s.
+Its detector needs 1.36 s, so two of three other sequences are still late.
+
+## A second warning after a cancellation
+
+On real processes, an operator cancelled one side's ID, and at the healing the other side's active alert arrived 90 ms before the merge. Receivers never matched a cancelled
+warning, so 50 were warned again. They now match one if the onsets agree within 1.5 s. The committee's 2.5 s would have hidden a new quake 2 s later, which two tests forbid.

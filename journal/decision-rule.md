@@ -358,3 +358,18 @@ sources then applied the floor again without that credit.
 
 **Growth does not help against wide bursts.** At 400 nodes citywide, adding 0.2 times the growth evidence to their log odds took decisions after 1.1 s from 7 to 5 of 4,071, but raised
 the highest odds of bursts from 2.7 to 4.8. Generated buses reach a growth evidence of 24. It was not kept.
+
+## Pairs of bursts after a quake
+
+Three of 10,000 virtual seeds, all at 400 nodes citywide, got a second ID from two simultaneous bursts. In 4006101 and 4006709 the coda was strong. High frequencies are no evidence
+there, but the log odds against wide bursts, which were fitted with them, still applied. They now need growing shaking there. 60 foreshock and aftershock cases did not change,
+but those have no frequencies, so the cost to real aftershocks is unmeasured.
+
+In 4009680 the source fitted 1.4 to 2.1 radii from the picks, beyond the limit of 1. A limit of 2 only delayed the alert, and 3 refuses it. That value comes from this one seed.
+
+Seed 4009814 stays late: three weakly shaken sites of six have log odds near 0. We found no feature that tells them from a burst.
+
+## An aftershock that looked like wrong clocks
+
+In seed 4008984 the aftershock's sites had been behind a partition during the main shock. They seemed to have been silent, as sites with wrong clocks do. In a live network, picks
+received over 10 s after the known wave passed are no longer taken for it. The alert went from 2.33 s to at most 0.41 s.
