@@ -18,6 +18,7 @@ from quakemesh.protocol.upload import (
 )
 from quakemesh.seismology.types import Observation
 from quakemesh.simulation.scenario import KillFault, QuakeSpec
+from quakemesh.simulation.virtual.host import START_TIME
 from tests.catalog.commands import replay_export, run_catalog_command
 from tests.catalog.network import ORIGIN_TIME, Network
 from tests.catalog.nodes import start_node
@@ -45,13 +46,23 @@ def export_run(tmp_path, monkeypatch):
     return export_run
 
 
-def assert_same_decision(issued, replayed):
+def assert_same_decision(directory, issued, replayed):
     assert len({alert["event_id"] for alert in replayed}) == 1
     # The mesh needs time to agree after its detectors have decided.
     assert -0.1 < parse_time(issued[0]["issued_time"]) - parse_time(replayed[0]["issued_time"]) < 1
-    assert {pick["node_id"] for pick in issued[0]["evidence"]} & {
-        pick["node_id"] for pick in replayed[0]["evidence"]
+    # A live associator can cite only the picks whose signatures it has, so the two may cite different nodes.
+    cited_picks = {
+        (pick["node_id"], round(parse_time(pick["arrival_time"]), 3))
+        for pick in issued[0]["evidence"] + replayed[0]["evidence"]
     }
+    exported_picks = read_picks(directory / "picks.csv")
+    assert cited_picks <= {(row.node_id, round(row.arrival_time, 3)) for row in exported_picks}
+    assert min(time for _, time in cited_picks) > START_TIME + FIRST_P_S - 0.1
+    assert parse_time(replayed[0]["origin_time"]) == pytest.approx(
+        parse_time(issued[0]["origin_time"]), abs=0.5
+    )
+    for field, tolerance in (("latitude", 0.02), ("longitude", 0.02), ("magnitude", 0.3)):
+        assert replayed[0][field] == pytest.approx(issued[0][field], abs=tolerance)
 
 
 def test_decision_that_needed_amplitude_updates_is_repeated_and_stricter_settings_change_it(export_run):
@@ -59,7 +70,7 @@ def test_decision_that_needed_amplitude_updates_is_repeated_and_stricter_setting
     cluster.start_sensors()
     directory = export_run(cluster)
     issued, replayed = replay_export(directory)
-    assert_same_decision(issued, replayed)
+    assert_same_decision(directory, issued, replayed)
 
     settings = (directory / "settings.toml").read_text()
     (directory / "settings.toml").write_text("strong_shaking_m_s2 = 0.3")
@@ -79,7 +90,7 @@ def test_decision_of_a_few_surviving_nodes_is_repeated_only_with_their_liveness(
     cluster.start_sensors(survivors)
     directory = export_run(cluster)
     assert len(read_liveness(directory / "liveness.csv")) == 56
-    assert_same_decision(*replay_export(directory))
+    assert_same_decision(directory, *replay_export(directory))
 
     write_liveness(directory / "liveness.csv", [])
     assert replay_export(directory)[1] == []
