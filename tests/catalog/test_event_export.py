@@ -16,6 +16,7 @@ from quakemesh.protocol.upload import (
     LivenessSnapshot,
     pack_detector_input,
 )
+from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.seismology.types import Observation
 from quakemesh.simulation.scenario import KillFault, QuakeSpec
 from quakemesh.simulation.virtual.host import START_TIME
@@ -50,6 +51,8 @@ def assert_same_decision(directory, issued, replayed):
     assert len({alert["event_id"] for alert in replayed}) == 1
     # The mesh needs time to agree after its detectors have decided.
     assert -0.1 < parse_time(issued[0]["issued_time"]) - parse_time(replayed[0]["issued_time"]) < 1
+    for alert in (issued[0], replayed[0]):
+        assert len({pick["node_id"] for pick in alert["evidence"]}) >= QUORUM_NODE_COUNT
     # A live associator can cite only the picks whose signatures it has, so the two may cite different nodes.
     cited_picks = {
         (pick["node_id"], round(parse_time(pick["arrival_time"]), 3))
