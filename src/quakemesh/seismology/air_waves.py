@@ -13,6 +13,7 @@ from quakemesh.seismology.wave_shape import SURFACE_TERM_COUNT, WIDESPREAD_RADIU
 _SLOW_FRONT_SHARE_MAX = 0.5
 _S_ONLY_PATH_KM_MIN = 8.0
 _S_ONLY_PICK_PROBABILITY_MIN = 0.5
+_S_ONLY_DURATION_S_MIN = 0.7
 _RESIDUAL_CORRELATION_MAX = 0.55
 _SMOOTHNESS_MAX = 0.6
 _SPREAD_PICK_SHARE = 0.35
@@ -50,6 +51,9 @@ def is_air_wave(features: Features) -> bool:
         return True
     # A weak quake or smooth geology can also fail these tests, but it soon covers more of the network.
     can_spread = sites.live_site_count > max(LARGE_SITE_COUNT, features.pick_count / _SPREAD_PICK_SHARE)
+    if can_spread and wave.is_s_wave and candidate.times[-1] - candidate.times[0] < _S_ONLY_DURATION_S_MIN:
+        # A sonic boom begins along a line, across which its speed does not show yet.
+        return True
     if (sites.has_other_districts or can_spread) and (
         (wave.is_s_wave and wave.pick_probability < _S_ONLY_PICK_PROBABILITY_MIN)
         or features.residual_correlation > _RESIDUAL_CORRELATION_MAX
