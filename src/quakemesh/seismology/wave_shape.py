@@ -121,14 +121,12 @@ def fit_surface(
     A `term_count` of 3 fits a plane, 4 a circular front and 6 any quadratic surface.
     """
     east, north = offsets
-    terms = np.array([np.ones(len(east)), east, north, east**2 + north**2, east**2, east * north])[
-        :term_count
-    ]
+    all_terms = np.ones(len(east)), east, north, east**2 + north**2, east**2, east * north
+    terms = np.array(all_terms[:term_count])
     coefficients = np.linalg.solve(terms @ terms.T + 1e-6 * np.eye(term_count), terms @ residuals_s)
     variance = ((residuals_s - coefficients @ terms) ** 2).sum() / (len(east) - term_count)
-    return float(
-        1 - (variance + _JITTER_VARIANCE_S2) / (residuals_s.var() + _JITTER_VARIANCE_S2)
-    ), variance**0.5
+    share = 1 - (variance + _JITTER_VARIANCE_S2) / (residuals_s.var() + _JITTER_VARIANCE_S2)
+    return float(share), float(np.sqrt(variance))
 
 
 def compute_residual_correlation(sites: SiteMap, candidate: Candidate) -> float:
