@@ -373,3 +373,12 @@ Seed 4009814 stays late: three weakly shaken sites of six have log odds near 0. 
 
 In seed 4008984 the aftershock's sites had been behind a partition during the main shock. They seemed to have been silent, as sites with wrong clocks do. In a live network, picks
 received over 10 s after the known wave passed are no longer taken for it. The alert went from 2.33 s to at most 0.41 s.
+
+## The first line of a sonic boom
+
+Three new years at 38,000 nodes had three alerts. In seed 800264, after 0.39 s, the 43 picks of a sonic boom fitted an S wave from about 55 km, before the slow front could show.
+A lone S wave means a weak quake, so in a large network its picks must now span 0.7 s. The latency percentiles of 300 city quakes and 200 shallow ones did not change.
+The three years ran without this repair, which also refuses the sonic boom of seed 800989, found later.
+
+The thunderclap of seed 801043 is not repaired. Its 208 picks have a radius of 1.2 km and fit a source at the depth limit of 1.5 km. A shaking evidence of 15
+outweighs their moveout of -7. Its clustering (0.23) is just under the limit of 0.25, and its residual correlation is 0.39.
