@@ -23,6 +23,7 @@ from tests.seismology.networks import ORIGIN_TIME, build_stations, stream_observ
         ("thunder", 1000, 5, 500_015),
         ("thunder", 1000, 5, 500_320),
         ("sonic-boom", 38_000, 8, 500_232),
+        ("sonic-boom", 38_000, 3, 800_264),
         ("power-dip", 38_000, 3, 700_020),
     ],
 )
