@@ -18,7 +18,7 @@ from quakemesh.protocol.key_directory import KeyDirectory
 from quakemesh.protocol.observations import OBSERVATION_BYTES, pack_observation, unpack_observation
 from quakemesh.protocol.picks import AMPLITUDE_UM_S2_MAX, Pick
 from quakemesh.protocol.roster_transfer import DeltaEncoder, decode_delta, encode_roster_request
-from quakemesh.seismology.types import Observation
+from quakemesh.seismology.types import Observation, PhaseHint
 from support.protocol.signing import (
     NETWORK_KEY,
     NOW,
@@ -123,6 +123,13 @@ def test_packed_observation_keeps_its_time_exactly_and_its_amplitude_within_4_pe
     unpacked = unpack_observation(pack_observation(observation), now_ms)
     assert unpacked.peak_amplitude == pytest.approx(amplitude, rel=0.04)
     assert msgspec.structs.replace(unpacked, peak_amplitude=amplitude) == observation
+
+
+@pytest.mark.parametrize("phase_hint", PhaseHint)
+@pytest.mark.parametrize("quality", [0.0, 0.5, 1.0])
+def test_packed_observation_keeps_its_phase_hint_and_quality(phase_hint, quality):
+    unpacked = unpack_observation(pack_observation(Observation(0, 0, 1, quality, phase_hint=phase_hint)), 0)
+    assert (unpacked.phase_hint, unpacked.quality) == (phase_hint, quality)
 
 
 @PROPERTY_SETTINGS

@@ -24,7 +24,7 @@ from quakemesh.protocol.alerts import (
 from quakemesh.protocol.orders import SignedOrder
 from quakemesh.protocol.picks import NodeIndex, Pick, SafeInteger, TimeMs
 from quakemesh.protocol.topology import CELL_SIZE_MAX
-from quakemesh.seismology.types import Solution
+from quakemesh.seismology.types import PhaseHint, Solution
 
 EVENT_RECORD_COUNT_MAX = 5
 EPOCH_CHANGE_COUNT_MAX = 4
@@ -81,6 +81,7 @@ class PickReport(_Record, frozen=True, tag=3):
     frequency_hz: _Measurement = 0.0
     duration_s: _Measurement = 0.0
     recent_amplitude: _Measurement = 0.0
+    phase_hint: PhaseHint = PhaseHint.UNKNOWN
 
 
 class Summary(_Record, frozen=True, tag=4):

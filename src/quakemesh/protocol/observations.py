@@ -11,7 +11,7 @@ import struct
 
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.messages import PickReport
-from quakemesh.seismology.types import Observation
+from quakemesh.seismology.types import Observation, PhaseHint
 
 _RECORD = struct.Struct(">IHBHBBBB")
 OBSERVATION_BYTES = _RECORD.size
@@ -24,7 +24,8 @@ _LOG_AMPLITUDE_MIN = -5.0
 _LOG_AMPLITUDE_STEP = 0.03
 _AMPLITUDES = [0.0] + [10 ** (_LOG_AMPLITUDE_MIN + code * _LOG_AMPLITUDE_STEP) for code in range(1, 256)]
 # A detector keeps thousands of observations, which share these floats.
-_QUALITIES = [code / 100 for code in range(101)]
+_QUALITIES = [code / 100 for code in range(101)] + [min(code // 2 / 50, 1.0) for code in range(155)]
+_PHASE_HINTS = [PhaseHint.UNKNOWN] * 101 + [PhaseHint.P, PhaseHint.S] * 78
 _FREQUENCIES_HZ = [code / 4 for code in range(256)]
 _DURATIONS_S = [code / 100 for code in range(301)]
 
@@ -35,13 +36,18 @@ def _encode_amplitude(amplitude: float) -> int:
     return min(255, max(1, round((math.log10(amplitude) - _LOG_AMPLITUDE_MIN) / _LOG_AMPLITUDE_STEP)))
 
 
+def _encode_quality(quality: float, phase_hint: PhaseHint) -> int:
+    """Codes above 100 include the hint. Decoders that predate it read them as a quality of 1."""
+    return 100 + phase_hint + 2 * round(quality * 50) if phase_hint else round(quality * 100)
+
+
 def pack_observation(observation: Observation) -> bytes:
     return _RECORD.pack(
         observation.node_index,
         round(observation.arrival_time * 1000) % _TIME_MODULUS_MS,
         _encode_amplitude(observation.peak_amplitude),
         min(2**16 - 1, round(observation.duration_s * 100)),
-        round(observation.quality * 100),
+        _encode_quality(observation.quality, observation.phase_hint),
         _encode_amplitude(observation.recent_amplitude),
         min(255, round(observation.frequency_hz * 4)),
         _encode_amplitude(observation.first_amplitude),
@@ -51,9 +57,8 @@ def pack_observation(observation: Observation) -> bytes:
 def pack_report(report: PickReport) -> bytes:
     pick = report.pick
     amplitudes = (report.duration_s, report.recent_amplitude, report.frequency_hz, pick.peak_amplitude)
-    return pack_observation(
-        Observation(pick.node_index, pick.arrival_time, report.peak_amplitude, pick.quality, *amplitudes)
-    )
+    onset = (pick.node_index, pick.arrival_time, report.peak_amplitude, pick.quality)
+    return pack_observation(Observation(*onset, *amplitudes, report.phase_hint))
 
 
 def read_node_index(record: bytes) -> int:
@@ -76,9 +81,10 @@ def unpack_observation(record: bytes, reference_time_ms: int) -> Observation:
         node_index,
         (latest_ms - (latest_ms - time_residue) % _TIME_MODULUS_MS) / 1000,
         _AMPLITUDES[max(1, peak)],
-        _QUALITIES[min(quality, 100)],
+        _QUALITIES[quality],
         _DURATIONS_S[duration] if duration < len(_DURATIONS_S) else duration / 100,
         _AMPLITUDES[recent],
         _FREQUENCIES_HZ[frequency],
         _AMPLITUDES[first],
+        _PHASE_HINTS[quality],
     )

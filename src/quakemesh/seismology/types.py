@@ -5,6 +5,7 @@ Times are Unix seconds, accelerations are m/s², and a `node_index` is a row of 
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from enum import IntEnum
 from typing import Annotated, Self
 
 import msgspec
@@ -64,6 +65,14 @@ class SampleBlock(msgspec.Struct, frozen=True):
     vertical: Sequence[float]
 
 
+class PhaseHint(IntEnum):
+    """The polarization of an onset: P shakes vertically, and S horizontally. A picks file has none."""
+
+    UNKNOWN = 0
+    P = 1
+    S = 2
+
+
 class Trigger(msgspec.Struct, frozen=True):
     """An onset reported by the picker. `frequency_hz` is the dominant frequency, or 0 if unknown."""
 
@@ -71,6 +80,7 @@ class Trigger(msgspec.Struct, frozen=True):
     peak_amplitude: float
     quality: float
     frequency_hz: float = 0.0
+    phase_hint: PhaseHint = PhaseHint.UNKNOWN
 
 
 class AmplitudeUpdate(msgspec.Struct, frozen=True):
@@ -103,6 +113,7 @@ class Observation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     recent_amplitude: float = 0.0
     frequency_hz: float = 0.0
     first_amplitude: float = 0.0
+    phase_hint: PhaseHint = PhaseHint.UNKNOWN
 
 
 class Solution(msgspec.Struct, frozen=True, array_like=True):

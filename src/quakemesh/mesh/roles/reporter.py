@@ -54,7 +54,7 @@ class Reporter:
         arrival_time = trigger.arrival_time + (self._clock.correction_s if is_host_time else 0.0)
         corrected = msgspec.structs.replace(trigger, arrival_time=arrival_time)
         pick = sign_pick(self._member.key, self._member.node_index, sequence, corrected)
-        report = PickReport(pick, pick.peak_amplitude, trigger.frequency_hz)
+        report = PickReport(pick, pick.peak_amplitude, trigger.frequency_hz, phase_hint=trigger.phase_hint)
         self._open_picks[trigger.arrival_time] = _OpenPick(report, self._clock.monotonic)
         self._send_report(report, needs_ack=True)
         return pick
@@ -79,7 +79,7 @@ class Reporter:
                 _WARNING_DELAY_S <= update.duration_s < LATE_UPDATE_S
                 and self._phase.current is not Phase.WARNED
             )
-            report = PickReport(open_pick.report.pick, *measurements)
+            report = PickReport(open_pick.report.pick, *measurements, open_pick.report.phase_hint)
             self._send_report(report, needs_ack=is_overdue and not self._health.is_congested)
 
     def resend_reports(self) -> None:

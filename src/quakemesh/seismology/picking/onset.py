@@ -7,11 +7,14 @@ from operator import add, mul
 from statistics import fmean, median
 
 from quakemesh.seismology.picking.sta_lta import Vector, compute_energy
+from quakemesh.seismology.types import PhaseHint
 
 # A median of this many samples ignores one spike.
 _SEGMENT_LENGTH_MIN = 3
 _SPIKE_COUNT_MAX = 2
 _ISOLATED_JUMP_RATIO = 3.0
+# In real records, the vertical axis has over half of the energy of P, and under a fifth of that of S.
+_P_VERTICAL_SHARE_MIN = 1 / 3
 
 
 def measure_peak(samples: Sequence[Vector]) -> float:
@@ -65,9 +68,12 @@ def measure_frequency_hz(samples: Sequence[Vector], sample_rate_hz: float) -> fl
     return math.acos(product_sum / (2 * energy_sum)) * sample_rate_hz / math.tau
 
 
-def is_mostly_vertical(samples: Sequence[Vector]) -> bool:
-    """Return whether the vertical axis has more than an equal share of the energy, as in a P wave."""
-    return 3 * sum(vertical**2 for _, _, vertical in samples) > sum(map(compute_energy, samples))
+def measure_phase_hint(samples: Sequence[Vector]) -> PhaseHint:
+    vertical_energy, energy = (
+        sum(vertical**2 for _, _, vertical in samples),
+        sum(map(compute_energy, samples)),
+    )
+    return PhaseHint.P if vertical_energy > _P_VERTICAL_SHARE_MIN * energy else PhaseHint.S
 
 
 def _measure_residual_energy(

@@ -17,14 +17,14 @@ from itertools import islice
 from quakemesh.seismology.picking.amplitude import AmplitudeTracker
 from quakemesh.seismology.picking.onset import (
     find_onset_index,
-    is_mostly_vertical,
     measure_deglitched_energy,
     measure_frequency_hz,
     measure_peak,
+    measure_phase_hint,
 )
 from quakemesh.seismology.picking.rearm import NOISE_FLOOR_M_S2, RetriggerThreshold
 from quakemesh.seismology.picking.sta_lta import StaLta, Vector, compute_energy
-from quakemesh.seismology.types import AmplitudeUpdate, SampleBlock, Trigger
+from quakemesh.seismology.types import AmplitudeUpdate, PhaseHint, SampleBlock, Trigger
 
 STA_S = 0.1
 LTA_S = 10.0
@@ -226,7 +226,8 @@ class _StreamPicker:
         )
         # Rounding removes the floating-point error, which depends on the block boundaries.
         arrival_time = round(self._latest_time - (len(signal) - 1) / self.sample_rate_hz, 4)
-        if is_mostly_vertical(signal):
+        phase_hint = measure_phase_hint(signal)
+        if phase_hint is PhaseHint.P:
             # A P wave in decaying shaking is a new source, whose amplitude is not that of the earlier picks.
             # An S wave, or a rupture that is still growing, belongs to them.
             self._trackers = [tracker for tracker in self._trackers if not tracker.is_decaying]
@@ -237,4 +238,4 @@ class _StreamPicker:
         ratio = min(max(sta / crossing.background_energy, TRIGGER_RATIO), _FULL_QUALITY_RATIO)
         quality = math.log(ratio, _FULL_QUALITY_RATIO)
         frequency_hz = measure_frequency_hz(signal, self.sample_rate_hz)
-        return Trigger(arrival_time, measure_peak(signal), quality, frequency_hz)
+        return Trigger(arrival_time, measure_peak(signal), quality, frequency_hz, phase_hint)

@@ -73,7 +73,7 @@ def convert_outputs(
     """Yield a received pick for each pair of emission time and picker output."""
     triggers: dict[float, tuple[int, Observation]] = {}
     for emitted_time, output in outputs:
-        fields = asdict(output) | {"arrival_time": output.arrival_time + clock_offset_s}
+        fields = asdict(replace(output, arrival_time=output.arrival_time + clock_offset_s))
         if isinstance(output, Trigger):
             triggers[output.arrival_time] = (len(triggers), Observation(node_index, **fields))
         sequence, trigger = triggers[output.arrival_time]
