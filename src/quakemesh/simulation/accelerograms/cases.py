@@ -61,7 +61,7 @@ def build_case(
 ) -> QuakeCase:
     """Return the case of `sources`, which are pairs of an event and a quake, with household triggers."""
     crust = draw_layered_crust(rng)
-    shakings = [_propagate_quake(rng, city, crust, *source) for source in sources]
+    shakings = [propagate_quake(rng, city, crust, *source) for source in sources]
     end_time = shakings[0].p_times.min() + duration_s
     picks = sort_picks(
         pick_shaking(rng, shakings, city.sensor_noise, city.clock_offset_s, end_time, load_template)
@@ -98,7 +98,7 @@ def _build_published_stations(city: City) -> StationTable:
     )
 
 
-def _propagate_quake(
+def propagate_quake(
     rng: np.random.Generator, city: City, crust: LayeredCrust, event: TraceSource, quake: Quake
 ) -> Shaking:
     east_km, north_km = city.projection.to_km(quake.latitude, quake.longitude)
