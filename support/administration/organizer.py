@@ -3,12 +3,10 @@
 import asyncio
 import contextlib
 
-from typer.testing import CliRunner
-
 from quakemesh.administration.network import Network
-from quakemesh.cli.main import build_app
 from quakemesh.http.client import send_request
 from quakemesh.protocol.roster import read_roster
+from support.commands import run_command
 from support.ports import find_free_port
 from support.waiting import wait_until
 
@@ -18,14 +16,6 @@ MEMBERS_CSV = "Our members;;;;\n\nNode ID;Site ID;Latitude;Longitude;Elevation (
     f"{node_id};site-{index};37,{80 + index // 3 * 2};-122,{20 + index % 3 * 2};{10 * index}\n"
     for index, node_id in enumerate(NODE_IDS)
 )
-
-
-def run_command(*arguments, standard_input=None):
-    """Return the command's output. An InputError propagates."""
-    app = build_app(("network", "enroll", "keygen"))
-    result = CliRunner().invoke(app, list(map(str, arguments)), standard_input, catch_exceptions=False)
-    assert result.exit_code == 0, result.output
-    return result.output
 
 
 async def is_healthy(url):

@@ -3,17 +3,13 @@
 import contextlib
 import json
 
-from typer.testing import CliRunner
-
 from quakemesh.catalog.event_export import REPLAY_COMMAND
-from quakemesh.cli.main import build_app
 from quakemesh.formats.toml_file import write_toml
+from support.commands import run_command
 
 
 def run_quakemesh(*arguments):
-    result = CliRunner().invoke(build_app((arguments[0],)), list(map(str, arguments)), catch_exceptions=False)
-    assert result.exit_code == 0, result.output
-    return result.stdout.strip()
+    return run_command(*arguments).strip()
 
 
 def run_catalog_command(config, *arguments):

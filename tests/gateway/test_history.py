@@ -37,10 +37,10 @@ def cancel_event(network):
     organizer = SimpleNamespace(
         settings=network,
         read_signing_key=lambda: network.signing_key,
-        open_registry=lambda _actor: contextlib.nullcontext(SimpleNamespace(log_action=print)),
+        open_registry=lambda: contextlib.nullcontext(SimpleNamespace(log_action=print)),
     )
     return lambda event_id, url, timeout_s: execute_order(
-        organizer, "", build_cancellation(event_id), [url], timeout_s
+        organizer, build_cancellation(event_id), [url], timeout_s
     )
 
 

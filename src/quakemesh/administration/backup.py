@@ -26,12 +26,12 @@ class _File(msgspec.Struct, frozen=True):
     mode: int
 
 
-def write_backup(network: Network, actor: str, path: Path, passphrase: str) -> None:
+def write_backup(network: Network, path: Path, passphrase: str) -> None:
     if len(passphrase) < PASSPHRASE_LENGTH_MIN:
         raise InputError(f"the passphrase must have at least {PASSPHRASE_LENGTH_MIN} characters")
     salt = nacl.utils.random(argon2id.SALTBYTES)
     box = _derive_box(passphrase, salt)
-    with network.open_registry(actor) as registry:
+    with network.open_registry() as registry:
         registry.log_action("back up the network")
         files = {
             source.name: _File(
@@ -47,7 +47,7 @@ def write_backup(network: Network, actor: str, path: Path, passphrase: str) -> N
         replace_file(path, _MAGIC + salt + box.encrypt(msgspec.msgpack.encode(files)), mode=0o600)
 
 
-def restore_backup(path: Path, passphrase: str, roster_file: Path, directory: Path, actor: str) -> Network:
+def restore_backup(path: Path, passphrase: str, roster_file: Path, directory: Path) -> Network:
     """Recreate the network in `directory`, and add the changes published since, from `roster_file`.
 
     Without them the next publication would reuse version numbers and indexes, and undo revocations.
@@ -66,7 +66,7 @@ def restore_backup(path: Path, passphrase: str, roster_file: Path, directory: Pa
     for name in files.keys() & FILE_NAMES:
         replace_file(directory / name, files[name].content, files[name].mode)
     network = Network(directory)
-    with network.open_registry(actor) as registry:
+    with network.open_registry() as registry:
         if roster.version > registry.get_published_version():
             _adopt_roster(registry, roster)
             network.write_roster(bytes(roster.data))

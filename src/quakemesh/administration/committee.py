@@ -2,11 +2,10 @@
 
 from collections.abc import Sequence
 
-import msgspec
-
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.http.client import send_request
 from quakemesh.protocol.alerts import COMMITTEE_SIZE, Epoch, EpochChange
+from quakemesh.protocol.decoding import decode_untrusted
 from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT, EpochChain
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.roster_transfer import ROSTER_BYTES_MAX, ROSTER_EPOCHS_PATH
@@ -42,9 +41,9 @@ def fetch_epoch_chain(catalog_url: str, roster: Roster) -> EpochChain:
     chain = EpochChain(roster)
     try:
         response = send_request(catalog_url.rstrip("/") + ROSTER_EPOCHS_PATH, None, ROSTER_BYTES_MAX)
-        for change in msgspec.msgpack.decode(response, type=list[EpochChange]):
+        for change in decode_untrusted(response, list[EpochChange], "list of epoch changes"):
             chain.add_change(change)
-    except (OSError, VerificationError, msgspec.DecodeError) as error:
+    except (OSError, VerificationError) as error:
         raise InputError(
             f"a revocation needs the committee's history from the catalog at "
             f"{catalog_url}: {error}; start the catalog and publish again"

@@ -29,11 +29,11 @@ def build_explanation(event_id: str, texts: dict[str, str]) -> Explanation:
 
 
 def send_explanation(
-    network: Network, actor: str, explanation: Explanation, gateway_urls: Sequence[str]
+    network: Network, explanation: Explanation, gateway_urls: Sequence[str]
 ) -> dict[str, OSError]:
     """Return the error of each gateway that did not accept it."""
     body = msgspec.msgpack.encode(sign_explanation(network.read_signing_key(), explanation))
-    with network.open_registry(actor) as registry:
+    with network.open_registry() as registry:
         registry.log_action(f"explain {explanation.event_id}: {explanation.texts}")
     errors = {}
     for url in gateway_urls:

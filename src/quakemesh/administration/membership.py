@@ -51,7 +51,7 @@ def import_members(
 
     Known members are never changed: an outdated spreadsheet must not undo a move or a revocation.
     """
-    known_stations, added_rows, differing_ids = _list_active_stations(registry), {}, []
+    known_stations, added_rows, differing_ids = registry.list_active_stations(), {}, []
     for station, row in read_station_rows(path):
         entry = registry.find_by_id(station.node_id)
         if entry is None:
@@ -106,7 +106,7 @@ def move_member(registry: Registry, station: Station, allow_distant: bool = Fals
     if entry.is_gateway:
         raise InputError(f"member {entry.node_id!r} is a gateway, which has no position")
     _validate_station(station)
-    other_stations = [other for other in _list_active_stations(registry) if other != entry.station]
+    other_stations = [other for other in registry.list_active_stations() if other != entry.station]
     if causes := find_wrong_positions([station], other_stations, allow_distant):
         raise InputError(causes[station])
     registry.save_entry(replace(entry, station=station))
@@ -138,10 +138,6 @@ def replace_member(registry: Registry, node_id: str, new_node_id: str) -> None:
     else:
         _add_entry(registry, Entry(replace(entry.station, node_id=new_node_id)))
     registry.log_action(f"replace {node_id} with {new_node_id}")
-
-
-def _list_active_stations(registry: Registry) -> list[Station]:
-    return [entry.station for entry in registry.list_entries() if not (entry.is_gateway or entry.is_revoked)]
 
 
 def _get_entry(registry: Registry, node_id: str) -> Entry:

@@ -1,5 +1,6 @@
 """The network directory: the signing key, the settings, the member registry and the published roster."""
 
+import getpass
 import os
 from contextlib import AbstractContextManager
 from pathlib import Path
@@ -68,8 +69,9 @@ class Network:
         self.roster_file = directory / ROSTER_FILE_NAME
         self.registry_file = directory / REGISTRY_FILE_NAME
 
-    def open_registry(self, actor: str) -> AbstractContextManager[Registry]:
-        return open_registry(self.registry_file, actor)
+    def open_registry(self, actor: str | None = None) -> AbstractContextManager[Registry]:
+        """`actor` is the name for the action log, by default that of the person who runs this process."""
+        return open_registry(self.registry_file, actor or get_login_name())
 
     def write_roster(self, content: bytes) -> None:
         add_catalog_key(self.directory, self.read_signing_key())
@@ -105,6 +107,11 @@ class Network:
             f"{key_file} is not the private key of network key {public_key}; "
             f"if the key was rotated, it or {self.roster_file} is out of date"
         )
+
+
+def get_login_name() -> str:
+    """Under sudo, return the name of the person who ran it."""
+    return os.environ.get("SUDO_USER") or getpass.getuser()
 
 
 def create_network(directory: Path, server: str, catalog_port: int, registrar_port: int) -> Network:

@@ -50,7 +50,7 @@ def parse_event_id(event_id: str) -> str:
 
 
 async def execute_order(
-    network: Network, actor: str, order: Cancellation | Drill, gateway_urls: Sequence[str], timeout_s: float
+    network: Network, order: Cancellation | Drill, gateway_urls: Sequence[str], timeout_s: float
 ) -> Alert:
     """Return the verified alert that carries out `order`. The order is idempotent and is resent."""
     # Imported here because aiohttp would slow the start of every `quakemesh network` command.
@@ -58,7 +58,7 @@ async def execute_order(
     from quakemesh.gateway.trust import TrustStore
 
     body = msgspec.msgpack.encode(sign_order(network.read_signing_key(), order))
-    with network.open_registry(actor) as registry:
+    with network.open_registry() as registry:
         registry.log_action(f"order {type(order).__name__.lower()} {order.event_id}")
     outcomes: dict[str, OrderReceipt | str] = dict.fromkeys(gateway_urls, "no response")
     trust = TrustStore(network.settings.network_key)

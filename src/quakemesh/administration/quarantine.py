@@ -12,11 +12,7 @@ from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, QUORUM_SITE_COUNT
 
 def quarantine_sites(registry: Registry, site_ids: Sequence[str], reason: str) -> list[str]:
     """Return the IDs of the nodes at `site_ids`."""
-    node_sites = {
-        entry.node_id: entry.station.site_id
-        for entry in registry.list_entries()
-        if not (entry.is_gateway or entry.is_revoked)
-    }
+    node_sites = {station.node_id: station.site_id for station in registry.list_active_stations()}
     if unknown_ids := set(site_ids).difference(node_sites.values()):
         site_id = min(unknown_ids)
         hint = (

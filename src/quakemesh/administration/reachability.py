@@ -38,7 +38,7 @@ def send_port_probes(body: bytes, public_host: str | None) -> bytes:
 def apply_address_report(registry: Registry, report: AddressReport, public_host: str | None) -> None:
     """A node can report only the host from which it connects, so it cannot direct its peers to another."""
     entry = registry.find_by_key(report.public_key)
-    if entry is None or entry.is_revoked or entry.is_gateway:
+    if entry is None or not entry.is_active_node:
         raise VerificationError("the key does not belong to an active sensor node")
     if report.address[0] != public_host:
         raise VerificationError(f"the report names host {report.address[0]} but came from {public_host}")

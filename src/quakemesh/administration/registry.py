@@ -67,8 +67,12 @@ class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
             return "enrolled"
         return "invited" if self.invitation and time.time() < self.invitation.expiry_time else "new"
 
+    @property
+    def is_active_node(self) -> bool:
+        return not (self.is_gateway or self.is_revoked)
+
     def is_active_node_at(self, site_ids: Container[str]) -> bool:
-        return self.station.site_id in site_ids and not (self.is_gateway or self.is_revoked)
+        return self.station.site_id in site_ids and self.is_active_node
 
 
 class Action(msgspec.Struct, frozen=True):
@@ -89,6 +93,9 @@ class Registry:
 
     def list_entries(self) -> list[Entry]:
         return self._select_entries("ORDER BY rowid")
+
+    def list_active_stations(self) -> list[Station]:
+        return [entry.station for entry in self.list_entries() if entry.is_active_node]
 
     def list_roster_members(self) -> list[Member]:
         """Return the members that have a key, in the order of their indexes."""

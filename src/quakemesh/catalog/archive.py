@@ -12,7 +12,7 @@ from quakemesh.catalog import schema
 from quakemesh.catalog.database import Database, insert_rows
 from quakemesh.catalog.pick_export import build_pick_columns, encode_csv_rows, encode_pick_columns
 from quakemesh.catalog.pick_store import PickQuery, StoredPick, get_fingerprint, select_picks
-from quakemesh.errors import InputError
+from quakemesh.errors import report_file_errors
 from quakemesh.formats.atomic_file import replace_file
 from quakemesh.formats.picks_csv import PICK_COLUMNS
 from quakemesh.formats.timestamps import format_time
@@ -53,11 +53,9 @@ def _write_file(roster: Roster, output_directory: Path, picks: Sequence[StoredPi
     )
     date = format_time(picks[0].received_time_ms / 1000).partition("T")[0]
     path = output_directory / f"picks-{date}-{hashlib.blake2b(content, digest_size=8).hexdigest()}.csv.gz"
-    try:
+    with report_file_errors(path):
         output_directory.mkdir(parents=True, exist_ok=True)
         replace_file(path, gzip.compress(content, compresslevel=6), 0o600)
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from error
     return path
 
 

@@ -14,7 +14,7 @@ import sqlalchemy as sa
 from sqlalchemy.dialects import postgresql, sqlite
 
 from quakemesh.catalog.config import CatalogConfig
-from quakemesh.errors import InputError
+from quakemesh.errors import InputError, report_file_errors
 
 DATABASE_FILE_NAME = "catalog.sqlite"
 DATABASE_ERRORS = (sa.exc.DBAPIError, sa.exc.TimeoutError)
@@ -100,26 +100,19 @@ def create_sqlite_engine(path: Path, journal_mode: str = "WAL") -> sa.Engine:
         connection.execute("PRAGMA synchronous = FULL")
         connection.execute(f"PRAGMA cache_size = -{_SQLITE_CACHE_KIB}")
 
-    try:
+    with report_file_errors(path):
         path.parent.mkdir(parents=True, exist_ok=True)
         if not path.exists():
             path.touch(mode=0o600)
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from error
     url = sa.URL.create("sqlite", database=str(path))
     engine = sa.create_engine(url, connect_args={"timeout": _LOCK_TIMEOUT_S}, hide_parameters=True)
     sa.event.listen(engine, "connect", configure_connection)
     return engine
 
 
-def build_insert(connection: sa.Connection, table: sa.Table) -> sqlite.Insert | postgresql.Insert:
-    """Return an INSERT that supports ON CONFLICT."""
-    return sqlite.insert(table) if connection.dialect.name == "sqlite" else postgresql.insert(table)
-
-
 def build_upsert(connection: sa.Connection, table: sa.Table) -> sa.Insert:
     """Return an INSERT that replaces the row with the same primary key."""
-    insert = build_insert(connection, table)
+    insert = sqlite.insert(table) if connection.dialect.name == "sqlite" else postgresql.insert(table)
     values = {column.name: insert.excluded[column.name] for column in table.c if not column.primary_key}
     return insert.on_conflict_do_update(index_elements=list(table.primary_key), set_=values)
 

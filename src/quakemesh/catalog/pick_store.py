@@ -8,7 +8,7 @@ import msgspec
 import sqlalchemy as sa
 
 from quakemesh.catalog import schema
-from quakemesh.catalog.database import build_insert, insert_rows
+from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.pick_blocks import index_picks, select_id_ranges
 from quakemesh.protocol.picks import Pick
 
@@ -147,8 +147,8 @@ def replace_event_picks(connection: sa.Connection, event_id: str, pick_ids: set[
     current_ids = set(connection.scalars(query))
     if removed := [{"id": pick_id} for pick_id in current_ids - pick_ids]:
         connection.execute(table.delete().where(table.c.pick_id == sa.bindparam("id")), removed)
-    if added := [{"pick_id": pick_id, "event_id": event_id} for pick_id in pick_ids - current_ids]:
-        connection.execute(build_insert(connection, table).on_conflict_do_nothing(), added)
+    added_rows = [(pick_id, event_id) for pick_id in pick_ids - current_ids]
+    insert_rows(connection, table, ("pick_id", "event_id"), added_rows)
 
 
 def count_event_picks(connection: sa.Connection, event_id: str) -> int:

@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from quakemesh.administration.network import get_login_name
 from quakemesh.catalog import operators, rollout
 from quakemesh.catalog.archive import archive_picks
 from quakemesh.catalog.audit_log import insert_action, select_actions
@@ -14,8 +15,7 @@ from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.database import Database, open_database
 from quakemesh.catalog.event_export import select_event_records, write_event_files
 from quakemesh.catalog.server import run_catalog
-from quakemesh.cli.file_errors import report_file_errors
-from quakemesh.cli.network.options import get_actor, refuse_existing_file
+from quakemesh.cli.network.options import refuse_existing_file
 from quakemesh.errors import InputError
 from quakemesh.formats.atomic_file import stage_replacement
 from quakemesh.formats.timestamps import format_time
@@ -88,7 +88,7 @@ def export_event(
     """Write an event's stations, picks, liveness and settings to a new directory, for `quakemesh replay`."""
     config = _read_config(context, config_file)
     roster = read_roster(config.roster_file, config.network_key)
-    with open_database(config) as database, report_file_errors():
+    with open_database(config) as database:
         records = database.read(select_event_records, roster, event_id)
         output_directory.mkdir(mode=0o700, parents=True)
         summary = write_event_files(records, output_directory)
@@ -116,11 +116,7 @@ def write_go_live_report(
 
     config = _read_config(context, config_file)
     refuse_existing_file(output_file)
-    with (
-        report_file_errors(),
-        stage_replacement(output_file, mode=0o600) as path,
-        open_database(config) as database,
-    ):
+    with stage_replacement(output_file, mode=0o600) as path, open_database(config) as database:
         path.write_text(build_report(config, database, reference, records, cells, seed), "utf-8")
         _record_command(database, f"go-live-report {output_file}")
     print(f"Wrote {output_file}, which has the maps.")
@@ -214,7 +210,7 @@ def print_rollout_status(context: typer.Context, config_file: _ConfigOption = No
 
 
 def _record_command(database: Database, command: str) -> None:
-    database.write(insert_action, f"(login {get_actor()})", command)
+    database.write(insert_action, f"(login {get_login_name()})", command)
 
 
 def _read_config(context: typer.Context, config_file: Path | None) -> CatalogConfig:

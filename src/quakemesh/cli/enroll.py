@@ -12,14 +12,12 @@ from quakemesh.administration.enrollment import (
     get_config_path,
     write_member_config,
 )
-from quakemesh.cli.file_errors import report_file_errors
 
 
 def register_commands(app: typer.Typer) -> None:
     app.command("enroll")(enroll_machine)
 
 
-@report_file_errors()
 def enroll_machine(
     registrar_url: Annotated[str, typer.Argument(metavar="URL", help="From the organizer.")],
     code: Annotated[str, typer.Argument(help="The one-time code from the organizer.")],

@@ -6,14 +6,12 @@ from typing import Annotated
 import typer
 
 from quakemesh.administration.enrollment import ensure_member_key
-from quakemesh.cli.file_errors import report_file_errors
 
 
 def register_commands(app: typer.Typer) -> None:
     app.command("keygen")(generate_key)
 
 
-@report_file_errors()
 def generate_key(directory: Annotated[Path, typer.Option(help="Where to keep the key.")] = Path()) -> None:
     """Generate a member's private key, unless it exists, and print the public key for the organizer."""
     print(ensure_member_key(directory).hex())

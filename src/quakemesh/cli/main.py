@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 from quakemesh import __version__
-from quakemesh.errors import InputError
+from quakemesh.errors import InputError, report_file_errors
 
 if TYPE_CHECKING:
     import typer
@@ -66,7 +66,8 @@ def main() -> None:
     # The matrices are small: a BLAS thread pool would add only memory and latency.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
-        _run_command(sys.argv[1:])
+        with report_file_errors():
+            _run_command(sys.argv[1:])
     except InputError as error:
         print(f"quakemesh: {error}", file=sys.stderr)
         sys.exit(2)

@@ -8,7 +8,6 @@ import typer
 from rich.console import Console
 from rich.progress import track
 
-from quakemesh.cli.file_errors import report_file_errors
 from quakemesh.replay.files import ReplayPaths, replay_files
 
 
@@ -31,11 +30,10 @@ def run_replay(
     """Run recorded picks through the detection and event code in virtual time."""
     console = Console(stderr=True, markup=False, highlight=False, soft_wrap=True)
     console.print(f"Reading {picks}")
-    with report_file_errors():
-        summary = replay_files(
-            ReplayPaths(stations, picks, output, liveness, settings, rejections),
-            partial(track, description="Replaying", console=console),
-        )
+    summary = replay_files(
+        ReplayPaths(stations, picks, output, liveness, settings, rejections),
+        partial(track, description="Replaying", console=console),
+    )
     console.print(
         f"Wrote {output} (picks: {summary.pick_count}, events: {summary.event_count}, "
         f"alert versions: {summary.alert_count}, rejected clusters: {summary.rejection_count})"

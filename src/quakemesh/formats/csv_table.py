@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
 
-from quakemesh.errors import InputError
+from quakemesh.errors import InputError, report_file_errors
 from quakemesh.formats.timestamps import parse_time
 
 HEADER_ROW_NUMBER_MAX = 50
@@ -105,10 +105,8 @@ class TableRow:
 def read_table(path: Path, required_columns: Sequence[str]) -> Iterator[TableRow]:
     """Yield the data rows of the UTF-8 file `path`. Columns are addressed in lower case with underscores."""
     try:
-        with path.open(encoding="utf-8-sig", newline="") as lines:
+        with report_file_errors(path), path.open(encoding="utf-8-sig", newline="") as lines:
             yield from _read_rows(_read_header(path, lines, required_columns), lines)
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from error
     except UnicodeDecodeError as error:
         raise InputError(f"{path}: the file is not UTF-8 text; save it as CSV UTF-8") from error
     except csv.Error as error:

@@ -6,7 +6,7 @@ from xml.etree import ElementTree
 
 import msgspec
 
-from quakemesh.errors import InputError
+from quakemesh.errors import InputError, report_file_errors
 from quakemesh.formats.timestamps import parse_time
 
 _UNKNOWN_DEPTH_KM = 10.0
@@ -41,12 +41,12 @@ class _FeatureCollection(msgspec.Struct):
 
 def read_reference_quakes(path: Path) -> list[ReferenceQuake]:
     """Deleted events, and those without an origin or a magnitude, are left out."""
+    with report_file_errors(path):
+        content = path.read_bytes()
     try:
-        text = path.read_text("utf-8-sig").lstrip()
+        text = content.decode("utf-8-sig").lstrip()
         rows = _parse_quakeml(text) if text.startswith("<") else _parse_geojson(text)
         return msgspec.convert(rows, list[ReferenceQuake])
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from error
     except (ValueError, msgspec.DecodeError, ElementTree.ParseError, RecursionError) as error:
         raise InputError(f"{path}: expected QuakeML or USGS GeoJSON: {error}") from error
 

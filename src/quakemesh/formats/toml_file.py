@@ -6,6 +6,7 @@ from typing import TypeVar
 import msgspec
 
 from quakemesh.errors import InputError
+from quakemesh.formats.text_file import read_text
 
 StructT = TypeVar("StructT", bound=msgspec.Struct)
 
@@ -17,10 +18,8 @@ def read_toml(path: Path, struct_type: type[StructT]) -> StructT:
         return path.parent / Path(value).expanduser()
 
     try:
-        return msgspec.toml.decode(path.read_text("utf-8-sig"), type=struct_type, dec_hook=decode_path)
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from error
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        return msgspec.toml.decode(read_text(path), type=struct_type, dec_hook=decode_path)
+    except msgspec.DecodeError as error:
         raise InputError(f"{path}: {error}") from error
 
 

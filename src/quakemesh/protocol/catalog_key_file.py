@@ -10,6 +10,7 @@ from nacl.signing import SigningKey
 
 from quakemesh.errors import InputError
 from quakemesh.formats.atomic_file import replace_file
+from quakemesh.formats.text_file import read_text
 from quakemesh.protocol.upload_encryption import CatalogKeys, derive_catalog_key
 
 CATALOG_KEY_FILE_NAME = "catalog.key"
@@ -17,12 +18,9 @@ CATALOG_KEY_FILE_NAME = "catalog.key"
 
 def read_catalog_keys(directory: Path) -> CatalogKeys:
     path = directory / CATALOG_KEY_FILE_NAME
+    lines = read_text(path).split() if path.exists() else []
     try:
-        keys = [PrivateKey(bytes.fromhex(line)) for line in path.read_text("utf-8-sig").split()]
-    except FileNotFoundError:
-        return {}
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from error
+        keys = [PrivateKey(bytes.fromhex(line)) for line in lines]
     except ValueError as error:
         raise InputError(f"{path}: expected 64 hexadecimal digits on each line") from error
     return {bytes(key.public_key): key for key in keys}

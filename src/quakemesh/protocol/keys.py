@@ -9,6 +9,7 @@ from nacl.exceptions import CryptoError
 from nacl.signing import SigningKey, VerifyKey
 
 from quakemesh.errors import InputError, VerificationError
+from quakemesh.formats.text_file import read_text
 
 PUBLIC_KEY_BYTES = 32
 SIGNATURE_BYTES = 64
@@ -29,10 +30,9 @@ def write_signing_key(path: Path, key: SigningKey) -> None:
 
 
 def read_signing_key(path: Path) -> SigningKey:
+    text = read_text(path)
     try:
-        return SigningKey(bytes.fromhex(path.read_text("utf-8-sig")))
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from error
+        return SigningKey(bytes.fromhex(text))
     except ValueError as error:
         raise InputError(f"{path}: expected a private key of 64 hexadecimal digits") from error
 

@@ -11,7 +11,7 @@ from nacl.signing import SigningKey
 
 from quakemesh.protocol.decoding import decode_untrusted
 from quakemesh.protocol.frames import Ipv4Address, Ipv4Host, Port
-from quakemesh.protocol.keys import Signature, sign_value, verify_value
+from quakemesh.protocol.keys import PublicKey, Signature, sign_value, verify_value
 
 PORT_PROBE_PATH = "/v1/port-probes"
 ADDRESS_REPORT_PATH = "/v1/address-reports"
@@ -36,7 +36,7 @@ class PortProbeResponse(msgspec.Struct, frozen=True):
 
 
 class AddressReport(msgspec.Struct, frozen=True, array_like=True):
-    public_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+    public_key: PublicKey
     address: Ipv4Address
     is_reachable: bool
 

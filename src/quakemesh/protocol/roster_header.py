@@ -7,6 +7,7 @@ import msgspec
 
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Epoch
+from quakemesh.protocol.decoding import decode_untrusted
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.keys import PublicKey
 from quakemesh.seismology.settings import DetectorSettings
@@ -44,10 +45,7 @@ def encode_header(header: RosterHeader) -> bytes:
 
 def decode_header(content: memoryview) -> tuple[RosterHeader, int]:
     """Return the header, which is not verified yet, and the offset of its end."""
-    if content[: len(_MAGIC)] != _MAGIC:
+    if len(content) < _PREFIX.size or content[: len(_MAGIC)] != _MAGIC:
         raise VerificationError(f"not a roster: expected the first bytes to be {_MAGIC.decode()}")
-    try:
-        end_offset = _PREFIX.size + _PREFIX.unpack_from(content)[1]
-        return msgspec.msgpack.decode(content[_PREFIX.size : end_offset], type=RosterHeader), end_offset
-    except (struct.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise VerificationError(f"malformed roster header: {error}") from error
+    end_offset = _PREFIX.size + _PREFIX.unpack_from(content)[1]
+    return decode_untrusted(content[_PREFIX.size : end_offset], RosterHeader, "roster header"), end_offset

@@ -19,6 +19,7 @@ from nacl.public import SealedBox
 from nacl.signing import SigningKey, VerifyKey
 
 from quakemesh.errors import VerificationError
+from quakemesh.protocol.decoding import decode_untrusted
 from quakemesh.protocol.keys import PublicKey, Signature, sign_value, verify_value
 from quakemesh.protocol.roster import Roster
 
@@ -90,10 +91,7 @@ class DeltaEncoder:
 
     def encode_delta(self, request_body: bytes) -> bytes:
         """Raise VerificationError unless a member that is not revoked signed the request."""
-        try:
-            request, signature = msgspec.msgpack.decode(request_body, type=tuple[RosterRequest, Signature])
-        except (msgspec.DecodeError, RecursionError) as error:
-            raise VerificationError(f"malformed roster request: {error}") from error
+        request, signature = decode_untrusted(request_body, tuple[RosterRequest, Signature], "roster request")
         node_index = self.roster.find_index_by_key(request.public_key)
         if node_index is None:
             raise VerificationError(f"the key is not in roster version {self.roster.version}")
@@ -110,7 +108,7 @@ def decode_delta(key: SigningKey, roster: Roster | None, response_body: bytes) -
     old_blocks = RosterBlocks(roster).blocks if roster else []
     try:
         plaintext = SealedBox(key.to_curve25519_private_key()).decrypt(response_body)
-        for item in msgspec.msgpack.decode(plaintext, type=_Delta):
+        for item in decode_untrusted(plaintext, _Delta, "roster delta"):
             yield old_blocks[item] if isinstance(item, int) else decompress_block(item)
-    except (CryptoError, msgspec.DecodeError, IndexError) as error:
+    except (CryptoError, IndexError) as error:
         raise VerificationError(f"malformed roster delta: {error}") from error

@@ -1,4 +1,4 @@
-"""POST /v1/uploads: authentication, admission control and group commit."""
+"""The members' uploads: authentication, admission control and group commit."""
 
 import asyncio
 import concurrent.futures
@@ -67,7 +67,6 @@ class UploadService:
         self._queue: dict[int, Upload] = {}
         self._queued_cost = 0
         self._upload_queued = asyncio.Event()
-        self._large_body_count = 0
         self._commit: concurrent.futures.Future[dict[int, Receipt]] | None = None
         self._commit_start_time = 0.0
         registry = catalog.registry

@@ -4,7 +4,6 @@ from collections.abc import Callable
 
 import typer
 
-from quakemesh.cli.file_errors import report_file_errors
 from quakemesh.cli.network import coverage, detection, keys, members, orders, setup
 
 _PANELS: dict[str, dict[str, Callable[..., None]]] = {
@@ -45,5 +44,5 @@ def register_commands(app: typer.Typer) -> None:
     group = typer.Typer(no_args_is_help=True, help="Create a network and manage its members.")
     for panel, commands in _PANELS.items():
         for name, function in commands.items():
-            group.command(name, rich_help_panel=panel)(report_file_errors()(function))
+            group.command(name, rich_help_panel=panel)(function)
     app.add_typer(group, name="network")

@@ -9,7 +9,7 @@ import typer
 
 from quakemesh.administration import quarantine
 from quakemesh.administration.network import Network
-from quakemesh.cli.network.options import PUBLICATION_NOTICE, Directory, IsConfirmed, format_ids, get_actor
+from quakemesh.cli.network.options import PUBLICATION_NOTICE, Directory, IsConfirmed, format_ids
 from quakemesh.errors import InputError
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.seismology.settings import DEFAULT_SETTINGS, SETTING_RANGES, DetectorSettings
@@ -36,20 +36,20 @@ def quarantine_sites(
 ) -> None:
     """Stop counting the picks of these sites. Their nodes still log, relay and sound alerts."""
     network = Network(directory)
-    with network.open_registry(get_actor()) as registry:
+    with network.open_registry() as registry:
         had_quorum = quarantine.can_form_quorum(registry)
         is_quorum_lost = had_quorum and not quarantine.can_form_quorum(registry, site_ids)
     # Outside the transaction, which would block the registrar until the answer.
     if is_quorum_lost and not is_confirmed:
         typer.confirm("Too few nodes would remain to confirm any quake. Quarantine anyway?", abort=True)
-    with network.open_registry(get_actor()) as registry:
+    with network.open_registry() as registry:
         node_ids = quarantine.quarantine_sites(registry, site_ids, reason)
     print(f"Quarantined nodes: {format_ids(node_ids)}. {PUBLICATION_NOTICE}")
 
 
 def release_sites(site_ids: SiteIds, directory: Directory = Path()) -> None:
     """End the quarantine of these sites."""
-    with Network(directory).open_registry(get_actor()) as registry:
+    with Network(directory).open_registry() as registry:
         quarantine.release_sites(registry, site_ids)
     print(f"Released {format_ids(site_ids)}. {PUBLICATION_NOTICE}")
 
@@ -68,7 +68,7 @@ def select_mode(
         )
     if mode is not None and not is_confirmed:
         typer.confirm(f"{_MODE_DESCRIPTIONS[mode]} Switch to it?", abort=True)
-    with network.open_registry(get_actor()) as registry:
+    with network.open_registry() as registry:
         current_mode = Mode.SHADOW if registry.is_shadow_mode() else Mode.LIVE
         if mode is None or mode is current_mode:
             print(_MODE_DESCRIPTIONS[current_mode])
@@ -80,7 +80,7 @@ def select_mode(
 
 def print_settings(directory: Directory = Path()) -> None:
     """Print the detector settings as TOML, for `quakemesh replay --settings` and `apply-settings`."""
-    with Network(directory).open_registry(get_actor()) as registry:
+    with Network(directory).open_registry() as registry:
         settings = registry.get_detector_settings()
     for name, value in msgspec.structs.asdict(settings).items():
         minimum, maximum = SETTING_RANGES[name]
@@ -95,7 +95,7 @@ def apply_settings(
     settings = read_toml(settings_file, DetectorSettings)
     if not settings_file.read_bytes().strip():
         raise InputError(f"{settings_file} is empty; `quakemesh network settings` prints a file to edit")
-    with Network(directory).open_registry(get_actor()) as registry:
+    with Network(directory).open_registry() as registry:
         changes = ", ".join(
             f"{name} from {old_value:g} to {getattr(settings, name):g}"
             for name, old_value in msgspec.structs.asdict(registry.get_detector_settings()).items()

@@ -9,14 +9,14 @@ from quakemesh.administration.backup import PASSPHRASE_LENGTH_MIN, restore_backu
 from quakemesh.administration.invitations import cancel_unused_codes
 from quakemesh.administration.network import Network
 from quakemesh.administration.publication import publish_new_key
-from quakemesh.cli.network.options import Directory, get_actor, refuse_existing_file
+from quakemesh.cli.network.options import Directory, refuse_existing_file
 
 
 def back_up_directory(backup_file: Path, directory: Directory = Path()) -> None:
     """Write the signing key, settings and members to one file, encrypted with a passphrase."""
     network = Network(directory)
     refuse_existing_file(backup_file)
-    write_backup(network, get_actor(), backup_file, _prompt_new_passphrase())
+    write_backup(network, backup_file, _prompt_new_passphrase())
     print(f"Wrote {backup_file}. Keep it and the passphrase away from this machine.")
 
 
@@ -29,7 +29,7 @@ def restore_directory(
 ) -> None:
     """Recreate the network's directory from a backup."""
     passphrase = typer.prompt("Passphrase", hide_input=True)
-    network = restore_backup(backup_file, passphrase, roster_file, directory, get_actor())
+    network = restore_backup(backup_file, passphrase, roster_file, directory)
     print(f"Restored network {network.settings.network_key} in {directory.resolve()}")
     print("Next: check `quakemesh network list`, and repeat the imports and invitations since the backup.")
 
@@ -42,16 +42,16 @@ def rotate_key(
     directory: Directory = Path(),
 ) -> None:
     """Replace the signing key. Members and subscribers follow by themselves, and keep alerting."""
-    network, actor = Network(directory), get_actor()
+    network = Network(directory)
     refuse_existing_file(backup_file)
     network.read_roster()
     passphrase = _prompt_new_passphrase()
     # An invalid path or passphrase must fail while the earlier backups still hold the current key.
-    write_backup(network, actor, backup_file, passphrase)
-    with network.open_registry(actor) as registry:
+    write_backup(network, backup_file, passphrase)
+    with network.open_registry() as registry:
         code_count = 0 if keeps_codes else cancel_unused_codes(registry)
         publish_new_key(network, registry)
-    write_backup(network, actor, backup_file, passphrase)
+    write_backup(network, backup_file, passphrase)
     roster = network.read_roster()
     print(f"Published roster version {roster.version} with the new key {roster.current_key.hex()}")
     print("Members follow within 6 minutes. Drills and cancellations can fail until then.")

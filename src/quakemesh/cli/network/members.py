@@ -2,6 +2,7 @@
 
 import time
 from collections import Counter
+from collections.abc import Iterable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -20,7 +21,6 @@ from quakemesh.cli.network.options import (
     MembersFile,
     NodeId,
     format_ids,
-    get_actor,
     refuse_existing_file,
 )
 from quakemesh.formats.atomic_file import stage_replacement
@@ -33,6 +33,7 @@ _SECONDS_PER_DAY = 86_400
 _DESCRIPTION_COLUMNS = ("kind", "state", "address")
 _ADDRESS_HELP = "The public HOST:PORT at which the member receives UDP."
 
+_Address = Annotated[str, typer.Argument(help=_ADDRESS_HELP)]
 _AllowDistant = Annotated[
     bool, typer.Option("--allow-distant", help="Accept positions that are far from the other members.")
 ]
@@ -42,7 +43,7 @@ def import_members(
     members_file: MembersFile, allow_distant: _AllowDistant = False, directory: Directory = Path()
 ) -> None:
     """Add the new rows of a spreadsheet as members."""
-    with Network(directory).open_registry(get_actor()) as registry:
+    with Network(directory).open_registry() as registry:
         added_ids, differing_ids = membership.import_members(registry, members_file, allow_distant)
     print(f"Members added: {len(added_ids)}")
     if differing_ids:
@@ -52,14 +53,10 @@ def import_members(
         print("Next: `quakemesh network invite --output codes.csv`.")
 
 
-def add_gateway(
-    node_id: NodeId,
-    address: Annotated[str, typer.Argument(help=_ADDRESS_HELP)],
-    directory: Directory = Path(),
-) -> None:
+def add_gateway(node_id: NodeId, address: _Address, directory: Directory = Path()) -> None:
     """Add a gateway. It enrolls like a node."""
     parsed_address = membership.parse_address(address)
-    with Network(directory).open_registry(get_actor()) as registry:
+    with Network(directory).open_registry() as registry:
         membership.add_gateway(registry, node_id, parsed_address)
     print(f"Added gateway {node_id}. Next: `quakemesh network invite {node_id}`.")
 
@@ -77,17 +74,15 @@ def invite_members(
     """Issue one-time enrollment codes. They cannot be shown again."""
     network = Network(directory)
     expiry_time = time.time() + valid_days * _SECONDS_PER_DAY
-    with network.open_registry(get_actor()) as registry:
+    with network.open_registry() as registry:
         commands = {
             node_id: f"quakemesh enroll {network.settings.registrar.url} {code}"
             for node_id, code in issue_codes(registry, node_ids or (), expiry_time).items()
         }
         # Inside the transaction: if the file cannot be written, no code is issued.
         if output_file is not None:
-            refuse_existing_file(output_file)
-            with stage_replacement(output_file, mode=0o600) as temporary_path:
-                rows = ((*item, format_time(expiry_time)) for item in commands.items())
-                write_table(temporary_path, ("node_id", "command", "expiry_time"), rows)
+            rows = ((*item, format_time(expiry_time)) for item in commands.items())
+            _write_private_table(output_file, ("node_id", "command", "expiry_time"), rows)
     if output_file is None:
         print("\n".join(f"{node_id}: {command}" for node_id, command in commands.items()))
     else:
@@ -106,7 +101,7 @@ def register_key(
     """Register a member's public key by hand, instead of by an enrollment code."""
     network = Network(directory)
     parsed_address = None if address is None else membership.parse_address(address)
-    with network.open_registry(get_actor()) as registry:
+    with network.open_registry() as registry:
         entry = membership.register_key(
             registry, node_id, membership.parse_public_key(public_key), parsed_address
         )
@@ -124,7 +119,7 @@ def list_members(
     directory: Directory = Path(),
 ) -> None:
     """List the members and whether each is new, invited, enrolled, quarantined or revoked."""
-    with Network(directory).open_registry(get_actor()) as registry:
+    with Network(directory).open_registry() as registry:
         entries = registry.list_entries()
         describe_entry = partial(_describe_entry, registry.get_quarantined_sites())
         is_shadow_mode = registry.is_shadow_mode()
@@ -135,10 +130,8 @@ def list_members(
             [header, *((entry.node_id, entry.station.site_id, *describe_entry(entry)) for entry in entries)]
         )
     else:
-        refuse_existing_file(output_file)
-        with stage_replacement(output_file, mode=0o600) as temporary_path:
-            rows = ((*msgspec.structs.astuple(entry.station), *describe_entry(entry)) for entry in entries)
-            write_table(temporary_path, (*STATION_COLUMNS, *_DESCRIPTION_COLUMNS), rows)
+        rows = ((*msgspec.structs.astuple(entry.station), *describe_entry(entry)) for entry in entries)
+        _write_private_table(output_file, (*STATION_COLUMNS, *_DESCRIPTION_COLUMNS), rows)
     state_counts = Counter(state for _, state, _ in map(describe_entry, entries))
     print("Members:", ", ".join(f"{count} {state}" for state, count in state_counts.items()) or "none")
     print(f"Roster version: {version or 'none'}" + (", with changes to publish" if has_changes else ""))
@@ -156,21 +149,17 @@ def move_member(
     directory: Directory = Path(),
 ) -> None:
     """Change a node's site and position. It keeps its key."""
-    with Network(directory).open_registry(get_actor()) as registry:
+    with Network(directory).open_registry() as registry:
         distance_km = membership.move_member(
             registry, Station(node_id, site_id, latitude, longitude, elevation_m), allow_distant
         )
     print(f"Moved {node_id} by {distance_km:,.1f} km. {PUBLICATION_NOTICE}")
 
 
-def set_address(
-    node_id: NodeId,
-    address: Annotated[str, typer.Argument(help=_ADDRESS_HELP)],
-    directory: Directory = Path(),
-) -> None:
+def set_address(node_id: NodeId, address: _Address, directory: Directory = Path()) -> None:
     """Change the address at which other members first contact this one."""
     parsed_address = membership.parse_address(address)
-    with Network(directory).open_registry(get_actor()) as registry:
+    with Network(directory).open_registry() as registry:
         membership.set_address(registry, node_id, parsed_address)
     print(f"Changed the address of {node_id}. {PUBLICATION_NOTICE}")
 
@@ -181,17 +170,23 @@ def replace_member(
     directory: Directory = Path(),
 ) -> None:
     """Revoke a broken or reinstalled member, and add its successor at the same position."""
-    with Network(directory).open_registry(get_actor()) as registry:
+    with Network(directory).open_registry() as registry:
         membership.replace_member(registry, node_id, new_node_id)
     print(f"Revoked {node_id} and added {new_node_id}. Next: `quakemesh network invite {new_node_id}`.")
 
 
 def revoke_members(node_ids: list[str], directory: Directory = Path()) -> None:
     """Remove members for good. Their keys and enrollment codes stop working."""
-    with Network(directory).open_registry(get_actor()) as registry:
+    with Network(directory).open_registry() as registry:
         for node_id in node_ids:
             membership.revoke_member(registry, node_id)
     print(f"Revoked {', '.join(node_ids)}. {PUBLICATION_NOTICE}")
+
+
+def _write_private_table(path: Path, columns: Sequence[str], rows: Iterable[Sequence[str | float]]) -> None:
+    refuse_existing_file(path)
+    with stage_replacement(path, mode=0o600) as temporary_path:
+        write_table(temporary_path, columns, rows)
 
 
 def _print_table(rows: list[tuple[str, ...]]) -> None:

@@ -1,7 +1,5 @@
 """What the `quakemesh network` commands share."""
 
-import getpass
-import os
 from pathlib import Path
 from typing import Annotated
 
@@ -27,11 +25,6 @@ def format_ids(node_ids: list[str]) -> str:
     return ", ".join(node_ids[:_LISTED_ID_COUNT_MAX]) + (
         f" and {omitted_count} more" if omitted_count > 0 else ""
     )
-
-
-def get_actor() -> str:
-    """Return the login name for the action log, which under sudo is that of the person who ran it."""
-    return os.environ.get("SUDO_USER") or getpass.getuser()
 
 
 def refuse_existing_file(path: Path) -> None:

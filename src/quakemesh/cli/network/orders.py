@@ -16,7 +16,7 @@ from quakemesh.administration.orders import (
     build_drill,
     execute_order,
 )
-from quakemesh.cli.network.options import Directory, IsConfirmed, get_actor
+from quakemesh.cli.network.options import Directory, IsConfirmed
 from quakemesh.errors import InputError
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.orders import ORDER_AGE_S_MAX, Cancellation, Drill
@@ -83,7 +83,7 @@ def explain_event(
     urls = _select_gateways(network, gateway_urls)
     if not is_confirmed:
         typer.confirm(f"Show this to every resident, in {', '.join(explanation.texts)}?", abort=True)
-    errors = send_explanation(network, get_actor(), explanation, urls)
+    errors = send_explanation(network, explanation, urls)
     print(f"{len(urls) - len(errors)} of {len(urls)} gateways accepted the explanation.")
     if errors:
         sys.exit("quakemesh: " + "; ".join(f"{url}: {error}" for url, error in errors.items()))
@@ -100,6 +100,6 @@ def _run_order(
 ) -> Alert:
     urls = _select_gateways(network, gateway_urls)
     try:
-        return asyncio.run(execute_order(network, get_actor(), order, urls, timeout_s))
+        return asyncio.run(execute_order(network, order, urls, timeout_s))
     except UnconfirmedOrderError as error:
         sys.exit(f"quakemesh: {error}")

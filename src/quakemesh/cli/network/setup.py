@@ -7,7 +7,7 @@ import typer
 
 from quakemesh.administration.network import Network, create_network
 from quakemesh.administration.publication import publish_roster
-from quakemesh.cli.network.options import Directory, get_actor
+from quakemesh.cli.network.options import Directory, IsConfirmed
 from quakemesh.formats.timestamps import format_time
 from quakemesh.service import run_service
 
@@ -42,7 +42,7 @@ def publish_changes(
 ) -> None:
     """Sign the next roster version now, without waiting for the registrar."""
     network = Network(directory)
-    with network.open_registry(get_actor()) as registry:
+    with network.open_registry() as registry:
         version = publish_roster(network, registry, reset_committee)
         if version is None:
             print(f"Nothing has changed since roster version {registry.get_published_version()}.")
@@ -53,10 +53,7 @@ def publish_changes(
         print("Signed alerts still show which nodes picked. Next: `quakemesh network finish-upgrade`.")
 
 
-def finish_upgrade(
-    is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
-    directory: Directory = Path(),
-) -> None:
+def finish_upgrade(is_confirmed: IsConfirmed = False, directory: Directory = Path()) -> None:
     """Once no member runs release 0.1, remove the hosts' picks from the signed public alerts."""
     network = Network(directory)
     if network.read_roster().is_upgrade_finished:
@@ -65,7 +62,7 @@ def finish_upgrade(
     if not is_confirmed:
         question = "Nodes, gateways and subscribers with release 0.1 will get no more alerts. Continue?"
         typer.confirm(question, abort=True)
-    with network.open_registry(get_actor()) as registry:
+    with network.open_registry() as registry:
         registry.log_action("finish the upgrade from release 0.1")
         version = publish_roster(network, registry, finish_upgrade=True)
     print(f"Published roster version {version}. Within 6 minutes, no public alert will show a pick.")
@@ -73,7 +70,7 @@ def finish_upgrade(
 
 def print_history(directory: Directory = Path()) -> None:
     """Print who changed what, oldest first."""
-    with Network(directory).open_registry(get_actor()) as registry:
+    with Network(directory).open_registry() as registry:
         actions = registry.list_actions()
     for action in actions:
         print(format_time(action.time), action.actor, action.description, sep="  ")

@@ -13,7 +13,7 @@ from typing import Any
 
 import msgspec
 
-from quakemesh.errors import InputError
+from quakemesh.errors import InputError, report_file_errors
 from quakemesh.node.sensors.channels import ChannelAligner, get_axis_index
 from quakemesh.node.sensors.config import MiniseedConfig, Sensitivity
 from quakemesh.node.sensors.feed import BlockStream
@@ -99,10 +99,10 @@ def read_miniseed_blocks(
     `station_code` is `STATION` or `NETWORK.STATION`. If the station has several accelerometers, it is
     `NETWORK.STATION.LOCATION.` followed by the first two letters of the channel, such as `NC.CRH..HN`.
     """
+    with report_file_errors(path):
+        data = path.read_bytes()
     try:
-        traces = decode_traces(path.read_bytes())
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from error
+        traces = decode_traces(data)
     except ValueError as error:
         raise InputError(f"{path}: {error}") from error
     instruments = sorted(

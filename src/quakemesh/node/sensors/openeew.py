@@ -12,7 +12,7 @@ from functools import partial
 import aiomqtt
 import msgspec
 
-from quakemesh.errors import InputError
+from quakemesh.formats.text_file import read_text
 from quakemesh.node.sensors.channels import build_block
 from quakemesh.node.sensors.config import OpenEewConfig, SampleRate
 from quakemesh.node.sensors.feed import (
@@ -75,10 +75,7 @@ class OpenEewDecoder:
 
 
 def stream_openeew(config: OpenEewConfig) -> BlockStream:
-    try:
-        password = config.password_file.read_text("utf-8-sig").strip() if config.password_file else None
-    except (OSError, UnicodeDecodeError) as error:
-        raise InputError(f"cannot read password_file {config.password_file}: {error}") from error
+    password = read_text(config.password_file).strip() if config.password_file else None
     source_name = f"OpenEEW device {config.device_id} at {config.host}:{config.port}"
     connect = partial(_receive_blocks, config, password, WarningLog(source_name))
     return stream_with_reconnect(source_name, connect, (aiomqtt.MqttError,))
