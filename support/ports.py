@@ -8,8 +8,8 @@ import tempfile
 from functools import cache
 from pathlib import Path
 
-# Below the ephemeral range, from which client sockets get their ports.
-_candidate_ports = iter(range(20_000, 32_768))
+# Ascending, because client sockets take their ports from 32768 up, and on some machines from 16384 up.
+_candidate_ports = iter(range(10_000, 32_768))
 
 
 @cache
