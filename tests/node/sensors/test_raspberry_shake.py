@@ -96,3 +96,19 @@ def test_duplicates_and_a_backward_clock_step_do_not_block_the_aligner():
         3,
     ]
     assert align_segments(duplicated) == [100, 101]
+
+
+@pytest.mark.parametrize("rates_hz", [(50, 50, 49.9), (49.9, 50, 50), (50, 100, 50), (50, 50, 100)])
+def test_each_axis_is_dated_by_its_own_sample_rate(rates_hz):
+    aligner, blocks = ChannelAligner(1.0), []
+    for axis, rate_hz in zip("ZNE", rates_hz, strict=True):
+        sample_times = [index / rate_hz for index in range(round(100 * rate_hz))]
+        blocks += aligner.add_segment(f"EN{axis}", 0, rate_hz, sample_times)
+    assert sum(len(block.vertical) for block in blocks) == pytest.approx(5000, abs=15)
+    errors_s = [
+        abs(block.start_time + index / block.sample_rate_hz - sample_time)
+        for block in blocks
+        for axis in (block.east, block.north, block.vertical)
+        for index, sample_time in enumerate(axis)
+    ]
+    assert max(errors_s) < 1 / 50

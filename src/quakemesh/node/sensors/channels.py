@@ -1,5 +1,6 @@
 """Joins separately delivered channels of raw counts into three-axis blocks in m/s²."""
 
+import math
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -12,12 +13,21 @@ _AXIS_INDEXES = {"E": 0, "2": 0, "N": 1, "1": 1, "Z": 2, "3": 2}
 # The middle character. N is the standard for accelerometers; some networks use G or L.
 _ACCELEROMETER_CODES = "NGL"
 _SEGMENT_COUNT_MAX = 256
+_DRIFT_SAMPLES_MAX = 0.25
 
 
 @dataclass
 class _Segment:
     start_time: float
+    sample_rate_hz: float
     counts: Sequence[float]
+
+    def count_aligned_samples(self, block_rate_hz: float) -> int:
+        """Return how many samples a block of `block_rate_hz` dates to within a quarter of a sample."""
+        drift_per_sample = abs(self.sample_rate_hz / block_rate_hz - 1)
+        if drift_per_sample * len(self.counts) <= _DRIFT_SAMPLES_MAX:
+            return len(self.counts)
+        return math.ceil(_DRIFT_SAMPLES_MAX / drift_per_sample)
 
 
 def get_axis_index(channel: str) -> int | None:
@@ -55,24 +65,24 @@ class ChannelAligner:
         # After a backward clock step, segments with later times would block the queue.
         while queue and queue[-1].start_time >= start_time:
             queue.pop()
-        queue.append(_Segment(start_time, counts))
+        queue.append(_Segment(start_time, sample_rate_hz, counts))
         blocks = []
         while all(self._queues):
             heads = [queue[0] for queue in self._queues]
             block_time = max(head.start_time for head in heads)
-            skip_counts = [round((block_time - head.start_time) * sample_rate_hz) for head in heads]
+            skip_counts = [round((block_time - head.start_time) * head.sample_rate_hz) for head in heads]
             if not any(skip_counts):
-                length = min(len(head.counts) for head in heads)
+                rate_hz = heads[-1].sample_rate_hz
+                length = min(head.count_aligned_samples(rate_hz) for head in heads)
                 axes = [head.counts[:length] for head in heads]
-                blocks.append(build_block(block_time, sample_rate_hz, axes, self._counts_per_m_s2))
+                blocks.append(build_block(block_time, rate_hz, axes, self._counts_per_m_s2))
                 skip_counts = [length] * 3
-            self._discard_samples(skip_counts, sample_rate_hz)
+            self._discard_samples(skip_counts)
         return blocks
 
-    def _discard_samples(self, skip_counts: Sequence[int], sample_rate_hz: float) -> None:
+    def _discard_samples(self, skip_counts: Sequence[int]) -> None:
         for queue, skip_count in zip(self._queues, skip_counts, strict=True):
             head = queue.popleft()
             if skip_count < len(head.counts):
-                queue.appendleft(
-                    _Segment(head.start_time + skip_count / sample_rate_hz, head.counts[skip_count:])
-                )
+                start_time = head.start_time + skip_count / head.sample_rate_hz
+                queue.appendleft(_Segment(start_time, head.sample_rate_hz, head.counts[skip_count:]))
