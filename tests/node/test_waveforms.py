@@ -63,3 +63,7 @@ def test_samples_after_a_restart_do_not_replace_the_onset(tmp_path):
     for start_time in (0, 60):
         files.save_recording(build_recording("a", start_time=start_time))
     assert files.read_recording("a") == build_recording("a")
+
+
+def test_sensor_whose_clock_has_stopped_has_no_peak():
+    assert fill_buffer([5] * 90).build_recording("e1", 0, 90, 0, (15, 90)).peak_acceleration is None

@@ -67,5 +67,7 @@ def _can_extend(segment: Segment, successor: Segment) -> bool:
 
 def _measure_peak(segments: list[Segment], interval: tuple[float, float]) -> float | None:
     horizontal = np.concatenate([segment.select_interval(*interval).samples[:, :2] for segment in segments])
+    if not len(horizontal):
+        return None
     peak = float(np.abs(horizontal - horizontal.mean(axis=0, dtype=np.float64)).max())
     return peak if 0 < peak <= PEAK_ACCELERATION_MAX else None
