@@ -3,6 +3,8 @@
 import contextlib
 import time
 from itertools import pairwise
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -11,6 +13,7 @@ from quakemesh.catalog import roster_history
 from quakemesh.catalog.database import open_database
 from quakemesh.catalog.event_store import select_epoch_changes
 from quakemesh.catalog.node_store import select_node_statuses
+from quakemesh.catalog.roster_file import RosterFile
 from quakemesh.node.pick_log import PickLog
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT
@@ -139,3 +142,13 @@ async def test_restore_refills_everything_after_replacements_revocations_a_reset
             await stack.enter_async_context(start_node(network.create_uploader(node_index), directory))
         await wait_until(is_refilled)
         assert await fetch_unverified_records(network) == []
+
+
+def test_roster_that_was_unreadable_is_loaded_once_it_is_readable(tmp_path, monkeypatch):
+    network = Network(tmp_path)
+    roster_file = RosterFile(network.config)
+    network.write_roster()
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "open", Mock(side_effect=PermissionError))
+        assert roster_file.reload_roster().version == 1
+    assert roster_file.reload_roster().version == 2

@@ -1,6 +1,7 @@
 """Follows the roster file, and the key file beside it, as they are replaced."""
 
 import logging
+from functools import lru_cache
 
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.errors import InputError, VerificationError
@@ -16,7 +17,8 @@ class RosterFile:
         self.roster = read_roster(config.roster_file, config.network_key)
         self._config = config
         self._keys: CatalogKeys = {}
-        self._key_failure = ""
+        # The files are polled, so a failure repeats until it is repaired.
+        self._log_failure = lru_cache(maxsize=2)(logger.error)
         self._file_identity: tuple[int, int] | None = None
 
     def reload_roster(self) -> Roster:
@@ -24,14 +26,14 @@ class RosterFile:
         try:
             status = self._config.roster_file.stat()
             if self._file_identity != (identity := (status.st_ino, status.st_mtime_ns)):
-                self._file_identity = identity
                 roster = read_roster(self._config.roster_file, self._config.network_key)
+                self._file_identity = identity
                 if roster.version > self.roster.version:
                     self.roster.key_chain.verify_successor(roster.key_chain)
                     self.roster = roster
                     logger.info("loaded roster_version=%d", roster.version)
         except (OSError, InputError, VerificationError) as error:
-            logger.error("keeping roster_version=%d: %s", self.roster.version, error)
+            self._log_failure(f"keeping roster_version={self.roster.version}: {error}")
         return self.roster
 
     def reload_keys(self) -> CatalogKeys:
@@ -44,7 +46,6 @@ class RosterFile:
             self._keys = read_catalog_keys(directory)
         except InputError as error:
             failure = str(error)
-        if public_key not in self._keys and failure != self._key_failure:
-            self._key_failure = failure
-            logger.error("cannot decrypt uploads for roster_version=%d: %s", self.roster.version, failure)
+        if public_key not in self._keys:
+            self._log_failure(f"cannot decrypt uploads for roster_version={self.roster.version}: {failure}")
         return self._keys
