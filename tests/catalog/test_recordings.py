@@ -120,3 +120,15 @@ async def test_peak_belongs_to_its_own_quake(tmp_path, monkeypatch, origin_delay
     await cancel_task(capture)
     peaks = [files.read_recording(event_id).peak_acceleration for event_id in "ab"]
     assert peaks == pytest.approx(expected_peaks, abs=0.01)
+
+
+async def test_public_map_keeps_a_peak_where_it_was_measured_and_omits_a_quarantined_site(sqlite_network):
+    network, members = sqlite_network, sqlite_network.members
+    await network.upload_records(0, certificates=[network.build_certificate("e1")])
+    for node_index, peak in ((0, 0.5), (1, 1.0), (4, 2.0), (5, 900)):
+        await upload_recording(network, node_index, "e1", peak)
+    members[0] = replace(members[0], station=replace(members[0].station, latitude=38.2))
+    members[5] = replace(members[5], is_quarantined=True)
+    await network.publish_roster()
+    (area,) = (await network.fetch_json("/v1/events/e1/shaking"))["areas"]
+    assert (area["site_count"], area["intensity"]) == (3, round(float(compute_intensity(1.0)), 1))

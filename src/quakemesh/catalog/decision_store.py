@@ -6,6 +6,7 @@ import msgspec
 import sqlalchemy as sa
 
 from quakemesh.catalog.database import insert_rows
+from quakemesh.catalog.events import Event
 from quakemesh.catalog.schema import event_rosters, liveness_snapshots, rosters
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.upload import LivenessSnapshot
@@ -46,10 +47,10 @@ def insert_event_roster(connection: sa.Connection, event_id: str, roster: Roster
             connection.execute(rosters.insert().values(version=roster.version, data=bytes(roster.data)))
 
 
-def select_event_roster(connection: sa.Connection, event_ids: Sequence[str]) -> bytes | None:
-    """Return the content of the earliest roster that is kept for any of `event_ids`."""
+def select_event_roster(connection: sa.Connection, event: Event, current_roster: Roster) -> Roster:
+    """Return the earliest roster that is kept for any ID of `event`, or else `current_roster`."""
+    event_ids = (event.event_id, *event.linked_event_ids)
     version = sa.select(sa.func.min(event_rosters.c.version)).where(event_rosters.c.event_id.in_(event_ids))
-    data: bytes | None = connection.scalar(
-        sa.select(rosters.c.data).filter_by(version=version.scalar_subquery())
-    )
-    return data
+    statement = sa.select(rosters.c.data).filter_by(version=version.scalar_subquery())
+    data = connection.scalar(statement.where(rosters.c.version != current_roster.version))
+    return current_roster if data is None else Roster(data, current_roster.network_key)

@@ -65,8 +65,7 @@ def select_event_records(connection: sa.Connection, current_roster: Roster, even
     if event is None or event.alert.drill:
         cause = "is not in the catalog" if event is None else "is a drill, which has no picks"
         raise InputError(f"event_id {event_id!r} {cause}")
-    roster_data = select_event_roster(connection, (event.event_id, *event.linked_event_ids))
-    roster = current_roster if roster_data is None else Roster(roster_data, current_roster.network_key)
+    roster = select_event_roster(connection, event, current_roster)
     certificates = sorted(select_certificates(connection, event), key=lambda item: item.alert.issued_time_ms)
     onset_time = get_onset(certificates[0].alert.solution if certificates else event.solution).time
     start_time, end_time = onset_time - _NOISE_HISTORY_S, onset_time + REPLAY_TAIL_S

@@ -5,13 +5,17 @@ from collections import defaultdict
 from collections.abc import Mapping
 from statistics import median
 
+import sqlalchemy as sa
 from aiohttp import web
 
 from quakemesh.catalog.api.events import EventParameters, require_event
 from quakemesh.catalog.api.member_requests import answer_member
 from quakemesh.catalog.api.parameters import parse_parameters
 from quakemesh.catalog.context import CATALOG, Catalog
+from quakemesh.catalog.decision_store import select_event_roster
+from quakemesh.catalog.events import Event
 from quakemesh.catalog.recording_store import insert_recording, select_peaks
+from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.waveforms import RECORDINGS, Recording
 from quakemesh.seismology.coverage import PUBLIC_AREA_DEGREES
 from quakemesh.seismology.ground_motion import compute_intensity
@@ -32,7 +36,7 @@ async def post_recording(request: web.Request) -> web.Response:
 async def get_shaking_map(request: web.Request) -> web.Response:
     catalog = request.app[CATALOG]
     event = await require_event(catalog, parse_parameters(request, EventParameters).event_id)
-    areas = _summarize_areas(catalog.roster.stations, await catalog.read(select_peaks, event))
+    areas = await catalog.read(_select_areas, catalog.roster, event)
     body = {"event_id": event.event_id, "area_degrees": PUBLIC_AREA_DEGREES, "areas": areas}
     return web.json_response(body, headers={"Access-Control-Allow-Origin": "*"})
 
@@ -40,6 +44,18 @@ async def get_shaking_map(request: web.Request) -> web.Response:
 async def _store_recording(catalog: Catalog, node_index: int, recording: Recording) -> bool:
     node_bytes_max = round(catalog.config.waveform_gib_max * 2**30 / len(catalog.roster))
     return await catalog.write(insert_recording, node_index, recording, node_bytes_max)
+
+
+def _select_areas(connection: sa.Connection, roster: Roster, event: Event) -> list[dict[str, float]]:
+    """A node that has moved counts where it was during `event`. A quarantine applies to earlier peaks too."""
+    event_roster = select_event_roster(connection, event, roster)
+    peaks = {
+        node_index: peak
+        for node_index, peak in select_peaks(connection, event).items()
+        if node_index < len(event_roster)
+        and not (roster.is_quarantined(node_index) or event_roster.is_quarantined(node_index))
+    }
+    return _summarize_areas(event_roster.stations, peaks)
 
 
 def _summarize_areas(stations: StationTable, peaks: Mapping[int, float]) -> list[dict[str, float]]:

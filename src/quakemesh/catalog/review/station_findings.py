@@ -83,8 +83,7 @@ def _select_residuals(
     connection: sa.Connection, roster: Roster, event: Event
 ) -> tuple[QuakeResiduals, dict[int, float]]:
     """Return those of the arrival times and of the peaks, without nodes that have moved since `event`."""
-    data = select_event_roster(connection, (event.event_id, *event.linked_event_ids))
-    event_roster = roster if data is None else Roster(data, roster.network_key)
+    event_roster = select_event_roster(connection, event, roster)
     count, earlier, current = min(len(roster), len(event_roster)), event_roster.stations, roster.stations
     is_unmoved = (earlier.latitude[:count] == current.latitude[:count]) & (
         earlier.longitude[:count] == current.longitude[:count]
