@@ -20,11 +20,13 @@ from benchmarks.operations.world import World
 from quakemesh.catalog.client import fetch_events
 from quakemesh.formats.stations_csv import write_stations
 from quakemesh.protocol.roster import read_roster
-from quakemesh.simulation.checker.history import CATALOG_ID, Outage
+from quakemesh.simulation.checker.history import CATALOG_ID, Exemption, Outage
 from quakemesh.simulation.waveforms import SAMPLE_RATE_HZ
 
 _GATEWAY_COUNT = 2
 _WARM_UP_S = 15.0
+# A trigger compares a sample with the noise before it, so a node cannot pick in its first seconds.
+_PICKER_WARM_UP_S = 3.0
 _ALERT_DELAY_S = 4.0
 _EVENT_POLL_INTERVAL_S = 2.0
 _SENSOR_TABLE = {"kind": "stdin", "sample_rate_hz": SAMPLE_RATE_HZ, "counts_per_m_s2": 1}
@@ -194,8 +196,9 @@ class Pilot:
         if machine.kind != "subscribe":
             await machine.wait_for_socket()
         if machine.kind == "node":
-            position = self.record.placements[machine.name][-1].position
+            station_id, position, _ = self.record.placements[machine.name][-1]
             self._tasks.create_task(self.world.write_samples(position, machine.process.stdin))
+            self.record.exemptions.append(Exemption(station_id, time.time(), time.time() + _PICKER_WARM_UP_S))
         _logger.info("started %s", machine.name)
         self.record.outages = [
             replace(outage, end_time=min(outage.end_time, time.time()))
