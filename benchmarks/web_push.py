@@ -1,102 +1,106 @@
-"""Measures the CPU time of one sender process: `python -m benchmarks.web_push`.
+"""Times one push sender: `python -m benchmarks.web_push`. Needs Debian's nginx and libnginx-mod-http-echo.
 
-The push service is on loopback, behind nginx with TLS and HTTP/2, so no vendor's own delay is included.
+The push service is nginx on loopback, with TLS, HTTP/2 and a delay, so no vendor's own time is included.
+It logs each request, and the log is checked against the RFCs and decrypted after the timing.
 """
 
 import asyncio
 import os
+import random
+import statistics
 import tempfile
 import time
+from collections.abc import Iterable
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
-import psutil
 import typer
 import uvloop
-from aiohttp import web
 
+from quakemesh.gateway.push import connection
+from quakemesh.gateway.push.sender import PushSender
 from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore
-from quakemesh.gateway.worker import raise_open_file_limit
-from support.gateway.https_proxy import run_https_proxy
-from support.gateway.network import LATITUDE, Gateway, Network, Receiver
+from support.gateway.https_proxy import run_nginx
+from support.gateway.network import LATITUDE, Network
 from support.gateway.push_devices import Device, create_push_setup
-from support.waiting import wait_until
+from support.waiting import cancel_task
 
-_RESPONSE_DELAY_S = 0.03
-_CONNECTION_COUNT_MAX = 16384
 _IDLE_CPU_SHARE = 0.02
+_HEADER_NAMES = ("Authorization", "Content-Encoding", "TTL", "Urgency", "Topic")
 
 
-class _DistantService(Receiver):
-    async def start_server(self) -> asyncio.Server:
-        """The test server's backlog is too short for the proxy's thousands of connections."""
-        factory = web.Server(self._handle_request)
-        return await asyncio.get_running_loop().create_server(
-            factory, "127.0.0.1", 0, backlog=_CONNECTION_COUNT_MAX
-        )
-
-    async def _handle_request(self, request):
-        await asyncio.sleep(_RESPONSE_DELAY_S)
-        return await super()._handle_request(request)
-
-
-def _get_cpu_s(process: psutil.Process) -> float:
-    return sum(process.cpu_times()[:2])
+def _build_service_directives(response_delay_s: float) -> dict[str, str]:
+    header_variables = "\t".join(f"$http_{name.lower().replace('-', '_')}" for name in _HEADER_NAMES)
+    return {
+        "main_directives": "load_module /usr/lib/nginx/modules/ngx_http_echo_module.so; worker_processes 2;",
+        "http_directives": f"log_format push '$msec\t$uri\t$request_body\t{header_variables}';",
+        "location_directives": f"""
+            access_log requests.log push if=$request_body;
+            echo_read_request_body; echo_sleep {response_delay_s}; echo_status 201; echo -n "";
+        """,
+    }
 
 
-async def _wait_until_idle(process: psutil.Process) -> float:
-    """Return the process's total CPU time."""
+async def _wait_until_idle() -> float:
+    """Return this process's total CPU time."""
     previous_cpu_s = -1.0
-    while (cpu_s := _get_cpu_s(process)) - previous_cpu_s > _IDLE_CPU_SHARE:
+    while (cpu_s := time.process_time()) - previous_cpu_s > _IDLE_CPU_SHARE:
         previous_cpu_s = cpu_s
         await asyncio.sleep(1)
     return cpu_s
 
 
-async def _measure_alarm(
-    gateway: Gateway, sender: psutil.Process, service: Receiver, devices: dict[str, Device], event_id: str
-) -> None:
-    service.requests.clear()
-    start_cpu_s, start_time = await _wait_until_idle(sender), time.monotonic()
-    gateway.publish(gateway.network.issue_alert(event_id, magnitude=7.0))
-    requests = await service.wait_for_requests(len(devices))
-    await wait_until(lambda: len({request.path for request in requests}) == len(devices))
-    duration_s = time.monotonic() - start_time
-    cpu_s = await _wait_until_idle(sender) - start_cpu_s
-    if any(devices[request.path].receive_request(request)["event_id"] != event_id for request in requests):
-        raise SystemExit("a device got a wrong message")
-    counts = f"{len(devices):,} messages and {len(requests) - len(devices)} repeats"
-    print(f"{counts} in {duration_s:.2f} s: {len(devices) / cpu_s:,.0f} per CPU second")
+def _verify_requests(log_lines: Iterable[str], devices: dict[str, Device], event_id: str) -> float:
+    """Exit unless each device got the alarm once. Return the Unix time of the last response."""
+    messages, end_time = [], 0.0
+    for line in log_lines:
+        response_time, path, escaped_body, *header_values = line.rstrip("\n").split("\t")
+        request = SimpleNamespace(
+            headers=dict(zip(_HEADER_NAMES, header_values, strict=True)),
+            body=escaped_body.encode().decode("unicode_escape").encode("latin-1"),
+        )
+        messages.append((path, devices[path].receive_request(request)["event_id"]))
+        end_time = max(end_time, float(response_time))
+    if sorted(messages) != sorted((path, event_id) for path in devices):
+        raise SystemExit("a device got no message, a wrong one or a repeat")
+    return end_time
 
 
-async def measure_push(directory: Path, count: int, rounds: int) -> None:
-    service = _DistantService(())
-    server = await service.start_server()
-    port = server.sockets[0].getsockname()[1]
-    async with server, run_https_proxy(directory, port) as (url, authority_file):
-        os.environ["SSL_CERT_FILE"] = authority_file
+async def _measure_alarms(sender: PushSender, log_file: Path, devices: dict[str, Device]) -> None:
+    """Send as many alarms as there are prepared keys."""
+    network, rates = Network(), []
+    with log_file.open() as log_lines:
+        for event_id in ("first", "second"):
+            delivery = network.issue_alert(event_id, magnitude=7.0)
+            start_cpu_s, start_time = await _wait_until_idle(), time.time()
+            sender.publish_update(delivery)
+            rates.append(len(devices) / (await _wait_until_idle() - start_cpu_s))
+            duration_s = _verify_requests(log_lines, devices, event_id) - start_time
+            print(f"{len(devices):,} messages in {duration_s:.2f} s, {rates[-1]:,.0f} per CPU second")
+    print(f"mean: {statistics.harmonic_mean(rates):.0f} messages per CPU second")
+
+
+async def measure_push(directory: Path, count: int, response_delay_s: float) -> None:
+    async with run_nginx(directory, **_build_service_directives(response_delay_s)) as (url, authority_file):
+        connection.CERTIFICATE_FILE = authority_file
         catalog, config = create_push_setup(directory, url)
         paths = [f"/{os.urandom(76).hex()}" for _ in range(count)]
-        devices = {
-            path: Device(url + path, round(LATITUDE + 0.05 * (index % 8), 2))
-            for index, path in enumerate(paths)
-        }
-        gateway, store = Gateway(Network(), push=config), SubscriptionStore(config)
+        devices = {path: Device(url + path, LATITUDE + 0.05 * round(random.gauss(0, 2))) for path in paths}
+        sender = PushSender(msgspec.structs.replace(config, refresh_interval_s=3600), shard_index=0)
         async with catalog.serve_catalog():
             for device in devices.values():
-                await store.save_subscription(msgspec.convert(device.subscription, PushSubscription))
-            await gateway.start()
-            (sender,) = (child for child in psutil.Process().children() if "run_child" in child.cmdline()[-1])
-            print(f"start: {await _wait_until_idle(sender):.1f} CPU s, {sender.memory_info().rss >> 20} MiB")
-        for index in range(rounds):
-            await _measure_alarm(gateway, sender, service, devices, str(index))
-        await gateway.stop()
+                subscription = msgspec.convert(device.subscription, PushSubscription)
+                await SubscriptionStore(config).save_subscription(subscription)
+            start_cpu_s, task = time.process_time(), asyncio.create_task(sender.run(lambda: None))
+            print(f"loading and preparing: {await _wait_until_idle() - start_cpu_s:.1f} CPU seconds")
+        await _measure_alarms(sender, directory / "requests.log", devices)
+        await cancel_task(task)
 
 
-def main(count: int = 10_000, rounds: int = 2) -> None:
-    raise_open_file_limit(_CONNECTION_COUNT_MAX)
+def main(count: int = 10_000, response_delay_s: float = 0.03) -> None:
     with tempfile.TemporaryDirectory() as directory:
-        uvloop.run(measure_push(Path(directory), count, rounds))
+        uvloop.run(measure_push(Path(directory), count, response_delay_s))
 
 
 if __name__ == "__main__":

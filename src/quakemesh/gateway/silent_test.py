@@ -20,6 +20,7 @@ from quakemesh.mesh.roles.silent_test import RESEND_INTERVAL_S
 from quakemesh.protocol.messages import Role
 from quakemesh.protocol.silent_test import SilentTestProof
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
+from quakemesh.waiting import wait_for_event
 
 _logger = logging.getLogger(__name__)
 
@@ -82,7 +83,7 @@ class SilentTester:
             start_time = time.monotonic()
             self._publish(await self._cross_mesh(test_id))
             for url, is_received in receipts.items():
-                if not await _wait_for_event(is_received):
+                if not await wait_for_event(is_received, STAGE_TIMEOUT_S):
                     raise _StageError(f"a subscriber of {url} did not receive the test, or cannot verify it")
             return time.monotonic() - start_time
 
@@ -103,7 +104,7 @@ class SilentTester:
             on_update=handle_update,
         )
         async with subscription:
-            if not await _wait_for_event(is_connected):
+            if not await wait_for_event(is_connected, STAGE_TIMEOUT_S):
                 reason = subscription.errors.get(url, "no response")
                 raise _StageError(f"a subscriber cannot connect to {url}: {reason}")
             yield is_received
@@ -139,13 +140,6 @@ def _list_targets(config: GatewayConfig) -> dict[str, ssl.SSLContext | None]:
     own_context.check_hostname = False
     own_context.verify_mode = ssl.CERT_NONE
     return {str(own_url): own_context} | dict.fromkeys(config.silent_test.urls)
-
-
-async def _wait_for_event(event: asyncio.Event) -> bool:
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(STAGE_TIMEOUT_S):
-            await event.wait()
-    return event.is_set()
 
 
 def _describe_change(failure: str | None) -> OperatorNotice:

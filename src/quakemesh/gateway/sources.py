@@ -19,6 +19,7 @@ from quakemesh.mesh.effects import Delivery, Effects
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.orders import SignedOrder
 from quakemesh.protocol.roster import Roster
+from quakemesh.waiting import wait_for_event
 
 _logger = logging.getLogger(__name__)
 
@@ -102,9 +103,7 @@ class MeshSource(Source):
             while self._deliveries:
                 publish(self._deliveries.pop(0))
             self._publish_past_alerts(endpoint, publish)
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(STATUS_INTERVAL_S):
-                    await self._has_effects.wait()
+            await wait_for_event(self._has_effects, STATUS_INTERVAL_S)
 
     def _publish_past_alerts(self, endpoint: MeshEndpoint, publish: PublishUpdate) -> None:
         """The mesh delivers no version of an event that had expired when this process first received it."""

@@ -20,6 +20,7 @@ from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, Message, Output
 from quakemesh.gateway.outputs.standby import Standby
 from quakemesh.member.alarm import Alarm
 from quakemesh.seismology.ground_motion import predict_shaking
+from quakemesh.waiting import wait_for_event
 
 _KEEPALIVE_S = 15
 
@@ -113,9 +114,7 @@ class MqttOutput(Output):
                 if status != published_status:
                     await _publish_payload(client, self._status_topic, status, retain=True)
                     published_status = status
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(STATUS_INTERVAL_S):
-                        await self._is_reported_offline.wait()
+                await wait_for_event(self._is_reported_offline, STATUS_INTERVAL_S)
         finally:
             # The broker discards the will on an orderly disconnection.
             with contextlib.suppress(aiomqtt.MqttError):

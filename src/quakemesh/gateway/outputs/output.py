@@ -1,7 +1,6 @@
 """The queue and retry loop shared by the outputs."""
 
 import asyncio
-import contextlib
 import logging
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Mapping
@@ -20,10 +19,13 @@ from quakemesh.gateway.notices import Notice, OperatorNotice, build_explanation_
 from quakemesh.member.alarm import Alarm, AlarmAction
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import SignedExplanation
+from quakemesh.waiting import wait_for_event
 
 _logger = logging.getLogger(__name__)
 
 REQUEST_TIMEOUT_S = 3.0
+TEMPORARY_STATUSES = {HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS, *range(500, 600)}
+
 _RETRY_DELAY_S_MIN = 0.1
 _RETRY_DELAY_S_MAX = 5.0
 
@@ -89,9 +91,7 @@ class Output(ABC):
                 await self._run_connection()
             except* Exception as errors:
                 _logger.warning("%s: %s; retrying", self._name, describe_error(errors.exceptions[0]))
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(self._retry_delay_s):
-                    await self._has_new_message.wait()
+            await wait_for_event(self._has_new_message, self._retry_delay_s)
             self._has_new_message.clear()
             self._retry_delay_s = min(2 * self._retry_delay_s, _RETRY_DELAY_S_MAX)
 
@@ -150,17 +150,10 @@ class HttpOutput(Output):
         async with self._session.request(
             method, url, headers=headers, data=body, allow_redirects=False
         ) as response:
-            if is_temporary_failure(response.status):
+            if response.status in TEMPORARY_STATUSES:
                 response.raise_for_status()
             if response.status >= HTTPStatus.MULTIPLE_CHOICES:
                 _logger.error("%s: a message was refused with status %d", self._name, response.status)
-
-
-def is_temporary_failure(status: int) -> bool:
-    return (
-        status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
-        or status >= HTTPStatus.INTERNAL_SERVER_ERROR
-    )
 
 
 def describe_error(error: BaseException) -> str:

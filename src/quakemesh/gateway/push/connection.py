@@ -1,92 +1,85 @@
 """Requests to a push service. libcurl multiplexes them over HTTP/2, or else uses a few connections."""
 
 import asyncio
-import contextlib
-import functools
 import ssl
-from collections.abc import Callable, Mapping, Sequence
-from typing import NamedTuple
+from typing import Generic, TypeVar
 
-import aiohttp
 import pycurl
-from yarl import URL
 
 REQUEST_TIMEOUT_S = 5.0
+KEEPALIVE_INTERVAL_S = 30.0
 STREAM_COUNT = 100
 """HTTP/2 recommends that servers allow at least this many concurrent requests."""
 
 CERTIFICATE_FILE = ssl.get_default_verify_paths().cafile
 
 _HTTP1_CONNECTION_COUNT = 8
-_KEEPALIVE_INTERVAL_S = 30.0
+# libcurl visits every open request whenever it reads their socket, so reading at each response would
+# double the cost of a request (journal/web-push.md).
+_POLL_INTERVAL_S = 0.02
+
+Context = TypeVar("Context")
 
 
-class Response(NamedTuple):
-    status: int = 0
-    """0 if no response arrived."""
-    retry_after_s: float = 0.0
-
-
-class Request(NamedTuple):
-    endpoint: str
-    body: bytes
-    on_response: Callable[[Response], None]
-    """Called exactly once."""
-
-
-class Connection:
-    """It calls `on_progress` whenever a request has ended."""
-
-    def __init__(self, origin: str, on_progress: Callable[[], None]) -> None:
-        self._origin = origin
-        self._on_progress = on_progress
-        self._multi = pycurl.AsyncCurlMulti()
+class Connection(Generic[Context]):
+    def __init__(self, origin: str) -> None:
+        self._multi = pycurl.CurlMulti()
         self._multi.setopt(pycurl.M_MAX_HOST_CONNECTIONS, _HTTP1_CONNECTION_COUNT)
         self._multi.setopt(pycurl.M_MAXCONNECTS, _HTTP1_CONNECTION_COUNT)
         self._free_handles = [_create_handle() for _ in range(STREAM_COUNT)]
+        self._contexts: dict[pycurl.Curl, Context | None] = {}
+        self._keepalive_handle = _create_handle()
+        self._keepalive_handle.setopt(pycurl.URL, origin)
+        self._keepalive_handle.setopt(pycurl.NOBODY, True)
 
-    def count_free_streams(self) -> int:
-        return len(self._free_handles)
+    @property
+    def has_free_stream(self) -> bool:
+        return bool(self._free_handles)
 
-    def send_requests(self, headers: Mapping[str, str], requests: Sequence[Request]) -> None:
-        header_lines = [f"{name}: {value}" for name, value in headers.items()]
-        for request in requests:
-            handle = self._free_handles.pop()
-            handle.setopt(pycurl.URL, request.endpoint)
-            handle.setopt(pycurl.HTTPHEADER, header_lines)
-            handle.setopt(pycurl.POSTFIELDS, request.body)
-            self._multi.add_handle(handle).add_done_callback(
-                functools.partial(self._finish_request, request, handle)
-            )
+    @property
+    def has_open_request(self) -> bool:
+        return bool(self._contexts)
 
-    async def run(self) -> None:
-        """Keep the connection open until cancelled, so that an alarm needs no handshake."""
-        handle = _create_handle()
-        handle.setopt(pycurl.URL, self._origin)
-        handle.setopt(pycurl.NOBODY, True)
-        async with self._multi:
-            while True:
-                with contextlib.suppress(pycurl.error):
-                    await self._multi.perform(handle)
-                await asyncio.sleep(_KEEPALIVE_INTERVAL_S)
+    def add_request(self, url: str, header_lines: list[bytes], body: bytes, context: Context) -> None:
+        handle = self._free_handles.pop()
+        handle.setopt(pycurl.URL, url)
+        handle.setopt(pycurl.HTTPHEADER, header_lines)
+        handle.setopt(pycurl.POSTFIELDS, body)
+        self._contexts[handle] = context
+        self._multi.add_handle(handle)
 
-    def _finish_request(
-        self, request: Request, handle: pycurl.Curl, result: asyncio.Future[pycurl.Curl]
-    ) -> None:
-        if result.cancelled() or result.exception():
-            request.on_response(Response())
-        else:
-            request.on_response(
-                Response(handle.getinfo(pycurl.RESPONSE_CODE), handle.getinfo(pycurl.RETRY_AFTER))
-            )
-        self._free_handles.append(handle)
-        self._on_progress()
+    def add_keepalive_request(self) -> None:
+        """Open an idle connection or keep it open, so that an alarm needs no handshake."""
+        self._contexts[self._keepalive_handle] = None
+        self._multi.add_handle(self._keepalive_handle)
+
+    async def exchange_data(self) -> list[tuple[Context, int, int]]:
+        """Return the context, status and Retry-After seconds of each request that has ended.
+
+        The status is 0 if no response arrived.
+        """
+        self._multi.socket_action(pycurl.SOCKET_TIMEOUT, 0)  # Starts the added requests, and visits no other.
+        await asyncio.sleep(_POLL_INTERVAL_S)
+        self._multi.perform()
+        _, handles, failures = self._multi.info_read()
+        results = []
+        for handle in handles + [failure[0] for failure in failures]:
+            self._multi.remove_handle(handle)
+            if (context := self._contexts.pop(handle)) is not None:
+                self._free_handles.append(handle)
+                status, retry_after_s = map(handle.getinfo, (pycurl.RESPONSE_CODE, pycurl.RETRY_AFTER))
+                results.append((context, status, retry_after_s))
+        return results
+
+    def close(self) -> None:
+        self._multi.close()
 
 
 def _create_handle() -> pycurl.Curl:
     handle = pycurl.Curl()
     handle.setopt(pycurl.TIMEOUT_MS, round(1000 * REQUEST_TIMEOUT_S))
     handle.setopt(pycurl.PIPEWAIT, True)
+    handle.setopt(pycurl.TCP_NODELAY, False)  # libcurl writes each request separately; TCP joins them.
     handle.setopt(pycurl.NOSIGNAL, True)
     handle.setopt(pycurl.PROXY, "")
     handle.setopt(pycurl.USERAGENT, "quakemesh")
@@ -94,17 +87,3 @@ def _create_handle() -> pycurl.Curl:
     if CERTIFICATE_FILE is not None:
         handle.setopt(pycurl.CAINFO, CERTIFICATE_FILE)
     return handle
-
-
-async def post_message(
-    session: aiohttp.ClientSession, endpoint: str, headers: Mapping[str, str], body: bytes
-) -> int:
-    """Send one message outside an alarm. Return its status, or 0 if no response arrived."""
-    url, timeout = URL(endpoint, encoded=True), aiohttp.ClientTimeout(REQUEST_TIMEOUT_S)
-    try:
-        async with session.post(
-            url, data=body, headers=headers, timeout=timeout, allow_redirects=False
-        ) as response:
-            return response.status
-    except (aiohttp.ClientError, TimeoutError):
-        return 0

@@ -1,6 +1,7 @@
 """A subscription, with all that can be prepared before there is a message for it."""
 
 import sys
+from collections.abc import Mapping
 
 from quakemesh.gateway.config import PushConfig
 from quakemesh.gateway.push.encryption import MessageKey, derive_message_key
@@ -27,8 +28,10 @@ class Recipient:
     def prepare_key(self) -> None:
         self._keys.append(self._derive_key())
 
-    def encrypt_payload(self, payload: bytes) -> bytes:
-        return (self._keys.pop() if self._keys else self._derive_key()).encrypt_payload(payload)
+    def encrypt_payload(self, payloads: Mapping[str, bytes]) -> bytes:
+        """`payloads` has one for each language."""
+        key = self._keys.pop() if self._keys else self._derive_key()
+        return key.encrypt_payload(payloads[self.subscription.language])
 
     def _derive_key(self) -> MessageKey:
         return derive_message_key(self.subscription.p256dh, self.subscription.auth)

@@ -15,11 +15,12 @@ import aiohttp
 import msgspec
 from aiohttp import web
 from cachetools import TTLCache
+from yarl import URL
 
 from quakemesh.gateway.api import PUSH_PATH, Area
 from quakemesh.gateway.config import PushConfig
-from quakemesh.gateway.outputs.output import describe_error, is_temporary_failure
-from quakemesh.gateway.push.connection import post_message
+from quakemesh.gateway.outputs.output import TEMPORARY_STATUSES, describe_error
+from quakemesh.gateway.push.connection import REQUEST_TIMEOUT_S
 from quakemesh.gateway.push.notifications import build_quiet_notification
 from quakemesh.gateway.push.recipients import Recipient
 from quakemesh.gateway.push.subscriptions import Endpoint, PushSubscription, SubscriptionStore
@@ -68,8 +69,8 @@ class _Registrar:
             else:
                 response.headers[TICKET_HEADER] = await self._save_subscription(request, body)
         except (aiohttp.ClientError, TimeoutError) as error:
-            _logger.warning("cannot store a push subscription in the catalog: %s", describe_error(error))
-            raise web.HTTPServiceUnavailable(text="the subscription store is unavailable") from error
+            _logger.warning("cannot change a push subscription: %s", describe_error(error))
+            raise web.HTTPServiceUnavailable(text="the catalog or the push service is unavailable") from error
         except (msgspec.DecodeError, ValueError, RecursionError) as error:
             raise web.HTTPBadRequest(text=f"invalid subscription: {error}") from error
         return response
@@ -93,11 +94,15 @@ class _Registrar:
         return ticket
 
     async def _send_confirmation(self, recipient: Recipient) -> None:
-        body = recipient.encrypt_payload(self._confirmation.payloads[recipient.subscription.language])
-        headers = self._confirmation.build_headers(self._signer, recipient.origin, _CONFIRMATION_TTL_S)
-        async with aiohttp.ClientSession() as session:
-            status = await post_message(session, recipient.subscription.endpoint, headers, body)
-        if not status or is_temporary_failure(status):
-            raise web.HTTPServiceUnavailable(text="the push service is unavailable")
-        if status >= HTTPStatus.MULTIPLE_CHOICES:
-            raise ValueError(f"endpoint: its push service answered with status {status}")
+        async with aiohttp.request(
+            "POST",
+            URL(recipient.subscription.endpoint, encoded=True),
+            data=recipient.encrypt_payload(self._confirmation.payloads),
+            headers=self._confirmation.build_headers(self._signer, recipient.origin, _CONFIRMATION_TTL_S),
+            timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_S),
+            allow_redirects=False,
+        ) as response:
+            if response.status in TEMPORARY_STATUSES:
+                response.raise_for_status()
+            if response.status >= HTTPStatus.MULTIPLE_CHOICES:
+                raise ValueError(f"endpoint: its push service answered with status {response.status}")

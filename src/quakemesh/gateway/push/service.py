@@ -1,7 +1,7 @@
 """The queue, connections and retries of one push service. Each has its own, so none can delay another."""
 
 import asyncio
-import functools
+import contextlib
 import heapq
 import itertools
 import math
@@ -12,22 +12,17 @@ from collections.abc import Callable, Iterable, Iterator
 from http import HTTPStatus
 from typing import NamedTuple
 
-from quakemesh.gateway.outputs.output import is_temporary_failure
-from quakemesh.gateway.push.connection import (
-    STREAM_COUNT,
-    Connection,
-    Request,
-    Response,
-)
+from quakemesh.gateway.outputs.output import TEMPORARY_STATUSES
+from quakemesh.gateway.push.connection import KEEPALIVE_INTERVAL_S, STREAM_COUNT, Connection
 from quakemesh.gateway.push.notifications import Notification
 from quakemesh.gateway.push.recipients import Recipient
 from quakemesh.gateway.push.vapid import VapidSigner
+from quakemesh.waiting import wait_for_event
 
 _CONNECTION_COUNT_MAX = 32
-# Refilling the streams after each response would cost a TLS record and a system call for each request.
-_REFILL_DELAY_S = 0.003
 _RETRY_DELAY_S_MIN = 0.1
 _RETRY_DELAY_S_MAX = 4.0
+_GONE_STATUSES = {HTTPStatus.NOT_FOUND, HTTPStatus.GONE}
 
 
 class _Job(NamedTuple):
@@ -39,6 +34,9 @@ class _Job(NamedTuple):
     sequence: int
     notification: Notification
     recipients: Iterator[Recipient]
+
+
+_Connection = Connection[tuple[_Job, Recipient]]
 
 
 class PushService:
@@ -54,16 +52,15 @@ class PushService:
         self._get_time = get_time
         self._tasks = tasks
         self._connection_tasks: list[asyncio.Task[None]] = []
-        self._connections: list[Connection] = []
         self._jobs: list[_Job] = []
         self._sequence = itertools.count()
-        self._send_handle: asyncio.Handle | None = None
+        self._has_jobs = asyncio.Event()
 
     def adjust_connections(self, recipient_count: int) -> None:
         """Keep as many connections open as an alarm to `recipient_count` phones can use."""
         count = min(math.ceil(recipient_count / STREAM_COUNT), _CONNECTION_COUNT_MAX)
         while len(self._connection_tasks) < count:
-            self._connection_tasks.append(self._tasks.create_task(self._maintain_connection()))
+            self._connection_tasks.append(self._tasks.create_task(self._run_connection()))
         while len(self._connection_tasks) > count:
             self._connection_tasks.pop().cancel()
 
@@ -72,57 +69,50 @@ class PushService:
     ) -> None:
         priority = (notification.rank, failure_count, notification.s_arrival_time, next(self._sequence))
         heapq.heappush(self._jobs, _Job(*priority, notification, iter(recipients)))
-        self._schedule_sending()
+        self._has_jobs.set()
 
-    async def _maintain_connection(self) -> None:
-        connection = Connection(self._origin, self._schedule_sending)
-        self._connections.append(connection)
-        self._schedule_sending()
-        try:
-            await connection.run()
-        finally:
-            self._connections.remove(connection)
+    async def _run_connection(self) -> None:
+        with contextlib.closing(_Connection(self._origin)) as connection:
+            connection.add_keepalive_request()
+            while True:
+                self._fill_streams(connection)
+                if connection.has_open_request:
+                    for (job, recipient), status, retry_after_s in await connection.exchange_data():
+                        self._handle_response(job, recipient, status, retry_after_s)
+                elif not await wait_for_event(self._has_jobs, KEEPALIVE_INTERVAL_S):
+                    connection.add_keepalive_request()
 
-    def _schedule_sending(self) -> None:
-        """Deferring also lets all areas of an alert be queued before the first is chosen."""
-        if self._send_handle is None:
-            self._send_handle = asyncio.get_running_loop().call_later(_REFILL_DELAY_S, self._send_jobs)
+    def _fill_streams(self, connection: _Connection) -> None:
+        while self._jobs and connection.has_free_stream:
+            job = self._jobs[0]
+            if (ttl_s := job.notification.deadline - self._get_time()) > 0:
+                self._add_requests(connection, job, max(1, int(ttl_s)))
+            else:
+                self.outcome_counts["expired or cancelled"] += len(list(job.recipients))
+            if connection.has_free_stream:
+                heapq.heappop(self._jobs)
+        if not self._jobs:
+            self._has_jobs.clear()
 
-    def _get_next_job(self) -> _Job | None:
-        while self._jobs and self._jobs[0].notification.deadline <= self._get_time():
-            self.outcome_counts["expired or cancelled"] += len(list(heapq.heappop(self._jobs).recipients))
-        return self._jobs[0] if self._jobs else None
+    def _add_requests(self, connection: _Connection, job: _Job, ttl_s: int) -> None:
+        """Return when `connection` is full, or `job` has no recipient left."""
+        self.send_time = time.monotonic()
+        headers = job.notification.build_headers(self._signer, self._origin, ttl_s)
+        header_lines = [f"{name}: {value}".encode() for name, value in headers.items()]
+        for recipient in job.recipients:
+            body = recipient.encrypt_payload(job.notification.payloads)
+            connection.add_request(recipient.subscription.endpoint, header_lines, body, (job, recipient))
+            if not connection.has_free_stream:
+                return
 
-    def _send_jobs(self) -> None:
-        self._send_handle = None
-        for connection in self._connections:
-            while job := self._get_next_job():
-                if (free_count := connection.count_free_streams()) <= 0:
-                    break
-                requests = [
-                    self._build_request(job, item) for item in itertools.islice(job.recipients, free_count)
-                ]
-                if len(requests) < free_count:
-                    heapq.heappop(self._jobs)
-                self.send_time = time.monotonic()
-                ttl_s = max(1, int(job.notification.deadline - self._get_time()))
-                connection.send_requests(
-                    job.notification.build_headers(self._signer, self._origin, ttl_s), requests
-                )
-
-    def _build_request(self, job: _Job, recipient: Recipient) -> Request:
-        body = recipient.encrypt_payload(job.notification.payloads[recipient.subscription.language])
-        on_response = functools.partial(self._handle_response, job, recipient)
-        return Request(recipient.subscription.endpoint, body, on_response)
-
-    def _handle_response(self, job: _Job, recipient: Recipient, response: Response) -> None:
-        self.outcome_counts[response.status or "no response"] += 1
-        if response.status in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE):
+    def _handle_response(self, job: _Job, recipient: Recipient, status: int, retry_after_s: int) -> None:
+        self.outcome_counts[status or "no response"] += 1
+        if status in _GONE_STATUSES:
             self.gone_endpoints.add(recipient.subscription.endpoint)
-        elif not response.status or is_temporary_failure(response.status):
+        elif not status or status in TEMPORARY_STATUSES:
             # Only this recipient waits: a limit may apply to one device, and anyone can register one.
             backoff_s = min(_RETRY_DELAY_S_MIN * 2**job.failure_count, _RETRY_DELAY_S_MAX)
-            delay_s = response.retry_after_s + backoff_s * random.uniform(0.5, 1.0)
+            delay_s = retry_after_s + backoff_s * random.uniform(0.5, 1.0)
             if self._get_time() + delay_s < job.notification.deadline:
                 retry = (job.notification, [recipient], job.failure_count + 1)
                 asyncio.get_running_loop().call_later(delay_s, self.queue_notification, *retry)
