@@ -5,12 +5,13 @@ import pytest
 from quakemesh.errors import InputError
 from quakemesh.simulation.checker.ground_truth import GroundTruth
 from quakemesh.simulation.cluster import record_files, records
-from quakemesh.simulation.cluster.addresses import assign_addresses
+from quakemesh.simulation.cluster.addresses import assign_addresses, get_host_index
 from quakemesh.simulation.cluster.run_history import RecordedRun
 from quakemesh.simulation.plan import Plan, RunSettings
 from quakemesh.simulation.scenario import (
     KillFault,
     PartitionFault,
+    ResidentSpec,
     Scenario,
     list_built_in_scenarios,
     load_scenario,
@@ -75,18 +76,33 @@ def test_invalid_scenario_names_file_and_cause(tmp_path, text, cause):
         load_scenario(str(path))
 
 
+def assign_loopback_addresses(host_count, node_count, **settings):
+    scenario = Scenario(30, residents=ResidentSpec(backup_streams=True))
+    plan = Plan(RunSettings(scenario, node_count, "citywide", 1, **settings))
+    return plan, assign_addresses(plan, [f"127.0.0.{index + 1}" for index in range(host_count)], 9000)
+
+
 def test_every_member_of_several_hosts_has_its_own_address():
-    addresses = assign_addresses(["127.0.0.1", "127.0.0.2", "127.0.0.3"], 9000, 10)
+    _, addresses = assign_loopback_addresses(3, 10)
     assert len({*addresses.mesh, addresses.catalog}) == 13
-    assert [host for host, _ in addresses.gateways] == ["127.0.0.1", "127.0.0.3"]
+    assert [host for host, _ in addresses.gateways.values()] == ["127.0.0.1", "127.0.0.3"]
 
 
 def test_the_first_of_many_hosts_has_only_servers():
-    addresses = assign_addresses([f"127.0.0.{number}" for number in range(1, 9)], 9000, 14)
+    _, addresses = assign_loopback_addresses(8, 14)
     assert Counter(host for host, _ in addresses.mesh[:14]) == {
         f"127.0.0.{number}": 2 for number in range(2, 9)
     }
-    assert addresses.catalog[0] == addresses.gateways[0][0] == "127.0.0.1"
+    assert addresses.catalog[0] == addresses.gateways[14][0] == "127.0.0.1"
+
+
+def test_fanout_hosts_separate_nodes_gateways_backups_and_residents():
+    plan, addresses = assign_loopback_addresses(6, 10, subscriber_count=34_000, fanout_host_count=2)
+    assert {host for host, _ in addresses.mesh} == {"127.0.0.1", "127.0.0.2"}
+    assert Counter(get_host_index(plan, group, 6) for group in plan.resident_groups) == {4: 2, 5: 2}
+    for group in plan.resident_groups:
+        hosts = {addresses.gateways[gateway][0] for gateway in plan.list_chained_gateways(group)}
+        assert hosts == {"127.0.0.3", "127.0.0.4"}
 
 
 def test_records_continue_after_a_partial_write(tmp_path):

@@ -64,8 +64,10 @@ def test_crashes_lose_no_pick_and_run_files_follow_the_contract(tmp_path):
     assert {alert["subscriber_id"] for alert in alerts} == {"subscriber-1", "subscriber-2"}
 
 
-def test_every_siren_and_subscriber_has_an_alarm_row(tmp_path):
-    scenario_file = write_scenario(tmp_path, [])
+@pytest.mark.parametrize("residents", ["{}", "{tls = true, backup_streams = true}"])
+def test_every_siren_and_subscriber_has_an_alarm_row(tmp_path, residents):
+    scenario_file = write_scenario(tmp_path, ['{action = "kill", role = "gateway", count = 1, at_s = 8}'])
+    scenario_file.write_text(f"{scenario_file.read_text()}\nresidents = {residents}")
     run_command("simulate", scenario_file, *SMALL_CLUSTER, "--subscribers=480", "--output", tmp_path)
     summary, rows = read_checked_report(tmp_path)["alarms"], read_rows(tmp_path / "alarms.csv")
     assert Counter(row["kind"] for row in rows) == {"siren": 24, "subscriber": 480}

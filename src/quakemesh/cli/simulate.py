@@ -81,6 +81,15 @@ StartTimeOption = Annotated[
     int | None,
     typer.Option(help="Unix time of second 0, equal on all hosts.", rich_help_panel=_HOSTS_PANEL),
 ]
+FanoutHostCountOption = Annotated[
+    int,
+    typer.Option(
+        "--fanout-hosts",
+        min=0,
+        help="Gives the last N of --hosts to the subscribers, and the N before them to their gateways.",
+        rich_help_panel=_HOSTS_PANEL,
+    ),
+]
 BasePortOption = Annotated[
     int, typer.Option(min=1, max=65535, help="First port on each host.", rich_help_panel=_HOSTS_PANEL)
 ]
@@ -102,6 +111,7 @@ def simulate_scenario(
     hosts: HostsOption = "",
     host_index: HostIndexOption = 0,
     start_time: StartTimeOption = None,
+    fanout_host_count: FanoutHostCountOption = 0,
     base_port: BasePortOption = DEFAULT_BASE_PORT,
 ) -> None:
     """Run a scenario on real processes in real time, and check the five promises."""
@@ -123,7 +133,11 @@ def simulate_scenario(
     )
     if host_index >= options.host_count:
         raise InputError(f"--host-index is {host_index}; expected 0 to {options.host_count - 1}")
-    plan = Plan(RunSettings(loaded, node_count, layout.value, seed, site_delay_s, subscriber_count))
+    if 2 * fanout_host_count >= options.host_count:
+        raise InputError(f"--fanout-hosts {fanout_host_count} needs over {2 * fanout_host_count} --hosts")
+    plan = Plan(
+        RunSettings(loaded, node_count, layout.value, seed, site_delay_s, subscriber_count, fanout_host_count)
+    )
     typer.echo(f"Scenario {scenario}: {plan.node_count} nodes, seed {seed}", err=True)
     failures = run_host(plan, options, Console(stderr=True))
     if options.host_count == 1:

@@ -41,10 +41,21 @@ class Fault:
         return [member for group in self.groups for member in group]
 
 
-def resolve_faults(scenario: Scenario, roster: Roster, center: tuple[float, float], seed: int) -> list[Fault]:
+def resolve_faults(
+    scenario: Scenario,
+    roster: Roster,
+    center: tuple[float, float],
+    seed: int,
+    chained_gateways: Sequence[int] = (),
+) -> list[Fault]:
     """`center` is the latitude and longitude from which the order `nearest` is measured."""
     random = np.random.default_rng([seed, _FAULT_STREAM])
-    faults = [resolve_fault(spec, roster, center, random) for spec in scenario.faults]
+    faults = [
+        Fault(spec, [list(chained_gateways[: _count_selected(spec, chained_gateways)])])
+        if spec.role == "chained_gateway"
+        else resolve_fault(spec, roster, center, random)
+        for spec in scenario.faults
+    ]
     return faults + _draw_dropouts(scenario.links, len(roster.sensor_indexes), scenario.duration_s, random)
 
 

@@ -18,7 +18,7 @@ from quakemesh.simulation.synthetic_world import SyntheticWorld
 
 GATEWAY_COUNT = 2
 VERIFYING_SUBSCRIBER_COUNT_MAX = 16
-STREAM_COUNT_PER_PROCESS = 12_500
+RESIDENT_GROUP_SIZE = 8500
 
 
 class RunSettings(msgspec.Struct, frozen=True):
@@ -28,12 +28,15 @@ class RunSettings(msgspec.Struct, frozen=True):
     seed: int
     site_delay_s: float = 0.0
     subscriber_count: int = 4
+    fanout_host_count: int = 0
+    """The number of hosts that have only chained gateways. As many others have only resident groups."""
 
 
 class Plan:
-    """A member index counts the nodes, the gateways, the catalog, `subscribers` and `resident_groups`.
+    """Members are the nodes, gateways, catalog, `subscribers`, `resident_groups` and `chained_gateways`.
 
     `all_subscribers` continues the numbers of `subscribers`, which verify alerts, with those in groups.
+    Each group has one chained gateway. Only `listed_group` records every version that it receives.
     """
 
     def __init__(self, settings: RunSettings) -> None:
@@ -50,11 +53,14 @@ class Plan:
         self.catalog = self.node_count + GATEWAY_COUNT
         self.all_subscribers = range(self.catalog + 1, self.catalog + 1 + settings.subscriber_count)
         self.subscribers = self.all_subscribers[:VERIFYING_SUBSCRIBER_COUNT_MAX]
-        group_starts = range(len(self.subscribers), settings.subscriber_count, STREAM_COUNT_PER_PROCESS)
+        group_starts = range(len(self.subscribers), settings.subscriber_count, RESIDENT_GROUP_SIZE)
         self.resident_groups = {
-            member: self.all_subscribers[start : start + STREAM_COUNT_PER_PROCESS]
+            member: self.all_subscribers[start : start + RESIDENT_GROUP_SIZE]
             for member, start in enumerate(group_starts, self.subscribers.stop)
         }
+        self.listed_group = self.subscribers.stop
+        first_chained_gateway = self.subscribers.stop + len(group_starts)
+        self.chained_gateways = range(first_chained_gateway, first_chained_gateway + len(group_starts))
         self._home_nodes = random.Random(settings.seed).sample(range(self.node_count), self.node_count)
         self.member_ids = [
             *(station.node_id for station in self.world.stations),
@@ -62,6 +68,7 @@ class Plan:
             CATALOG_ID,
             *map(self.get_subscriber_id, self.subscribers),
             *(f"residents-{index + 1}" for index in range(len(self.resident_groups))),
+            *(f"chained-gateway-{index + 1}" for index in range(len(self.chained_gateways))),
         ]
         self.network_key = bytes(self.derive_key("network").verify_key)
         self._public_keys = [bytes(self.derive_key(member).verify_key) for member in range(self.catalog)]
@@ -70,10 +77,11 @@ class Plan:
             *list_highest_roles(self.roster),
             *["subscriber"] * len(self.subscribers),
             *["residents"] * len(self.resident_groups),
+            *["chained_gateway"] * len(self.chained_gateways),
         ]
         center = self.world.true_quakes[0] if self.world.true_quakes else self.world.stations[0]
         self.center = (center.latitude, center.longitude)
-        self.faults = resolve_faults(scenario, self.roster, self.center, settings.seed)
+        self.faults = resolve_faults(scenario, self.roster, self.center, settings.seed, self.chained_gateways)
 
     def derive_key(self, name: int | str) -> SigningKey:
         """The network key seeds the rankings, so deriving it makes a seed reproduce the roles."""
@@ -101,6 +109,12 @@ class Plan:
     def get_home_node(self, receiver: int) -> int:
         """Return the node whose position and shaking a node or subscriber has."""
         return receiver if receiver < self.node_count else self._home_nodes[receiver % self.node_count]
+
+    def list_chained_gateways(self, group: int) -> list[int]:
+        """Return the gateway of a resident group, and then that of its backup streams, if it has them."""
+        gateways, index = self.chained_gateways, group - self.subscribers.stop
+        stream_count = 2 if self.scenario.residents.backup_streams else 1
+        return [gateways[(index + offset) % len(gateways)] for offset in range(stream_count)]
 
     def list_gateways(self, subscriber: int) -> list[int]:
         """A subscriber knows both gateways, its own first, unless that would bridge a partition."""

@@ -16,7 +16,7 @@ from quakemesh.seismology.types import FloatArray, SampleBlock, Station
 from quakemesh.simulation.checker.history import TrueQuake
 from quakemesh.simulation.noise import Burst
 from quakemesh.simulation.scenario import RecordingSpec
-from quakemesh.simulation.synthetic_world import GetInjectedTimes
+from quakemesh.simulation.waveforms import GetInjectedTimes
 
 _SENSITIVITY_COLUMNS = ("counts_per_m_s2_e", "counts_per_m_s2_n", "counts_per_m_s2_z")
 RECORDING_COLUMNS = ("station", "latitude", "longitude", "elevation_m", *_SENSITIVITY_COLUMNS)

@@ -22,7 +22,9 @@ PositiveSeconds = Annotated[float, msgspec.Meta(gt=0, le=DURATION_S_MAX)]
 Milliseconds = Annotated[float, msgspec.Meta(ge=0, le=60_000)]
 Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
 Count = Annotated[int, msgspec.Meta(ge=1, le=100_000)]
-Role = Literal["node", "ordinary", "aggregator", "associator", "committee", "gateway", "catalog"]
+Role = Literal[
+    "node", "ordinary", "aggregator", "associator", "committee", "gateway", "chained_gateway", "catalog"
+]
 DiskState = Literal["intact", "wiped", "old", "corrupt"]
 DiskFault = Literal["full", "failed", "hung"]
 
@@ -47,7 +49,10 @@ class LinkSpec(_Table, frozen=True):
 
 
 class QuakeSpec(_Table, frozen=True):
-    """A quake whose P-wave first reaches a node at `first_p_s`. Omitted fields are drawn from the seed."""
+    """A quake whose P-wave first reaches a node at `first_p_s`. Omitted fields are drawn from the seed.
+
+    It is a point source unless it is a `finite_rupture`, or has the real records in `event_directory`.
+    """
 
     first_p_s: Seconds
     magnitude: Annotated[float, msgspec.Meta(ge=0, le=9.5)] | None = None
@@ -56,6 +61,22 @@ class QuakeSpec(_Table, frozen=True):
     depth_km: Annotated[float, msgspec.Meta(ge=0, le=700)] | None = None
     count: Count = 1
     interval_s: PositiveSeconds = 45.0
+    finite_rupture: bool = False
+    event_directory: Path | None = None
+
+    def __post_init__(self) -> None:
+        if self.event_directory and (self.finite_rupture or (self.magnitude, self.depth_km) != (None, None)):
+            raise ValueError("`event_directory` excludes `finite_rupture`, `magnitude` and `depth_km`")
+        if self.finite_rupture and self.depth_km == 0:
+            raise ValueError("`finite_rupture` requires `depth_km` above 0")
+
+
+class ResidentSpec(_Table, frozen=True):
+    """How groups of subscribers connect. `writes_per_s_max` is the setting of each group's gateway."""
+
+    tls: bool = False
+    backup_streams: bool = False
+    writes_per_s_max: Annotated[int, msgspec.Meta(ge=1000)] | None = None
 
 
 class BurstSpec(_Table, frozen=True):
@@ -111,7 +132,7 @@ class BoardSpec(Selection, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         super().__post_init__()
-        if self.role in ("gateway", "catalog"):
+        if self.role in ("gateway", "chained_gateway", "catalog"):
             raise ValueError(f"`boards` applies to nodes, not to the role {self.role!r}")
 
 
@@ -189,6 +210,7 @@ class Scenario(_Table, frozen=True):
         DISTRICT_SIZE_MAX
     )
     """A smaller value gives a small network several districts."""
+    residents: ResidentSpec = ResidentSpec()
 
     def __post_init__(self) -> None:
         if self.recording and (self.quakes or self.bursts):

@@ -1,12 +1,13 @@
 """A scenario's city, quakes and bursts. Times are seconds from the start of the scenario."""
 
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 import msgspec
 import numpy as np
 
 from quakemesh.seismology.types import FloatArray, SampleBlock
+from quakemesh.simulation.accelerogram_quake import AccelerogramQuake
 from quakemesh.simulation.checker.history import TrueQuake
 from quakemesh.simulation.city import City, Layout, generate_city
 from quakemesh.simulation.noise import Burst, draw_burst, draw_bursts
@@ -18,10 +19,7 @@ from quakemesh.simulation.quake import (
     draw_quake,
 )
 from quakemesh.simulation.scenario import QuakeSpec, Scenario
-from quakemesh.simulation.waveforms import SAMPLE_RATE_HZ, WaveformGenerator
-
-GetInjectedTimes = Callable[[], tuple[list[float], list[float]]]
-"""Returns the times of the quakes and of the bursts that were added while the scenario ran."""
+from quakemesh.simulation.waveforms import SAMPLE_RATE_HZ, GetInjectedTimes, WaveformGenerator
 
 
 def compute_horizontal_peaks(city: City, quake: Quake, seed: int) -> FloatArray:
@@ -36,7 +34,7 @@ class SyntheticWorld:
         self._seed = seed
         self._city = generate_city(node_count, layout, seed, site_delay_s)
         self._quakes = [
-            self.resolve_quake(
+            self._build_quake(
                 msgspec.structs.replace(spec, first_p_s=spec.first_p_s + index * spec.interval_s)
             )
             for spec in scenario.quakes
@@ -62,13 +60,18 @@ class SyntheticWorld:
         travel_s = float(compute_p_arrival_times(self._city, quake).min()) - quake.origin_time
         return msgspec.structs.replace(quake, origin_time=round(spec.first_p_s - travel_s, 3))
 
-    def describe_quake(self, quake: Quake) -> TrueQuake:
-        p_arrival_times = compute_p_arrival_times(self._city, quake).tolist()
-        return TrueQuake(**msgspec.structs.asdict(quake), p_arrival_times=p_arrival_times)
+    def describe_quake(self, quake: Quake | AccelerogramQuake) -> TrueQuake:
+        if isinstance(quake, AccelerogramQuake):
+            source, p_arrival_times = quake.quake, quake.p_arrival_times
+        else:
+            source, p_arrival_times = quake, compute_p_arrival_times(self._city, quake)
+        return TrueQuake(**msgspec.structs.asdict(source), p_arrival_times=p_arrival_times.tolist())
 
     def compute_shaking(self, quake_index: int) -> tuple[FloatArray, FloatArray]:
         """Return each node's horizontal peak acceleration and S arrival time."""
         quake = self._quakes[quake_index]
+        if isinstance(quake, AccelerogramQuake):
+            return quake.peak_accelerations, quake.s_arrival_times
         return compute_horizontal_peaks(self._city, quake, self._seed), compute_s_arrival_times(
             self._city, quake
         )
@@ -77,11 +80,23 @@ class SyntheticWorld:
         self, node_index: int, start_s: float, block_s: float, get_injected_times: GetInjectedTimes
     ) -> Iterator[SampleBlock]:
         sample_count = round(block_s * SAMPLE_RATE_HZ)
+        point_quakes = [quake for quake in self._quakes if isinstance(quake, Quake)]
+        signals = [
+            quake.get_accelerogram(node_index)
+            for quake in self._quakes
+            if isinstance(quake, AccelerogramQuake)
+        ]
         known_times = None
         for start_sample in itertools.count(round(start_s * SAMPLE_RATE_HZ), sample_count):
             if (injected_times := get_injected_times()) != known_times:
                 known_times = quake_times, burst_times = injected_times
-                quakes = self._quakes + [self.resolve_quake(QuakeSpec(time_s)) for time_s in quake_times]
+                quakes = point_quakes + [self.resolve_quake(QuakeSpec(time_s)) for time_s in quake_times]
                 bursts = self.bursts + [draw_burst(self._city, time_s, self._seed) for time_s in burst_times]
-                generator = WaveformGenerator(self._city, node_index, quakes, bursts, self._seed)
+                generator = WaveformGenerator(self._city, node_index, quakes, bursts, self._seed, signals)
             yield generator.generate_block(start_sample, sample_count)
+
+    def _build_quake(self, spec: QuakeSpec) -> Quake | AccelerogramQuake:
+        quake = self.resolve_quake(spec)
+        if spec.finite_rupture or spec.event_directory:
+            return AccelerogramQuake(self._city, spec, quake, self._seed)
+        return quake

@@ -5,7 +5,8 @@ division of the stream into blocks therefore yields the same values, and a resta
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from typing import Protocol
 
 import numpy as np
 
@@ -16,7 +17,6 @@ from quakemesh.simulation.household import HOUR_S, build_household_packets
 from quakemesh.simulation.noise import Burst, build_burst_packets
 from quakemesh.simulation.quake import Quake, build_quake_packets
 from quakemesh.simulation.random_streams import Stream, create_rng
-from quakemesh.simulation.wave_packet import WavePacket
 
 SAMPLE_RATE_HZ = 100.0
 FULL_SCALE_M_S2 = 2 * GRAVITY_M_S2
@@ -28,18 +28,40 @@ _WINDOW_CHUNK_COUNT = 150
 # No source shakes a node for longer than this after it starts.
 _SOURCE_DURATION_S_MAX = 600.0
 
+GetInjectedTimes = Callable[[], tuple[list[float], list[float]]]
+"""Returns the times of the quakes and of the bursts that were added while the scenario ran."""
+
+
+class Signal(Protocol):
+    """Ground motion at one node, with the rows east, north and vertical."""
+
+    @property
+    def start_time(self) -> float: ...
+
+    @property
+    def end_time(self) -> float: ...
+
+    def compute_acceleration(self, times: FloatArray) -> FloatArray: ...
+
 
 class WaveformGenerator:
-    """Sample 0 is at time 0 of the true clock, on which `quakes` and `bursts` are timed too."""
+    """Sample 0 is at time 0 of the true clock, on which `quakes`, `bursts` and `signals` are timed too."""
 
     def __init__(
-        self, city: City, node_index: int, quakes: Sequence[Quake], bursts: Sequence[Burst], seed: int
+        self,
+        city: City,
+        node_index: int,
+        quakes: Sequence[Quake],
+        bursts: Sequence[Burst],
+        seed: int,
+        signals: Sequence[Signal] = (),
     ) -> None:
         self._city = city
         self._node_index = node_index
         self._quakes = quakes
         self._bursts = bursts
         self._seed = seed
+        self._signals = signals
         rng = create_rng(seed, Stream.MOUNTING, node_index)
         self._offset = rng.normal([[0.0], [0.0], [GRAVITY_M_S2]], _OFFSET_SIGMA_M_S2)
         # Nodes that share a machine must not all synthesize a chunk at the same instant.
@@ -47,7 +69,7 @@ class WaveformGenerator:
         self._chunk_index: int | None = None
         self._chunk: FloatArray = np.empty((3, 0))
         self._window_index: int | None = None
-        self._packets: list[WavePacket] = []
+        self._packets: list[Signal] = []
 
     def generate_block(self, start_sample: int, sample_count: int) -> SampleBlock:
         axes: tuple[list[float], list[float], list[float]] = ([], [], [])
@@ -79,12 +101,12 @@ class WaveformGenerator:
             samples.clip(-FULL_SCALE_M_S2, FULL_SCALE_M_S2, out=samples)
         return samples
 
-    def _build_packets(self, window_index: int) -> list[WavePacket]:
+    def _build_packets(self, window_index: int) -> list[Signal]:
         city, node_index, seed = self._city, self._node_index, self._seed
         start_time = self._get_chunk_time(window_index * _WINDOW_CHUNK_COUNT)
         end_time = self._get_chunk_time((window_index + 1) * _WINDOW_CHUNK_COUNT)
         earliest_time = start_time - _SOURCE_DURATION_S_MAX
-        packets = []
+        packets = list(self._signals)
         for hour_index in range(math.floor(earliest_time / HOUR_S), math.ceil(end_time / HOUR_S)):
             packets += build_household_packets(city, node_index, hour_index, seed)
         for burst in self._bursts:
@@ -96,5 +118,5 @@ class WaveformGenerator:
         return _select_overlapping(packets, start_time, end_time)
 
 
-def _select_overlapping(packets: list[WavePacket], start_time: float, end_time: float) -> list[WavePacket]:
+def _select_overlapping(packets: list[Signal], start_time: float, end_time: float) -> list[Signal]:
     return [packet for packet in packets if packet.start_time < end_time and packet.end_time > start_time]

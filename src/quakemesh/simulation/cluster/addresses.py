@@ -1,4 +1,4 @@
-"""The host and port of every member. Nodes come first, then the gateways, then the catalog."""
+"""The host and port of every member."""
 
 import contextlib
 import errno
@@ -11,7 +11,7 @@ from ipaddress import IPv4Address
 
 from quakemesh.errors import InputError
 from quakemesh.protocol.roster import Address
-from quakemesh.simulation.plan import GATEWAY_COUNT, VERIFYING_SUBSCRIBER_COUNT_MAX, Plan
+from quakemesh.simulation.plan import Plan
 
 DEFAULT_BASE_PORT = 9000
 
@@ -24,7 +24,7 @@ _FIRST_PRIVATE_LOOPBACK = IPv4Address("127.64.0.0")
 @dataclass(frozen=True)
 class Addresses:
     mesh: list[Address]
-    gateways: list[Address]
+    gateways: dict[int, Address]
     catalog: Address
 
 
@@ -32,35 +32,43 @@ def format_url(address: Address) -> str:
     return f"http://{address[0]}:{address[1]}"
 
 
-def get_host_index(member: int, node_count: int, host_count: int) -> int:
-    """Nodes and groups are assigned in turn. The last host has the second gateway and its subscribers."""
-    is_resident_group = member > node_count + GATEWAY_COUNT + VERIFYING_SUBSCRIBER_COUNT_MAX
-    if member < node_count or is_resident_group:
-        first_index = 1 if host_count >= _SERVER_ONLY_HOST_COUNT_MIN else 0
-        return first_index + member % (host_count - first_index)
-    return host_count - 1 if (member - node_count) % 2 else 0
+def get_host_index(plan: Plan, member: int, host_count: int) -> int:
+    """The mesh hosts come first, then any hosts of the chained gateways, and then those of the residents.
+
+    The last mesh host has the second gateway and its verifying subscribers.
+    """
+    fanout_count = plan.settings.fanout_host_count
+    mesh_count = host_count - 2 * fanout_count
+    if plan.node_count <= member < plan.subscribers.stop:
+        return mesh_count - 1 if (member - plan.node_count) % 2 else 0
+    if member < plan.node_count or not fanout_count:
+        hosts = range(1 if mesh_count >= _SERVER_ONLY_HOST_COUNT_MIN else 0, mesh_count)
+    elif member in plan.chained_gateways:
+        hosts = range(mesh_count, mesh_count + fanout_count)
+    else:
+        hosts = range(mesh_count + fanout_count, host_count)
+    return hosts[member % len(hosts)]
 
 
 def list_host_members(plan: Plan, host_index: int, host_count: int) -> list[int]:
     members = range(len(plan.member_ids))
-    return [member for member in members if get_host_index(member, plan.node_count, host_count) == host_index]
+    return [member for member in members if get_host_index(plan, member, host_count) == host_index]
 
 
-def assign_addresses(hosts: Sequence[str], base_port: int, node_count: int) -> Addresses:
+def assign_addresses(plan: Plan, hosts: Sequence[str], base_port: int) -> Addresses:
     """Return consecutive ports from `base_port` on each of `hosts`."""
     host_addresses = [_resolve_host(host) for host in hosts]
     ports = [itertools.count(base_port) for _ in hosts]
-    host_indexes = (
-        get_host_index(member, node_count, len(hosts)) for member in range(node_count + GATEWAY_COUNT + 1)
-    )
+    host_indexes = (get_host_index(plan, member, len(hosts)) for member in range(len(plan.member_ids)))
     addresses = [(host_addresses[index], next(ports[index])) for index in host_indexes]
     if (last_port := max(port for _, port in addresses)) > _PORT_MAX:
         raise InputError(f"--base-port {base_port} needs ports up to {last_port}; the limit is {_PORT_MAX}")
-    return Addresses(addresses[:-1], addresses[node_count:-1], addresses[-1])
+    gateways = {member: addresses[member] for member in _list_all_gateways(plan)}
+    return Addresses(addresses[: plan.catalog], gateways, addresses[plan.catalog])
 
 
 @contextlib.contextmanager
-def reserve_loopback_addresses(node_count: int) -> Iterator[Addresses]:
+def reserve_loopback_addresses(plan: Plan) -> Iterator[Addresses]:
     """Reserve addresses that no other run can take, even while a member is down.
 
     The mesh gets a loopback address of its own, derived from the process ID, so that its ports need no open
@@ -69,17 +77,24 @@ def reserve_loopback_addresses(node_count: int) -> Iterator[Addresses]:
     """
     mesh_host = str(_FIRST_PRIVATE_LOOPBACK + os.getpid())
     candidates = ((mesh_host, port) for port in range(DEFAULT_BASE_PORT, _PORT_MAX))
-    mesh = list(itertools.islice(filter(_is_udp_port_free, candidates), node_count + GATEWAY_COUNT))
-    if len(mesh) < node_count + GATEWAY_COUNT:
-        raise InputError(f"{node_count} nodes exceed the {len(mesh)} free UDP ports of one host")
+    mesh = list(itertools.islice(filter(_is_udp_port_free, candidates), len(plan.roster)))
+    if len(mesh) < len(plan.roster):
+        raise InputError(f"{plan.node_count} nodes exceed the {len(mesh)} free UDP ports of one host")
     with contextlib.ExitStack() as stack:
-        http = []
-        for _ in range(GATEWAY_COUNT + 1):
-            holder = stack.enter_context(socket.socket())
-            holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            holder.bind(("127.0.0.1", 0))
-            http.append(holder.getsockname())
-        yield Addresses(mesh, http[:-1], http[-1])
+        gateways = {member: _reserve_http_address(stack) for member in _list_all_gateways(plan)}
+        yield Addresses(mesh, gateways, _reserve_http_address(stack))
+
+
+def _list_all_gateways(plan: Plan) -> list[int]:
+    return [*plan.roster.gateway_indexes, *plan.chained_gateways]
+
+
+def _reserve_http_address(stack: contextlib.ExitStack) -> Address:
+    holder = stack.enter_context(socket.socket())
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("127.0.0.1", 0))
+    address: Address = holder.getsockname()
+    return address
 
 
 def _is_udp_port_free(address: Address) -> bool:

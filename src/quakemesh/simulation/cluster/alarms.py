@@ -10,15 +10,14 @@ import numpy as np
 
 from quakemesh.formats.csv_table import write_table
 from quakemesh.formats.timestamps import format_time
-from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY
 from quakemesh.seismology.ground_motion import compute_intensity
-from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray
+from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, IndexArray
 from quakemesh.simulation.checker.detection import could_receive_alert
-from quakemesh.simulation.checker.geometry import compute_distances_km, compute_positions_km
 from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
 from quakemesh.simulation.checker.measurements import summarize_values
 from quakemesh.simulation.checker.verdict import Verdict
 from quakemesh.simulation.cluster import records
+from quakemesh.simulation.cluster.compaction import unpack_columns
 from quakemesh.simulation.cluster.run_history import RecordedRun
 from quakemesh.simulation.plan import Plan
 
@@ -74,11 +73,13 @@ def collect_alarms(run: RecordedRun, truth: GroundTruth) -> list[QuakeAlarms]:
             rows = receivers.searchsorted([alarmed.member])
             alarms.add_alarms(rows, np.array([alarmed.time]), alarmed.event_id, alarmed.version)
     for delivered in run.select_records(records.GroupDelivered):
-        if alarms := event_alarms.get((alert := delivered.alert).event_id):
-            rows = receivers.searchsorted(delivered.subscribers)
-            times = delivered.time + np.array(delivered.delays_ms) / 1000
-            is_alarmed = _apply_page_rule(alert, truth.geometry.positions_km[home_nodes[rows]])
-            alarms.add_alarms(rows[is_alarmed], times[is_alarmed], alert.event_id, alert.version)
+        if alarms := event_alarms.get(delivered.event_id):
+            indexes, times_ms, sounded = unpack_columns(delivered.receipts)
+            rows = receivers.searchsorted(run.plan.resident_groups[delivered.member].start) + indexes
+            is_alarm = sounded == 1
+            alarms.add_alarms(
+                rows[is_alarm], times_ms[is_alarm] / 1000, delivered.event_id, delivered.version
+            )
             alarms.has_alert[rows] = True
     return quakes
 
@@ -86,22 +87,41 @@ def collect_alarms(run: RecordedRun, truth: GroundTruth) -> list[QuakeAlarms]:
 def check_resident_groups(
     plan: Plan, truth: GroundTruth, quakes: Sequence[QuakeAlarms], verdict: Verdict
 ) -> None:
-    """A resident has one stream, so it must get every expected alert only if no gateway failed."""
-    gateway_ids = [plan.member_ids[gateway] for gateway in plan.roster.gateway_indexes]
-    for alarms in quakes:
-        quake, unwarned_count = (
-            alarms.quake,
-            (~alarms.has_alert[plan.node_count + len(plan.subscribers) :]).sum(),
-        )
-        if (
-            unwarned_count
-            and quake.expect_alert
-            and all(could_receive_alert(truth, quake, name) for name in gateway_ids)
-        ):
-            time = format_time(quake.quake.origin_time)
-            verdict.add_violation(
-                "unwarned_subscriber", f"{unwarned_count} subscribers missed the quake at {time}"
-            )
+    receivers = _list_receivers(plan)
+    for alarms, (group, subscribers) in itertools.product(quakes, plan.resident_groups.items()):
+        start = receivers.searchsorted(subscribers.start)
+        unwarned_count = np.count_nonzero(~alarms.has_alert[start : start + len(subscribers)])
+        if unwarned_count and alarms.quake.expect_alert and _is_served(plan, truth, alarms.quake, group):
+            time = format_time(alarms.quake.quake.origin_time)
+            message = f"{unwarned_count} of {plan.member_ids[group]} missed the quake at {time}"
+            verdict.add_violation("unwarned_subscriber", message)
+
+
+def _is_served(plan: Plan, truth: GroundTruth, quake: QuakeTruth, group: int) -> bool:
+    """Return whether a gateway of `group` kept running, with an upstream gateway that the alert reached."""
+    ids, interval = plan.member_ids, (quake.first_p_time, quake.first_p_time + PICK_AGE_S_MAX)
+    return any(
+        could_receive_alert(truth, quake, ids[upstream])
+        for gateway in plan.list_chained_gateways(group)
+        if not truth.reachability.get_outages(ids[gateway], *interval)
+        for upstream in plan.list_gateways(gateway)
+    )
+
+
+def list_sounding_versions(alarms: QuakeAlarms) -> list[dict[str, Any]]:
+    """Describe each version that alarmed someone. Times are seconds from the first P arrival."""
+    times, counts = np.unique(alarms.issue_times, return_counts=True)
+    alarm_counts = dict(zip(times.tolist(), counts.tolist(), strict=True))
+    return [
+        {
+            "version": receipt.alert.version,
+            "magnitude": round(receipt.alert.magnitude, 2),
+            "certified_s": round(receipt.received_time - alarms.quake.first_p_time, 3),
+            "alarm_count": alarm_counts.pop(receipt.received_time),
+        }
+        for receipt in alarms.quake.receipts
+        if receipt.received_time in alarm_counts
+    ]
 
 
 def summarize_alarms(quakes: Sequence[QuakeAlarms]) -> dict[str, Any]:
@@ -119,9 +139,9 @@ def summarize_alarms(quakes: Sequence[QuakeAlarms]) -> dict[str, Any]:
     return {
         "receiver_count": len(intensities),
         "strongly_shaken_count": int(is_strong.sum()),
-        "first_p_to_alarm_s": summarize_values(alarm_delays_s.tolist()),
-        "first_p_to_sounding_version_s": summarize_values(issue_delays_s.tolist()),
-        "sounding_version_to_alarm_s": summarize_values((alarm_delays_s - issue_delays_s).tolist()),
+        "first_p_to_alarm_s": summarize_values(np.sort(alarm_delays_s).tolist()),
+        "first_p_to_sounding_version_s": summarize_values(np.sort(issue_delays_s).tolist()),
+        "sounding_version_to_alarm_s": summarize_values(np.sort(alarm_delays_s - issue_delays_s).tolist()),
         "after_s_wave_count": int((alarm_delays_s >= s_delays_s).sum()),
         "missed_count": int((is_strong & ~is_alarmed).sum()),
         "needless_count": int((is_alarmed & (intensities < WEAK_INTENSITY_MAX)).sum()),
@@ -132,16 +152,19 @@ def write_alarms(path: Path, plan: Plan, quakes: Sequence[QuakeAlarms]) -> None:
     receivers = [_describe_receiver(plan, receiver) for receiver in _list_receivers(plan).tolist()]
 
     def list_rows(quake_index: int, alarms: QuakeAlarms) -> Iterator[tuple[str | float, ...]]:
-        columns = (alarms.intensities, alarms.s_arrival_times, alarms.alarm_times)
-        for receiver, (intensity, s_time, alarm_time) in zip(
-            receivers, np.transpose(columns).tolist(), strict=True
-        ):
-            alarm_text = format_time(alarm_time) if alarm_time < math.inf else ""
-            yield quake_index, *receiver, intensity, format_time(s_time), alarm_text
+        times = map(_format_times, (alarms.s_arrival_times, alarms.alarm_times))
+        for receiver, *values in zip(receivers, alarms.intensities.tolist(), *times, strict=True):
+            yield quake_index, *receiver, *values
 
     write_table(
         path, _COLUMNS, itertools.chain.from_iterable(itertools.starmap(list_rows, enumerate(quakes)))
     )
+
+
+def _format_times(times: FloatArray) -> list[str]:
+    """Format each distinct time once. An infinite time is empty."""
+    texts = {time: format_time(time) for time in np.unique(times[np.isfinite(times)]).tolist()}
+    return [texts.get(time, "") for time in times.tolist()]
 
 
 def _list_receivers(plan: Plan) -> IndexArray:
@@ -153,11 +176,3 @@ def _describe_receiver(plan: Plan, receiver: int) -> tuple[str, str, float, floa
     if receiver < plan.node_count:
         return home.node_id, "siren", home.latitude, home.longitude
     return plan.get_subscriber_id(receiver), "subscriber", home.latitude, home.longitude
-
-
-def _apply_page_rule(alert: records.CompactAlert, positions_km: FloatArray) -> BoolArray:
-    """Interpolate the alert's profile, as the resident page does."""
-    distances_km = compute_distances_km(positions_km, compute_positions_km(alert.latitude, alert.longitude))
-    profile_distances_km, _, _, upper_intensities = np.transpose(alert.profile)
-    intensities = np.interp(distances_km, profile_distances_km, upper_intensities)
-    return (intensities >= DEFAULT_ALARM_INTENSITY) & (alert.status == "active")

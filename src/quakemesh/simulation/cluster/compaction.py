@@ -8,7 +8,9 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
+from numpy.typing import ArrayLike
 
+from quakemesh.seismology.types import IndexArray
 from quakemesh.simulation.checker.history import AlertRecord, PickRecord
 from quakemesh.simulation.cluster.records import (
     ALL_MEMBERS,
@@ -91,7 +93,7 @@ def compact_records(plan: Plan, records: Iterable[Record]) -> list[Record]:
                 )
             case _:
                 others.append(record)
-    columns = {name: _pack_rows(rows) for name, rows in tables.items() if rows}
+    columns = {name: pack_rows(rows) for name, rows in tables.items() if rows}
     return [Compacted(ALL_MEMBERS, 0.0, columns, list(warnings)), *others]
 
 
@@ -138,15 +140,20 @@ def _decode_pick(plan: Plan, row: _Row) -> tuple[PickRecord, float]:
     return pick, pick.arrival_time + row[5] / _TICKS_PER_S
 
 
-def _pack_rows(rows: list[_Row]) -> Columns:
-    """Group `rows` by member, and compress each byte position of each column's zigzag-coded differences."""
+def pack_rows(rows: ArrayLike) -> Columns:
+    """Sort `rows` by column 0, and compress each byte position of each column's zigzag-coded differences."""
     table = np.array(rows, dtype="<i8")
     differences = np.diff(table[table[:, 0].argsort(kind="stable")], axis=0, prepend=0)
     zigzag = (differences << 1) ^ (differences >> 63)
-    return Columns(len(rows), lzma.compress(zigzag.view(np.uint8).T.tobytes(), preset=1))
+    return Columns(table.shape[1], lzma.compress(zigzag.view(np.uint8).T.tobytes(), preset=1))
+
+
+def unpack_columns(columns: Columns) -> IndexArray:
+    data = np.frombuffer(lzma.decompress(columns.data), np.uint8).reshape(8 * columns.column_count, -1)
+    zigzag = data.T.copy().view("<i8")
+    table: IndexArray = ((zigzag >> 1) ^ -(zigzag & 1)).cumsum(axis=0)
+    return table.T
 
 
 def _unpack_rows(columns: Columns) -> Iterable[_Row]:
-    data = np.frombuffer(lzma.decompress(columns.data), np.uint8).reshape(-1, columns.row_count)
-    zigzag = data.T.copy().view("<i8")
-    return zip(*((zigzag >> 1) ^ -(zigzag & 1)).cumsum(axis=0).T.tolist(), strict=True)
+    return zip(*unpack_columns(columns).tolist(), strict=True)

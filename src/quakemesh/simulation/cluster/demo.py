@@ -49,7 +49,7 @@ def run_demo(node_count: int, seed: int, is_interactive: bool, console: Console)
         session, host = _DemoSession(supervisor, display), supervisor.host
         supervisor.on_poll = session.handle_records
         supervisor.start_cluster()
-        gateway_url = format_url(host.addresses.gateways[0])
+        gateway_url = format_url(host.addresses.gateways[plan.node_count])
         console.print(f"Map:           {format_url(host.addresses.catalog)}/#token={host.operator_token}")
         console.print(f"Resident page: {gateway_url}/")
         console.print(

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from quakemesh.protocol.roster import read_roster
-from quakemesh.simulation.cluster.addresses import DEFAULT_BASE_PORT, Addresses, list_host_members
+from quakemesh.simulation.cluster.addresses import DEFAULT_BASE_PORT, Addresses, format_url, list_host_members
 from quakemesh.simulation.cluster.priorities import assign_niceness
 from quakemesh.simulation.cluster.records import RecordPipe
 from quakemesh.simulation.cluster.shared_state import SharedState
@@ -76,6 +76,9 @@ class Host:
 
     def get_member_directory(self, member: int) -> Path:
         return self.data_directory / f"member-{member}"
+
+    def list_gateway_urls(self, member: int) -> list[str]:
+        return [format_url(self.addresses.gateways[gateway]) for gateway in self.plan.list_gateways(member)]
 
     def get_listen_host(self, advertised_host: str) -> str:
         return "0.0.0.0" if self.options.hosts and not advertised_host.startswith("127.") else advertised_host

@@ -29,7 +29,6 @@ from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.instrumentation import Instrumentation
 from quakemesh.simulation.cluster.priorities import apply_niceness
 from quakemesh.simulation.cluster.record_files import LOG_FILE_NAME, RECORDS_FILE_NAME
-from quakemesh.simulation.cluster.residents import ResidentGroup
 from quakemesh.simulation.cluster.sensor import Sensor
 from quakemesh.simulation.cluster.tracer import Tracer
 from quakemesh.simulation.cluster.warm_up import warm_up_process
@@ -71,6 +70,7 @@ def run_members(host: Host, members: list[int]) -> None:
         "catalog": _run_catalog,
         "subscriber": _run_subscriber,
         "residents": _run_residents,
+        "chained_gateway": _run_chained_gateway,
     }
     run_member = runners.get(plan.roles[members[0]], _run_node)
 
@@ -146,15 +146,8 @@ async def _run_gateway(host: Host, member: int) -> None:
     from quakemesh.gateway.config import GatewayConfig, SilentTestConfig
     from quakemesh.gateway.server import run_gateway
 
-    advertised_host, port = host.addresses.gateways[member - host.plan.node_count]
-    # Either gateway can hold every stream.
-    worker_count = max(1, len(host.plan.resident_groups))
-    config = GatewayConfig(
-        _prepare_mesh_config(host, member),
-        host.get_listen_host(advertised_host),
-        port,
-        worker_count=worker_count,
-    )
+    advertised_host, port = host.addresses.gateways[member]
+    config = GatewayConfig(_prepare_mesh_config(host, member), host.get_listen_host(advertised_host), port)
     if host.options.is_interactive:
         config = msgspec.structs.replace(
             config,
@@ -221,4 +214,14 @@ async def _run_subscriber(host: Host, member: int) -> None:
 
 
 async def _run_residents(host: Host, member: int) -> None:
+    from quakemesh.simulation.cluster.residents import ResidentGroup
+
+    for gateway in host.plan.list_chained_gateways(member):
+        await _wait_for_listener(*host.addresses.gateways[gateway])
     await ResidentGroup(host, member).run_clients()
+
+
+async def _run_chained_gateway(host: Host, member: int) -> None:
+    from quakemesh.simulation.cluster.residents import run_chained_gateway
+
+    await run_chained_gateway(host, member)

@@ -66,23 +66,22 @@ class Alarmed(BaseRecord, frozen=True):
     version: int
 
 
-class CompactAlert(msgspec.Struct, frozen=True):
-    """The fields of a stream's `compact` format that decide where the resident page sounds."""
+class Columns(msgspec.Struct, frozen=True):
+    """A compressed table of integers; see `compaction`."""
 
-    event_id: str
-    version: int
-    status: str
-    latitude: float
-    longitude: float
-    profile: list[tuple[float, float, float, float]]
+    column_count: int
+    data: bytes
 
 
 class GroupDelivered(BaseRecord, frozen=True):
-    """Each of `subscribers` received the live `alert`, `delays_ms` after `time`."""
+    """A row of `receipts` has a subscriber's index in the group, the Unix time in ms, and 1 if it sounded.
 
-    alert: CompactAlert
-    subscribers: tuple[int, ...]
-    delays_ms: tuple[int, ...]
+    Outside the plan's `listed_group`, only a subscriber's first version and its alarm have a row.
+    """
+
+    event_id: str
+    version: int
+    receipts: Columns
 
 
 class CancelOrdered(BaseRecord, frozen=True):
@@ -174,11 +173,6 @@ class CatalogRead(BaseRecord, frozen=True):
     received_times: list[float]
     event_statuses: dict[str, str]
     event_lookups: dict[str, EventLookup] = {}
-
-
-class Columns(msgspec.Struct, frozen=True):
-    row_count: int
-    data: bytes
 
 
 class Compacted(BaseRecord, frozen=True):

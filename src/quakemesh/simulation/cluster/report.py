@@ -12,7 +12,7 @@ from quakemesh.simulation.checker.check import CheckResult
 from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
 from quakemesh.simulation.checker.measurements import measure_latencies, measure_outcome, summarize_values
 from quakemesh.simulation.cluster import records
-from quakemesh.simulation.cluster.alarms import QuakeAlarms, summarize_alarms
+from quakemesh.simulation.cluster.alarms import QuakeAlarms, list_sounding_versions, summarize_alarms
 from quakemesh.simulation.cluster.run_history import RecordedRun
 from quakemesh.simulation.scenario import OfflineFault
 
@@ -96,6 +96,7 @@ def _describe_quake(run: RecordedRun, truth: GroundTruth, alarms: QuakeAlarms) -
         **measure_outcome(truth, quake),
         "latencies_s": measure_latencies(truth, quake),
         "alarms": summarize_alarms([alarms]),
+        "sounding_versions": list_sounding_versions(alarms),
         "stages_s": _trace_stages(run, quake),
     }
 

@@ -1,106 +1,139 @@
-"""Thousands of subscribers in one process. Each holds the stream of an open resident page."""
+"""A group of subscribers in one process, and the chained gateway that serves it."""
 
 import asyncio
-import contextlib
-import itertools
-import random
-import re
+import datetime
+import gc
 import time
 from collections import defaultdict
-from collections.abc import Callable
 from functools import partial
-from ipaddress import IPv4Address
+from pathlib import Path
 
 import msgspec
+import numpy as np
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
 
-from quakemesh.gateway.api import ALERTS_PATH, Area
+from quakemesh.gateway.api import Area
+from quakemesh.gateway.config import GatewayConfig, TlsConfig, UpstreamConfig
+from quakemesh.gateway.server import run_gateway
+from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY
+from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.seismology.types import BoolArray, FloatArray
 from quakemesh.simulation.cluster import records
+from quakemesh.simulation.cluster.compaction import pack_rows
 from quakemesh.simulation.cluster.host import Host
+from quakemesh.simulation.cluster.instrumentation import Instrumentation
+from quakemesh.simulation.cluster.page_streams import PageStreams
+from quakemesh.simulation.cluster.record_files import RECORDS_FILE_NAME
 
-_ALERT_FRAME = re.compile(rb"^event: alert\ndata: (.*)$", re.MULTILINE)
-_CONCURRENT_CONNECT_COUNT = 100
-_RETRY_DELAY_RANGE_S = (0.05, 0.5)
-_FLUSH_INTERVAL_S = 1.0
-# A record must fit in one atomic write to the pipe.
-_RECEIPT_COUNT_PER_RECORD = 200
-_FIRST_SOURCE_ADDRESS = IPv4Address("127.1.0.0")
+_POLL_INTERVAL_S = 1.0
 
 
-class _Stream(asyncio.Protocol):
-    def __init__(self, on_alert: Callable[[bytes], None]) -> None:
-        self.has_responded, self.is_closed = asyncio.Event(), asyncio.Event()
-        self._on_alert = on_alert
-        self._partial_frame = b""
+class _CompactAlert(msgspec.Struct, frozen=True):
+    """The fields of a stream's `compact` format that decide where the resident page sounds."""
 
-    def data_received(self, data: bytes) -> None:
-        self.has_responded.set()
-        frames, _, self._partial_frame = (self._partial_frame + data).rpartition(b"\n\n")
-        for alert in _ALERT_FRAME.findall(frames):
-            self._on_alert(alert)
+    event_id: str
+    version: int
+    status: str
+    latitude: float
+    longitude: float
+    profile: list[tuple[float, float, float, float]]
 
-    def connection_lost(self, exc: Exception | None) -> None:
-        self.has_responded.set()
-        self.is_closed.set()
+    def apply_page_rule(self, positions: FloatArray) -> BoolArray:
+        distances_km = compute_distance_km(self.latitude, self.longitude, *positions.T)
+        profile_distances_km, _, _, upper_intensities = np.transpose(self.profile)
+        intensities = np.interp(distances_km, profile_distances_km, upper_intensities)
+        return (intensities >= DEFAULT_ALARM_INTENSITY) & (self.status == "active")
 
 
 class ResidentGroup:
     def __init__(self, host: Host, member: int) -> None:
+        plan = host.plan
         self._host = host
         self._member = member
-        self._subscribers = host.plan.resident_groups[member]
-        self._unconnected = set(self._subscribers)
-        self._connect_limit = asyncio.Semaphore(_CONCURRENT_CONNECT_COUNT)
-        self._receipts: defaultdict[bytes, list[tuple[int, float]]] = defaultdict(list)
+        homes = [plan.world.stations[plan.get_home_node(item)] for item in plan.resident_groups[member]]
+        self._positions = np.array([(home.latitude, home.longitude) for home in homes])
+        self._receipt_times: defaultdict[bytes, dict[int, float]] = defaultdict(dict)
+        self._last_receipt_time = 0.0
+        self._is_warned: defaultdict[str, BoolArray] = defaultdict(lambda: np.zeros(len(homes), np.bool_))
+        self._is_alarmed = self._is_warned.copy()
 
     async def run_clients(self) -> None:
-        await self._host.state.boot_allowed.wait()
+        host, streams = self._host, PageStreams(self._host.plan.scenario.residents.tls)
+        gc.disable()  # A collection would count as latency.
+        clients = [
+            streams.follow_gateway(
+                host.addresses.gateways[gateway],
+                Area.from_position(*position),
+                rank > 0,
+                partial(self._add_receipt, index),
+            )
+            for index, position in enumerate(self._positions.tolist())
+            for rank, gateway in enumerate(host.plan.list_chained_gateways(self._member))
+        ]
         try:
             async with asyncio.TaskGroup() as tasks:
-                for subscriber in self._subscribers:
-                    tasks.create_task(self._follow_gateways(subscriber))
-                while True:
-                    await asyncio.sleep(_FLUSH_INTERVAL_S)
-                    self._flush_receipts()
+                for client in clients:
+                    tasks.create_task(client)
+                tasks.create_task(self._record_when_idle())
+                while streams.open_count < len(clients):
+                    await asyncio.sleep(_POLL_INTERVAL_S)
+                host.pipe.write_record(records.Ready(self._member, time.time()))
         finally:
-            self._flush_receipts()
+            self._record_receipts()
 
-    async def _follow_gateways(self, subscriber: int) -> None:
-        for gateway in itertools.cycle(self._host.plan.list_gateways(subscriber)):
-            with contextlib.suppress(OSError):
-                await self._read_stream(subscriber, gateway)
-            await asyncio.sleep(random.uniform(*_RETRY_DELAY_RANGE_S))
+    def _add_receipt(self, index: int, alert: bytes) -> None:
+        self._last_receipt_time = time.time()
+        self._receipt_times[alert].setdefault(index, self._last_receipt_time)
 
-    async def _read_stream(self, subscriber: int, gateway: int) -> None:
-        plan = self._host.plan
-        host, port = self._host.addresses.gateways[gateway - plan.node_count]
-        home = plan.world.stations[plan.get_home_node(subscriber)]
-        area = "{:.2f},{:.2f}".format(*Area.from_position(home.latitude, home.longitude).center)
-        # One source address has only about 28,000 ports.
-        source = (str(_FIRST_SOURCE_ADDRESS + subscriber), 0) if IPv4Address(host).is_loopback else None
-        stream = _Stream(partial(self._add_receipt, subscriber))
-        async with self._connect_limit:
-            loop = asyncio.get_running_loop()
-            transport, _ = await loop.create_connection(lambda: stream, host, port, local_addr=source)
-            request = f"GET {ALERTS_PATH}?format=compact&area={area} HTTP/1.1\r\nHost: {host}\r\n\r\n"
-            transport.write(request.encode())
-            await stream.has_responded.wait()
-        self._count_connection(subscriber)
-        await stream.is_closed.wait()
+    async def _record_when_idle(self) -> None:
+        while True:
+            await asyncio.sleep(_POLL_INTERVAL_S)
+            if time.time() > self._last_receipt_time + _POLL_INTERVAL_S:
+                self._record_receipts()
 
-    def _count_connection(self, subscriber: int) -> None:
-        if self._unconnected == {subscriber}:
-            self._host.pipe.write_record(records.Ready(self._member, time.time()))
-        self._unconnected.discard(subscriber)
+    def _record_receipts(self) -> None:
+        deliveries = [self._build_record(*item) for item in self._receipt_times.items()]
+        self._receipt_times.clear()
+        # These records are too long for an atomic write to the pipe.
+        with (self._host.options.output_directory / RECORDS_FILE_NAME).open("ab", buffering=0) as file:
+            file.write(records.ENCODER.encode_lines(deliveries))
 
-    def _add_receipt(self, subscriber: int, alert: bytes) -> None:
-        self._receipts[alert].append((subscriber, time.time()))
+    def _build_record(self, data: bytes, receipt_times: dict[int, float]) -> records.GroupDelivered:
+        alert = msgspec.json.decode(data, type=_CompactAlert)
+        indexes, times = np.array(list(receipt_times)), np.array(list(receipt_times.values()))
+        is_warned, is_alarmed = self._is_warned[alert.event_id], self._is_alarmed[alert.event_id]
+        is_alarm = alert.apply_page_rule(self._positions[indexes]) & ~is_alarmed[indexes]
+        is_recorded = is_alarm | ~is_warned[indexes] | (self._member == self._host.plan.listed_group)
+        is_warned[indexes] = is_alarmed[indexes[is_alarm]] = True
+        rows = np.column_stack([indexes, np.round(1000 * times), is_alarm])[is_recorded]
+        return records.GroupDelivered(
+            self._member, times.item(0), alert.event_id, alert.version, pack_rows(rows)
+        )
 
-    def _flush_receipts(self) -> None:
-        for data, receipts in self._receipts.items():
-            alert = msgspec.json.decode(data, type=records.CompactAlert)
-            for start in range(0, len(receipts), _RECEIPT_COUNT_PER_RECORD):
-                subscribers, times = zip(*receipts[start : start + _RECEIPT_COUNT_PER_RECORD], strict=True)
-                delays_ms = tuple(round(1000 * (received_time - times[0])) for received_time in times)
-                record = records.GroupDelivered(self._member, times[0], alert, subscribers, delays_ms)
-                self._host.pipe.write_record(record)
-        self._receipts.clear()
+
+async def run_chained_gateway(host: Host, member: int) -> None:
+    advertised_host, port = host.addresses.gateways[member]
+    spec = host.plan.scenario.residents
+    config = GatewayConfig(
+        host=host.get_listen_host(advertised_host),
+        port=port,
+        upstream=UpstreamConfig(tuple(host.list_gateway_urls(member)), host.plan.network_key.hex()),
+        tls=_write_certificate(host.data_directory / f"gateway-{member}.pem") if spec.tls else None,
+    )
+    if spec.writes_per_s_max is not None:
+        config = msgspec.structs.replace(config, writes_per_s_max=spec.writes_per_s_max)
+    await run_gateway(config, Instrumentation(host, member).build_environment())
+
+
+def _write_certificate(path: Path) -> TlsConfig:
+    """Write a self-signed certificate and its key."""
+    key, name = ec.generate_private_key(ec.SECP256R1()), x509.Name.from_rfc4514_string("CN=gateway.test")
+    now, encoding = datetime.datetime.now(datetime.UTC), serialization.Encoding.PEM
+    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now, now + datetime.timedelta(days=30))
+    path.write_bytes(
+        key.private_bytes(encoding, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+        + builder.sign(key, hashes.SHA256()).public_bytes(encoding)
+    )
+    return TlsConfig(path, path)

@@ -18,7 +18,7 @@ from quakemesh.simulation.checker.history import PickRecord
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.addresses import list_host_members
 from quakemesh.simulation.cluster.alarms import check_resident_groups, collect_alarms, write_alarms
-from quakemesh.simulation.cluster.compaction import expand_records
+from quakemesh.simulation.cluster.compaction import expand_records, unpack_columns
 from quakemesh.simulation.cluster.record_files import read_records
 from quakemesh.simulation.cluster.report import Report, build_report
 from quakemesh.simulation.cluster.run_history import AppliedFault, RecordedRun
@@ -27,7 +27,6 @@ from quakemesh.simulation.plan import Plan, RunSettings
 from quakemesh.simulation.scenario import FaultSpec, KillFault, PartitionFault, PauseFault
 
 _MANIFEST_FILE_NAME = "manifest.json"
-_LISTED_SUBSCRIBER_COUNT_MAX = 10_000
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -118,9 +117,9 @@ def check_run(
         ],
     }
     _write_json(output_directory / "truth.json", truth)
+    _write_json(output_directory / "report.json", report)
     _write_observations(run, output_directory)
     write_alarms(output_directory / "alarms.csv", run.plan, alarms)
-    _write_json(output_directory / "report.json", report)
     return report
 
 
@@ -221,13 +220,12 @@ def _list_alert_lines(run: RecordedRun) -> list[records.AlertLine]:
     """A group receives compact alerts, so its lines have the content that a verifying subscriber received."""
     lines = run.select_records(records.AlertLine)
     contents = {(line.content["event_id"], line.content["version"]): line.content for line in lines}
-    listed_subscribers = run.plan.all_subscribers[:_LISTED_SUBSCRIBER_COUNT_MAX]
     return lines + [
-        records.AlertLine(subscriber, delivered.time + delay_ms / 1000, content)
+        records.AlertLine(run.plan.resident_groups[delivered.member][index], time_ms / 1000, content)
         for delivered in run.select_records(records.GroupDelivered)
-        if (content := contents.get((delivered.alert.event_id, delivered.alert.version)))
-        for subscriber, delay_ms in zip(delivered.subscribers, delivered.delays_ms, strict=True)
-        if subscriber in listed_subscribers
+        if delivered.member == run.plan.listed_group
+        and (content := contents.get((delivered.event_id, delivered.version)))
+        for index, time_ms, _ in unpack_columns(delivered.receipts).T.tolist()
     ]
 
 

@@ -106,7 +106,7 @@ class RecordedRun:
         members = [
             member
             for member in (fault.members if change.member == records.ALL_MEMBERS else [change.member])
-            if get_host_index(member, self.plan.node_count, self.host_count) == host_index
+            if get_host_index(self.plan, member, self.host_count) == host_index
         ]
         return Fault(fault.spec, [members], fault.is_dropout)
 

@@ -12,7 +12,6 @@ from quakemesh.http.client import send_request
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.orders import Cancellation, sign_order
 from quakemesh.simulation.cluster import records
-from quakemesh.simulation.cluster.addresses import format_url
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.instrumentation import AlarmRecorder, record_receipt
 
@@ -23,10 +22,7 @@ class Subscriber:
     def __init__(self, host: Host, member: int) -> None:
         self._host = host
         self._member = member
-        self._urls = [
-            format_url(host.addresses.gateways[gateway - host.plan.node_count])
-            for gateway in host.plan.list_gateways(member)
-        ]
+        self._urls = host.list_gateway_urls(member)
         self._first_event_id: asyncio.Future[str] = asyncio.Future()
         self._has_seen_cancellation = False
 

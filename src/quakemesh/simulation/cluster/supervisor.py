@@ -169,9 +169,9 @@ def open_supervisor(plan: Plan, options: HostOptions) -> Iterator[Supervisor]:
         previous_handler = signal.signal(signal.SIGTERM, lambda number, _frame: sys.exit(128 + number))
         stack.callback(signal.signal, signal.SIGTERM, previous_handler)
         if options.hosts:
-            addresses = assign_addresses(options.hosts, options.base_port, plan.node_count)
+            addresses = assign_addresses(plan, options.hosts, options.base_port)
         else:
-            addresses = stack.enter_context(reserve_loopback_addresses(plan.node_count))
+            addresses = stack.enter_context(reserve_loopback_addresses(plan))
         host = Host(plan, options, addresses, _create_data_directory(plan, options, stack))
         stack.callback(host.pipe.close)
         supervisor = Supervisor(host)
