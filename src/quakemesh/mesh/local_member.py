@@ -11,8 +11,9 @@ from quakemesh.protocol.messages import Heartbeat, Role
 from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.protocol.roster import Roster
 
-HEARTBEAT_INTERVAL_S = 15.0
-IDLE_TIMEOUT_S = 2.5 * HEARTBEAT_INTERVAL_S
+HEARTBEAT_INTERVAL_S = 20.0
+"""With its jitter, this stays within the lifetime of a router's UDP mapping."""
+IDLE_TIMEOUT_S = 2 * HEARTBEAT_INTERVAL_S
 
 _SMALL_NETWORK_SIZE = 200
 _ROSTER_SPREAD_S = 600.0

@@ -4,9 +4,12 @@ import math
 from enum import Enum, auto
 
 from quakemesh.mesh.clock import Clock
+from quakemesh.protocol.alerts import Alert
+from quakemesh.protocol.messages import PickReport
 
 _DETECTING_DURATION_S = 3.0
 _WARNED_DURATION_S = 10.0
+_LATE_UPDATE_S = 3.5
 
 
 class Phase(Enum):
@@ -20,7 +23,7 @@ class Phase(Enum):
 class PhaseTracker:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
-        self._pick_time = self._warning_time = -math.inf
+        self._pick_time = self._warning_time = self._evidence_time = -math.inf
 
     @property
     def current(self) -> Phase:
@@ -29,8 +32,17 @@ class PhaseTracker:
             return Phase.WARNED
         return Phase.DETECTING if now - self._pick_time < _DETECTING_DURATION_S else Phase.QUIET
 
+    def is_refinement(self, report: PickReport) -> bool:
+        """Return whether `report` is an amplitude update that refines a magnitude, but decides no warning."""
+        return report.duration_s >= _LATE_UPDATE_S or (report.duration_s > 0 and self.current is Phase.WARNED)
+
+    def is_leading(self, report: PickReport) -> bool:
+        """Return whether the pick preceded the latest warning. Such records show a rupture's growth first."""
+        return report.pick.arrival_time <= self._evidence_time
+
     def record_pick(self) -> None:
         self._pick_time = self._clock.monotonic
 
-    def record_warning(self) -> None:
+    def record_warning(self, alert: Alert) -> None:
         self._warning_time = self._clock.monotonic
+        self._evidence_time = max(pick.arrival_time for pick in alert.evidence)

@@ -4,7 +4,7 @@ Each aggregator sends a warning, a merge and a cancellation to every member, but
 only to one third of them. The thirds rotate, so a failed aggregator costs a member one update in three.
 """
 
-from dataclasses import dataclass
+from functools import partial
 
 from cachetools import FIFOCache
 
@@ -21,18 +21,10 @@ from quakemesh.protocol.topology import REPLICA_COUNT
 from quakemesh.protocol.versions import get_revision
 
 _EVENT_COUNT_MAX = 8
-_REPETITION_DELAY_S = 4.0
-"""An update that is still the latest after this time is sent to a second third of the members."""
-_URGENT_REPETITION_DELAY_S = 0.5
-_URGENT_MAGNITUDE_RISE = 0.5
+_REPETITION_DELAY_S = 0.5
+_REPEATED_MAGNITUDE_RISE = 0.5
 _DIGEST_INTERVAL_S = 2.0
 _DIGEST_COUNT_MAX = 4
-
-
-@dataclass(slots=True)
-class _RelayedVersion:
-    entry: TableEntry
-    repetition_time: float | None = None
 
 
 class CellRelay:
@@ -47,29 +39,27 @@ class CellRelay:
     ) -> None:
         self._member = member
         self._clock = scheduler.clock
+        self._scheduler = scheduler
         self._channel = channel
         self._detector = detector
         self._events = events
         self._routes = routes
-        self._versions: FIFOCache[str, _RelayedVersion] = FIFOCache(_EVENT_COUNT_MAX)
+        self._entries: FIFOCache[str, TableEntry] = FIFOCache(_EVENT_COUNT_MAX)
         # The members that may have missed a live alert, in the order in which they get the next digest.
         self._absent_members: list[int] = []
-        self._repetition_timer = scheduler.create_timer(self._repeat_updates)
         self._digest_timer = scheduler.create_timer(self._send_digests_to_absent_members)
 
     def relay_entry(self, entry: TableEntry, cell: int) -> None:
         alert = entry.alert
-        previous = self._versions.get(alert.event_id)
-        version = self._versions[alert.event_id] = _RelayedVersion(entry)
-        if previous is not None and _is_plain_version(previous.entry) and _is_plain_version(entry):
-            self._send_update(entry, get_revision(alert.version))
-            # A much larger magnitude starts the sirens that the previous one left silent.
-            rise = alert.solution.magnitude - previous.entry.alert.solution.magnitude
-            delay_s = _URGENT_REPETITION_DELAY_S if rise >= _URGENT_MAGNITUDE_RISE else _REPETITION_DELAY_S
-            version.repetition_time = self._clock.monotonic + delay_s
-            self._repetition_timer.start(delay_s)
-        else:
+        previous, self._entries[alert.event_id] = self._entries.get(alert.event_id), entry
+        if previous is None or not (_is_plain_version(previous) and _is_plain_version(entry)):
             self._send_to_all_members(entry, cell)
+            return
+        self._send_update(entry, get_revision(alert.version))
+        if alert.solution.magnitude - previous.alert.solution.magnitude >= _REPEATED_MAGNITUDE_RISE:
+            # A much larger magnitude starts the sirens that the previous one left silent.
+            repeat_update = partial(self._send_update, entry, get_revision(alert.version) + 1)
+            self._scheduler.create_timer(repeat_update).start(_REPETITION_DELAY_S)
 
     def handle_suspects_changed(self) -> None:
         """Send the digest to members that have answered again, so that they request what they missed."""
@@ -92,7 +82,7 @@ class CellRelay:
 
     def _has_live_alert(self) -> bool:
         now = self._clock.wall
-        return any(version.entry.can_start_warning(now) for version in self._versions.values())
+        return any(entry.can_start_warning(now) for entry in self._entries.values())
 
     def _send_to_all_members(self, entry: TableEntry, cell: int) -> None:
         """Each aggregator begins with another third of the members."""
@@ -108,20 +98,10 @@ class CellRelay:
     def _send_update(self, entry: TableEntry, rotation: int) -> None:
         aggregators = self._list_aggregators()
         # The acknowledgements of the first version have shown whether the better candidates answer.
-        if self._member.node_index in aggregators:
+        if self._member.node_index in aggregators and self._entries.get(entry.alert.event_id) is entry:
             start = (aggregators.index(self._member.node_index) + rotation) % len(aggregators)
             members = self._list_members()[start :: len(aggregators)]
             announce_entry(self._channel, self._clock, members, Role.MEMBER, entry, needs_ack=False)
-
-    def _repeat_updates(self) -> None:
-        for version in list(self._versions.values()):
-            if version.repetition_time is None:
-                continue
-            if version.repetition_time > self._clock.monotonic:
-                self._repetition_timer.start(version.repetition_time - self._clock.monotonic)
-                continue
-            version.repetition_time = None
-            self._send_update(version.entry, get_revision(version.entry.alert.version) + 1)
 
     def _send_digests_to_absent_members(self) -> None:
         """A node does not notice the end of a dropout, and its next heartbeat may be too late."""

@@ -12,10 +12,7 @@ from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.delivery import DeliveryFilter
-from quakemesh.protocol.messages import (
-    Announcement,
-    Role,
-)
+from quakemesh.protocol.messages import Announcement, Role
 
 _SIGNER_DELIVERY_DELAY_S_MAX = 0.12
 
@@ -80,7 +77,7 @@ class Deliverer:
         if warning_id is not None:
             self._effects.pending.deliveries.append(Delivery(entry.certificate, warning_id))
             if entry.is_first_delivery and warning_id == alert.event_id and not alert.drill:
-                self._phase.record_warning()
+                self._phase.record_warning(alert)
         entry.warning_id = self._delivery_filter.get_warning_id(alert.event_id)
         # The cited nodes keep a copy too, so that the alert outlives the loss of its whole committee.
         if self._member.node_index in (

@@ -36,7 +36,6 @@ class Relay:
         self._member = member
         self._clock = scheduler.clock
         self._channel = channel
-        self._channel = channel
         self._routes = routes
         self._cell_relay = CellRelay(member, scheduler, channel, detector, events, routes)
 

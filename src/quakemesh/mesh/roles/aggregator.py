@@ -14,7 +14,6 @@ from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, IDLE_TIMEOUT_S, Lo
 from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.activation import RoleActivation
 from quakemesh.mesh.roles.candidates import SUSPECT_PROBE_INTERVAL_S
-from quakemesh.mesh.roles.reporter import EARLY_UPDATE_S, LATE_UPDATE_S
 from quakemesh.mesh.roles.role import RoleMachine
 from quakemesh.mesh.roles.route import Route
 from quakemesh.mesh.roles.routing import FRAGMENT_DISTRICT_COUNT, Routes
@@ -29,7 +28,12 @@ SIGNED_PICK_COUNT_MAX = 4
 
 _PICK_INTERVAL_S = 0.03
 _AMPLITUDE_INTERVAL_S = 0.08
-_INTERVAL_RATIO_AFTER_WARNING = 7
+_EARLY_UPDATE_S = 0.75
+_PICK_INTERVAL_AFTER_WARNING_S = 0.21
+# A refinement waits for those of the cell's other nodes, for this share of its record's duration.
+_LEADING_DELAY_SHARE = 1 / 16
+_DELAY_SHARE = 1 / 2
+_DELAY_S_MAX = 1.2
 # A change is repeated in every summary for this long, so only the latest summary needs retransmission.
 _REPETITION_S = 3.0
 _REPETITION_AFTER_WARNING_S = SUMMARY_INTERVAL_S_MAX + 0.1
@@ -89,6 +93,7 @@ class Aggregator(RoleMachine):
         self._poll_time = self._fragment_poll_time = -math.inf
         self._pacer = SummaryPacer(activation.clock, detector, phase)
         self._summary_timer = activation.create_timer(self._send_summary)
+        self._refinement_timer = activation.create_timer(self._send_refinements)
         self._sample_timer = activation.create_timer(self._sample_members)
         self._heartbeat_timer = activation.create_timer(self._send_heartbeats)
         self._heartbeat_timer.start()
@@ -122,13 +127,17 @@ class Aggregator(RoleMachine):
         if len(picks) > _MEMBER_PICK_COUNT_MAX:
             del picks[next(iter(picks))]
         self._members_without_sensor.discard(sender)
-        duration_s = 0.0 if previous is None else report.duration_s
-        if duration_s < LATE_UPDATE_S:
-            self._phase.record_pick()
-        interval_s = _PICK_INTERVAL_S if duration_s < EARLY_UPDATE_S else _AMPLITUDE_INTERVAL_S
-        if self._phase.current is Phase.WARNED or duration_s >= LATE_UPDATE_S:
-            interval_s *= _INTERVAL_RATIO_AFTER_WARNING
-        self._summary_timer.start_throttled(interval_s * self._detector.health.slowdown)
+        slowdown = self._detector.health.slowdown
+        if previous is not None and self._phase.is_refinement(report):
+            share = _LEADING_DELAY_SHARE if self._phase.is_leading(report) else _DELAY_SHARE
+            self._refinement_timer.start(min(_DELAY_S_MAX, share * max(1.0, report.duration_s) * slowdown))
+            return
+        self._phase.record_pick()
+        is_early = previous is None or report.duration_s < _EARLY_UPDATE_S
+        interval_s = _PICK_INTERVAL_S if is_early else _AMPLITUDE_INTERVAL_S
+        if self._phase.current is Phase.WARNED:
+            interval_s = _PICK_INTERVAL_AFTER_WARNING_S
+        self._summary_timer.start_throttled(interval_s * slowdown)
 
     def handle_poll(self, sender: int, poll: Poll) -> None:
         now, health = self._clock.monotonic, self._detector.health
@@ -237,24 +246,29 @@ class Aggregator(RoleMachine):
         return sorted(recent, key=lambda pick: pick.updated_time)[-count_max:]
 
     def _send_summary(self) -> None:
-        clock = self._clock
-        recent = self._list_recent_picks()
-        for pick in recent:
-            pick.published_time = min(pick.published_time, clock.monotonic)
-        offline_nodes = self._list_offline_nodes()
-        change_count = len(set(offline_nodes).symmetric_difference(self._sent_offline_nodes))
-        self._pacer.add_weight(change_count)
+        recent, offline_nodes = self._list_recent_picks(), self._list_offline_nodes()
+        self._pacer.add_weight(len(set(offline_nodes).symmetric_difference(self._sent_offline_nodes)))
         self._sent_offline_nodes = offline_nodes
-        summary = Summary(
-            clock.wall_ms,
-            b"".join(pick.record for pick in recent),
-            self._select_signed_picks(recent),
-            self._sent_offline_nodes,
-        )
-        lifetime_s = min((pick.expiry_time - clock.monotonic for pick in recent), default=PICK_AGE_S_MAX)
+        summary, now = self._build_summary(recent), self._clock.monotonic
+        lifetime_s = min((pick.expiry_time - now for pick in recent), default=PICK_AGE_S_MAX)
         for route in self._list_district_routes():
             route.publish(Summary, summary, lifetime_s, pacer=self._pacer)
             route.recheck_suspects()
+
+    def _send_refinements(self) -> None:
+        """Updates are cumulative, so the next one makes up for a lost one."""
+        summary = self._build_summary(self._list_recent_picks())
+        for route in self._list_district_routes():
+            route.send(summary)
+
+    def _build_summary(self, picks: list[_CellPick]) -> Summary:
+        self._refinement_timer.cancel()
+        for pick in picks:
+            pick.published_time = min(pick.published_time, self._clock.monotonic)
+        records = b"".join(pick.record for pick in picks)
+        return Summary(
+            self._clock.wall_ms, records, self._select_signed_picks(picks), self._sent_offline_nodes
+        )
 
     def _select_signed_picks(self, picks: list[_CellPick]) -> tuple[Pick, ...]:
         """Return the least recently sent picks, one per site first, so that summaries add up to a quorum."""

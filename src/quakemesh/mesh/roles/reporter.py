@@ -16,11 +16,10 @@ from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 
 _OPEN_PICK_COUNT_MAX = 4
-_WARNING_DELAY_S = 0.2
 _DENSE_CELL_KM_MAX = 2.5
-EARLY_UPDATE_S = 0.75
-LATE_UPDATE_S = 3.5
-"""Later amplitude updates refine a magnitude, but decide no warning."""
+_REQUIRED_AGGREGATOR_COUNT = 2
+# After a warning, a dense cell reports these durations only for its leading picks.
+_OPTIONAL_DURATIONS_S = (0.25, 0.5, 2.0, 4.0, 5.0)
 
 
 class _OpenPick(NamedTuple):
@@ -60,27 +59,23 @@ class Reporter:
         return pick
 
     def report_amplitude(self, update: AmplitudeUpdate) -> None:
-        # The first updates help to decide. After the warning, the estimate can wait for the later ones.
-        if (
-            self._phase.current is Phase.WARNED
-            and update.duration_s < EARLY_UPDATE_S
-            and not self._member.is_network_small
-        ):
+        if (open_pick := self._open_picks.get(update.arrival_time)) is None:
             return
-        if (open_pick := self._open_picks.get(update.arrival_time)) is not None:
-            measurements = (
-                update.peak_amplitude,
-                update.frequency_hz,
-                update.duration_s,
-                update.recent_amplitude,
-            )
-            # If no warning has come, a later update detects aggregators that failed after the pick.
-            is_overdue = (
-                _WARNING_DELAY_S <= update.duration_s < LATE_UPDATE_S
-                and self._phase.current is not Phase.WARNED
-            )
-            report = PickReport(open_pick.report.pick, *measurements, open_pick.report.phase_hint)
-            self._send_report(report, needs_ack=is_overdue and not self._health.is_congested)
+        measurements = (
+            update.peak_amplitude,
+            update.frequency_hz,
+            update.duration_s,
+            update.recent_amplitude,
+        )
+        report = PickReport(open_pick.report.pick, *measurements, open_pick.report.phase_hint)
+        if not self._phase.is_refinement(report):
+            # The acknowledgement detects aggregators that failed after the pick.
+            self._send_report(report, needs_ack=not self._health.is_congested)
+        elif not self._is_cell_dense or self._phase.is_leading(report):
+            self._send_report(report, needs_ack=False)
+        elif report.duration_s not in _OPTIONAL_DURATIONS_S:
+            # If one of these aggregators has failed, the adjacent cells record the same shaking.
+            self._send_report(report, needs_ack=False, replica_count=_REQUIRED_AGGREGATOR_COUNT)
 
     def resend_reports(self) -> None:
         """Send the fresh picks to the aggregators of a new roster version."""
@@ -93,7 +88,7 @@ class Reporter:
             if open_pick.created_time < cutoff_time:
                 del self._open_picks[key]
 
-    def _send_report(self, report: PickReport, needs_ack: bool) -> None:
+    def _send_report(self, report: PickReport, needs_ack: bool, replica_count: int | None = None) -> None:
         pick = report.pick
         if self._member.cell is None or not self._clock.is_fresh(pick.arrival_time):
             return
@@ -103,7 +98,7 @@ class Reporter:
             route.publish(pick.sequence, report, self._clock.get_remaining_life_s(pick.arrival_time))
             route.recheck_suspects()
         else:
-            route.send(report)
+            route.send(report, replica_count)
         # A dense cell's nodes all pick at once, and their pings would double the aggregators' load. There,
         # the acknowledged updates are enough to detect a failure.
         if not report.duration_s and not self._is_cell_dense:

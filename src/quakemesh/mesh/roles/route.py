@@ -95,9 +95,9 @@ class Route(Candidates):
         self._monitor_end_time = self._clock.monotonic + _MONITOR_DURATION_S
         self._monitor_timer.start(_MONITOR_INTERVALS_S[self.role] * self._detector.health.slowdown)
 
-    def send(self, message: Message) -> None:
-        """Send `message` once to each replica, without acknowledgement."""
-        for replica in self.get_replicas():
+    def send(self, message: Message, replica_count: int | None = None) -> None:
+        """Send `message` without acknowledgement to all replicas, or to the first `replica_count`."""
+        for replica in self.get_replicas()[:replica_count]:
             self._channel.send(replica, message)
 
     def publish(
