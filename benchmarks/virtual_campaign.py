@@ -23,6 +23,7 @@ import numpy as np
 from quakemesh.simulation.checker.uniqueness import measure_merge_delays
 from quakemesh.simulation.virtual.cpu import Hardware
 from quakemesh.simulation.virtual.dense_faults import build_dense_cluster
+from quakemesh.simulation.virtual.lateness import LatenessCause, find_lateness_cause
 from quakemesh.simulation.virtual.load import RunLoad, measure_load
 from quakemesh.simulation.virtual.random_faults import build_random_cluster
 from quakemesh.simulation.virtual.random_operations import build_operated_cluster
@@ -38,13 +39,13 @@ class Outcome:
     has_noisy_quorum: bool = False
     """A true alert has two or more picks of noise among its first four."""
     load: RunLoad | None = None
+    lateness_cause: LatenessCause | None = None
 
 
 @dataclass(frozen=True)
 class Mode:
     dense_node_count: int | None = None
     hardware: Hardware | None = None
-    picker_cache_directory: Path | None = None
     has_operations: bool = False
 
 
@@ -58,7 +59,7 @@ def run_seed(seed: int, mode: Mode) -> Outcome:
     else:
         cluster, trial = build_dense_cluster(seed, mode.dense_node_count, mode.hardware)
     try:
-        result = cluster.run_scenario(mode.picker_cache_directory)
+        result = cluster.run_scenario()
     except Exception:
         return Outcome(seed, trial.names, [f"exception: {traceback.format_exc(limit=-3)}"])
     outcome = Outcome(
@@ -66,6 +67,7 @@ def run_seed(seed: int, mode: Mode) -> Outcome:
         trial.names,
         [f"{item.kind}: {item.message}" for item in result.violations],
         load=measure_load(cluster, result.truth),
+        lateness_cause=find_lateness_cause(cluster, result.truth),
     )
     for quake in result.truth.quakes:
         for qualification in quake.qualifications:
@@ -128,6 +130,8 @@ def print_table(outcomes: list[Outcome]) -> None:
     for outcome in outcomes:
         for kind in {violation.partition(":")[0] for violation in outcome.violations}:
             failed_seeds[kind].append(outcome.seed)
+        if outcome.lateness_cause:
+            failed_seeds[f"late or missing because of the {outcome.lateness_cause}"].append(outcome.seed)
     for kind, seeds in sorted(failed_seeds.items()):
         print(f"{kind} ({len(seeds)}): {' '.join(map(str, seeds))}")
 
@@ -171,7 +175,6 @@ def main() -> None:
     parser.add_argument("--operations", action="store_true", help="roster changes, swarms, long partitions")
     parser.add_argument("--nodes-per-core", type=float, help="charge CPU time, on cores that nodes share")
     parser.add_argument("--slowdown", type=float, default=1.0, help="multiplies the charged CPU time")
-    parser.add_argument("--picker-cache", type=Path, help="a directory that keeps each seed's picks")
     files = parser.add_mutually_exclusive_group()
     files.add_argument("--output", type=Path, default=os.devnull, help="write one JSON line for each seed")
     files.add_argument("--results", type=Path, nargs="+", help="run nothing, and read these output files")
@@ -183,7 +186,7 @@ def main() -> None:
         outcomes = read_outcomes(seeds, arguments.results)
     else:
         hardware = arguments.nodes_per_core and Hardware(arguments.nodes_per_core, arguments.slowdown)
-        mode = Mode(arguments.dense_nodes, hardware, arguments.picker_cache, arguments.operations)
+        mode = Mode(arguments.dense_nodes, hardware, arguments.operations)
         outcomes = run_seeds(seeds, mode, arguments.workers, arguments.output)
     print_table(outcomes)
     sys.exit(any(outcome.violations for outcome in outcomes))

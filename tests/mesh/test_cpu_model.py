@@ -1,6 +1,5 @@
 """Virtual runs in which computation takes time."""
 
-from quakemesh.simulation.virtual import sensors
 from quakemesh.simulation.virtual.cpu import Hardware
 from quakemesh.simulation.virtual.load import measure_load
 from support.mesh.harness import ScriptedCluster
@@ -23,14 +22,3 @@ def test_slow_and_shared_cores_delay_the_sirens():
     loads = [run_quake(hardware)[1] for hardware in (None, Hardware(1, 20), Hardware(5, 20))]
     assert loads[0].siren_delay_s < loads[1].siren_delay_s < loads[2].siren_delay_s
     assert (loads[0].role_start_count, loads[0].emergency_ballot_count) == (0, 0)
-
-
-def test_picker_cache_returns_the_same_outputs_and_is_keyed_on_the_source_code(tmp_path, monkeypatch):
-    plan = ScriptedCluster(node_count=8).plan
-    expected = sensors.load_picker_outputs(plan, None)
-    assert any(expected)
-    assert [sensors.load_picker_outputs(plan, tmp_path) for _ in range(2)] == [expected, expected]
-    assert len(list(tmp_path.iterdir())) == 1
-    monkeypatch.setattr(sensors, "_SOURCE_CODE", b"edited")
-    sensors.load_picker_outputs(plan, tmp_path)
-    assert len(list(tmp_path.iterdir())) == 2

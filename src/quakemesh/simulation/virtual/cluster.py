@@ -4,10 +4,9 @@ There is no disk, catalog or HTTP here. Gateways are the last receivers.
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
-from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -24,7 +23,7 @@ from quakemesh.simulation.virtual.charged_host import ChargedHost
 from quakemesh.simulation.virtual.cpu import CorePool, Hardware
 from quakemesh.simulation.virtual.host import START_TIME, VirtualHost
 from quakemesh.simulation.virtual.network import Anomalies, VirtualNetwork, build_address
-from quakemesh.simulation.virtual.sensors import PICKER_WARM_UP_S, PickerOutput, load_picker_outputs
+from quakemesh.simulation.virtual.sensors import PICKER_WARM_UP_S, PickerOutput, compute_picker_outputs
 
 _CONVERGENCE_CHECK_INTERVAL_S = 10.0
 _NO_ANOMALIES = Anomalies()
@@ -69,6 +68,7 @@ class VirtualCluster:
             host_type(self.network, self.history, self.roster, member, plan.derive_key(member))
             for member in range(len(self._members))
         ]
+        self.reported_outputs: defaultdict[int, list[PickerOutput]] = defaultdict(list)
         self._revocation_times: dict[str, float] = {}
         self._kill_counts: Counter[int] = Counter()
         for host, offset_s in zip(self.hosts, plan.world.clock_offsets_s, strict=False):
@@ -110,9 +110,9 @@ class VirtualCluster:
         for output in outputs:
             self.network.schedule_call(output.emitted_s, partial(self._report_output, node_index, output))
 
-    def run_scenario(self, picker_cache_directory: Path | None = None) -> CheckResult:
-        for node_index, outputs in enumerate(load_picker_outputs(self.plan, picker_cache_directory)):
-            self.schedule_picker_outputs(node_index, outputs)
+    def run_scenario(self) -> CheckResult:
+        for node_index in range(self.plan.node_count):
+            self.schedule_picker_outputs(node_index, compute_picker_outputs(self.plan, node_index))
         return self.run_to_convergence()
 
     def run_to_convergence(self) -> CheckResult:
@@ -147,7 +147,8 @@ class VirtualCluster:
 
     def _report_output(self, node_index: int, output: PickerOutput) -> None:
         host = self.hosts[node_index]
-        if output.value.arrival_time - host.boot_time >= PICKER_WARM_UP_S:
+        if host.node and output.value.arrival_time - host.boot_time >= PICKER_WARM_UP_S:
+            self.reported_outputs[node_index].append(output)
             host.report_picker_output(output.value)
 
     def _get_end_s(self, start_s: float, duration_s: float | None) -> float:

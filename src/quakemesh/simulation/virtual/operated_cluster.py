@@ -3,7 +3,6 @@
 import math
 from collections.abc import Collection
 from functools import partial
-from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -14,7 +13,7 @@ from quakemesh.simulation.checker.check import CheckResult
 from quakemesh.simulation.checker.history import TrueQuake
 from quakemesh.simulation.plan import GATEWAY_COUNT, Plan
 from quakemesh.simulation.virtual.cluster import VirtualCluster
-from quakemesh.simulation.virtual.sensors import PickerOutput, load_picker_outputs
+from quakemesh.simulation.virtual.sensors import PickerOutput
 
 
 class OperatedCluster(VirtualCluster):
@@ -74,13 +73,14 @@ class OperatedCluster(VirtualCluster):
         self.network.schedule_call(time_s, self.hosts[member].start)
         self._start_times_s[member] = time_s
 
-    def run_scenario(self, picker_cache_directory: Path | None = None) -> CheckResult:
+    def run_scenario(self) -> CheckResult:
         for member, time_s in self._start_times_s.items():
             self._record_outage(member, "kill", 0.0, time_s)
-        for node_index, outputs in enumerate(load_picker_outputs(self.plan, picker_cache_directory)):
-            for offset_s in self._offsets_s if node_index >= GATEWAY_COUNT else ():
-                self.schedule_picker_outputs(node_index, [_delay_output(item, offset_s) for item in outputs])
-        return self.run_to_convergence()
+        return super().run_scenario()
+
+    def schedule_picker_outputs(self, node_index: int, outputs: list[PickerOutput]) -> None:
+        for offset_s in self._offsets_s if node_index >= GATEWAY_COUNT else ():
+            super().schedule_picker_outputs(node_index, [_delay_output(item, offset_s) for item in outputs])
 
     def record_revocation(self, member: int, time_s: float) -> None:
         """From `time_s` on, the member is disconnected, and nothing is expected of it."""

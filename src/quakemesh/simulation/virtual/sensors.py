@@ -1,9 +1,5 @@
 """Runs the real picker on a node's generated waveform ahead of a virtual-time run."""
 
-import hashlib
-import os
-import pickle
-from pathlib import Path
 from typing import NamedTuple
 
 from quakemesh.seismology.picking.picker import Picker
@@ -18,37 +14,10 @@ _BATCH_S = 25 * _BLOCK_S
 _LEAD_S = PICKER_WARM_UP_S + 5.0
 _SHAKING_S = 25.0
 
-_PACKAGE_DIRECTORY = Path(__file__).parents[2]
-_SOURCE_PATTERNS = (
-    "seismology/picking/*.py",
-    "seismology/geometry.py",
-    "seismology/ground_motion.py",
-    "seismology/types.py",
-    "simulation/*.py",
-    "simulation/virtual/sensors.py",
-)
-_SOURCE_CODE = b"".join(
-    path.read_bytes() for pattern in _SOURCE_PATTERNS for path in sorted(_PACKAGE_DIRECTORY.glob(pattern))
-)
-"""The picker and the generator as imported, so that an edit during a run cannot mislabel its cache files."""
-
 
 class PickerOutput(NamedTuple):
     emitted_s: float
     value: Trigger | AmplitudeUpdate
-
-
-def load_picker_outputs(plan: Plan, cache_directory: Path | None) -> list[list[PickerOutput]]:
-    """Return every node's outputs. The cache is keyed on the settings and on `_SOURCE_CODE`."""
-    if cache_directory is None:
-        return [compute_picker_outputs(plan, node_index) for node_index in range(plan.node_count)]
-    path = cache_directory / hashlib.sha256(_SOURCE_CODE + repr(plan.settings).encode()).hexdigest()
-    if not path.exists():
-        cache_directory.mkdir(parents=True, exist_ok=True)
-        temporary_path = path.with_suffix(f".{os.getpid()}")
-        temporary_path.write_bytes(pickle.dumps(load_picker_outputs(plan, None)))
-        temporary_path.replace(path)
-    return list(pickle.loads(path.read_bytes()))
 
 
 def compute_picker_outputs(plan: Plan, node_index: int) -> list[PickerOutput]:
