@@ -93,7 +93,6 @@ class Aggregator(RoleMachine):
         self._poll_time = self._fragment_poll_time = -math.inf
         self._pacer = SummaryPacer(activation.clock, detector, phase)
         self._summary_timer = activation.create_timer(self._send_summary)
-        self._refinement_timer = activation.create_timer(self._send_refinements)
         self._sample_timer = activation.create_timer(self._sample_members)
         self._heartbeat_timer = activation.create_timer(self._send_heartbeats)
         self._heartbeat_timer.start()
@@ -123,16 +122,16 @@ class Aggregator(RoleMachine):
         else:
             previous.report, previous.record, previous.updated_time = report, record, now
             previous.published_time = math.inf
-        self._pacer.add_weight(1.0 if previous is None else _AMPLITUDE_WEIGHT)
         if len(picks) > _MEMBER_PICK_COUNT_MAX:
             del picks[next(iter(picks))]
         self._members_without_sensor.discard(sender)
         slowdown = self._detector.health.slowdown
         if previous is not None and self._phase.is_refinement(report):
             share = _LEADING_DELAY_SHARE if self._phase.is_leading(report) else _DELAY_SHARE
-            self._refinement_timer.start(min(_DELAY_S_MAX, share * max(1.0, report.duration_s) * slowdown))
+            self._summary_timer.start(min(_DELAY_S_MAX, share * max(1.0, report.duration_s) * slowdown))
             return
         self._phase.record_pick()
+        self._pacer.add_weight(1.0 if previous is None else _AMPLITUDE_WEIGHT)
         is_early = previous is None or report.duration_s < _EARLY_UPDATE_S
         interval_s = _PICK_INTERVAL_S if is_early else _AMPLITUDE_INTERVAL_S
         if self._phase.current is Phase.WARNED:
@@ -153,8 +152,8 @@ class Aggregator(RoleMachine):
             self._check_members(TIMEOUT_S_MIN / 2)
         elif not self._is_polled():
             self._sample_members()
-        if poll.is_degraded and is_credible and not self._is_polled():
-            self._pacer.add_weight(_POLL_WEIGHT)
+        is_urgent = poll.is_degraded and is_credible and not self._is_polled()
+        self._pacer.add_weight(_POLL_WEIGHT if is_urgent else _AMPLITUDE_WEIGHT)
         if poll.is_majority_missing and is_credible and health.is_prompt:
             # An emergency certificate is relayed only after this node's own probe has timed out.
             self._quorum.request_results(2 * TIMEOUT_S_MIN)
@@ -249,26 +248,15 @@ class Aggregator(RoleMachine):
         recent, offline_nodes = self._list_recent_picks(), self._list_offline_nodes()
         self._pacer.add_weight(len(set(offline_nodes).symmetric_difference(self._sent_offline_nodes)))
         self._sent_offline_nodes = offline_nodes
-        summary, now = self._build_summary(recent), self._clock.monotonic
+        now = self._clock.monotonic
+        for pick in recent:
+            pick.published_time = min(pick.published_time, now)
+        records = b"".join(pick.record for pick in recent)
+        summary = Summary(self._clock.wall_ms, records, self._select_signed_picks(recent), offline_nodes)
         lifetime_s = min((pick.expiry_time - now for pick in recent), default=PICK_AGE_S_MAX)
         for route in self._list_district_routes():
             route.publish(Summary, summary, lifetime_s, pacer=self._pacer)
             route.recheck_suspects()
-
-    def _send_refinements(self) -> None:
-        """Updates are cumulative, so the next one makes up for a lost one."""
-        summary = self._build_summary(self._list_recent_picks())
-        for route in self._list_district_routes():
-            route.send(summary)
-
-    def _build_summary(self, picks: list[_CellPick]) -> Summary:
-        self._refinement_timer.cancel()
-        for pick in picks:
-            pick.published_time = min(pick.published_time, self._clock.monotonic)
-        records = b"".join(pick.record for pick in picks)
-        return Summary(
-            self._clock.wall_ms, records, self._select_signed_picks(picks), self._sent_offline_nodes
-        )
 
     def _select_signed_picks(self, picks: list[_CellPick]) -> tuple[Pick, ...]:
         """Return the least recently sent picks, one per site first, so that summaries add up to a quorum."""

@@ -8,7 +8,7 @@ from cachetools import FIFOCache
 from quakemesh.mesh.clock import Clock
 from quakemesh.mesh.liveness.local_health import LocalHealth
 from quakemesh.mesh.local_member import LocalMember
-from quakemesh.mesh.phase import Phase, PhaseTracker
+from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.protocol.messages import PickReport
 from quakemesh.protocol.picks import Pick, sign_pick

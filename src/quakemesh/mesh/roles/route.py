@@ -223,7 +223,7 @@ class Route(Candidates):
                 self._pacing_timer.start(delay_s)
                 continue
             publication.sent_times[target] = self._clock.monotonic
-            if pacer and not pacer.needs_ack(target):
+            if pacer and not pacer.try_request_ack(target):
                 self._channel.send(target, publication.message)
             else:
                 self._channel.send_reliably(target, (self.role, key), publication.message)

@@ -21,6 +21,7 @@ _ACK_INTERVAL_S = 2.0
 class _Receiver:
     held_since: float = math.inf
     sent_weight: float = 0.0
+    reliably_sent_weight: float = 0.0
 
 
 class SummaryPacer:
@@ -50,7 +51,17 @@ class SummaryPacer:
         receiver.held_since, receiver.sent_weight = math.inf, self._weight
         return 0.0
 
-    def needs_ack(self, peer: int) -> bool:
-        """After a warning, the cell's other replicas and the next summary make up for a lost one."""
-        start_time = self._clock.monotonic - _ACK_INTERVAL_S
-        return self._phase.current is not Phase.WARNED or not self._detector.is_reachable(peer, start_time)
+    def try_request_ack(self, peer: int) -> bool:
+        """Return whether the summary now sent to `peer` needs an acknowledgement. Refinements have no weight.
+
+        After a warning, the cell's other replicas and the next summary make up for a lost one.
+        """
+        receiver, phase = self._receivers[peer], self._phase.current
+        if phase is not Phase.DETECTING and receiver.reliably_sent_weight == self._weight:
+            return False
+        if phase is Phase.WARNED and self._detector.is_reachable(
+            peer, self._clock.monotonic - _ACK_INTERVAL_S
+        ):
+            return False
+        receiver.reliably_sent_weight = self._weight
+        return True
