@@ -174,9 +174,6 @@ async def mix_operations(pilot):
     for operation in itertools.cycle(pilot.random.sample(_OPERATIONS, len(_OPERATIONS))):
         if time.time() > pilot.world.true_quakes[0].origin_time + _SWARM_DURATION_S:
             return
-        if operation in _ORDERS:
-            # Orders may fail until a key rotation has spread.
-            await asyncio.sleep(max(0, pilot.record.find_spread_time(pilot.rotation_time) - time.time()))
         await asyncio.sleep(pilot.random.uniform(0, _OPERATION_GAP_S_MAX))
         async with await _draw_fault(pilot, operation):
             await operation(pilot)

@@ -47,7 +47,7 @@ class Pilot:
         self.registrar = self._add_machine("registrar", "network", "serve", directory_name="server")
         self.catalog = self._add_machine(CATALOG_ID, "catalog", directory_name="server")
         self.network_key = self.operator_token = None
-        self.rotation_time = self.upgrade_time = -math.inf
+        self.upgrade_time = -math.inf
         self.merge_times = {}
         self.quiet_period = asyncio.Lock()
         """No quake starts while this is held."""

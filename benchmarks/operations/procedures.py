@@ -133,7 +133,6 @@ async def change_settings(pilot):
 async def rotate_key(pilot):
     backup_file = _build_path(pilot, "network.backup")
     await pilot.run_command("network", "rotate-key", backup_file, standard_input=_PASSPHRASE_INPUT)
-    pilot.rotation_time = time.time()
 
 
 async def reset_committee(pilot):

@@ -29,6 +29,7 @@ _SENSOR_TABLE = f'[sensor]\nkind = "stdin"\nsample_rate_hz = {_SAMPLE_RATE_HZ}\n
 
 class Pilot:
     def __init__(self, organizer):
+        self.roster_poll_interval_s = 1
         self.organizer = organizer
         self._http_ports = {"gateway": find_free_port()}
         self.gateway_url = f"http://127.0.0.1:{self._http_ports['gateway']}"
@@ -143,7 +144,9 @@ class Pilot:
 
     def _edit_config(self, file_name, old_text, new_text):
         path = self.organizer.root / file_name
-        text = path.read_text().replace("[mesh]\n", "[mesh]\nroster_poll_interval_s = 1\n")
+        text = path.read_text().replace(
+            "[mesh]\n", f"[mesh]\nroster_poll_interval_s = {self.roster_poll_interval_s}\n"
+        )
         path.write_text(text.replace(old_text, new_text))
 
     async def _start_process(self, name, directory, *command, **options):

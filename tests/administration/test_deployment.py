@@ -49,6 +49,16 @@ async def test_enrolled_network_issues_a_drill_and_cancels_it(organizer, pilot):
     assert "1 of 1 gateways accepted" in output
 
 
+async def test_order_succeeds_directly_after_a_key_rotation(organizer, pilot):
+    pilot.roster_poll_interval_s = 3600
+    await pilot.start(NODE_IDS[:5])
+
+    await asyncio.to_thread(organizer.rotate_key, "new.backup")
+    drill = await pilot.send_drill()
+
+    assert drill.returncode == 0, drill.stderr
+
+
 async def test_running_and_offline_members_follow_enrollments_a_rotation_and_a_quarantine(organizer, pilot):
     await pilot.start(NODE_IDS[2:])
     await pilot.start_subscriber()

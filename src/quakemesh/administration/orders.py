@@ -8,6 +8,8 @@ from functools import partial
 from secrets import randbits
 
 import msgspec
+from msgspec.structs import replace
+from nacl.signing import SigningKey
 
 from quakemesh.administration.network import Network
 from quakemesh.daemon_thread import run_in_daemon_thread
@@ -57,14 +59,14 @@ async def execute_order(
     from quakemesh.gateway.subscription import Subscription
     from quakemesh.gateway.trust import TrustStore
 
-    body = msgspec.msgpack.encode(sign_order(network.read_signing_key(), order))
+    key = network.read_signing_key()
     with network.open_registry() as registry:
         registry.log_action(f"order {type(order).__name__.lower()} {order.event_id}")
     outcomes: dict[str, OrderReceipt | str] = dict.fromkeys(gateway_urls, "no response")
     trust = TrustStore(network.settings.network_key)
     # As a relay, it also receives the cancellation of an alert that has expired.
     subscription = Subscription(gateway_urls, trust, lambda _url: None, is_relay=True)
-    senders = [asyncio.create_task(_resend_order(url, body, outcomes)) for url in gateway_urls]
+    senders = [asyncio.create_task(_resend_order(url, key, order, outcomes)) for url in gateway_urls]
     try:
         async with subscription, asyncio.timeout(timeout_s):
             while True:
@@ -83,8 +85,14 @@ async def execute_order(
             sender.cancel()
 
 
-async def _resend_order(url: str, body: bytes, outcomes: dict[str, OrderReceipt | str]) -> None:
+async def _resend_order(
+    url: str, key: SigningKey, order: Cancellation | Drill, outcomes: dict[str, OrderReceipt | str]
+) -> None:
+    """Sign each attempt anew: a gateway forwards a signature once, and the committee may lack a new key."""
     while True:
+        body = msgspec.msgpack.encode(
+            sign_order(key, replace(order, issued_time_ms=round(time.time() * 1000)))
+        )
         try:
             response = await run_in_daemon_thread(partial(send_request, url.rstrip("/") + ORDERS_PATH, body))
             outcomes[url] = msgspec.json.decode(response or b"{}", type=OrderReceipt)

@@ -28,6 +28,8 @@ from quakemesh.protocol.roster_transfer import (
 RecordPoll = Callable[[Exception | None], None]
 """Gets the error of each request to the catalog, or None after a success."""
 
+# Gateways are few, and they pass a new key to the committee, which needs it for the operator's orders.
+_GATEWAY_POLL_INTERVAL_S_MAX = 5.0
 _RETRY_DELAY_S_MIN = 1.0
 _RETRY_DELAY_S_MAX = 30.0
 _DOWNLOAD_ERRORS = (OSError, InputError, VerificationError, msgspec.DecodeError)
@@ -95,7 +97,9 @@ class _RosterUpdater:
                 logger.warning("refused a peer's roster", extra={"error": error})
 
     async def follow_catalog(self, catalog_url: str, record_poll: RecordPoll) -> None:
-        interval_s = self._config.roster_poll_interval_s
+        node, interval_s = self._endpoint.node, self._config.roster_poll_interval_s
+        if node.node_index in node.roster.gateway_indexes:
+            interval_s = min(interval_s, _GATEWAY_POLL_INTERVAL_S_MAX)
         # The delays are random because the end of a power cut starts thousands of nodes together.
         await asyncio.sleep(interval_s * random.uniform(0, 0.1))
         while True:
