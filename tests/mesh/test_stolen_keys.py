@@ -85,9 +85,11 @@ def test_forged_report_is_believed_only_from_two_real_holders(cluster, keys, rol
 @pytest.mark.parametrize(
     ("role", "forge_message"), [("aggregator", forge_summary), ("associator", forge_proposal)]
 )
+@pytest.mark.parametrize("failed_count", [1, 2])
 def test_silent_substitute_does_not_make_room_for_an_accomplice(
-    cluster, keys, monkeypatch, role, forge_message
+    cluster, keys, monkeypatch, role, forge_message, failed_count
 ):
+    """With two failed replicas both impostors hold the role, which shows that the forgery can succeed."""
     believed_nodes, add_observation = set(), Detector.add_observation
 
     def record_observation(detector, observation):
@@ -101,15 +103,27 @@ def test_silent_substitute_does_not_make_room_for_an_accomplice(
     existing = {impostor.member: impostor for impostor in keys.impostors}
     impostors = [existing.get(node) or Impostor(cluster, node) for node in ranking[3:5]]
     impostors[0].unacknowledged_types = (object,)
-    cluster.add_fault(OfflineFault(at_s=cluster.network.now, duration_s=5), ranking[:1])
+    cluster.add_fault(OfflineFault(at_s=cluster.network.now, duration_s=5), ranking[:failed_count])
     receivers = cluster.list_holders("committee" if role == "associator" else "associator")
     for _ in range(6):
         message = forge_message(cluster, keys)
         for impostor in impostors:
             impostor.send_message(set(receivers) - {impostor.member}, message)
         cluster.run_for(0.5)
+    is_believed = bool(cluster.history.receipts or believed_nodes - set(keys.members))
+    assert is_believed == (failed_count == 2)
+
+
+def test_proposal_that_cites_an_unknown_node_is_neither_believed_nor_penalized(cluster, keys):
+    proposal = forge_proposal(cluster, keys)
+    evidence = (*proposal.evidence[:-1], replace(proposal.evidence[-1], node_index=len(cluster.roster)))
+    for holder in cluster.list_holders("associator")[:2]:
+        receivers = set(cluster.committee) - {holder}
+        Impostor(cluster, holder).send_message(receivers, replace(proposal, evidence=evidence))
+    cluster.run_for(2)
+    counters = cluster.sum_counters()
+    assert counters["received.Proposal"] > 0 == counters["dropped.invalid"]
     assert cluster.history.receipts == []
-    assert believed_nodes <= set(keys.members)
 
 
 @pytest.mark.parametrize("kind", ["regular", "successor", "emergency"])

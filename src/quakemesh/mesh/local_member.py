@@ -10,13 +10,24 @@ from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.messages import Heartbeat, Role
 from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.protocol.roster import Roster
+from quakemesh.seismology.geometry import compute_distance_km
 
 HEARTBEAT_INTERVAL_S = 20.0
 """With its jitter, this stays within the lifetime of a router's UDP mapping."""
 IDLE_TIMEOUT_S = 2 * HEARTBEAT_INTERVAL_S
 
 _SMALL_NETWORK_SIZE = 200
+_DENSE_CELL_KM_MAX = 2.5
 _ROSTER_SPREAD_S = 600.0
+
+
+def _is_cell_dense(roster: Roster, node: int) -> bool:
+    if (cell := roster.topology.get_cell(node)) is None or len(roster) <= _SMALL_NETWORK_SIZE:
+        return False
+    latitude, longitude = roster.stations.latitude, roster.stations.longitude
+    members = roster.topology.cell_members[cell]
+    distances_km = compute_distance_km(latitude[node], longitude[node], latitude[members], longitude[members])
+    return bool(distances_km.max() <= _DENSE_CELL_KM_MAX)
 
 
 class LocalMember:
@@ -30,6 +41,7 @@ class LocalMember:
         self.counters: Counter[str] = Counter()
         self.active_roles: set[Role] = set()
         self.is_sensing = True
+        self.is_cell_dense = _is_cell_dense(roster, node_index)
         self._clock = clock
         self._replaced_rosters: list[tuple[float, int]] = []
 
@@ -60,6 +72,7 @@ class LocalMember:
         self._replaced_rosters = [(time, size) for time, size in self._replaced_rosters if time > cutoff]
         self._replaced_rosters.append((self._clock.monotonic, len(self.roster)))
         self.roster = roster
+        self.is_cell_dense = _is_cell_dense(roster, self.node_index)
 
     def is_new_member(self, node_index: int) -> bool:
         """Return whether some receivers may lack the key of `node_index`, and so reject its picks."""

@@ -334,6 +334,7 @@ class MeshNode:
     def _handle_results(self) -> None:
         self._routes.handle_results()
         self._roles.handle_results()
+        self._gossip.handle_results()
 
     def _handle_suspects_changed(self) -> None:
         self._routes.handle_suspects_changed()

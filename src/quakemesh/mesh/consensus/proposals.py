@@ -97,6 +97,10 @@ class ProposalTable:
         if not self._clock.is_fresh(proposal.reference_time_ms / 1000):
             self._member.counters["dropped.stale"] += 1
             return False
+        if any(pick.node_index >= len(self._member.roster) for pick in proposal.evidence):
+            # The acknowledgement shows whether `sender` has a later roster, which this node then fetches.
+            self._probes.request_results([sender], _PROBE_INTERVAL_S)
+            return False
         entries = self._districts.get(district, [])
         own_entries = {entry.proposal.track_id: entry for entry in entries if entry.sender == sender}
         previous = own_entries.pop(proposal.track_id, None)

@@ -54,6 +54,10 @@ class Deliverer:
         self.deliver_entry(entry)
         self._on_events_changed()
 
+    def relay_untrusted_entry(self, entry: TableEntry) -> None:
+        entry.is_first_delivery = not self.has_delivered(entry.alert.event_id)
+        self._relay.relay_entry(entry)
+
     def deliver_entry(self, entry: TableEntry) -> None:
         alert = entry.alert
         entry.is_trusted = True

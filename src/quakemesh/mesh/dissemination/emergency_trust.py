@@ -12,9 +12,7 @@ from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.timers import Scheduler
-from quakemesh.protocol.messages import (
-    Role,
-)
+from quakemesh.protocol.messages import Role
 
 _PROBE_AGE_S_MAX = 0.1
 _FAILURE_AGE_S_MAX = 1.5
@@ -48,6 +46,14 @@ class EmergencyTrust:
             self._deliverer.deliver_entry(entry)
         elif self._member.cell is not None or sender not in self._member.chain.current.members:
             self.consult_committee(entry)
+
+    def handle_results(self) -> None:
+        """Relay once the majority is silent, so that the timeouts of all tiers run in parallel."""
+        if self._quorum.count_answering_members() >= self._member.chain.current.majority:
+            return
+        for entry in self._events:
+            if not entry.is_trusted and entry.can_start_warning(self._clock.wall) and self._may_trust(entry):
+                self._deliverer.relay_untrusted_entry(entry)
 
     def handle_suspects_changed(self) -> None:
         """Trust the stored emergency certificates if the regular majority has just proved unreachable."""

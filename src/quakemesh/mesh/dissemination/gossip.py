@@ -132,6 +132,9 @@ class Gossip:
                 entry.announced_time = self._clock.monotonic
                 self._emergency_trust.consult_committee(entry)
 
+    def handle_results(self) -> None:
+        self._emergency_trust.handle_results()
+
     def handle_suspects_changed(self) -> None:
         self._relay.handle_suspects_changed()
         self._emergency_trust.handle_suspects_changed()
@@ -218,7 +221,8 @@ class Gossip:
             entry.is_expired = False
             if entry.is_trusted and entry.warning_id is None:
                 self._deliverer.deliver_again(entry)
-        self._relay.relay_entry(entry)
+        if entry.is_trusted or entry.relayed_roles:
+            self._relay.relay_entry(entry)
 
     def _verify_certificate(self, sender: int, certificate: Certificate) -> bool:
         """Raise VerificationError for an invalid certificate. Return False if it may be valid later."""

@@ -40,9 +40,9 @@ class Relay:
         self._cell_relay = CellRelay(member, scheduler, channel, detector, events, routes)
 
     def relay_entry(self, entry: TableEntry) -> None:
-        """Relay a trusted `entry` once in each role in which that was requested."""
+        """Relay `entry` once in each role in which that was requested."""
         cell, district = self._member.cell, self._member.district
-        if not entry.is_trusted or cell is None or district is None:
+        if cell is None or district is None:
             return
         roles = entry.requested_roles - entry.relayed_roles
         entry.relayed_roles |= roles

@@ -225,11 +225,19 @@ class Channel:
         if miss_count:
             self.on_missed(peer, miss_count)
 
+    def _is_one_of_many(self, peer: int) -> bool:
+        """Return whether a wrong suspicion of `peer` would cost less than the retransmissions to all such."""
+        return self._member.is_cell_dense and peer not in self._member.chain.current.members
+
     def _retransmit(self, peer: int, missed: _Transmission) -> None:
         """Where an answer is unlikely, the later attempts only wait."""
         detector, now = self._detector, self._clock.monotonic
         if detector.connectivity.is_isolated:
             is_useful = not detector.is_overdue(peer) and detector.get_silence_s(peer) < math.inf
+        elif detector.connectivity.is_newly_partitioned and self._is_one_of_many(peer):
+            is_useful = (
+                not detector.is_overdue(peer) or detector.get_silence_s(peer) < detector.health.timeout_s
+            )
         else:
             is_useful = not detector.is_suspected(peer) or (missed.attempt == 1 and missed.key is not Ping)
         if not is_useful:

@@ -14,6 +14,7 @@ from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.mesh.transport.token_bucket import TokenBucket
+from quakemesh.protocol.messages import Role
 
 PROBE_BURST = 2048
 PROBE_RATE_PER_S = 512
@@ -107,7 +108,10 @@ class ProbeScheduler:
             self._discovery_timer.start_throttled(_DISCOVERY_INTERVAL_S)
             return
         if link_mode is LinkMode.UNCERTAIN:
-            for witness in self._witnesses:
+            # An associator hears mostly aggregators, which can all fail at once.
+            is_associator = Role.ASSOCIATOR in self._member.active_roles
+            committee = self._member.chain.current.members if is_associator else ()
+            for witness in (*self._witnesses, *filter(self._detector.is_answering, committee)):
                 self._probe_peer(witness)
         if self._needs_indirect_probe(peer, miss_count):
             self._probe_indirectly(peer)

@@ -90,6 +90,9 @@ class Candidates:
         start_time = self._get_cutoff_time(age_s_max)
         return all(self._detector.has_answered_since(replica, start_time) for replica in self.get_replicas())
 
+    def have_replicas_sent(self, age_s_max: float) -> bool:
+        return all(self._detector.get_silence_s(replica) <= age_s_max for replica in self.get_replicas())
+
     def list_best_answering(self, age_s_max: float) -> list[int]:
         """Return the replicas as they would be among the candidates that answered within `age_s_max`."""
         detector, start_time = self._detector, self._get_cutoff_time(age_s_max)

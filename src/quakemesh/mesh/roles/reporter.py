@@ -8,15 +8,14 @@ from cachetools import FIFOCache
 from quakemesh.mesh.clock import Clock
 from quakemesh.mesh.liveness.local_health import LocalHealth
 from quakemesh.mesh.local_member import LocalMember
-from quakemesh.mesh.phase import PhaseTracker
+from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.protocol.messages import PickReport
 from quakemesh.protocol.picks import Pick, sign_pick
-from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 
 _OPEN_PICK_COUNT_MAX = 4
-_DENSE_CELL_KM_MAX = 2.5
+_WARNING_AGE_S_MAX = 4.0
 _REQUIRED_AGGREGATOR_COUNT = 2
 # After a warning, a dense cell reports these durations only for its leading picks.
 _OPTIONAL_DURATIONS_S = (0.25, 0.5, 2.0, 4.0, 5.0)
@@ -25,15 +24,6 @@ _OPTIONAL_DURATIONS_S = (0.25, 0.5, 2.0, 4.0, 5.0)
 class _OpenPick(NamedTuple):
     report: PickReport
     created_time: float
-
-
-def _is_cell_dense(member: LocalMember) -> bool:
-    if member.cell is None or member.is_network_small:
-        return False
-    latitude, longitude = member.roster.stations.latitude, member.roster.stations.longitude
-    node, members = member.node_index, member.roster.topology.cell_members[member.cell]
-    distances_km = compute_distance_km(latitude[node], longitude[node], latitude[members], longitude[members])
-    return bool(distances_km.max() <= _DENSE_CELL_KM_MAX)
 
 
 class Reporter:
@@ -47,7 +37,6 @@ class Reporter:
         self._routes = routes
         # Keyed by the picker's arrival time, which lacks the clock correction.
         self._open_picks: FIFOCache[float, _OpenPick] = FIFOCache(_OPEN_PICK_COUNT_MAX)
-        self._is_cell_dense = _is_cell_dense(member)
 
     def report_trigger(self, trigger: Trigger, sequence: int, is_host_time: bool) -> Pick:
         arrival_time = trigger.arrival_time + (self._clock.correction_s if is_host_time else 0.0)
@@ -71,7 +60,7 @@ class Reporter:
         if not self._phase.is_refinement(report):
             # The acknowledgement detects aggregators that failed after the pick.
             self._send_report(report, needs_ack=not self._health.is_congested)
-        elif not self._is_cell_dense or self._phase.is_leading(report):
+        elif not self._member.is_cell_dense or self._phase.is_leading(report):
             self._send_report(report, needs_ack=False)
         elif report.duration_s not in _OPTIONAL_DURATIONS_S:
             # If one of these aggregators has failed, the adjacent cells record the same shaking.
@@ -79,7 +68,6 @@ class Reporter:
 
     def resend_reports(self) -> None:
         """Send the fresh picks to the aggregators of a new roster version."""
-        self._is_cell_dense = _is_cell_dense(self._member)
         for open_pick in self._open_picks.values():
             self._send_report(open_pick.report, needs_ack=True)
 
@@ -93,6 +81,9 @@ class Reporter:
         if self._member.cell is None or not self._clock.is_fresh(pick.arrival_time):
             return
         route = self._routes.get_cell_route(self._member.cell)
+        if self._member.is_cell_dense and self._phase.current is Phase.WARNED:
+            # Most nodes pick just after all their aggregators have warned them.
+            needs_ack = needs_ack and not route.have_replicas_sent(_WARNING_AGE_S_MAX)
         if needs_ack or route.is_searching:
             self._phase.record_pick()
             route.publish(pick.sequence, report, self._clock.get_remaining_life_s(pick.arrival_time))
@@ -101,5 +92,5 @@ class Reporter:
             route.send(report, replica_count)
         # A dense cell's nodes all pick at once, and their pings would double the aggregators' load. There,
         # the acknowledged updates are enough to detect a failure.
-        if not report.duration_s and not self._is_cell_dense:
+        if not report.duration_s and not self._member.is_cell_dense:
             route.start_monitoring()

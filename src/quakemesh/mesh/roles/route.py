@@ -24,6 +24,7 @@ from quakemesh.protocol.topology import Ranking
 # The first stage of a search in a partition expects this many answers for each replica.
 _SEARCH_MARGIN = 1.5
 _FIRST_STAGE_RATIO_MAX = 16
+_SENDER_COUNT_MAX = 60
 _COMMITTEE_TARGET_COUNT = 10
 # An aggregator is monitored by a whole cell.
 _MONITOR_INTERVALS_S = {Role.AGGREGATOR: 0.15, Role.ASSOCIATOR: 0.1, Role.COMMITTEE: 0.1}
@@ -110,7 +111,7 @@ class Route(Candidates):
     ) -> None:
         """Deliver the latest `message` for `key` to whoever is a replica during the next `lifetime_s`.
 
-        With `position`, only the replica at that index gets it, unless that replica is overdue.
+        With `position`, only the replica at that index gets it, unless that replica is silent.
         """
         self._publications.pop(key, None)
         now = self._clock.monotonic
@@ -160,10 +161,12 @@ class Route(Candidates):
     def _speculate(self) -> None:
         """In a new partition, start a wide search before the replicas are overdue."""
         connectivity = self._detector.connectivity
-        # An associator has dozens of cell routes, and their standbys report by themselves if they exist.
-        is_outside_cell = self.role is Role.AGGREGATOR and self._is_outside
+        is_needed = connectivity.is_newly_partitioned
+        if self.role is Role.AGGREGATOR and self._is_outside:
+            # A cell's standbys report by themselves, and searching dozens of cells would stall an associator.
+            is_needed = connectivity.is_scattered and self._detector.health.sender_count <= _SENDER_COUNT_MAX
         if (
-            (connectivity.is_scattered if is_outside_cell else connectivity.is_newly_partitioned)
+            is_needed
             and self._phase.current is not Phase.QUIET
             and not (
                 self.is_searching or self._detector.health.is_congested or self._are_most_replicas_sending()
@@ -212,7 +215,8 @@ class Route(Candidates):
         self.ranking += tuple(sorted(others)[: self._replica_count])
 
     def _deliver_publication(self, key: Hashable, publication: _Publication, targets: list[int]) -> None:
-        if len(targets) != self._replica_count or any(map(self._detector.is_overdue, publication.sent_times)):
+        is_answered = all(map(self._detector.is_answering, publication.sent_times))
+        if len(targets) != self._replica_count or not is_answered:
             publication.position = None
         pacer = publication.pacer
         for target in targets if publication.position is None else [targets[publication.position]]:
