@@ -62,12 +62,23 @@ def test_stages_at_most_double_and_never_hold_two_replicas(connection, network):
     assert (waiting, max(stage_sizes)) == ([], len(topology.cell_members))
 
 
-def test_first_lease_needs_an_older_healthy_node_and_expires(connection, network):
+def test_first_lease_needs_an_older_healthy_node(connection, network):
     assert request_lease(connection, network, 0, is_healthy=False) is None
     assert request_lease(connection, network, 0, release="10.0") is None
     assert request_lease(connection, network, 0).release == "2.0"
     assert request_lease(connection, network, 159, now=LEASE_S - 1) is None
-    assert request_lease(connection, network, 159, now=LEASE_S + 1).release == "2.0"
+
+
+def test_release_that_takes_its_first_node_offline_spreads_only_after_a_repeated_start(connection, network):
+    request_lease(connection, network, 0)
+    later_time = 24 * LEASE_S
+    assert request_lease(connection, network, 159, now=later_time) is None
+    assert "has not reported" in rollout.select_failures(connection)[0]
+
+    rollout.start_rollout(connection, "2.0", later_time)
+    assert request_lease(connection, network, 159, now=later_time).release == "2.0"
+    rollout.start_rollback(connection)
+    assert request_lease(connection, network, 0, release="2.0", now=2 * later_time).release is None
 
 
 def test_failures_above_one_in_ten_roll_the_upgraded_nodes_back(connection, network):

@@ -1,10 +1,12 @@
 """Schedules the nodes' upgrades, by granting leases on a restart.
 
-The first lease goes to one healthy node. After that, at most as many nodes restart at once as have passed,
-so the stages double. Two nodes that can stand in for each other never hold a lease together.
+The first lease goes to one healthy node. After that, at most as many nodes are on trial as have passed, so
+the stages double. A node that never reports stays on trial, because the release may have taken it offline.
+Two nodes that can stand in for each other never hold a lease together.
 """
 
 import secrets
+import time
 from collections import Counter
 from functools import lru_cache
 from typing import NamedTuple
@@ -26,8 +28,9 @@ RELEASES_DIRECTORY_NAME = "releases"
 
 _PASSES_PER_FAILURE_MIN = 10
 """In a large network some trials fail for other reasons, such as a power cut."""
-_STATES_AFTER_SUCCESS = {"upgrading": "upgraded", "reverting": "reverted"}
-_INSTALLED_STATES = ("upgrading", "upgraded")
+_STATES_AFTER_SUCCESS = {"upgrading": "upgraded", "skipped": "upgraded", "reverting": "reverted"}
+_INSTALLED_STATES = ("upgrading", "skipped", "upgraded")
+_NO_REPORT = "it has not reported its trial; if it is offline for another reason, repeat `start-rollout`"
 
 
 class Rollout(NamedTuple):
@@ -36,12 +39,13 @@ class Rollout(NamedTuple):
 
 
 def start_rollout(connection: sa.Connection, release: str, now: float) -> None:
-    """Repeating `release` retries the failed nodes, and keeps the upgraded ones for a later rollback."""
+    """Repeating `release` retries the failed nodes, skips the silent ones, and keeps the upgraded ones."""
     if holders := _select_lease_holders(connection, now):
         raise InputError(f"{len(holders)} nodes are restarting; run `roll-back`, or wait until they report")
     previous = find_rollout(connection)
     kept_states = _INSTALLED_STATES if previous and previous.release == release else ()
     connection.execute(rollout_nodes.delete().where(rollout_nodes.c.state.not_in(kept_states)))
+    connection.execute(rollout_nodes.update().filter_by(state="upgrading").values(state="skipped"))
     connection.execute(schema.rollout.delete())
     connection.execute(schema.rollout.insert().values(release=release, is_rolled_back=False))
 
@@ -61,8 +65,11 @@ def count_states(connection: sa.Connection) -> Counter[str]:
 
 
 def select_failures(connection: sa.Connection) -> dict[int, str]:
-    statement = sa.select(rollout_nodes.c.node_index, rollout_nodes.c.failure).filter_by(state="failed")
-    return dict(connection.execute(statement).all())
+    is_overdue = (rollout_nodes.c.state == "upgrading") & (rollout_nodes.c.lease_time < time.time() - LEASE_S)
+    rows = connection.execute(
+        sa.select(rollout_nodes).where((rollout_nodes.c.state == "failed") | is_overdue)
+    )
+    return {row.node_index: row.failure or _NO_REPORT for row in rows}
 
 
 def record_result(connection: sa.Connection, node_index: int, result: LeaseResult) -> None:
@@ -86,12 +93,15 @@ def plan_lease(
     if rollout.is_rolled_back:
         needs_restart = report.release == rollout.release and state in (*_INSTALLED_STATES, "reverting")
     else:
-        needs_restart = Version(report.release) < Version(rollout.release) and state in (None, "upgrading")
+        is_older = Version(report.release) < Version(rollout.release)
+        needs_restart = is_older and state in (None, "upgrading", "skipped")
     if not needs_restart:
         return None
     holders = _select_lease_holders(connection, now) - {node_index}
-    stage_size = count_states(connection)["upgraded"] or int(report.is_healthy)
-    is_stage_full = not rollout.is_rolled_back and len(holders) >= stage_size
+    counts = count_states(connection)
+    stage_size = counts["upgraded"] or int(report.is_healthy)
+    other_trial_count = counts["upgrading"] - (state == "upgrading")
+    is_stage_full = not rollout.is_rolled_back and other_trial_count >= stage_size
     if is_stage_full or holders & _select_replicas(connection, roster, node_index):
         return None
     return Lease(secrets.randbits(53), None if rollout.is_rolled_back else rollout.release)

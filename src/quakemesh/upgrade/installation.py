@@ -60,4 +60,9 @@ class Installation:
 
 def _install_packages(environment: Path, *arguments: str | Path) -> None:
     command = [sys.executable, "-m", "pip", "--python", str(environment), "install", "--no-cache-dir"]
-    subprocess.run([*command, "--quiet", "--no-deps", *arguments], check=True, timeout=INSTALL_TIMEOUT_S)
+    result = subprocess.run(
+        [*command, "--no-deps", *arguments], capture_output=True, text=True, timeout=INSTALL_TIMEOUT_S
+    )
+    if result.returncode:
+        errors = [line for line in result.stderr.splitlines() if line.startswith("ERROR")]
+        raise subprocess.SubprocessError(f"pip: {errors[-1] if errors else result.stderr}")
