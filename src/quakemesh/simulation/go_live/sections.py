@@ -66,9 +66,13 @@ def describe_candidates(candidates: Sequence[Station], trials: Sequence[Trial]) 
         for (alert_count, saved_s), label, station in sorted(
             zip(gains, ascii_uppercase, candidates, strict=False), reverse=True
         )
+        if (alert_count, round(saved_s, 2)) > (0, 0)
     ]
-    summary = f"The same {len(trials)} quakes, with one more node of median noise, best first."
-    columns = ("On the map", "Position", "Quakes alerted", "Mean time saved")
+    summary = (
+        f"The same {len(trials)} quakes were tried again with one more node, at each of {len(candidates)} "
+        f"positions. It helped at {len(rows)} of them."
+    )
+    columns = ("On the map", "Position", "More quakes alerted", "Mean time saved")
     return Section("Where another node helps most", summary, columns, rows)
 
 
@@ -84,7 +88,9 @@ def describe_history(record: NetworkRecord, quakes: Sequence[ReferenceQuake] | N
     summary = f"In {duration_s / _DAY_S:.1f} days since {format_time(record.start_time)}, {counts}."
     if quakes is None:
         summary += " Pass --reference to verify the alerts and to find missed quakes."
-    if {"false", "unverified"}.isdisjoint(verdicts):
+    if duration_s < _DAY_S:
+        summary += " That is too short a time to judge the rate of false alerts."
+    elif {"false", "unverified"}.isdisjoint(verdicts):
         rate = _POISSON_MEAN_AT_5_PERCENT * _YEAR_S / duration_s
         summary += f" With 95% confidence, false alerts are fewer than {math.ceil(rate):,} a year."
     rows = [
