@@ -168,6 +168,7 @@ async def test_status_is_ready_only_while_a_warning_can_arrive(page, gateway):
         await page.get_by_label("Longitude").fill(longitude)
         await page.get_by_role("button", name="Save location").click()
         await expect(page.locator(selector)).to_contain_text(text)
+    await expect(status).to_be_in_viewport(ratio=1)
     gateway.is_shadow_mode = True
     await expect(status).to_contain_text("Trial operation")
     gateway.is_shadow_mode = False
@@ -237,6 +238,18 @@ async def test_drill_is_labelled_and_never_hides_a_quake(page, network, gateway)
     await expect(alarm).to_have_accessible_description(re.compile("Drop, cover, hold on.*at the epicenter"))
     await page.get_by_role("button", name="Dismiss").click()
     assert await alarm.is_hidden()
+
+
+async def test_cancelled_quake_is_not_announced_as_a_cancelled_drill(page, network, gateway):
+    await set_up_page(page, gateway.url)
+    drill = {"event_id": "drill", "drill": True, "magnitude": 7.0}
+    gateway.publish(network.issue_alert(**drill))
+    await expect(page.locator("#alarm-title")).to_contain_text("Drill")
+    gateway.publish(network.issue_alert(magnitude=7.0))
+    await expect(page.locator("#alarm-title")).to_have_text("Earthquake")
+    gateway.publish(network.issue_alert(**drill, status="cancelled"))
+    gateway.publish(network.issue_alert(magnitude=7.0, status="cancelled"))
+    await expect(page.locator("#alarm-title")).to_have_text("Warning cancelled")
 
 
 async def test_backup_gateway_covers_an_outage_without_a_second_alarm(page, network, start_gateway):

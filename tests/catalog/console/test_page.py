@@ -65,6 +65,20 @@ async def test_operator_follows_a_quake_from_the_live_map_to_its_page(page, sqli
     assert all(url.startswith(network.url) and OPERATOR_TOKEN not in url for url in urls)
 
 
+async def test_open_event_page_shows_uploads_that_arrive_minutes_after_the_quake(page, sqlite_network):
+    network, origin_time = sqlite_network, time.time() - 125
+    certificate = network.build_certificate("first", solution=replace(SOLUTION, origin_time=origin_time))
+    await network.upload_records(0, certificates=(certificate,))
+    peaks = {}
+    await page.route("**/arrivals", lambda route: route.fulfill(json={"arrivals": [], "peaks": peaks}))
+    await page.goto(f"{network.url}/#token={OPERATOR_TOKEN}")
+    await page.locator(".event-row").click()
+    await page.get_by_role("button", name="Observed shaking").click()
+    assert not await has_pixels(page, ".leaflet-picks-pane canvas")
+    peaks["3"] = 1.5
+    await wait_until(lambda: has_pixels(page, ".leaflet-picks-pane canvas"))
+
+
 async def test_public_sees_a_labelled_drill_and_its_cancellation_but_no_nodes(page, sqlite_network):
     await page.goto(sqlite_network.url)
     await upload_current_event(sqlite_network, "drill", drill=True, evidence=())
@@ -92,18 +106,21 @@ async def test_node_details_follow_the_roster_and_show_markup_as_text(page, sqli
     await page.get_by_label("Find a node or site").fill("school")
     await page.get_by_role("button", name="node-5").click()
 
-    for expected_text in (site_id, "1.250 s", "Check that NTP is running"):
+    for expected_text in (site_id, "1,250 ms", "Check that NTP is running"):
         await expect(page.locator(".leaflet-popup")).to_contain_text(expected_text)
 
 
 async def test_open_popup_follows_a_recovery_and_is_in_view_on_a_phone(page, sqlite_network):
     await page.set_viewport_size({"width": 360, "height": 640})
+    await upload_current_event(sqlite_network, "first")
     await page.goto(f"{sqlite_network.url}/#token={OPERATOR_TOKEN}")
     await page.get_by_role("button", name="Offline").click()
     await page.get_by_role("button", name="node-11").click()
     popup = page.locator(".leaflet-popup")
     await expect(popup).to_contain_text("Offline")
     await expect(popup).to_be_in_viewport(ratio=0.99)
+    banners_bottom = await page.locator("#banners").evaluate("item => item.getBoundingClientRect().bottom")
+    assert banners_bottom <= (await popup.bounding_box())["y"]
     await sqlite_network.upload_records(11, health=Health(release="9.9", siren_failure="exited with code 1"))
     for expected_text in ("Release9.9", "the siren command exited with code 1"):
         await expect(popup).to_contain_text(expected_text)

@@ -46,7 +46,7 @@ const OBSERVED_MODE = {
     { limit: Infinity, label: "3 m/s² or more", color: "#ffffff" },
   ],
 };
-const AREA_OPACITY = 0.62;
+const AREA_OPACITY = 0.9;
 const BACKGROUND_AREA_STYLE = { color: "#56677a", opacity: 0.15 };
 
 export class EventMap {

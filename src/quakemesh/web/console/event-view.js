@@ -23,7 +23,8 @@ import {
 import { PHASE_STYLES } from "./wavefronts.js";
 
 const EVENT_INTERVAL_MS = 2000;
-const ARRIVAL_REFRESH_DURATION_S = 120;
+// Picks and recordings go on arriving for hours without changing the event, but ever more rarely.
+const REFRESH_INTERVAL_PER_AGE = 0.05;
 const VERSION_COLUMNS = ["Version", "After origin", "Magnitude", "Depth", "Sites", "Status"];
 
 export function showEventView(view, eventId) {
@@ -31,6 +32,7 @@ export function showEventView(view, eventId) {
   const eventMap = new EventMap(view);
   const path = `events/${encodeURIComponent(eventId)}`;
   let renderedContent = "";
+  let refreshTime = 0;
   let redrawChart = () => {};
 
   async function refreshEvent() {
@@ -42,8 +44,8 @@ export function showEventView(view, eventId) {
       return renderChildren("event-summary", createNote(`The catalog has no event ${eventId}.`));
     }
     const content = JSON.stringify(event);
-    const isRecent = network.getTime() < parseTime(event.origin_time) + ARRIVAL_REFRESH_DURATION_S;
-    if (content === renderedContent && !isRecent) return;
+    const now = network.getTime();
+    if (content === renderedContent && now < refreshTime) return;
     const [warnings, { arrivals, peaks }] = await Promise.all([
       network.fetchGrid(`console/${path}/warnings`, signal),
       network.isOperator && !event.drill
@@ -51,6 +53,7 @@ export function showEventView(view, eventId) {
         : { arrivals: null },
     ]);
     renderedContent = content;
+    refreshTime = now + REFRESH_INTERVAL_PER_AGE * (now - parseTime(event.origin_time));
     getElement("event-details").hidden = false;
     getElement("export").hidden = !arrivals;
     const evidence = (arrivals ?? []).filter((arrival) => arrival.role === "evidence");
@@ -96,7 +99,7 @@ function renderSummary(event, evidenceNodes) {
   };
   if (event.linked_event_ids.length) descriptions["Merged IDs"] = event.linked_event_ids.join(", ");
   if (evidenceNodes.length)
-    descriptions["Quorum sites"] = [...new Set(evidenceNodes.map((node) => node.site_id))].join(", ");
+    descriptions["Quorum sites"] = [...new Set(evidenceNodes.map((node) => node.site_id))].sort().join(", ");
   const title = createElement("h2", {}, formatMagnitude(event), createBadge(event));
   renderChildren("event-summary", title, createDescriptionList(descriptions));
 }

@@ -45,14 +45,14 @@ function describeNode(node, { contact_time, health, pick_count, findings }) {
   return createDescriptionList({
     ...(findings.length ? { Measured: findings.join("; ") } : {}),
     Site: node.site_id,
+    Release: health ? (health.release ?? "0.1") : "unknown",
     Position: formatPosition(node.latitude, node.longitude),
     "Last report": contact_time ? formatTime(contact_time) : "never",
     "Picks in 1 h": formatCount(pick_count),
     Noise: formatOptional(health?.noise_m_s2, (noise) => `${noise.toPrecision(2)} m/s²`),
-    "Clock offset": formatOptional(health?.clock_offset_s, (offset) => `${offset.toFixed(3)} s`),
+    "Clock offset": formatOptional(health?.clock_offset_s, (offset) => `${formatCount(Math.round(1000 * offset) || 0)} ms`),
     "Peers reached": health?.reachable_peer_count ?? "unknown",
     Backlog: health?.backlog_count ?? "unknown",
     "Roster version": health?.roster_version ?? "unknown",
-    Release: health ? (health.release ?? "0.1") : "unknown",
   });
 }

@@ -25,13 +25,11 @@ export function renderReadiness(report, network) {
 }
 
 function describeCoverage({ lost_area_count, has_coverage_outage }, areas) {
-  const total = formatQuantity(areas.length, "area");
   const coveredCount = areas.filter((area) => area.coverage !== "none").length;
-  if (lost_area_count) {
-    const state = has_coverage_outage ? "failed" : "warning";
-    return [state, `Coverage lost in ${formatCount(lost_area_count)} of ${total}.`];
-  }
-  return [coveredCount ? "ok" : "failed", `A quorum in ${formatCount(coveredCount)} of ${total}.`];
+  const text = `A quorum in ${formatCount(coveredCount)} of ${formatQuantity(areas.length, "area")}.`;
+  if (!lost_area_count) return [coveredCount ? "ok" : "failed", text];
+  const loss = `Coverage lost in ${formatCount(lost_area_count)}, where nodes are not working.`;
+  return [has_coverage_outage ? "failed" : "warning", `${text} ${loss}`];
 }
 
 function describePartitions(partitions, offlineCount, nodeCount) {
@@ -50,7 +48,7 @@ function describeSilentTest({ node_id, contact_time, silent_test }, now) {
   if (!silent_test) return ["warning", `${node_id}: no silent test reported yet.`];
   if (now - contact_time > GATEWAY_TIMEOUT_S)
     return ["failed", `${node_id}: no report since ${formatTime(contact_time)}.`];
-  const timeOfDay = formatTime(silent_test.time_ms / 1000).split(" ")[1];
+  const timeOfDay = formatTime(silent_test.time_ms / 1000).replace(/^\S+ /, "");
   return silent_test.failure === null
     ? ["ok", `${node_id}: silent test passed, ${timeOfDay}.`]
     : ["failed", `${node_id}: silent test failed, ${timeOfDay}: ${silent_test.failure}.`];

@@ -148,6 +148,8 @@ function setPosition({ latitude, longitude }) {
   state.locationError = null;
   if (state.push === "needs_location") state.push = "off";
   saveValue("position", state.position);
+  // The status, which says whether the network covers this position, is off a phone's screen by now.
+  scrollTo(0, 0);
   connectStreams();
   refreshPush();
 }

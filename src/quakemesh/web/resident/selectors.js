@@ -20,14 +20,15 @@ export function selectStatus(streams, position, hasSound) {
   return position ? "ready" : "no_location";
 }
 
-/** Quakes exclude drills, and both exclude cancellations, even once they are dismissed. */
+/** Active warnings exclude cancellations, and then quakes exclude drills, even once they are dismissed. */
 function listAlarms(warnings, now) {
   const active = warnings.filter((warning) => !isCancelled(warning) && now < warning.alarmTime + ALARM_DISPLAY_S);
-  const quakes = active.filter((warning) => !isDrill(warning));
   const cancellations = warnings.filter(
     ({ alarmTime, cancelTime }) => now < Math.min(cancelTime + ALARM_DISPLAY_S, alarmTime + NOTICE_DISPLAY_S),
   );
-  return [quakes, active].find((candidates) => candidates.length > 0) ?? cancellations;
+  const candidates = active.length > 0 ? active : cancellations;
+  const quakes = candidates.filter((warning) => !isDrill(warning));
+  return quakes.length > 0 ? quakes : candidates;
 }
 
 /** Return the `warning` that fills the screen, if any, and the `soundEndTime` of the siren, or null for silence. */

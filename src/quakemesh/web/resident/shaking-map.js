@@ -2,7 +2,8 @@
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const CELL_HEIGHT = 40;
-const MARGIN = 4;
+// For intensities 1 to 10. Black digits are legible on each.
+const COLORS = ["#fff", "#bfccff", "#a0e6ff", "#80ffff", "#7aff93", "#ff0", "#ffc800", "#ff9100", "#ff5a36", "#f02020"];
 
 function createShape(tagName, attributes, ...children) {
   const shape = document.createElementNS(SVG_NAMESPACE, tagName);
@@ -16,24 +17,25 @@ export function findArea({ areas, area_degrees: size }, { latitude, longitude })
   return areas.find(({ south, west }) => isWithinCell(latitude - south) && isWithinCell(longitude - west));
 }
 
-/** The cell `homeArea`, if any, is outlined. */
+/** The cell `homeArea`, if any, is outlined. Empty cells fill the gaps, so that the grid reads as a map. */
 export function drawShakingMap({ areas, area_degrees: size }, homeArea) {
-  const width = CELL_HEIGHT * Math.cos((areas[0].south * Math.PI) / 180);
-  const getBox = ({ south, west }) => ({
-    x: (width * (west - areas[0].west)) / size,
-    y: (CELL_HEIGHT * (areas[0].south - south)) / size,
-    width,
-    height: CELL_HEIGHT,
-  });
-  const shapes = areas.flatMap((area) => {
-    const [box, level] = [getBox(area), Math.round(area.intensity)];
-    const fill = `hsl(${Math.max(0, 240 - 30 * level)} 85% ${level > 8 ? 58 : 74}%)`;
-    const center = { x: box.x + width / 2, y: box.y + CELL_HEIGHT / 2 };
-    return [createShape("rect", { ...box, fill }), createShape("text", center, level)];
-  });
-  if (homeArea) shapes.push(createShape("rect", { ...getBox(homeArea), class: "home" }));
-  const [xs, ys] = ["x", "y"].map((axis) => areas.map((area) => getBox(area)[axis]));
-  const [left, top] = [xs, ys].map((values) => Math.min(...values) - MARGIN);
-  const viewBox = [left, top, Math.max(...xs) + width + MARGIN - left, Math.max(...ys) + CELL_HEIGHT + MARGIN - top];
-  return createShape("svg", { viewBox: viewBox.join(" "), "aria-hidden": true }, ...shapes);
+  const [width, height] = [CELL_HEIGHT * Math.cos((areas[0].south * Math.PI) / 180), CELL_HEIGHT];
+  const westMin = Math.min(...areas.map(({ west }) => west));
+  const southMax = Math.max(...areas.map(({ south }) => south));
+  const getColumn = ({ west }) => 1 + Math.round((west - westMin) / size);
+  const getRow = ({ south }) => 1 + Math.round((southMax - south) / size);
+  const [columnCount, rowCount] = [getColumn, getRow].map((getIndex) => Math.max(...areas.map(getIndex)) + 2);
+  const svg = createShape("svg", { viewBox: [0, 0, columnCount * width, rowCount * height], "aria-hidden": true });
+  const drawCell = (column, row, attributes) =>
+    svg.append(createShape("rect", { x: column * width, y: row * height, width, height, ...attributes }));
+  for (let index = 0; index < columnCount * rowCount; index += 1) {
+    drawCell(index % columnCount, Math.floor(index / columnCount), { class: "empty" });
+  }
+  for (const area of areas) {
+    const [column, row, level] = [getColumn(area), getRow(area), Math.round(area.intensity)];
+    drawCell(column, row, { fill: COLORS[level - 1] });
+    svg.append(createShape("text", { x: (column + 0.5) * width, y: (row + 0.5) * height }, level));
+  }
+  if (homeArea) drawCell(getColumn(homeArea), getRow(homeArea), { class: "home" });
+  return svg;
 }
