@@ -27,3 +27,10 @@ upgraded only by hand. Gateways and the server are the organizer's own machines,
 
 Verifying and installing a real wheel with its hashed dependencies took 35 s and 234 MB, once, on a shared x86 machine.
 The timer has not run under a booted systemd; the test restarts the nodes itself.
+
+## A node that never reports
+
+An expired lease used to free its slot. A release that takes a machine offline would then have reached one more node each
+hour, with no failure ever counted. Counting the expiry as a failure was rejected: one unplugged node would roll a good
+release back. The node now keeps its slot, so the rollout stalls while silent nodes are as many as passed ones, until the
+organizer repeats `start-rollout`.
