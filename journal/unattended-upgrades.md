@@ -26,7 +26,8 @@ result before it switches, so a power cut and a lost report take the same path. 
 upgraded only by hand. Gateways and the server are the organizer's own machines, and stay manual.
 
 Verifying and installing a real wheel with its hashed dependencies took 35 s and 234 MB, once, on a shared x86 machine.
-The timer has not run under a booted systemd; the test restarts the nodes itself.
+All four services and the upgrade unit have run under a booted Debian 12, in an emulated machine. With the default timeouts, a
+release that reads no sensor was installed and rolled back in 7 minutes. That run was started with `systemctl start`, not by the timer.
 
 ## A node that never reports
 
