@@ -20,8 +20,8 @@ from support.gateway.push_devices import Device, create_push_setup
 from support.waiting import TIMEOUT_S, cancel_task, wait_until
 
 
-async def send_subscription(gateway, body, method="PUT"):
-    async with aiohttp.request(method, f"{gateway.url}/v1/push", json=body) as response:
+async def send_subscription(gateway, body, method="PUT", headers=None):
+    async with aiohttp.request(method, f"{gateway.url}/v1/push", json=body, headers=headers) as response:
         return response.status
 
 
@@ -224,6 +224,8 @@ async def test_registration_stores_only_valid_subscriptions_and_coarse_areas(
         assert await read_subscriptions(config) == []
         monkeypatch.setattr(routes, "ADDRESS_REQUEST_COUNT_MAX", 8)
         assert await send_subscription(gateway, valid) == 429
+        for addresses, status in [("127.0.0.2, 127.0.0.1", 429), ("127.0.0.1, 127.0.0.2", 204)]:
+            assert await send_subscription(gateway, valid, headers={"X-Forwarded-For": addresses}) == status
 
 
 @pytest.mark.parametrize(

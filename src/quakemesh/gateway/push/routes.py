@@ -5,6 +5,7 @@ delay an alarm. The response's ticket spares the resident that message when the 
 """
 
 import hmac
+import ipaddress
 import itertools
 import logging
 import math
@@ -46,14 +47,20 @@ def add_push_routes(application: web.Application, config: PushConfig) -> None:
     application.add_routes([web.put(PUSH_PATH, handler), web.delete(PUSH_PATH, handler)])
 
 
+def _get_client_address(request: web.Request) -> str:
+    """A reverse proxy on this host appends its client's address to X-Forwarded-For."""
+    assert request.remote is not None
+    if ipaddress.ip_address(request.remote.removeprefix("::ffff:")).is_loopback:
+        return request.headers.get("X-Forwarded-For", request.remote).rpartition(",")[2].strip()
+    return request.remote
+
+
 class _Registrar:
     def __init__(self, config: PushConfig) -> None:
         self._config = config
         self._store = SubscriptionStore(config)
         self._signer = VapidSigner(config)
-        self._request_counters: TTLCache[str | None, Iterator[int]] = TTLCache(
-            _ADDRESS_COUNT_MAX, _RATE_WINDOW_S
-        )
+        self._request_counters: TTLCache[str, Iterator[int]] = TTLCache(_ADDRESS_COUNT_MAX, _RATE_WINDOW_S)
         wordings = {
             language: Wording(texts["push_on"], "", texts["push_help"])
             for language, texts in load_locales().items()
@@ -64,7 +71,7 @@ class _Registrar:
         body, response = await request.read(), web.Response(status=HTTPStatus.NO_CONTENT)
         try:
             if request.method == "DELETE":
-                self._count_request(request.remote)
+                self._count_request(_get_client_address(request))
                 await self._store.delete_subscription(msgspec.json.decode(body, type=_Removal).endpoint)
             else:
                 response.headers[TICKET_HEADER] = await self._save_subscription(request, body)
@@ -75,7 +82,7 @@ class _Registrar:
             raise web.HTTPBadRequest(text=f"invalid subscription: {error}") from error
         return response
 
-    def _count_request(self, client: str | None) -> None:
+    def _count_request(self, client: str) -> None:
         if next(self._request_counters.setdefault(client, itertools.count())) >= ADDRESS_REQUEST_COUNT_MAX:
             raise web.HTTPTooManyRequests(text=f"the limit is {ADDRESS_REQUEST_COUNT_MAX} requests a minute")
 
@@ -86,7 +93,7 @@ class _Registrar:
         offered_ticket = request.headers.get(TICKET_HEADER, "")
         has_ticket = offered_ticket.isascii() and hmac.compare_digest(offered_ticket, ticket)
         # Many phones can share an address, and each registers again whenever it loads the page.
-        self._count_request(ticket if has_ticket else request.remote)
+        self._count_request(ticket if has_ticket else _get_client_address(request))
         recipient, area = Recipient(self._config, subscription), Area.from_position(*subscription.area)
         if not has_ticket:
             await self._send_confirmation(recipient)
