@@ -13,15 +13,16 @@ import pytest
 import trustme
 
 from quakemesh.errors import InputError
-from quakemesh.gateway import feed, listener, worker
+from quakemesh.gateway import fanout, feed, listener, worker
 from quakemesh.gateway.api import Coverage
+from quakemesh.gateway.batch import Batch
 from quakemesh.gateway.config import TlsConfig
 from quakemesh.gateway.coverage import compute_coverage
 from quakemesh.gateway.subscription import read_events
 from quakemesh.member.endpoint import MeshConfig
 from quakemesh.protocol.orders import Cancellation, sign_order
 from quakemesh.protocol.roster import Roster, build_roster
-from support.gateway.network import Network, open_stream
+from support.gateway.network import LATITUDE, LONGITUDE, Network, open_stream
 from support.waiting import TIMEOUT_S, wait_until
 from tests.http.test_malformed_bodies import assert_bodies_are_refused
 
@@ -122,6 +123,36 @@ async def test_stalled_reader_delays_nobody_and_skips_versions(
         versions = await asyncio.to_thread(read_versions, stalled_stream)
     assert versions == sorted(set(versions))
     assert len(versions) < version_count / 4
+
+
+async def test_new_connection_waits_for_alarms_but_not_for_updates(network, gateway, monkeypatch):
+    """The fan-out yields after each write, so an event loop that accepted at once would answer first."""
+    write_counts, write_frame = [], Batch.write_frame
+    monkeypatch.setattr(fanout, "BATCH_SIZE", 1)
+    stream_count = 50
+    async with contextlib.AsyncExitStack() as stack:
+        readers = [
+            await stack.enter_async_context(open_stream(gateway.url, f"?area={LATITUDE},{LONGITUDE}"))
+            for _ in range(stream_count)
+        ]
+        frames, connection_made = [], listener.Connection.connection_made
+
+        def record_frame(batch, frame):
+            frames.append(frame)
+            write_frame(batch, frame)
+
+        def record_connection(connection, transport):
+            write_counts.append(sum(frame.startswith(b"event: alert") for frame in frames))
+            connection_made(connection, transport)
+
+        monkeypatch.setattr(Batch, "write_frame", record_frame)
+        monkeypatch.setattr(listener.Connection, "connection_made", record_connection)
+        for _ in ("alarm", "update"):
+            gateway.publish(network.issue_alert())
+            stack.enter_context(socket.create_connection(("127.0.0.1", gateway.config.port)))
+            for read_alert in readers:
+                await read_alert()
+    assert stream_count <= write_counts[0] <= write_counts[1] < 2 * stream_count
 
 
 async def test_renewed_certificate_is_served_without_a_restart(start_gateway, tls, monkeypatch):

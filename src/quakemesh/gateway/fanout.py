@@ -17,7 +17,7 @@ from quakemesh.gateway.api import REPLAY_DURATION_S, StreamFormat
 from quakemesh.gateway.batch import BATCH_SIZE, Audience, Batch, Subscriber
 from quakemesh.gateway.frames import AlertFrames
 from quakemesh.gateway.history import EVENT_COUNT_MAX
-from quakemesh.gateway.priority import Forecast, Priority
+from quakemesh.gateway.priority import Forecast, Priority, Urgency
 from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY
 
 AREA_COUNT_MAX = 2048
@@ -57,6 +57,8 @@ class Fanout:
         self._events: dict[str, _Event] = {}
         self._background_queue: OrderedDict[tuple[Batch, EncodeFrame], None] = OrderedDict()
         self._has_work = asyncio.Event()
+        self._has_no_alarm = asyncio.Event()
+        self._has_no_alarm.set()
 
     @property
     def has_work(self) -> bool:
@@ -106,6 +108,7 @@ class Fanout:
         if len(self._events) > EVENT_COUNT_MAX:
             alerts = (event.newest.frames.alert for event in self._events.values())
             del self._events[min(alerts, key=lambda alert: alert.issued_time).event_id]
+        self._has_no_alarm.clear()
         self._has_work.set()
 
     def queue_background(self, encode_frame: EncodeFrame, stream_format: StreamFormat | None = None) -> None:
@@ -114,6 +117,10 @@ class Fanout:
             if stream_format in (None, audience.stream_format):
                 self._background_queue.update({(batch, encode_frame): None for batch in batches})
         self._has_work.set()
+
+    async def wait_for_alarm_writes(self) -> None:
+        """Return once no queued write can sound an alarm."""
+        await self._has_no_alarm.wait()
 
     async def run(self) -> None:
         while await self._has_work.wait():
@@ -124,8 +131,11 @@ class Fanout:
 
     def write_next_batch(self) -> int:
         """Write the most urgent batch, and return its size."""
-        if events := [event for event in self._events.values() if event.queue]:
-            event = min(events, key=_Event.get_priority)
+        events = (event for event in self._events.values() if event.queue)
+        event = min(events, key=_Event.get_priority, default=None)
+        if event is None or event.get_priority().urgency > Urgency.ALARM:
+            self._has_no_alarm.set()
+        if event is not None:
             batch, _ = event.queue.popitem(last=False)
             frame = event.newest.frames.get_frame(batch.audience.stream_format, self._get_wall_time())
         elif self._background_queue:

@@ -25,12 +25,10 @@ from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.silent_test import SilentTestProof
 
-LISTEN_BACKLOG = 65535
-"""The kernel lowers it to net.core.somaxconn."""
-
 CERTIFICATE_RELOAD_INTERVAL_S = 3600.0
 
 _RESERVED_FILE_COUNT = 128
+_ACCEPT_RETRY_DELAY_S = 0.1
 
 _logger = logging.getLogger(__name__)
 
@@ -91,22 +89,34 @@ class Worker:
             self._config, self._state, self._count_all_streams, self._submit_order
         )
         async with open_server(application) as create_http_protocol:
-            server = await asyncio.get_running_loop().create_server(
-                functools.partial(Connection, listener, create_http_protocol),
-                sock=self._server_socket,
-                backlog=LISTEN_BACKLOG,
-            )
             try:
                 on_ready()
                 async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(self._accept_connections(create_http_protocol))
                     tasks.create_task(self._fanout.run())
                     tasks.create_task(self._send_heartbeats())
                     tasks.create_task(self._check_timeouts(listener))
                     if self._config.tls is not None:
                         tasks.create_task(self._reload_certificate(self._config.tls))
             finally:
-                server.close()
                 listener.abort_connections()
+
+    async def _accept_connections(self, create_http_protocol: Callable[[], asyncio.Protocol]) -> None:
+        """Accept one at a time, and none while alarms are written: a TLS handshake costs 30 writes.
+
+        The subscribers of a gateway that has died wait in the kernel's backlog meanwhile.
+        """
+        loop = asyncio.get_running_loop()
+        create_connection = functools.partial(Connection, self._listener, create_http_protocol)
+        self._server_socket.setblocking(False)
+        while True:
+            try:
+                client_socket, _ = await loop.sock_accept(self._server_socket)
+                await self._fanout.wait_for_alarm_writes()
+                await loop.connect_accepted_socket(create_connection, client_socket)
+            except OSError as error:
+                _logger.warning("cannot accept a connection: %s", error)
+                await asyncio.sleep(_ACCEPT_RETRY_DELAY_S)
 
     async def _reload_certificate(self, config: TlsConfig) -> None:
         while True:
