@@ -152,6 +152,18 @@ async def test_restarted_sender_sends_a_live_alarm_and_cancels_an_earlier_one(
     ]
 
 
+async def test_alarm_cancelled_while_the_gateway_was_down_is_cancelled_on_the_phones(
+    network, start_receiver, start_sender
+):
+    service = await start_receiver()
+    history = [PastDelivery(network.issue_alert(status="cancelled").certificate, "a")]
+    devices = [Device(f"{service.url}/unaffected", LATITUDE + 5), device := Device(f"{service.url}/near")]
+    push_sender, _ = await start_sender([service], devices, history=history)
+    push_sender.publish_update(network.explain_alert(en="It was thunder."))
+    cancellation, explanation = map(device.receive_request, await service.wait_for_requests(2))
+    assert (cancellation["status"], explanation["body"]) == ("cancelled", "It was thunder.")
+
+
 @pytest.mark.skipif(NGINX is None, reason="nginx is not installed")
 async def test_alarms_share_one_http2_connection(
     network, start_receiver, start_sender, tmp_path, monkeypatch
