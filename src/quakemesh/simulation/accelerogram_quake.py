@@ -1,5 +1,6 @@
 """A quake whose samples at each node come from the accelerograms of a real event or of a finite rupture."""
 
+import math
 from dataclasses import dataclass
 
 import msgspec
@@ -40,7 +41,7 @@ class Accelerogram:
         return self.start_time + len(self.samples[0]) / SAMPLE_RATE_HZ
 
     def compute_acceleration(self, times: FloatArray) -> FloatArray:
-        indexes = np.ceil((times - self.start_time) * SAMPLE_RATE_HZ).astype(int)
+        indexes = np.round(times * SAMPLE_RATE_HZ).astype(int) - math.floor(self.start_time * SAMPLE_RATE_HZ)
         return self.gain * self.samples.take(indexes, axis=1, mode="clip")
 
 
