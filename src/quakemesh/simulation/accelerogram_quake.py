@@ -42,7 +42,8 @@ class Accelerogram:
 
     def compute_acceleration(self, times: FloatArray) -> FloatArray:
         indexes = np.round(times * SAMPLE_RATE_HZ).astype(int) - math.floor(self.start_time * SAMPLE_RATE_HZ)
-        return self.gain * self.samples.take(indexes, axis=1, mode="clip")
+        samples: FloatArray = self.samples.take(indexes, axis=1, mode="clip")
+        return self.gain * samples
 
 
 class AccelerogramQuake:

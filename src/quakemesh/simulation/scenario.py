@@ -144,9 +144,11 @@ class SignalFault(BaseFault, frozen=True, kw_only=True):
     """With `after_sending`, each member is hit when it has sent its first such message after `at_s`.
 
     With `together`, the first member that does so takes the others on its host with it.
+    With `leader_only`, a member is spared once it starts a ballot after `at_s`, as any later leader does.
     """
 
     together: bool = False
+    leader_only: bool = False
     after_sending: tuple[
         Literal["PickReport", "Summary", "Proposal", "Accept", "Accepted", "Announcement"], ...
     ] = ()

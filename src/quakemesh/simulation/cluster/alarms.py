@@ -114,7 +114,6 @@ def list_sounding_versions(alarms: QuakeAlarms) -> list[dict[str, Any]]:
     alarm_counts = dict(zip(times.tolist(), counts.tolist(), strict=True))
     return [
         {
-            "version": receipt.alert.version,
             "magnitude": round(receipt.alert.magnitude, 2),
             "certified_s": round(receipt.received_time - alarms.quake.first_p_time, 3),
             "alarm_count": alarm_counts.pop(receipt.received_time),

@@ -121,10 +121,14 @@ class Instrumentation(Observer):
         self._sent_bytes += len(datagram.payload) + UDP_IP_HEADER_BYTES
         if message_type == "PickReport":
             self._pick_peer_counts[datagram.peer] += 1
-        for index, spec in self._triggers.items():
-            if message_type in spec.after_sending and now >= self._host.state.start_time + spec.at_s:
+        for index, spec in list(self._triggers.items()):
+            if now < self._host.state.start_time + spec.at_s:
+                continue
+            if message_type in spec.after_sending:
                 self._fire_trigger(index, send, datagram)
                 return
+            if spec.leader_only and message_type == "Prepare":
+                del self._triggers[index]
         self._link.transmit_datagram(send, datagram, lead_s)
 
     def _fire_trigger(self, fault_index: int, send: SendDatagram, datagram: Datagram) -> None:

@@ -121,6 +121,7 @@ async def _run_node(host: Host, member: int) -> None:
             ):
                 _write_backlog(host, member, fault.spec, instrumentation)
     sensor = Sensor(host, member)
+    await sensor.prefetch_blocks()
     await host.state.boot_allowed.wait()
     environment = Tracer(host, member, sensor).wrap_environment(instrumentation.build_environment())
     await run_node(config, sensor.stream_blocks(), environment, open_pick_log=instrumentation.open_pick_log)

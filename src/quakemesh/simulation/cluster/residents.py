@@ -69,8 +69,8 @@ class ResidentGroup:
                 rank > 0,
                 partial(self._add_receipt, index),
             )
-            for index, position in enumerate(self._positions.tolist())
             for rank, gateway in enumerate(host.plan.list_chained_gateways(self._member))
+            for index, position in enumerate(self._positions.tolist())
         ]
         try:
             async with asyncio.TaskGroup() as tasks:

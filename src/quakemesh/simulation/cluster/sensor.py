@@ -18,6 +18,8 @@ from quakemesh.simulation.cluster.host import Host
 _BATCH_S_MIN = 2.0
 _BATCH_SPREAD_S = 1.0
 _PREFETCH_S = 30.0
+# 2 MiB for each node.
+_PREFETCH_S_MAX = 900.0
 _BOOT_SAMPLE_RATE_HZ = 77.0
 _GOLDEN_RATIO = 1.618034
 _QUIET_NOISE_M_S2 = 1e-6
@@ -44,6 +46,16 @@ class Sensor:
         self._prefetch_s = _PREFETCH_S if host.batches_blocks and not host.options.is_interactive else 0.0
         self._buffer: deque[SampleBlock] = deque()
         self._fill_buffer(first_s + (1 + phase) * self._prefetch_s)
+
+    async def prefetch_blocks(self) -> None:
+        """Use the wait for an announced start time to synthesize further, in turn with the other nodes."""
+        while (
+            self._prefetch_s
+            and time.time() + _PREFETCH_S < self._state.start_time < math.inf
+            and self._buffer[-1].start_time < _PREFETCH_S_MAX
+        ):
+            self._fill_buffer(self._buffer[-1].start_time + _PREFETCH_S)
+            await asyncio.sleep(0)
 
     async def stream_blocks(self) -> AsyncIterator[SampleBlock]:
         """Yield each block once its last sample was taken. After a pause, the missed blocks come at once."""
