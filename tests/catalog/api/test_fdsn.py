@@ -14,7 +14,7 @@ from quakemesh.catalog.api import fdsn
 from support.catalog.network import GRID_STATIONS, OPERATOR_TOKEN, ORIGIN_TIME, SOLUTION
 
 QUERY_PATH = "/fdsnws/event/1/query"
-SCHEMA_DIRECTORY = Path(__file__).parents[3] / "shared/data/schemas"
+SCHEMA_DIRECTORY = Path(__file__).parents[4] / "shared/data/schemas"
 DETAIL_QUERY = f"{QUERY_PATH}?eventid=merged&includeallorigins=true&includearrivals=true"
 
 
