@@ -6,7 +6,6 @@ The families are those of `cases` and `swarms`. A quake is due if a quorum picke
 import math
 from collections import Counter, defaultdict
 
-import numpy as np
 import typer
 
 from benchmarks.detection.common import FIRST_SEED, map_seeds
@@ -43,7 +42,7 @@ def find_due_time(case, truth):
 
 
 def find_cause(case, alert):
-    """Return the index of the quake with the most P picks in the evidence, or else of the latest before it."""
+    """Return the index of the quake with the most P picks in the evidence, or else of the latest one."""
 
     def rank_quake(index):
         truth = case.quakes[index]
