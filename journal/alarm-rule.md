@@ -82,3 +82,19 @@ the median was 2.30 s against 1.52 s, with as many late alarms.
 
 Failing over between senders needs agreement on what was sent, at the moment when the database may be gone. Instead two
 gateways both send, with one `Topic`, and the service worker shows a repeat silently. That doubles the CPU of the slowest output.
+
+## How soon the amplitudes show a large quake
+
+On about 600 training quakes under 800 to 2,000 nodes (3 to 27 per km²), a score was given the threshold that 3% of the M2.5 to M3.5 quakes ever
+pass. The table has the time from the first P wave until an M6 or more passes it, p50 / p90.
+
+| Score | Generated, s | Finite ruptures, s |
+|---|---|---|
+| The magnitude minus its uncertainty, as in the ramp | 1.14 / 1.45 | 2.11 / 6.81 |
+| The magnitude minus 0.3 of it | 1.11 / 1.43 | 2.11 / 3.42 |
+| A [trained network's](magnitude.md) magnitude minus its uncertainty | 1.15 / 1.67 | 1.94 / 3.34 |
+| The same, with each pick's first amplitude and quality | 0.95 / 1.66 | 1.88 / 3.00 |
+
+This is an empirical limit, not a proven floor. It suggests that another estimator on the same updates gains about 0.2 s at the median. Half of the
+finite ruptures radiate 2% of their power for up to 2 s. Not tried: more frequent updates, and a refitted ramp with less weight on the
+uncertainty, which the second row favors.

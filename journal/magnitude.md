@@ -192,3 +192,57 @@ cc72024 against 89c62ed, which also has the new decision model and so alerts mor
 
 With the old decision rule, the new estimate covered 90% at Ridgecrest in both versions; the loss was not traced. On the waveform generator, to which the old
 estimator was matched, the error at 3 s rose from 0.14/0.33 to 0.34/0.60 (p50/p90; 30 quakes at 100 nodes against 100 at 200). The last is 0.15/0.28.
+
+## A trained estimator, and why the physical one stays
+
+A network (two layers of 32) was given 16 features of the wave fit, the time from P to S, and robust means of the records. It returned a
+correction of the distance, the magnitude and all uncertainties. About 4,000 training cases were cross-validated in three folds, the real
+records by event. The physical model had been fitted to these real events, which favors it. The prototype was not committed.
+
+| Training split | Physical | Network |
+|---|---|---|
+| Simulated ruptures under the network: last epicenter, p50 | 2.0 km | 0.9 km |
+| Real records under the network: the same | 1.8 km | 1.2 km |
+| Real records under the network: last magnitude within 0.4, and within 2σ | 50%, 89% | 48%, 77% |
+| Real records outside it: 2σ covers the epicenter, first and last | 92%, 95% | 51%, 72% |
+
+It learns the simulators, and is overconfident on a real event that it has not seen. With the dominant frequency it told generated
+M6+ from M3.5 in a median of 0.52 s instead of 1.25 s, but real quakes in 0.98 s instead of 1.03 s. Both simulators give a rupture its final
+spectrum from its first sample, so **a gain from frequency on simulated quakes is no evidence**.
+
+### Would other measurements help?
+
+Linear regressions on the whole records of the 24 training events, with the true distance, leaving out one event at a time:
+
+| Inputs | Error of an event, σ | Within 0.4 |
+|---|--:|--:|
+| Peak acceleration | 0.86 | 33% |
+| Peak velocity | 0.82 | 29% |
+| Peak displacement | 0.67 | 46% |
+| Peak acceleration and the duration of 5 to 90% of the energy | 0.42 | 71% |
+| All four | 0.43 | 71% |
+
+The guess that nodes should send velocity or displacement was wrong. A measured duration is the promising addition, but with one station
+for most events, none of these reaches 80%.
+
+### Other options
+
+- **The medians of six groups of records**, weighted by duration, in place of 16 sampled sites. The last magnitude of simulated ruptures had a
+  bias of -0.23, but large ruptures were told from small ones later (median 3.0 s against 2.1 s, with the location changed too). Not adopted.
+- **A prior of b = 0.45** instead of 0.6 raised the coverage of first real magnitudes from 84 to 90% in that variant. It raises every early magnitude by
+  about 0.15, so it needs a new fit of the alarm rule, which was not made. Not adopted.
+
+## The epicenter under the network
+
+The best fit of the P times had a median error of 0.9 km on real training records, and the posterior's center 1.8 km: the center follows the tail
+of distant sources. Other centers (weighted by 1/distance, or the geometric median), other priors and other covariances all stayed
+between 1.6 and 2.1 km. Clipping the best fit to the posterior's quartiles gives 1.0 km, and costs 1 km of 12 outside the network. The local
+and elevation terms of the covariance made almost no difference.
+
+At Ridgecrest, many of the uncovered epicenters come from waves that took the S picks of the nearest stations for P. They leave picks unexplained: the fifth
+of last versions that left most was 8.2σ off at the p85, and those that left none 1.4σ. A variance of the unexplained share times the squared station
+spacing raises the coverage of last versions from 75 to 92%, while their median σ grows from 1.4 to 1.6 km. That of first versions grows from 1.6 to 6.1 km.
+This reports the error, and does not repair the association.
+
+With a random station listed 9 km off (386 trials, 12 to 30 picks), the epicenter moves by 1.3 km at the p90 and 29 km at worst under the two outlier
+rules. Refitting without the pick of the largest Cook's distance gives 0.9 and 10 km, together with the new center. The p99 stays near 4.7 km.
