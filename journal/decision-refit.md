@@ -1,0 +1,37 @@
+# The second fit of the decision model
+
+## Failures of the [first fit](decision-model.md), by class
+
+| Class | Virtual seeds | Change |
+|---|---|---|
+| A burst ahead of a confirmed P wave is confirmed once that wave reaches it, as a second event | 9504023 | The gate `is_overtaken` |
+| The last-resort quorum cites picks that were already found to be a burst | 51132 | It selects among the other picks |
+| Noise just ahead of the P wave joins it, completes the quorum and ages the candidate, which lowers the threshold | 20956, 87911 | More such training cases, at twice the weight. Premature alerts went from 8 to 7 among about 2,300 mixed cases, so **training did not repair it**. Counting the age from the picks outside bursts is untried |
+| A weak, distant P wave at four adjacent nodes of a fragment | 4009814 | None |
+| The mesh delivers the fourth pick, or the alert, about a second late | 25262, 9503676 | None in the detector |
+
+Of 584 real-waveform cases of the training split, 24 were late or missed: 6 by the footprint gate (the wave's picks fit one footprint, though all P picks did not),
+6 by the gates on witnesses and picking share, 3 without a quorum in the wave, 2 without a wave, and 7 by the model. No model alone therefore reaches 99% there.
+
+Of 34 pilots warned after the S wave, the footprint gate held 16 (sustained shaking of 0.04 to 0.12 m/s², like a bus) and the model 18.
+
+Of 11 fragments of 12 nodes that took over 0.7 s, 10 had high odds and waited for a quorum, so their p99 does not depend on the weights.
+
+## Changes to the fit
+
+Shaking is also averaged by record length (15 features), with four further features. The cases gained pilots, three real quakes for each seed that uses the
+picker, and more sirens and returning power. On 2,000 unfitted seeds of the training split, at equal thresholds before calibration:
+
+| | First fit | Second | Second, threshold 1 lower | 1 higher |
+|---|--:|--:|--:|--:|
+| Live: false alerts | 79 | 60 | 87 | 42 |
+| Of those, sirens | 18 | 6 | 9 | 4 |
+| Live: late or missed | 98 | 93 | 84 | 107 |
+| Files: false alerts | 187 | 146 | 201 | 104 |
+| Files: late or missed | 62 | **73** | 44 | 104 |
+| False alerts within one footprint | 4 | **7** | 12 | 4 |
+
+The gain is small, and the changes were not measured separately. The same seeds gave a calibration offset of −4.7, by which all thresholds moved too.
+An offset leaves the slope wrong: the observed log odds rise about 0.75 for each unit.
+
+`train` ran the final fit and the calibration. Its parts and the preliminary model came from the same commands, run separately on 21 machines.
