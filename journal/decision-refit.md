@@ -31,6 +31,8 @@ picker, and more sirens and returning power. On 2,000 unfitted seeds of the trai
 | Files: late or missed | 62 | **73** | 44 | 104 |
 | False alerts within one footprint | 4 | **7** | 12 | 4 |
 
+On the test split, pilots warned before the S wave **fell from 344 to 332** of 447, and the recorded virtual seed 6743 warns twice, for an unknown reason.
+
 The gain is small, and the changes were not measured separately. The same seeds gave a calibration offset of −4.7, by which all thresholds moved too.
 An offset leaves the slope wrong: the observed log odds rise about 0.75 for each unit.
 
