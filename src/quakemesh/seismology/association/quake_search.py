@@ -15,7 +15,7 @@ from quakemesh.seismology.association.wave_search import WaveCache
 from quakemesh.seismology.classification.decision_rule import Verdict, judge_candidate
 from quakemesh.seismology.classification.extent import find_neighborhoods
 from quakemesh.seismology.classification.features import CandidateContext
-from quakemesh.seismology.classification.gates import FORGED_NODE_COUNT_MAX, is_overtaken
+from quakemesh.seismology.classification.gates import FORGED_NODE_COUNT_MAX
 from quakemesh.seismology.classification.shaking import read_shaking
 from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM, QUORUM_SITE_COUNT, select_quorum
@@ -92,7 +92,7 @@ class QuakeSearch:
         refusal = self._test_rows(rows, np.zeros_like(is_burst), end_time, now)
         if refusal and refusal.verdict is Verdict.NO_QUORUM and len(rows) <= FORGED_NODE_COUNT_MAX:
             # Among a few picks, the best wave may take in a distant false trigger and leave out a true pick.
-            quorum = select_quorum(self.stations, self.picks.get_all_observations(rows[~is_burst]))
+            quorum = select_quorum(self.stations, self.picks.get_all_observations(rows))
             if quorum is not None:
                 quorum_sites = np.array([self.sites.get_site(item.node_index) for item in quorum])
                 return self._test_rows(rows, ~np.isin(self.picks.sites[rows], quorum_sites), end_time, now)
@@ -124,8 +124,7 @@ class QuakeSearch:
         """Fit and judge a wave. The sites of the excluded rows count neither as picked nor as silent."""
         sites, picks = self.sites, self.picks
         rows, excluded_sites = picks.drop_repeats(rows[~is_excluded]), picks.sites[rows[is_excluded]]
-        codas = self.tracker.list_codas(now)
-        coda_rates_hz = compute_coda_rates(codas, sites, picks, rows)
+        coda_rates_hz = compute_coda_rates(self.tracker.list_codas(now), sites, picks, rows)
         rates_hz = picks.noise_rates_hz[rows] + compute_precursor_rates(sites, picks, rows) + coda_rates_hz
         window = build_window(sites, picks, rows, rates_hz, now, end_time, excluded_sites)
         candidate = associate_picks(sites, window, self.waves.search_wave(window.data, window.horizon_time))
@@ -133,7 +132,5 @@ class QuakeSearch:
         context = CandidateContext(self.stations, sites, picks, self.settings, candidate, now, coda_rate_hz)
         if (verdict := judge_candidate(context)) is not Verdict.QUAKE:
             return Refusal(verdict, candidate.rows)
-        if self.tracker.has_tracks and any(is_overtaken(context, coda.wave) for coda in codas):
-            return Refusal(Verdict.LOCAL_SOURCES, candidate.rows)
         self.tracker.start_track(candidate, coda_rate_hz > 0, now)
         return None

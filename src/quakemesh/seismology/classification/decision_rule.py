@@ -17,8 +17,8 @@ _EVIDENCE_MIN = 12.0
 
 # The log odds that an alert needs, by live site count. They fall from early to late between two ages.
 _LOG_SITE_COUNTS = np.log([3, 10, 30, 300, 2000])
-_LIVE_THRESHOLDS = ((2.3, 2.3, 2.3, 2.8, 3.3), (-4.7, -3.2, -2.2, -1.2, 2.8))
-_FILE_THRESHOLDS = ((0.8, 0.8, 0.8, 0.8, 2.3), (-9.7, -5.2, -3.7, -0.7, 1.8))
+_LIVE_THRESHOLDS = ((7.0, 7.0, 7.0, 7.5, 8.0), (0.0, 1.5, 2.5, 3.5, 7.5))
+_FILE_THRESHOLDS = ((5.5, 5.5, 5.5, 5.5, 7.0), (-5.0, -0.5, 1.0, 4.0, 6.5))
 _AGES_S = (0.3, 1.0)
 _FOOTPRINT_AGE_S_MAX = 0.6  # No deadline applies within one footprint, so the threshold stops falling.
 

@@ -2,8 +2,6 @@
 
 import numpy as np
 
-from quakemesh.seismology.association.candidate import compute_residual_limit_s
-from quakemesh.seismology.association.wave import Wave
 from quakemesh.seismology.classification.features import CandidateContext
 from quakemesh.seismology.quorum import select_quorum
 from quakemesh.seismology.types import BoolArray
@@ -40,17 +38,6 @@ def is_weak_within_footprint(context: CandidateContext) -> bool:
         2 * context.pick_count <= context.sites.live_site_count + len(context.sites.muted_nodes)
         or context.shaking.compute_sustained_amplitude() < ratio_min * context.settings.strong_shaking_m_s2
     )
-
-
-def is_overtaken(context: CandidateContext, confirmed: Wave) -> bool:
-    """Return whether the P wave of `confirmed` has reached most sites since their picks.
-
-    Their amplitude updates then measure that quake, so any noise ahead of it seems to grow like a rupture.
-    """
-    candidate = context.candidate
-    p_times, _ = confirmed.predict_phases(context.sites.positions[:, candidate.sites])
-    is_reached = (candidate.times + compute_residual_limit_s(confirmed) < p_times) & (p_times < context.now)
-    return context.picks.has_amplitude_updates and bool(is_reached.mean() > 0.5)
 
 
 def lacks_witnesses(context: CandidateContext) -> bool:
