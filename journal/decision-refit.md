@@ -37,3 +37,5 @@ The gain is small, and the changes were not measured separately. The same seeds 
 An offset leaves the slope wrong: the observed log odds rise about 0.75 for each unit.
 
 `train` ran the final fit and the calibration. Its parts and the preliminary model came from the same commands, run separately on 21 machines.
+
+The second fit is `2aabda2`. The next commit removes it and its two gates.

@@ -246,3 +246,5 @@ This reports the error, and does not repair the association.
 
 With a random station listed 9 km off (386 trials, 12 to 30 picks), the epicenter moves by 1.3 km at the p90 and 29 km at worst under the two outlier
 rules. Refitting without the pick of the largest Cook's distance gives 0.9 and 10 km, together with the new center. The p99 stays near 4.7 km.
+
+The best-fitting hypocenter is `9079442`. The next commit removes it until it has passed the tests and recorded seeds.

@@ -67,3 +67,19 @@ Neither run below had an idle machine, so they cannot separate starvation from f
 | `1172b47`, `--seed 200`, named cases only | 50 to 77 | 1 of 10 passed; 36 late alerts in 165 quakes, 3 missed quakes in `upgrade`, 2 sides without an alert in `long-partition`, and one silent siren in `restore-after-revocation`. Not traced. |
 
 Load may cost time, but the two wrong merges are wrong answers.
+
+## On idle machines
+
+Load was not the cause. `d1491e0` ran 18 trials on six idle 8-core machines, three at a time on each (seeds 7300 to 7310). Of the 17 that
+were read, 7 passed. The seven mixed trials among them missed 18 of 362 quakes. Two named cases kept two IDs for one quake, one merged
+different quakes, and one event of an M4 swarm reached M6.6 after the next quake had begun.
+
+Three of the 18 passed while every node was restarting. A picker needs 3 s of noise first, so the campaign now expects no alert from a
+node in those 3 s. That relaxes the campaign, and nobody else has reviewed it yet. The campaign also no longer waits for a key rotation
+to spread before an order, since the product no longer needs that.
+
+`183254d` lets only a P wave that no known quake explains start an event, using each pick's polarization. With it,
+`--seed 7400 --mixed 7 --only 'mixed|long-partition' --jobs 8` missed 1 of 408 quakes, with no second ID, wrong merge or silent siren.
+13 alerts were late, eleven by at most 1.6 s and two by 6 and 10 s just after a partition began, so only 1 of 8 trials passed. The seeds
+differ from those above, and this run had the 3 s exemption. The next commit removes the rule, because recorded seeds 21360 and 1781
+get a second ID with it. Repairing that family and restoring the rule is the next step.
