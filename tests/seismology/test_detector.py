@@ -11,8 +11,9 @@ from quakemesh.seismology.classification.decision_rule import Verdict
 from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.ground_motion import P_VERTICAL_SOIL, compute_peak_acceleration
 from quakemesh.seismology.settings import DEFAULT_SETTINGS, SETTING_RANGES, DetectorSettings
-from quakemesh.seismology.tracking.events import find_same_quake, is_same_quake, is_significant_change
+from quakemesh.seismology.tracking.events import find_same_quake, is_same_quake
 from quakemesh.seismology.tracking.joint_solution import refine_solution, sample_observations
+from quakemesh.seismology.tracking.versions import is_significant_change
 from quakemesh.seismology.types import Detection, Observation
 from tests.seismology.networks import (
     ORIGIN_TIME,

@@ -4,9 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from quakemesh.seismology.tracking.events import is_same_quake, is_significant_change
+from quakemesh.seismology.tracking.events import is_same_quake
 from quakemesh.seismology.tracking.joint_solution import refine_solution
 from quakemesh.seismology.tracking.solutions import mark_separation
+from quakemesh.seismology.tracking.versions import is_significant_change
 from quakemesh.seismology.types import Detection, Solution
 from tests.seismology.networks import ORIGIN_TIME, PROJECTION, draw_stations, observe_wave
 

@@ -20,8 +20,9 @@ from quakemesh.protocol.messages import EventRecord
 from quakemesh.protocol.orders import ORDER_AGE_S_MAX, Cancellation, Drill
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.versions import compute_next_version, get_version_status
-from quakemesh.seismology.tracking.events import is_same_quake, is_significant_change, widens_warning
+from quakemesh.seismology.tracking.events import is_same_quake
 from quakemesh.seismology.tracking.joint_solution import refine_solution, select_best_solution
+from quakemesh.seismology.tracking.versions import is_significant_change, widens_warning
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution, StationTable
 
 _REFINEMENT_REPORT_COUNT_MAX = 24

@@ -1,10 +1,9 @@
-"""Comparisons of published solutions: whether two are one quake, and whether a change deserves a version."""
+"""Whether two published solutions are one quake."""
 
 import math
 from collections.abc import Iterable
 from typing import TypeVar
 
-from quakemesh.seismology.alarm_rule import compute_upper_magnitude
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
 from quakemesh.seismology.tracking.solutions import Onset, get_onset
@@ -29,12 +28,6 @@ _RELIABLE_SITE_COUNT = 100
 _LOCATED_UNCERTAINTY_KM = 6.0
 _LOCATED_SITE_COUNT = 12
 _SAME_NOISE_INTERVAL_S_MAX = 2.0
-
-_SIGNIFICANT_MAGNITUDE_CHANGE = 0.15
-_SIGNIFICANT_SHIFT_KM_MIN = 0.5
-_SIGNIFICANT_SIGMA_COUNT = 0.7
-_SIGNIFICANT_DEPTH_CHANGE_KM_MIN = 3.0
-_SIGNIFICANT_UNCERTAINTY_RATIO = 3.0
 
 
 def is_same_quake(a: Solution, b: Solution) -> bool:
@@ -93,35 +86,6 @@ def find_same_quake(solution: Solution, candidates: Iterable[tuple[KeyT, Solutio
     if not matches:
         return None
     return min(matches, key=lambda match: compute_onset_residual_s(match[1], solution))[0]
-
-
-def widens_warning(previous: Solution, candidate: Solution) -> bool:
-    """Return whether `candidate` would alarm a new area, which depends on the highest likely magnitude."""
-    previous_upper, upper = (
-        float(compute_upper_magnitude(item.magnitude, item.magnitude_uncertainty))
-        for item in (previous, candidate)
-    )
-    return upper >= previous_upper + _SIGNIFICANT_MAGNITUDE_CHANGE
-
-
-def is_significant_change(published: Solution, candidate: Solution) -> bool:
-    """Return whether `candidate` differs enough from `published` to be worth a new alert version."""
-    shift_km = compute_distance_km(
-        published.latitude, published.longitude, candidate.latitude, candidate.longitude
-    )
-    depth_change_km = abs(candidate.depth_km - published.depth_km)
-    uncertainty_km = candidate.horizontal_uncertainty_km
-    # A rise is urgent, whereas an uncertain decrease is often undone by the next estimate.
-    decrease_min = max(
-        _SIGNIFICANT_MAGNITUDE_CHANGE, _SIGNIFICANT_SIGMA_COUNT * candidate.magnitude_uncertainty
-    )
-    return bool(
-        not -decrease_min < candidate.magnitude - published.magnitude < _SIGNIFICANT_MAGNITUDE_CHANGE
-        or widens_warning(published, candidate)
-        or shift_km >= max(_SIGNIFICANT_SHIFT_KM_MIN, _SIGNIFICANT_SIGMA_COUNT * uncertainty_km)
-        or depth_change_km >= max(_SIGNIFICANT_DEPTH_CHANGE_KM_MIN, candidate.depth_uncertainty_km)
-        or published.horizontal_uncertainty_km > _SIGNIFICANT_UNCERTAINTY_RATIO * uncertainty_km
-    )
 
 
 def _is_marked_separate_from(marked: Solution, other: Solution) -> bool:
