@@ -117,6 +117,38 @@ in place of BBR changed nothing.
 Our own record layer was then removed (it is last present in 89c62ed). It missed the aim as well, took secrets from a debugging
 interface, and made us the maintainers of a part of TLS, in which a reused nonce would go unnoticed.
 
+### The limit with a TLS library
+
+On an 8-core EPYC machine, a delivery took the gateway 20.0 µs, nats-server 23.9 and the bare loop 10.6 (one run, medians of
+5). Twice nats-server therefore leaves 1.3 µs for encryption. Bare loops then took turns on one core, each with 18,000
+connections in 60 random areas and `map` as the loop (medians of 7; two values are two runs):
+
+| Write path | µs per delivery | Of which encryption | KiB a stream |
+|---|--:|--:|--:|
+| No TLS | 13.3, 11.5 | | |
+| No TLS, io_uring in batches of 256 | 11.4, 11.4 | | |
+| No TLS, Reno in place of BBR | 12.3, 12.5 | | |
+| No TLS, 150 bytes in place of 450 | 12.8 | | |
+| `ssl.MemoryBIO` (kept) | 19.1 | 6.9 | 16.5 |
+| The same, with malloc in huge pages | 18.5 | 6.0 | 16.6 |
+| The same, without them, in order of connection | 16.0 | 4.6 | 16.5 |
+| OpenSSL writes to the descriptor | 18.5 | | 14.4 |
+| The same, with huge pages and the private `_sslobj` | 16.7 | | 14.5 |
+| rustls, through rtls | 19.1 | 6.5 | 8.7 |
+| The same, with huge pages and its private connection object | 15.2 | 2.9 | 8.7 |
+
+None reaches the aim. What gains more than a tenth needs a private interface, or gives up the order of S arrival. In the real
+gateway, huge pages gave 54,500 against 52,900 a second, which is noise. The kernels had no TLS module. The write path is unchanged.
+
+### Handshakes during an alarm
+
+The worker now accepts one connection at a time, and none while a write that can sound an alarm is queued: a handshake costs
+about 0.65 ms, or 30 writes. A test checks the order. Accepting costs the same (1,032 against 1,074 per CPU second, one run).
+**The gain in a storm of reconnections has not been timed.**
+
+`plain_tcp.py`, named below, has been removed. Not built: holding back updates that sound nothing. In a rehearsal of the whole
+system, the 12 to 24 versions of a quake kept a gateway core busy for 10 to 25 s.
+
 ## A wrong result from the benchmark
 
 The first run with a killed gateway showed reconnections taking over 9 s and subscribers missing alerts. The load

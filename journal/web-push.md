@@ -48,6 +48,27 @@ vendor's service would have stood between an alarm and every closed page. The se
 replaces the separate HTTP/1.1 path. It made 4,566 and 5,263 messages per CPU second (one run, at a load of over 100), about four times
 cc72024. **The aim of ten times is missed.** Next to try: setting the headers of a handle only when they change, and more streams on fewer connections.
 
+### Polling at an interval
+
+20,000 posts to a Node server with a 25-35 ms delay, 800 in flight, on a shared 2.8 GHz Xeon (one run each):
+
+| Client | µs per request |
+|---|--:|
+| pycurl, 8 multi handles, polled every 1 / 5 / 20 ms | 96 / 92 / 73 |
+| At 5 ms: one multi handle | 85 |
+| At 5 ms: headers set for every request | 93 |
+| At 5 ms: fewer default headers and a smaller upload buffer | 91 |
+| At 5 ms: Nagle's algorithm on | 76 |
+| httpunk 0.6 | 67 |
+| awscrt 0.38 | 182 |
+
+Wrong guess: that setting options mattered. The sender now polls every 20 ms with Nagle's algorithm on, which can hold a
+request's last segment for a round trip. httpunk is a beta, and would leave reconnection to us for a gain of a tenth.
+
+The benchmark's Python service could not keep up, so nginx now is the service, and the sender runs in the benchmark's process.
+It made 12,238 and 12,896 messages per CPU second (one run). That is 8 to 12 times cc72024's figures above, but those are from
+another processor and the former benchmark. **The two were not timed alternately, so ten times is not shown.**
+
 ## Dead subscriptions
 
 The suffix check accepted any invented subdomain, and each failure held one of 128 senders for a quarter of a second, three times.
