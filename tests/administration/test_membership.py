@@ -5,6 +5,7 @@ import shutil
 import numpy as np
 import pytest
 
+from quakemesh.administration.registrar import run_registrar
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.errors import InputError
 from quakemesh.formats.stations_csv import read_stations, write_stations
@@ -15,7 +16,7 @@ from quakemesh.protocol.keys import read_signing_key
 from quakemesh.protocol.roster import build_roster
 from quakemesh.seismology.coverage import CoverageModel
 from quakemesh.seismology.types import Station, StationTable
-from support.administration.organizer import MEMBERS_CSV, NODE_IDS, PASSPHRASE_INPUT, run_command
+from support.administration.organizer import MEMBERS_CSV, NODE_IDS, PASSPHRASE_INPUT, run_command, run_server
 
 MOVE_OPTIONS = ("--site", "school", "--latitude", "37.5", "--longitude", "-122.5", "--elevation-m", "3")
 
@@ -171,6 +172,22 @@ def test_restored_backup_continues_from_the_newest_roster(organizer):
 
     assert roster.version == 2
     assert [roster.get_node_id(index) for index in range(len(roster))] == ["home-4", "home-3", "home-0"]
+
+
+async def test_restore_revives_no_code_that_was_cancelled_after_the_backup(organizer):
+    backup_file, roster_copy = organizer.root / "network.backup", organizer.root / "roster.bin"
+    organizer.register_members("home-0")
+    roster_copy.write_bytes(organizer.publish_roster().data)
+    lost_code = organizer.invite_member("home-1")
+    organizer.run_command("backup", backup_file, standard_input=PASSPHRASE_INPUT)
+    organizer.invite_member("home-1")
+    shutil.rmtree(organizer.directory)
+    organizer.restore_backup(backup_file, roster_copy)
+
+    async with run_server(run_registrar(organizer.network), organizer.network.settings.registrar.url):
+        with pytest.raises(InputError, match="the code is unknown"):
+            await organizer.enroll_machine("stranger", lost_code)
+        assert "home-1" in await organizer.enroll_machine("home-1", organizer.invite_member("home-1"))
 
 
 def test_history_names_the_person_behind_sudo(organizer, monkeypatch):

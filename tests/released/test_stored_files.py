@@ -106,7 +106,7 @@ async def test_registry_and_its_backup_keep_members_history_and_codes(
     options = ("--directory", tmp_path / directory_name)
     if directory_name == "restored":
         arguments = ("restore", tmp_path / "network.backup", "--roster", tmp_path / "node/roster.bin")
-        run_command("network", *arguments, *options, standard_input=PASSPHRASE_INPUT)
+        run_command("network", *arguments, "--keep-codes", *options, standard_input=PASSPHRASE_INPUT)
     assert run_command("network", "history", *options).startswith(expected["history"])
     run_command("network", "list", "--output", tmp_path / "now.csv", *options)
     assert_contains(

@@ -9,6 +9,7 @@ from nacl.pwhash import argon2id
 from nacl.secret import SecretBox
 from nacl.signing import SigningKey
 
+from quakemesh.administration.invitations import cancel_unused_codes
 from quakemesh.administration.network import FILE_NAMES, KEY_FILE_NAME, Network, prepare_directory
 from quakemesh.administration.publication import round_position
 from quakemesh.administration.registry import Entry, Registry
@@ -47,10 +48,13 @@ def write_backup(network: Network, path: Path, passphrase: str) -> None:
         replace_file(path, _MAGIC + salt + box.encrypt(msgspec.msgpack.encode(files)), mode=0o600)
 
 
-def restore_backup(path: Path, passphrase: str, roster_file: Path, directory: Path) -> Network:
+def restore_backup(
+    path: Path, passphrase: str, roster_file: Path, directory: Path, keeps_codes: bool
+) -> Network:
     """Recreate the network in `directory`, and add the changes published since, from `roster_file`.
 
     Without them the next publication would reuse version numbers and indexes, and undo revocations.
+    No roster shows which codes were cancelled or used since, so all are cancelled unless `keeps_codes`.
     """
     files = _read_backup(path, passphrase)
     key = SigningKey(bytes.fromhex(files[KEY_FILE_NAME].content.decode("utf-8-sig")))
@@ -71,6 +75,8 @@ def restore_backup(path: Path, passphrase: str, roster_file: Path, directory: Pa
             _adopt_roster(registry, roster)
             network.write_roster(bytes(roster.data))
         registry.log_action(f"restore a backup with roster version {registry.get_published_version()}")
+        if not keeps_codes:
+            cancel_unused_codes(registry)
     return network
 
 

@@ -40,7 +40,7 @@ def issue_codes(registry: Registry, node_ids: Sequence[str], expiry_time: float)
 
 
 def cancel_unused_codes(registry: Registry) -> int:
-    """Return their count. Whoever copied the signing key could also copy the secrets of these codes."""
+    """Return their count."""
     entries = [entry for entry in registry.list_entries() if entry.state == "invited"]
     for entry in entries:
         registry.save_entry(replace(entry, invitation=None))

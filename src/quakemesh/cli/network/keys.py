@@ -25,13 +25,18 @@ def restore_directory(
     roster_file: Annotated[
         Path, typer.Option("--roster", help="The newest roster.bin, from any running node.")
     ],
+    keeps_codes: Annotated[
+        bool,
+        typer.Option("--keep-codes", help="Keep unused enrollment codes. Only if none was cancelled since."),
+    ] = False,
     directory: Directory = Path(),
 ) -> None:
     """Recreate the network's directory from a backup."""
     passphrase = typer.prompt("Passphrase", hide_input=True)
-    network = restore_backup(backup_file, passphrase, roster_file, directory)
+    network = restore_backup(backup_file, passphrase, roster_file, directory, keeps_codes)
     print(f"Restored network {network.settings.network_key} in {directory.resolve()}")
-    print("Next: check `quakemesh network list`, and repeat the imports and invitations since the backup.")
+    print("Next: check `quakemesh network list`, and repeat the imports and revocations that it lacks.")
+    print("Then send new codes to the members listed as new: `quakemesh network invite --output codes.csv`.")
 
 
 def rotate_key(
@@ -49,12 +54,13 @@ def rotate_key(
     # An invalid path or passphrase must fail while the earlier backups still hold the current key.
     write_backup(network, backup_file, passphrase)
     with network.open_registry() as registry:
+        # Whoever copied the signing key could also copy the secrets of the codes.
         code_count = 0 if keeps_codes else cancel_unused_codes(registry)
         publish_new_key(network, registry)
     write_backup(network, backup_file, passphrase)
     roster = network.read_roster()
     print(f"Published roster version {roster.version} with the new key {roster.current_key.hex()}")
-    print("Members follow within 6 minutes. Drills and cancellations can fail until then.")
+    print("Members follow within 6 minutes.")
     print(f"Wrote {backup_file}. Keep it away from this machine. Earlier backups can no longer be restored.")
     if code_count:
         print(f"Unused codes cancelled: {code_count}. Next: `quakemesh network invite --output codes.csv`.")
