@@ -6,11 +6,15 @@ import subprocess
 import sys
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestClient, TestServer
 
+from quakemesh.administration.monitoring import add_monitoring
 from quakemesh.administration.registrar import run_registrar
 from quakemesh.errors import InputError
 from quakemesh.http.client import send_request
 from support.administration.organizer import NODE_IDS, run_server
+from support.waiting import TIMEOUT_S
 
 
 async def fetch_text(organizer, path):
@@ -39,6 +43,14 @@ async def test_health_fails_for_an_overdue_publication_and_for_a_missing_key(org
         (organizer.directory / "network.key").unlink()
         with pytest.raises(OSError, match="503: cannot read"):
             await fetch_text(organizer, "/health")
+
+
+async def test_health_and_metrics_answer_while_a_command_holds_the_write_lock(organizer):
+    add_monitoring(app := web.Application(), organizer.network)
+    async with TestClient(TestServer(app)) as client, asyncio.timeout(TIMEOUT_S):
+        with organizer.network.open_registry() as registry:
+            registry.log_action("uncommitted")
+            assert [(await client.get(path)).status for path in ("/health", "/metrics")] == [200, 200]
 
 
 def test_log_record_is_one_logfmt_line_whatever_its_text():

@@ -10,6 +10,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Counter, G
 
 from quakemesh.administration.enrollment_protocol import ENROLLMENT_PATH
 from quakemesh.administration.network import Network
+from quakemesh.administration.registry import open_registry
 from quakemesh.errors import InputError
 
 _PUBLICATION_DURATION_S_MAX = 60.0
@@ -70,8 +71,8 @@ class _Monitor:
 
     def _read_totals(self) -> _Totals:
         try:
-            with self._network.open_registry("registrar") as registry:
-                self._network.read_signing_key()
+            self._network.read_signing_key()
+            with open_registry(self._network.registry_file, "registrar", is_read_only=True) as registry:
                 change_time = registry.get_first_change_time()
                 age_s = 0.0 if change_time is None else time.time() - change_time
                 version = registry.get_published_version()

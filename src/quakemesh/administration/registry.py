@@ -85,7 +85,7 @@ _decode_entry = msgspec.json.Decoder(Entry).decode
 
 
 class Registry:
-    """One exclusive transaction on behalf of `actor`, the name written to the action log."""
+    """One transaction on behalf of `actor`, the name written to the action log."""
 
     def __init__(self, connection: sqlite3.Connection, actor: str) -> None:
         self._connection = connection
@@ -214,14 +214,17 @@ def create_registry(path: Path) -> None:
 
 
 @contextlib.contextmanager
-def open_registry(path: Path, actor: str) -> Iterator[Registry]:
-    """Lock the registry against other commands and the registrar. An exception rolls everything back."""
+def open_registry(path: Path, actor: str, is_read_only: bool = False) -> Iterator[Registry]:
+    """Lock the registry against other writers, unless `is_read_only`. An exception rolls everything back."""
     uri = f"{path.resolve().as_uri()}?mode=rw"
     try:
         connection = sqlite3.connect(uri, timeout=_LOCK_TIMEOUT_S, isolation_level=None, uri=True)
         with contextlib.closing(connection), connection:
-            connection.execute("BEGIN IMMEDIATE")
-            connection.execute(_SCHEMA_UPGRADE)
+            if is_read_only:
+                connection.executescript("PRAGMA query_only = ON; BEGIN")
+            else:
+                connection.execute("BEGIN IMMEDIATE")
+                connection.execute(_SCHEMA_UPGRADE)
             yield Registry(connection, actor)
     except sqlite3.DatabaseError as error:
         raise InputError(f"{path}: {error}") from error
