@@ -1,12 +1,13 @@
 import numpy as np
 import pytest
 
-from quakemesh.node import recording_files
+from quakemesh.node import recording_files, waveform_service
 from quakemesh.node.recording_files import RecordingFiles
 from quakemesh.node.waveform_buffer import WaveformBuffer
 from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
 from quakemesh.protocol.waveforms import RECORDINGS, Recording, Segment
 from quakemesh.seismology.types import SampleBlock
+from support.gateway.network import Network
 from support.protocol.signing import derive_key
 
 
@@ -67,3 +68,11 @@ def test_samples_after_a_restart_do_not_replace_the_onset(tmp_path):
 
 def test_sensor_whose_clock_has_stopped_has_no_peak():
     assert fill_buffer([5] * 90).build_recording("e1", 0, 90, 0, (15, 90)).peak_acceleration is None
+
+
+def test_node_without_a_sensor_keeps_only_the_latest_unfinished_recordings(tmp_path, monkeypatch):
+    monkeypatch.setattr(waveform_service, "_RECENT_WARNING_COUNT", 2)
+    network, service = Network(), waveform_service.WaveformService(tmp_path)
+    for event_id in "abc":
+        service.handle_delivery(network.issue_alert(event_id))
+    assert list(service._origin_times) == ["b", "c"]

@@ -8,6 +8,8 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from cachetools import FIFOCache
+
 from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.errors import VerificationError
 from quakemesh.member.uploader import Uploader
@@ -35,8 +37,8 @@ class WaveformService:
         self.buffer = WaveformBuffer()
         self._files = RecordingFiles(data_directory)
         self._recent_warning_ids: deque[str] = deque(maxlen=_RECENT_WARNING_COUNT)
-        self._origin_times: dict[str, float] = {}
-        """Those of the unfinished recordings, by event ID."""
+        self._origin_times: FIFOCache[str, float] = FIFOCache(_RECENT_WARNING_COUNT)
+        """Those of the unfinished recordings, by event ID. None finishes without a sensor."""
         self._needs_refill = False
 
     def handle_delivery(self, delivery: Delivery) -> None:
@@ -65,7 +67,7 @@ class WaveformService:
                         partial(self._files.save_recording, recording), "cannot save a recording"
                     )
                 if is_finished:
-                    del self._origin_times[event_id]
+                    self._origin_times.pop(event_id, None)
 
     async def run_uploads(self, uploader: Uploader, count_nodes: Callable[[], int]) -> None:
         while True:
