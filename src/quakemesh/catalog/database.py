@@ -11,7 +11,6 @@ import alembic.command
 import alembic.config
 import alembic.util
 import sqlalchemy as sa
-from sqlalchemy.dialects import postgresql, sqlite
 
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.errors import InputError, report_file_errors
@@ -108,13 +107,6 @@ def create_sqlite_engine(path: Path, journal_mode: str = "WAL") -> sa.Engine:
     engine = sa.create_engine(url, connect_args={"timeout": _LOCK_TIMEOUT_S}, hide_parameters=True)
     sa.event.listen(engine, "connect", configure_connection)
     return engine
-
-
-def build_upsert(connection: sa.Connection, table: sa.Table) -> sa.Insert:
-    """Return an INSERT that replaces the row with the same primary key."""
-    insert = sqlite.insert(table) if connection.dialect.name == "sqlite" else postgresql.insert(table)
-    values = {column.name: insert.excluded[column.name] for column in table.c if not column.primary_key}
-    return insert.on_conflict_do_update(index_elements=list(table.primary_key), set_=values)
 
 
 def insert_rows(

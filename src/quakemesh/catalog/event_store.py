@@ -10,7 +10,7 @@ import sqlalchemy as sa
 from msgspec.structs import replace
 
 from quakemesh.catalog import schema
-from quakemesh.catalog.database import build_upsert
+from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.events import Event, choose_surviving_id
 from quakemesh.catalog.schema import certificates, event_ids, events
 from quakemesh.protocol.alerts import Alert, Certificate, EpochChange
@@ -108,7 +108,7 @@ def upsert_event(connection: sa.Connection, event: Event) -> None:
     }
     row.update(event_id=event.event_id, status=event.alert.status, drill=event.alert.drill)
     row.update(state=msgspec.msgpack.encode(event), updated_time=event.updated_time)
-    connection.execute(build_upsert(connection, events), row)
+    insert_rows(connection, events, list(row), [list(row.values())], replace=True)
 
 
 def link_events(connection: sa.Connection, ids: Collection[str], now: float) -> set[str]:
@@ -118,8 +118,8 @@ def link_events(connection: sa.Connection, ids: Collection[str], now: float) -> 
     all_ids = {*ids, *connection.scalars(statement)}
     linked_events = _select_by_ids(connection, all_ids)
     surviving_id = choose_surviving_id(linked_events)
-    rows = [{"event_id": event_id, "surviving_id": surviving_id} for event_id in all_ids]
-    connection.execute(build_upsert(connection, event_ids), rows)
+    rows = [(event_id, surviving_id) for event_id in all_ids]
+    insert_rows(connection, event_ids, ("event_id", "surviving_id"), rows, replace=True)
     for event in linked_events:
         other_ids = tuple(sorted(all_ids - {event.event_id}))
         upsert_event(
@@ -140,8 +140,8 @@ def select_epoch_numbers(connection: sa.Connection) -> set[int]:
 
 
 def insert_epoch_change(connection: sa.Connection, change: EpochChange) -> None:
-    row = {"number": change.successor.number, "change": msgspec.msgpack.encode(change)}
-    connection.execute(build_upsert(connection, schema.epoch_changes), row)
+    row = (change.successor.number, msgspec.msgpack.encode(change))
+    insert_rows(connection, schema.epoch_changes, ("number", "change"), [row], replace=True)
 
 
 def _select_by_ids(connection: sa.Connection, ids: Collection[str]) -> list[Event]:

@@ -15,7 +15,7 @@ import sqlalchemy as sa
 from packaging.version import Version
 
 from quakemesh.catalog import schema
-from quakemesh.catalog.database import build_upsert
+from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.event_store import select_epoch_changes
 from quakemesh.catalog.schema import rollout_nodes
 from quakemesh.errors import InputError
@@ -112,8 +112,8 @@ def grant_lease(
 ) -> Lease | None:
     if (lease := plan_lease(connection, roster, node_index, report, now)) is not None:
         state = "reverting" if lease.release is None else "upgrading"
-        row = {"node_index": node_index, "state": state, "lease_id": lease.lease_id, "lease_time": now}
-        connection.execute(build_upsert(connection, rollout_nodes), row)
+        row = (node_index, state, lease.lease_id, now, None)
+        insert_rows(connection, rollout_nodes, rollout_nodes.c.keys(), [row], replace=True)
     return lease
 
 

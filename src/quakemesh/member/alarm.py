@@ -35,11 +35,17 @@ class _WarningState:
 
 
 class Alarm:
-    """The alarm state of one position. Each warning sounds at most once and is cancelled at most once."""
+    """The alarm state of one position. Each warning sounds at most once and is cancelled at most once.
 
-    def __init__(self, latitude: float, longitude: float, alarm_intensity: float) -> None:
+    With `cancels_unknown`, it also cancels a warning that it may have sounded before a restart.
+    """
+
+    def __init__(
+        self, latitude: float, longitude: float, alarm_intensity: float, *, cancels_unknown: bool = False
+    ) -> None:
         self._position = (latitude, longitude)
         self._alarm_intensity = alarm_intensity
+        self._cancels_unknown = cancels_unknown
         self._warnings: dict[str, _WarningState] = {}
 
     def has_sounded(self, warning_id: str) -> bool:
@@ -49,19 +55,25 @@ class Alarm:
         alert = delivery.certificate.alert
         # The monotonic clock keeps a node with a wrong wall clock sounding.
         now = time.monotonic()
+        may_have_sounded = self._cancels_unknown and delivery.warning_id not in self._warnings
         state = self._warnings.setdefault(delivery.warning_id, _WarningState(now + PICK_AGE_S_MAX))
         if len(self._warnings) > _WARNING_COUNT_MAX:
             del self._warnings[next(iter(self._warnings))]
-        if alert.status == "cancelled" and state.last_action == "sound":
+        if alert.status == "cancelled" and (
+            state.last_action == "sound" or (may_have_sounded and self._reaches_threshold(alert.solution))
+        ):
             state.last_action = "cancel"
         elif (
             alert.status == "active"
             and state.last_action is None
             and now <= state.sound_deadline
             and alert.issued_time <= alert.expiry_time
-            and predict_upper_intensity(alert.solution, *self._position) >= self._alarm_intensity
+            and self._reaches_threshold(alert.solution)
         ):
             state.last_action = "sound"
         else:
             return None
         return state.last_action
+
+    def _reaches_threshold(self, solution: Solution) -> bool:
+        return predict_upper_intensity(solution, *self._position) >= self._alarm_intensity

@@ -1,7 +1,6 @@
 """Copies the node's log to the catalog. See `quakemesh.protocol.upload` for the protocol."""
 
 import asyncio
-import contextlib
 import logging
 import random
 import time
@@ -23,6 +22,7 @@ from quakemesh.protocol.upload import (
     Receipt,
     Upload,
 )
+from quakemesh.waiting import wait_for_event
 
 _HEALTH_CHECKS_PER_REPORT = 5
 
@@ -70,7 +70,7 @@ async def run_forwarder(
     receipt = await recorder.read_receipt()
     if await recorder.count_backlog():
         recorder.entry_saved.set()
-    await _wait_for_entry(recorder, random.uniform(0, schedule.health_interval_s / 10))
+    await wait_for_event(recorder.entry_saved, random.uniform(0, schedule.health_interval_s / 10))
     outage_start: float | None = None
     was_idle = was_answered = False
     while True:
@@ -144,12 +144,6 @@ async def _wait_for_next_report(
     """Wait for a new entry, the next health report, or a change of the sensor or of the reachable peers."""
     check_interval_s = schedule.draw_idle_delay() / _HEALTH_CHECKS_PER_REPORT
     for _ in range(_HEALTH_CHECKS_PER_REPORT):
-        await _wait_for_entry(recorder, check_interval_s)
-        if recorder.entry_saved.is_set() or get_health().summarize_state() != reported.summarize_state():
+        has_entry = await wait_for_event(recorder.entry_saved, check_interval_s)
+        if has_entry or get_health().summarize_state() != reported.summarize_state():
             return
-
-
-async def _wait_for_entry(recorder: Recorder, timeout_s: float) -> None:
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(timeout_s):
-            await recorder.entry_saved.wait()

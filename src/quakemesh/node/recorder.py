@@ -20,6 +20,7 @@ from quakemesh.node.pick_log import (
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.upload import INITIAL_RECEIPT, LivenessSnapshot, Receipt, Record
+from quakemesh.waiting import wait_for_event
 
 UNSAVED_RECORD_COUNT_MAX = 4096
 _WRITE_RETRY_INTERVAL_S = 2.0
@@ -130,8 +131,7 @@ class Recorder:
             except LOG_ERRORS:
                 if self._closing.is_set():
                     return
-                with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._closing.wait(), _WRITE_RETRY_INTERVAL_S)
+                await wait_for_event(self._closing, _WRITE_RETRY_INTERVAL_S)
                 continue
             self.is_disk_ok = True
             del self._unsaved[: len(records)]

@@ -25,11 +25,9 @@ from quakemesh.node.siren_history import SirenHistory
 from quakemesh.node.upload_slot import UploadSlot
 from quakemesh.node.waveform_service import WaveformService
 from quakemesh.protocol.health import NOISE_M_S2_LIMIT, UPSTREAM_PEER_COUNT_MAX, Health
-from quakemesh.protocol.upload import HEALTH_INTERVAL_S
 from quakemesh.seismology.types import SampleBlock
 from quakemesh.service import open_task_group
 
-_CLONE_TIMEOUT_S = 3 * HEALTH_INTERVAL_S
 _DEFAULT_ENVIRONMENT = Environment()
 
 _logger = logging.getLogger(__name__)

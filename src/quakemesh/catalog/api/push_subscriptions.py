@@ -8,7 +8,7 @@ from aiohttp import web
 
 from quakemesh.catalog.api.parameters import Parameters, parse_parameters
 from quakemesh.catalog.context import CATALOG
-from quakemesh.catalog.database import build_upsert
+from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.operators import require_gateway
 from quakemesh.catalog.schema import push_subscriptions
 
@@ -66,4 +66,4 @@ def _upsert_subscription(connection: sa.Connection, subscription_id: str, data: 
     )
     if connection.execute(statement).scalar_one() >= _PREFIX_ROW_COUNT_MAX:
         raise web.HTTPInsufficientStorage(text="the table of push subscriptions is full")
-    connection.execute(build_upsert(connection, push_subscriptions), {"id": subscription_id, "data": data})
+    insert_rows(connection, push_subscriptions, ("id", "data"), [(subscription_id, data)], replace=True)

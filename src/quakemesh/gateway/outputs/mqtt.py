@@ -16,8 +16,9 @@ from quakemesh.formats.timestamps import format_time
 from quakemesh.gateway.config import MqttConfig
 from quakemesh.gateway.feed import STATUS_INTERVAL_S
 from quakemesh.gateway.notices import Notice
-from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, Message, Output, OutputAlarm
+from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, Message, Output
 from quakemesh.gateway.outputs.standby import Standby
+from quakemesh.member.alarm import Alarm
 from quakemesh.seismology.ground_motion import predict_shaking
 from quakemesh.waiting import wait_for_event
 
@@ -31,7 +32,7 @@ class _AlarmRecord(msgspec.Struct):
 
 class MqttOutput(Output):
     def __init__(self, config: MqttConfig) -> None:
-        alarm = OutputAlarm(config.latitude, config.longitude, config.alarm_intensity)
+        alarm = Alarm(config.latitude, config.longitude, config.alarm_intensity, cancels_unknown=True)
         super().__init__(f"MQTT {config.host}", config, sends_versions=True, alarm=alarm)
         self._config = config
         self._status_topic = f"{config.topic}/status"

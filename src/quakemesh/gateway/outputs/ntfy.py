@@ -12,9 +12,10 @@ from yarl import URL
 from quakemesh.gateway.api import REPLAY_DURATION_S
 from quakemesh.gateway.config import NtfyConfig
 from quakemesh.gateway.notices import Notice
-from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, HttpOutput, Message, OutputAlarm
+from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, HttpOutput, Message
 from quakemesh.gateway.outputs.standby import Standby
 from quakemesh.gateway.texts import Wording, describe_alert, load_locales
+from quakemesh.member.alarm import Alarm
 
 REPLACEMENT_DELAY_S = 180
 
@@ -33,7 +34,7 @@ class _TopicEvent(msgspec.Struct):
 
 class NtfyOutput(HttpOutput):
     def __init__(self, config: NtfyConfig) -> None:
-        alarm = OutputAlarm(config.latitude, config.longitude, config.alarm_intensity)
+        alarm = Alarm(config.latitude, config.longitude, config.alarm_intensity, cancels_unknown=True)
         self._url = URL(config.url)
         super().__init__(f"ntfy {self._url.origin()}", config, sends_versions=False, alarm=alarm)
         self._config = config

@@ -16,7 +16,7 @@ from quakemesh.gateway.feed import FeedState, Update
 from quakemesh.gateway.frames import build_delivery_record
 from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery
 from quakemesh.gateway.notices import Notice, OperatorNotice, build_explanation_notice, build_operator_notice
-from quakemesh.member.alarm import Alarm, AlarmAction, predict_upper_intensity
+from quakemesh.member.alarm import Alarm, AlarmAction
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.waiting import wait_for_event
@@ -52,21 +52,6 @@ class Message:
         """A past version is sent only if it has recently ended a warning."""
         is_active = self.delivery.certificate.alert.status == "active"
         return isinstance(self.delivery, PastDelivery) and (is_active or now > self.deadline)
-
-
-class OutputAlarm(Alarm):
-    """Also cancels what the gateway may have sounded before a restart, without a record of that."""
-
-    def select_action(self, delivery: Delivery) -> AlarmAction | None:
-        is_first_version = delivery.warning_id not in self._warnings
-        action, alert = super().select_action(delivery), delivery.certificate.alert
-        if (
-            is_first_version
-            and alert.status == "cancelled"
-            and predict_upper_intensity(alert.solution, *self._position) >= self._alarm_intensity
-        ):
-            action = self._warnings[delivery.warning_id].last_action = "cancel"
-        return action
 
 
 class Output(ABC):

@@ -14,7 +14,7 @@ from quakemesh.gateway.config import PushConfig
 from quakemesh.gateway.feed import FeedState, Update
 from quakemesh.gateway.history import EVENT_COUNT_MAX
 from quakemesh.gateway.notices import build_explanation_notice
-from quakemesh.gateway.outputs.output import Message, OutputAlarm, describe_error
+from quakemesh.gateway.outputs.output import Message, describe_error
 from quakemesh.gateway.push.notifications import (
     Notification,
     build_alert_notification,
@@ -24,6 +24,7 @@ from quakemesh.gateway.push.recipients import Recipient
 from quakemesh.gateway.push.service import PushService
 from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore
 from quakemesh.gateway.push.vapid import VapidSigner
+from quakemesh.member.alarm import Alarm
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import EXPLANATION_LIFETIME_S, Explanation, SignedExplanation
 
@@ -50,7 +51,7 @@ class PushSender:
         """By stored JSON, so that a refresh keeps the prepared keys."""
         self._area_recipients: dict[_Position, dict[str, list[Recipient]]] = {}
         """By area, and then by origin."""
-        self._alarms: dict[_Position, OutputAlarm] = {}
+        self._alarms: dict[_Position, Alarm] = {}
         self._notifications: LRUCache[str, dict[_Position, Notification]] = LRUCache(EVENT_COUNT_MAX)
         """The latest of each warning and area."""
 
@@ -166,7 +167,7 @@ class PushSender:
 
     def _add_area(self, area: _Position) -> None:
         """Replay the history, so that a restart loses neither a live alarm nor the later corrections."""
-        self._alarms[area] = OutputAlarm(*area, self._config.alarm_intensity)
+        self._alarms[area] = Alarm(*area, self._config.alarm_intensity, cancels_unknown=True)
         start_time = self._state.get_time() - EXPLANATION_LIFETIME_S
         for delivery in self._state.history.deliveries:
             if delivery.certificate.alert.issued_time > start_time:
