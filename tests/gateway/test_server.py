@@ -1,9 +1,11 @@
 import asyncio
 import contextlib
 import json
+import shutil
 import socket
 import ssl
 import struct
+import subprocess
 import time
 from pathlib import Path
 
@@ -238,6 +240,18 @@ async def test_idle_connections_do_not_lock_subscribers_out(start_gateway, monke
     assert await asyncio.wait_for(idle_connections[0][0].read(), TIMEOUT_S) == b""
     for _, writer in idle_connections:
         writer.close()
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+async def test_backlog_for_a_reconnect_storm_is_the_largest_that_the_kernel_allows(
+    start_gateway, worker_count
+):
+    if shutil.which("ss") is None:
+        pytest.skip("ss is not installed")
+    gateway = await start_gateway(worker_count=worker_count)
+    rows = subprocess.check_output(["ss", "-Hltn", f"sport = {gateway.config.port}"]).splitlines()
+    backlog = min(65535, int(Path("/proc/sys/net/core/somaxconn").read_text()))
+    assert [int(row.split()[2]) for row in rows] == [backlog] * worker_count
 
 
 async def test_port_in_use_and_missing_certificate_are_input_errors(gateway, start_gateway, tmp_path):
