@@ -13,6 +13,11 @@ An organizer could install a pilot, but not tell whether it would work in their 
 Drills pass, because they are the only test of the last hop. New networks are live, as the released manual promises.
 The previous release ignores the flag, so the command refuses until the upgrade is finished.
 
+A quake that was still live at the switch used to warn with its next version, since a missed warning costs more than a late one. But the
+switch is not independent of the quake: an organizer plays a test, sees it work, and goes live. Sirens also disagreed with gateways: they
+could sound for an expired version after going live, and ignored the updates of a warning after going into shadow mode. Now the mode at a
+warning's first version decides for both. For a real quake that equals a switch 30 s later. A node that restarts in those 30 s forgets it.
+
 ## The report
 
 - It uses the quake benchmark's generator, which shares no amplitude relation with the detector.

@@ -9,7 +9,7 @@ import pytest
 
 from quakemesh.administration.orders import UnconfirmedOrderError, build_cancellation, execute_order
 from quakemesh.gateway.config import GatewayConfig, NtfyConfig, UpstreamConfig
-from quakemesh.gateway.feed import FeedState
+from quakemesh.gateway.feed import FeedState, StatusUpdate
 from quakemesh.gateway.history import PastDelivery, WithheldAlert
 from quakemesh.gateway.history_file import HistoryFile
 from quakemesh.gateway.server import run_gateway
@@ -122,6 +122,20 @@ async def test_event_of_shadow_mode_stays_hidden_after_a_restart_in_live_mode(ne
     gateway.publish(network.issue_alert("trial", status="cancelled"))
     gateway.publish(network.issue_alert("real"))
     async with open_stream(gateway.url) as read_alert:
+        assert (await read_alert())[1]["event_id"] == "real"
+
+
+async def test_quake_of_shadow_mode_stays_hidden_although_the_network_goes_live_before_it_expires(
+    network, start_gateway
+):
+    gateway = await start_gateway(is_shadow_mode=True)
+    gateway.publish(network.issue_alert("trial"))
+    gateway.is_shadow_mode = False
+    gateway.publish(StatusUpdate(can_warn=True))
+    gateway.publish(network.issue_alert("trial"))
+    gateway.publish(network.issue_alert("duplicate", warning_id="trial"))
+    async with open_stream(gateway.url) as read_alert:
+        gateway.publish(network.issue_alert("real", magnitude=2.0))
         assert (await read_alert())[1]["event_id"] == "real"
 
 

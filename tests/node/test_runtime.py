@@ -5,18 +5,21 @@ import contextlib
 import math
 import socket
 import time
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from quakemesh.errors import InputError
 from quakemesh.member.environment import Environment, Observer
+from quakemesh.mesh.effects import Effects
 from quakemesh.node.pick_log import PickLog
 from quakemesh.node.recorder import Recorder
-from quakemesh.node.runtime import run_node
+from quakemesh.node.runtime import NodeRuntime, run_node
 from quakemesh.node.siren import Siren, SirenConfig
 from quakemesh.protocol.keys import write_signing_key
 from quakemesh.seismology.geometry import compute_distance_km
+from support.gateway.network import Network
 from support.protocol.signing import derive_key
 from support.seismology.signals import Signal
 from support.waiting import TIMEOUT_S, wait_until
@@ -150,6 +153,18 @@ async def test_shadow_mode_confirms_a_quake_but_sounds_no_siren(tmp_path, monkey
     async with run_quake([replace(config, siren=SirenConfig(("true",))) for config in configs]) as observers:
         await wait_until(lambda: all(observer.deliveries for observer in observers))
     assert not siren_deliveries
+
+
+@pytest.mark.parametrize(
+    ("modes", "expected_ids"), [((True, False), ["later"]), ((False, True), ["first", "first"])]
+)
+def test_mode_at_the_first_version_applies_to_the_whole_warning(tmp_path, modes, expected_ids):
+    network, runtime = Network(), NodeRuntime(write_network(tmp_path)[0], Environment(), Mock())
+    runtime.endpoint, runtime.siren = Mock(), Mock()
+    for is_shadow_mode, event_ids in zip(modes, (["first"], ["first", "later"]), strict=True):
+        runtime.endpoint.node.roster.is_shadow_mode = is_shadow_mode
+        runtime.handle_effects(Effects(deliveries=list(map(network.issue_alert, event_ids))))
+    assert [call.args[0].warning_id for call in runtime.siren.handle_delivery.mock_calls] == expected_ids
 
 
 async def test_key_of_a_gateway_is_refused(tmp_path):

@@ -96,12 +96,11 @@ async def serve_source(
 
 
 def _must_withhold(delivery: Delivery, state: FeedState) -> bool:
-    """An event from shadow mode stays hidden afterwards, unless it can still warn someone."""
+    """The mode at a warning's first version applies to all its versions, as it does for sirens."""
     alert, history = delivery.certificate.alert, state.history
-    if state.status.is_shadow_mode or (
-        alert.event_id in history.withheld and not alert.is_live(state.get_time())
-    ):
-        return not alert.drill and history.find_warning_id(alert.related_event_ids) is None
+    event_ids = alert.related_event_ids | {delivery.warning_id}
+    if state.status.is_shadow_mode or not event_ids.isdisjoint(history.withheld):
+        return not alert.drill and history.find_warning_id(event_ids) is None
     return False
 
 

@@ -7,6 +7,8 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any
 
+from cachetools import FIFOCache
+
 import quakemesh
 from quakemesh.errors import InputError
 from quakemesh.http.client import send_request
@@ -24,6 +26,7 @@ from quakemesh.node.siren import Siren
 from quakemesh.node.siren_history import SirenHistory
 from quakemesh.node.upload_slot import UploadSlot
 from quakemesh.node.waveform_service import WaveformService
+from quakemesh.protocol.delivery import REMEMBERED_EVENT_COUNT_MAX
 from quakemesh.protocol.health import NOISE_M_S2_LIMIT, UPSTREAM_PEER_COUNT_MAX, Health
 from quakemesh.seismology.types import SampleBlock
 from quakemesh.service import open_task_group
@@ -42,6 +45,8 @@ class NodeRuntime:
         self.recorder = recorder
         self._observer = environment.observer
         self.siren: Siren | None = None
+        self._is_warning_withheld: FIFOCache[str, bool] = FIFOCache(REMEMBERED_EVENT_COUNT_MAX)
+        """The mode at a warning's first version applies to all its versions, as it does for gateways."""
         self._upload_slot = UploadSlot()
         self.waveforms = WaveformService(config.data_directory)
 
@@ -109,7 +114,8 @@ class NodeRuntime:
 
     def _pass_to_siren(self, siren: Siren, delivery: Delivery) -> None:
         node, alert = self.endpoint.node, delivery.certificate.alert
-        if not node.roster.is_shadow_mode or alert.drill or alert.status == "cancelled":
+        is_withheld = self._is_warning_withheld.setdefault(delivery.warning_id, node.roster.is_shadow_mode)
+        if not is_withheld or alert.drill or alert.status == "cancelled":
             siren.set_station(node.roster.get_member(node.node_index).station)
             siren.handle_delivery(delivery)
 
