@@ -183,6 +183,32 @@ async def test_arrivals_include_the_evidence_and_exclude_picks_outside_the_windo
     ]
 
 
+async def test_later_move_changes_neither_the_arrivals_nor_the_warning_times_of_an_event(sqlite_network):
+    network = sqlite_network
+    for event_id, node_indexes, revision in (("west", (0, 1, 4, 8), 1), ("east", (2, 3, 7, 11), 4)):
+        evidence = tuple(network.build_pick(index, ORIGIN_TIME + 1.5) for index in node_indexes)
+        epoch = Epoch(0, node_indexes, emergency=True)
+        certificate = network.build_certificate(event_id, revision, epoch=epoch, evidence=evidence)
+        await network.upload_records(0, certificates=[certificate])
+    merge = network.build_certificate("west", 9, linked_event_ids=("east",))
+    await network.upload_records(0, certificates=[merge])
+    paths = [f"/console/events/west/{name}" for name in ("arrivals", "warnings")]
+    expected = [await network.fetch_json(path, OPERATOR_TOKEN) for path in paths]
+
+    members = network.members
+    for west, east in ((0, 3), (1, 2), (4, 7), (8, 11)):
+        members[west], members[east] = (
+            replace(
+                members[index],
+                station=replace(members[other].station, node_id=members[index].station.node_id),
+            )
+            for index, other in ((west, east), (east, west))
+        )
+    await network.publish_roster()
+
+    assert [await network.fetch_json(path, OPERATOR_TOKEN) for path in paths] == expected
+
+
 async def test_invalid_parameters_are_refused(sqlite_network):
     expected_statuses = {
         "nodes/12": 404,

@@ -12,6 +12,7 @@ from quakemesh.catalog.console.event_analysis import compute_warnings, select_ar
 from quakemesh.catalog.console.node_health import HealthSurvey
 from quakemesh.catalog.console.snapshot import SNAPSHOTS, Grid
 from quakemesh.catalog.context import CATALOG
+from quakemesh.catalog.decision_store import select_event_roster
 from quakemesh.catalog.event_store import EventQuery, select_events
 from quakemesh.catalog.events import build_event_record
 from quakemesh.catalog.operators import require_operator
@@ -77,8 +78,9 @@ async def get_event_warnings(request: web.Request) -> web.Response:
     grid = await _get_grid(request, parameters)
     event = await require_event(catalog, parameters.event_id)
     warning_times = await catalog.read(select_warning_times, event)
+    roster = await catalog.read(select_event_roster, event, catalog.roster)
     areas = await asyncio.to_thread(
-        compute_warnings, event.solution, catalog.roster.stations, warning_times, grid.areas
+        compute_warnings, event.solution, roster.stations, warning_times, grid.areas
     )
     return _build_response(area_degrees=grid.area_degrees, areas=areas)
 
@@ -93,8 +95,9 @@ async def list_event_arrivals(request: web.Request) -> web.Response:
     await require_operator(request)
     catalog = request.app[CATALOG]
     event = await require_event(catalog, parse_parameters(request, _EventParameters).event_id)
+    roster = await catalog.read(select_event_roster, event, catalog.roster)
     return _build_response(
-        arrivals=await catalog.read(select_arrivals, catalog.roster, event),
+        arrivals=await catalog.read(select_arrivals, roster, event),
         peaks=await catalog.read(select_peaks, event),
     )
 
