@@ -52,7 +52,6 @@ def list_faults(blocks, **options):
         (lambda samples: samples / 1000, SEEDLINK, ["scale"]),
         (lambda samples: remove_gravity(samples) / 100, STDIN, ["scale"]),
         (lambda samples: remove_gravity(samples) / 100, replace(STDIN, is_professional=True), []),
-        (lambda samples: remove_gravity(samples) * 100, STDIN, ["noise"]),
         (lambda samples: samples[::-1], STDIN, ["tilt"]),
         (lambda samples: samples * [[0], [1], [1]], STDIN, ["noise"]),
     ],
@@ -68,6 +67,19 @@ def test_strong_quake_is_no_fault_but_a_sensor_that_it_topples_is():
     assert not any(list_faults(signal.build_blocks()))
     signal.samples[:, 5000:] = signal.samples[::-1, 5000:].copy()
     assert list_faults(signal.build_blocks())[-1] == ["tilt"]
+
+
+@pytest.mark.parametrize("transform", [lambda samples: samples, remove_gravity])
+def test_start_during_strong_shaking_is_no_fault(transform):
+    signal = Signal(300).add_wave(0, 9.0, decay_s=25, frequency_hz=0.4, axis=0)
+    signal.samples = transform(signal.samples)
+    assert not any(list_faults(signal.build_blocks()))
+
+
+def test_noise_that_outlasts_any_quake_is_a_fault():
+    signal = Signal(190)
+    signal.samples = remove_gravity(signal.samples) * 100
+    assert list_faults(signal.build_blocks())[-1] == ["noise"]
 
 
 def test_real_stations_have_no_fault_during_a_quake():

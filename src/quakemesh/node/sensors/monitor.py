@@ -6,7 +6,7 @@ from collections import deque
 import numpy as np
 
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S, Instant
-from quakemesh.node.sensors.checks import Finding, RestState, check_delay, check_rest_state
+from quakemesh.node.sensors.checks import NOISE_M_S2_MAX, Finding, RestState, check_delay, check_rest_state
 from quakemesh.node.sensors.config import SeedLinkConfig, SensorConfig
 from quakemesh.protocol.health import SensorState
 from quakemesh.seismology.types import SampleBlock
@@ -16,6 +16,8 @@ _REST_SAMPLE_COUNT = 64
 _REST_STATE_COUNT_MAX = 120
 # A low quantile of the noise ignores footsteps and quakes, and also a sensor that briefly repeats a value.
 _REST_QUANTILE = 0.05
+# A node can start during a quake, so only noise that lasts this long is the sensor's own.
+_SHAKING_DURATION_S_MAX = 180.0
 # These limits are wider than those of `sensor check`, so that a sensor that passed it does not flap.
 _GRAVITY_TOLERANCE = 0.3
 _DELAY_S_MIN, _DELAY_S_MAX = -0.5, 2.0
@@ -105,7 +107,13 @@ class SensorMonitor:
         if self._has_new_signal and np.isfinite(samples).all():
             self._rest_states.append(RestState.from_samples(samples))
             states = sorted(self._rest_states, key=lambda state: max(state.noise))
-            self.rest_state = states[int(len(states) * _REST_QUANTILE)]
+            state = states[int(len(states) * _REST_QUANTILE)]
+            may_be_shaking = (
+                len(states) * self.interval_s <= _SHAKING_DURATION_S_MAX
+                and max(state.noise) > NOISE_M_S2_MAX
+                and state.gravity_ratio <= _USABLE_GRAVITY_RATIO_MAX
+            )
+            self.rest_state = None if may_be_shaking else state
 
 
 def _get_end_time(block: SampleBlock) -> float:
