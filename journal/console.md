@@ -58,3 +58,29 @@ without any alert is still invisible.
 
 Rejected clusters were hidden for 60 s after any event. In 36 benchmark quakes, 15 clusters began after the S wave, and
 5 of them over 5 s after it. Clusters are now hidden until then, so about one quake in seven lists its own coda.
+
+That rule was then tried with generated samples, the real picker and the replay that the review runs. A bus started 30 or 8 s
+before the origin of an M4.2, M5.2 or M6.2, or 12, 20, 30, 45 or 58 s after it. The networks were 10 pilots of 18 nodes with five
+homes in one street, and 4 districts of 300. Of 294 buses, 289 triggered four or more sites, and all of those were listed. The
+other five were lost in the coda. None of the 42 quakes listed a cluster by itself. On a running pilot of 18 processes, the console
+listed a bus 28 s after an M5.6 and 22 s before the next quake.
+
+## The demo's bus
+
+Under 300 nodes a bus reaches only 1 km, so the Bus button caused one yellow dot somewhere on the map.
+
+| Option | Outcome |
+|---|---|
+| A note that says why nothing is listed | The first attempt. The button still showed nothing. |
+| Shake the nearest five sites, however distant | Not built. It would show a bus that is several kilometers wide. |
+| A denser demo city | Not built. The quake would no longer cross the map. |
+| Take the bus with the most sites among 400 draws, circle its nodes and list their picks | Chosen. The generator and the detector are unchanged. |
+
+| Nodes | Sites shaken by one draw, in 20 cities | By the best of 400 |
+|--:|---|---|
+| 20 | 1 | 1 to 2 |
+| 80 | 1 to 2, median 1 | 2 to 5, median 3 |
+| 160 | 1 to 3, median 1 | 3 to 6, median 4 |
+| 299 | 1 to 7, median 2 | 5 to 8, median 6 |
+
+The empty list said "No cluster of 4 or more sites", but the smallest networks list a cluster of 3.

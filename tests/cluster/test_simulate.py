@@ -177,6 +177,13 @@ def test_demo_alerts_obeys_controls_and_leaves_no_process_after_sigkill(tmp_path
     with start_command("demo", "--nodes=20", "--seed=1", "--stay", env=environment) as process:
         url, token = read_until(process, r"Map: +(\S+)/#token=(\S+)").groups()
         assert read_until(process, r"ALERT: event|^ *\d{3}\.\d s")[0] == "ALERT: event"
+        bus = json.loads(send_request(f"{url}/demo/controls/bus", b"{}", token=token))["bus"]
+
+        def has_bus_picks():
+            picks = json.loads(send_request(f"{url}/console/picks", None, 2**20, token=token))["picks"]
+            return {index for index, arrival in picks if arrival > bus["time"] - 1} >= {*bus["node_indexes"]}
+
+        asyncio.run(wait_until(has_bus_picks))
         with pytest.raises(OSError, match="401"):
             send_request(f"{url}/demo/controls/power-cut", b"{}")
         send_request(f"{url}/demo/controls/power-cut", b"{}", token=token)

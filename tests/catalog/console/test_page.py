@@ -203,15 +203,22 @@ async def test_page_reports_a_catalog_outage_and_recovers(page, tmp_path):
         await expect(page.locator("#connection-error")).to_be_hidden()
 
 
-async def test_demo_button_posts_its_control_with_the_token(page, sqlite_network):
+async def test_demo_bus_is_circled_and_only_its_own_picks_are_listed(page, sqlite_network):
+    response = {"message": "A bus passes.", "bus": {"time": 100, "node_indexes": [0, 1, 2]}}
+    picks = {"picks": [[0, 100.2], [1, 101.0], [2, 90.0], [3, 100.5]], "after": 4}
+    await page.route("**/console/picks?*", lambda route: route.fulfill(json=picks))
     await page.route("**/demo/controls", lambda route: route.fulfill(json=[{"name": "bus", "label": "Bus"}]))
-    await page.route("**/demo/controls/bus", lambda route: route.fulfill(json={"message": "A bus passes."}))
+    await page.route("**/demo/controls/bus", lambda route: route.fulfill(json=response))
     await page.goto(f"{sqlite_network.url}/#token={OPERATOR_TOKEN}")
     async with page.expect_request("**/demo/controls/bus") as request_info:
         await page.get_by_role("button", name="Bus").click()
     request = await request_info.value
     assert (request.method, request.headers["authorization"]) == ("POST", f"Bearer {OPERATOR_TOKEN}")
     await expect(page.locator("#demo-message")).to_have_text("A bus passes.")
+    await expect(page.locator(".demo-bus")).to_be_visible()
+    await expect(page.locator("#demo-result")).to_contain_text(
+        "2 of 3 nodes in the circle picked, at 2 sites.node-0 at 1970-01-01 00:01:40 UTCnode-1 at"
+    )
 
 
 async def test_operator_sees_partitions_quarantine_silent_tests_and_rejected_clusters(page, tmp_path):

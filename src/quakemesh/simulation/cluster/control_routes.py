@@ -5,15 +5,9 @@ import time
 from aiohttp import web
 
 from quakemesh.catalog.operators import require_operator
-from quakemesh.simulation.cluster.controls import CONTROLS
+from quakemesh.simulation.cluster.controls import CONTROLS, INJECTION_DELAY_S, choose_bus
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.records import Control
-from quakemesh.simulation.noise import SMALL_NETWORK_NODE_COUNT
-
-_SPARSE_BUS_NOTE = (
-    " These nodes are so far apart that it passes only a few: look for their yellow picks."
-    f" It is listed as a rejected cluster in a demo of {SMALL_NETWORK_NODE_COUNT} nodes or more."
-)
 
 
 def build_control_routes(host: Host) -> list[web.RouteDef]:
@@ -26,9 +20,14 @@ def build_control_routes(host: Host) -> list[web.RouteDef]:
         if name not in CONTROLS:
             raise web.HTTPNotFound(text=f"expected one of the controls {', '.join(CONTROLS)}")
         host.pipe.write_record(Control(host.plan.catalog, time.time(), name))
-        message = CONTROLS[name][1]
-        if name == "bus" and len(host.roster.sensor_indexes) < SMALL_NETWORK_NODE_COUNT:
-            message += _SPARSE_BUS_NOTE
-        return web.json_response({"message": message})
+        bus = _start_bus(host) if name == "bus" else None
+        return web.json_response({"message": CONTROLS[name][1], "bus": bus})
 
     return [web.get("/demo/controls", list_controls), web.post("/demo/controls/{name}", submit_control)]
+
+
+def _start_bus(host: Host) -> dict[str, object]:
+    start_time = host.state.start_time
+    bus = choose_bus(host.plan.settings, max(time.time() - start_time, 0.0) + INJECTION_DELAY_S)
+    host.state.injected_burst_times_s.append_time(bus.start_time)
+    return {"time": start_time + bus.start_time, "node_indexes": bus.node_indexes}

@@ -46,7 +46,7 @@ async function startConsole() {
       `${formatCount(working_count)} of ${formatCount(node_count)} nodes working`;
   });
   await Promise.all([network.refreshStatus(), network.refreshCoverage()]);
-  if (network.isOperator) await showDemoControls();
+  if (network.isOperator) await showDemoControls({ map, network });
   showView(network);
   addEventListener("hashchange", () => (takeTokenFromUrl() ? location.reload() : showView(network)));
   pollTask(() => network.refreshStatus(), STATUS_INTERVAL_MS);

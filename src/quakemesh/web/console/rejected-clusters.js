@@ -35,7 +35,7 @@ export function showRejectedClusters({ map, layers, signal }) {
         createElement("span", {}, cluster.reason),
       ),
     );
-    const note = createNote("No cluster of 4 or more sites in the last week.");
+    const note = createNote("Nothing came close to an alert in the last week.");
     renderChildren("rejected-clusters", ...(rows.length ? rows : [note]));
   }
 
