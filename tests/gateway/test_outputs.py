@@ -8,6 +8,8 @@ import aiohttp
 import aiomqtt
 import msgspec
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 from lxml import etree
 
 from quakemesh.gateway.config import MqttConfig, NtfyConfig, WebhookConfig
@@ -32,11 +34,17 @@ async def ntfy_url(start_program, tmp_path):
 
 
 @pytest.fixture
-def wait_for_primary(monkeypatch):
-    """Return a function that waits until the first of two gateways has read the second's announcement."""
+def standbys(monkeypatch):
+    """Those of all outputs, with a delay that a loaded machine does not exceed."""
     standbys, initialize = [], standby.Standby.__init__
     monkeypatch.setattr(standby.Standby, "__init__", lambda self: initialize(self) or standbys.append(self))
     monkeypatch.setattr(standby, "DELAY_RANGE_S", (3.0, 3.0))
+    return standbys
+
+
+@pytest.fixture
+def wait_for_primary(standbys):
+    """Return a function that waits until the first of two gateways has read the second's announcement."""
     return lambda: wait_until(lambda: [item.primary_id for item in standbys] == 2 * [standbys[1].gateway_id])
 
 
@@ -165,10 +173,12 @@ async def test_two_gateways_on_one_mqtt_topic_sound_once_and_stay_online_with_ei
     async def receive_payload(topic):
         async for message in client.messages:
             topics.append(str(message.topic))
+            if topics[-1] == "quakemesh/status":
+                statuses.append(message.payload)
             if topics[-1] == f"quakemesh/{topic}":
                 return message.payload
 
-    port, gateways, topics = find_free_port(), [], []
+    port, gateways, topics, statuses = find_free_port(), [], [], []
     await start_program(port, "mosquitto", "-p", str(port))
     async with asyncio.timeout(TIMEOUT_S), aiomqtt.Client("127.0.0.1", port) as client:
         await client.subscribe("quakemesh/#")
@@ -183,10 +193,82 @@ async def test_two_gateways_on_one_mqtt_topic_sound_once_and_stay_online_with_ei
             gateway.publish(delivery)
         assert json.loads(await receive_payload("alarm"))["event_id"] == "a"
         await gateways[1].stop()
-        assert [await receive_payload("status") for _ in range(2)] == [b"offline", b"online"]
+        assert await receive_payload("status") == b"offline"
         gateways[0].publish(network.issue_alert("b"))
         assert json.loads(await receive_payload("alarm"))["event_id"] == "b"
     assert topics.count("quakemesh/alarm") == 2
+    # A broker that writes to the closed connection before it reads the disconnection also sends the will.
+    assert statuses[-1] == b"online"
+
+
+@pytest.mark.usefixtures("standbys")
+async def test_restarted_gateway_repeats_no_mqtt_alarm_or_cancellation(network, start_gateway, start_program):
+    await start_program(port := find_free_port(), "mosquitto", "-p", str(port))
+    gateway = await start_gateway(mqtt=(MqttConfig("127.0.0.1", LATITUDE, LONGITUDE, port=port),))
+    alarm, cancellation = network.issue_alert("a"), network.issue_alert("b", status="cancelled")
+    async with asyncio.timeout(TIMEOUT_S), aiomqtt.Client("127.0.0.1", port) as client:
+
+        async def receive_alarm_ids(*deliveries):
+            """The versions are sent after the alarms."""
+            for delivery in deliveries:
+                gateway.publish(delivery)
+            event_ids = []
+            async for message in client.messages:
+                record = json.loads(message.payload)
+                if "event_type" in record:
+                    event_ids.append(record["event_id"])
+                elif record["status"] == "cancelled":
+                    return event_ids
+
+        await client.subscribe([("quakemesh/alarm", 0), ("quakemesh/alerts", 0)])
+        assert await receive_alarm_ids(alarm, cancellation) == ["a", "b"]
+        await gateway.stop()
+        await gateway.start()
+        assert await receive_alarm_ids(alarm, cancellation, network.issue_alert("c")) == ["c"]
+
+
+@pytest.mark.usefixtures("standbys")
+async def test_restarted_gateway_repeats_no_ntfy_alarm(network, start_gateway, ntfy_url):
+    url, alarm = f"{ntfy_url}/centro", network.issue_alert("a")
+    gateway = await start_gateway(ntfy=(NtfyConfig(url, LATITUDE, LONGITUDE, language="es"),))
+    gateway.publish(alarm)
+    await wait_until(lambda: has_cached_messages(url, [("Sismo", 5), ("Alerta anterior", 2)]))
+    await gateway.stop()
+    async with asyncio.timeout(TIMEOUT_S), aiohttp.request("GET", f"{url}/json") as response:
+        await gateway.start()
+        gateway.publish(alarm)
+        gateway.publish(network.issue_alert("b"))
+        assert (await anext(read_ntfy_events(response, "message")))["sequence_id"] == "b"
+
+
+async def test_ntfy_replay_that_follows_a_live_announcement_leaves_the_gateway_primary(
+    start_gateway, standbys
+):
+    async def handle_request(request):
+        if request.method == "PUT":
+            announcement_id.set_result(request.path.split("/")[-2])
+            return web.Response()
+
+        async def write_event(event_type, sequence_id):
+            await response.write(
+                json.dumps({"event": event_type, "sequence_id": sequence_id}).encode() + b"\n"
+            )
+
+        await (response := web.StreamResponse()).prepare(request)
+        if is_stream := "poll" not in request.query:
+            await write_event("open", "")
+            await write_event("message_clear", await announcement_id)
+        if "since" in request.query:
+            await write_event("message_clear", "gateway-earlier")
+        if is_stream:
+            await write_event("message", "last")
+        return response
+
+    announcement_id = asyncio.get_running_loop().create_future()
+    async with RawTestServer(handle_request) as server:
+        await start_gateway(ntfy=(NtfyConfig(str(server.make_url("/centro")), LATITUDE, LONGITUDE),))
+        await wait_until(lambda: standbys[0]._sent_keys)
+    assert standbys[0].primary_id == standbys[0].gateway_id
 
 
 async def test_ntfy_tells_only_the_operator_of_a_failure(network, start_gateway, ntfy_url):

@@ -13,6 +13,7 @@ from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 
 from quakemesh.formats.timestamps import format_time
+from quakemesh.gateway.api import REPLAY_DURATION_S
 from quakemesh.gateway.config import MqttConfig
 from quakemesh.gateway.feed import STATUS_INTERVAL_S
 from quakemesh.gateway.notices import Notice
@@ -38,6 +39,7 @@ class MqttOutput(Output):
         self._status_topic = f"{config.topic}/status"
         self._alarm_topic = f"{config.topic}/alarm"
         self._gateway_topic = f"{config.topic}/gateway"
+        self._sent_topic = f"{config.topic}/sent"
         self._standby = Standby()
         self._is_reported_offline = asyncio.Event()
         self._tls_context = ssl.create_default_context() if config.tls else None
@@ -56,6 +58,7 @@ class MqttOutput(Output):
             timeout=REQUEST_TIMEOUT_S,
         )
         async with client, asyncio.TaskGroup() as tasks:
+            self._standby.expect_history()
             await self._publish_discovery(client)
             tasks.create_task(self._publish_status(client))
             tasks.create_task(self._send_messages(functools.partial(self._publish_message, client)))
@@ -63,15 +66,15 @@ class MqttOutput(Output):
 
     async def _read_topics(self, client: aiomqtt.Client) -> None:
         """Follow the other gateways. This raises as soon as the connection is lost, not at the next alert."""
-        await client.subscribe(
-            [(topic, 0) for topic in (self._status_topic, self._gateway_topic, self._alarm_topic)]
-        )
+        topics = (self._status_topic, self._gateway_topic, self._alarm_topic, f"{self._sent_topic}/#")
+        await client.subscribe([(topic, 0) for topic in topics])
         self._standby.is_reading = True
         await _publish_payload(client, self._gateway_topic, self._standby.gateway_id)
         async for message in client.messages:
             if message.topic.matches(self._gateway_topic):
                 self._standby.primary_id = message.payload.decode(errors="replace")
-            elif message.topic.matches(self._alarm_topic):
+                self._standby.has_history.set()  # The retained messages precede it.
+            elif not message.topic.matches(self._status_topic):
                 with contextlib.suppress(msgspec.DecodeError):
                     record = msgspec.json.decode(message.payload, type=_AlarmRecord)
                     self._standby.record_message((record.event_id, record.event_type))
@@ -133,20 +136,33 @@ class MqttOutput(Output):
             "s_arrival_time": format_time(shaking.s_arrival_time),
         }
         if message.action is not None:
-            record["event_type"] = (
+            event_type = record["event_type"] = (
                 "cancelled" if message.action == "cancel" else "drill" if alert.drill else "earthquake"
             )
-            keys = ((event_id, record["event_type"]) for event_id in message.event_ids)
+            keys = ((event_id, event_type) for event_id in message.event_ids)
             if not await self._standby.must_send(keys):
                 return
         # The expiry keeps the broker from delivering a live message later to a subscriber that was offline.
-        properties = Properties(PacketTypes.PUBLISH)  # type: ignore[no-untyped-call]
         deadline = alert.expiry_time if record["live"] else message.deadline
-        properties.MessageExpiryInterval = max(1, round(deadline - self._state.get_time()))
+        properties = _build_properties(deadline - self._state.get_time())
         topic = self._alarm_topic if message.action else f"{config.topic}/alerts"
         await _publish_payload(client, topic, json.dumps(record), qos=1, properties=properties)
-        if message.action is not None and not self._standby.is_primary:
+        if message.action is not None:
+            await self._record_alarm(client, _AlarmRecord(alert.event_id, event_type))
+
+    async def _record_alarm(self, client: aiomqtt.Client, record: _AlarmRecord) -> None:
+        """The alarm itself is not retained, because it would sound at every client that connects."""
+        topic = f"{self._sent_topic}/{record.event_id}/{record.event_type}"
+        payload, properties = msgspec.json.encode(record).decode(), _build_properties(REPLAY_DURATION_S)
+        await _publish_payload(client, topic, payload, retain=True, properties=properties)
+        if not self._standby.is_primary:
             await _publish_payload(client, self._gateway_topic, self._standby.gateway_id)
+
+
+def _build_properties(lifetime_s: float) -> Properties:
+    properties = Properties(PacketTypes.PUBLISH)  # type: ignore[no-untyped-call]
+    properties.MessageExpiryInterval = max(1, round(lifetime_s))
+    return properties
 
 
 async def _publish_payload(client: aiomqtt.Client, topic: str, payload: str, **options: Any) -> None:

@@ -44,6 +44,7 @@ class NtfyOutput(HttpOutput):
         self._own_key = ("", "")
 
     async def run(self) -> None:
+        self._standby.expect_history()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(super().run())
             while True:
@@ -56,11 +57,12 @@ class NtfyOutput(HttpOutput):
                     ):
                         retry_delay_s = _REFUSED_RETRY_DELAY_S
                 self._standby.is_reading = False
+                self._standby.has_history.set()
                 await asyncio.sleep(retry_delay_s)
 
-    async def _read_topic(self) -> int:
+    async def _read_topic(self, **query: str) -> int:
         """Follow the other gateways until the response ends, and return its status."""
-        url = (self._url / "json").with_query({**self._url.query, "since": f"{REPLAY_DURATION_S:.0f}s"})
+        url = (self._url / "json").with_query({**self._url.query, **query})
         timeout = aiohttp.ClientTimeout(connect=REQUEST_TIMEOUT_S, sock_read=_READ_TIMEOUT_S)
         async with aiohttp.request(
             "GET", url, headers=self._authorization, timeout=timeout, allow_redirects=False
@@ -71,13 +73,18 @@ class NtfyOutput(HttpOutput):
             return response.status
 
     async def _handle_event(self, event: _TopicEvent) -> None:
-        self._standby.is_reading = True
         if event.sequence_id.startswith(_ANNOUNCEMENT_PREFIX):
             self._standby.primary_id = event.sequence_id.removeprefix(_ANNOUNCEMENT_PREFIX)
         elif event.event == "message" and (key := (event.sequence_id, event.title)) != self._own_key:
             self._standby.record_message(key)
-        elif event.event == "open" and not self._has_announced:
-            await self._announce_gateway()
+        elif event.event == "open":
+            # A stream's own replay can follow its live events, and so restore an earlier primary.
+            await self._read_topic(poll="1", since=f"{REPLAY_DURATION_S:.0f}s")
+            self._standby.has_history.set()
+            if not self._has_announced:
+                self._standby.primary_id = self._standby.gateway_id
+                await self._announce_gateway()
+            self._standby.is_reading = True
 
     async def _announce_gateway(self) -> None:
         """Clear a notification that does not exist, which shows nothing on a phone."""
