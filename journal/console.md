@@ -83,4 +83,5 @@ Under 300 nodes a bus reaches only 1 km, so the Bus button caused one yellow dot
 | 160 | 1 to 3, median 1 | 3 to 6, median 4 |
 | 299 | 1 to 7, median 2 | 5 to 8, median 6 |
 
-The empty list said "No cluster of 4 or more sites", but the smallest networks list a cluster of 3.
+In three running demos of 160 nodes, the bus triggered 4, 5 and 4 sites and raised no alert. The last two were also listed as rejected
+clusters. The empty list said "No cluster of 4 or more sites", but the smallest networks list a cluster of 3.
