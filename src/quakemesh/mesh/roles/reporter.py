@@ -17,8 +17,8 @@ from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 _OPEN_PICK_COUNT_MAX = 4
 _WARNING_AGE_S_MAX = 4.0
 _REQUIRED_AGGREGATOR_COUNT = 2
-# After a warning, a dense cell reports these durations only for its leading picks.
-_OPTIONAL_DURATIONS_S = (0.25, 0.5, 2.0, 4.0, 5.0)
+# After a warning, a dense cell reports durations with these whole seconds only for its leading picks.
+_OPTIONAL_WHOLE_SECONDS = (0, 2, 4, 5)
 
 
 class _OpenPick(NamedTuple):
@@ -62,7 +62,7 @@ class Reporter:
             self._send_report(report, needs_ack=not self._health.is_congested)
         elif not self._member.is_cell_dense or self._phase.is_leading(report):
             self._send_report(report, needs_ack=False)
-        elif report.duration_s not in _OPTIONAL_DURATIONS_S:
+        elif int(report.duration_s) not in _OPTIONAL_WHOLE_SECONDS:
             # If one of these aggregators has failed, the adjacent cells record the same shaking.
             self._send_report(report, needs_ack=False, replica_count=_REQUIRED_AGGREGATOR_COUNT)
 
