@@ -2,12 +2,16 @@
 
 import pytest
 
+from quakemesh.mesh.dissemination.event_archive import EventArchive
+from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.protocol import wire
 from quakemesh.protocol.alerts import Epoch
+from quakemesh.protocol.delivery import REMEMBERED_EVENT_COUNT_MAX
 from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT
 from quakemesh.protocol.messages import Announcement, Role
 from quakemesh.protocol.roster import Roster, build_roster
 from quakemesh.simulation.scenario import OfflineFault, PartitionFault, PauseFault
+from support.gateway.network import Network
 from support.mesh.harness import ScriptedCluster
 from support.mesh.impostor import Signers
 from support.protocol.signing import derive_link_key, sign_certificate
@@ -79,3 +83,17 @@ def test_every_duplicate_of_two_days_is_merged_within_a_minute(event):
     }
     assert all(links[f"{index:02}a"] == (f"{index:02}b",) for index in range(QUAKE_COUNT))
     assert cluster.get_warning_counts(cluster.gateways) == {QUAKE_COUNT}
+
+
+def test_merges_evict_no_remembered_event_that_waits_for_its_own_merge():
+    network, archive = Network(), EventArchive()
+
+    def add_version(event_id):
+        archive.add_entry(TableEntry(network.issue_alert(event_id).certificate, is_trusted=True))
+
+    for index in range(REMEMBERED_EVENT_COUNT_MAX):
+        add_version(f"{index}a")
+    for index in range(REMEMBERED_EVENT_COUNT_MAX):
+        assert f"{index}a" in {entry.alert.event_id for entry in archive}
+        add_version(f"{index}a")
+        add_version(f"{index}b")

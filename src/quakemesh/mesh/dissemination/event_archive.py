@@ -8,16 +8,18 @@ from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.protocol.alerts import Alert, Certificate
 from quakemesh.protocol.delivery import REMEMBERED_EVENT_COUNT_MAX
 
+# Each merge adds the other side's ID, which must not evict an event that still waits for its own merge.
+_TRUSTED_COUNT_MAX = 2 * REMEMBERED_EVENT_COUNT_MAX
 # Anybody can fill this part, and its entries are needed only until they are merged or offered again.
 _UNTRUSTED_COUNT_MAX = 64
 _ORIGIN_DIFFERENCE_S_MAX = 60.0
 
 
 class EventArchive:
-    """Holds as many trusted events as a receiver remembers. Only the catalog merges earlier ones."""
+    """Holds both IDs of as many quakes as a receiver remembers. Only the catalog merges earlier ones."""
 
     def __init__(self) -> None:
-        self._trusted: FIFOCache[str, TableEntry] = FIFOCache(REMEMBERED_EVENT_COUNT_MAX)
+        self._trusted: FIFOCache[str, TableEntry] = FIFOCache(_TRUSTED_COUNT_MAX)
         self._untrusted: FIFOCache[str, TableEntry] = FIFOCache(_UNTRUSTED_COUNT_MAX)
 
     def __iter__(self) -> Iterator[TableEntry]:
