@@ -64,6 +64,31 @@ recent duplicates in one step, with more from the archive, and those certificate
 delivered. The batch also delayed a live alert to 2.6 s. Now an evicted certificate is still delivered, expired groups merge one at a time and yield to live
 updates, and a member that has seen a merge asks for those that it missed.
 
+### More than 80 duplicates
+
+The schedule of `tests/mesh/test_long_partitions.py` with more quakes, 200 s apart, on 24 nodes (virtual time, seed 1, one run each):
+
+| Duplicates | Archive, IDs | Last merge, s after healing | Never merged at a receiver |
+|--:|--:|--:|--:|
+| 80 | 512 | 53 | 0 |
+| 200 | 512 | 134 | 0 |
+| 300 | 512 | 191 | 26 |
+| 300 | 1,024 | 204 | 0 |
+| 480 | 1,024 | 306 | 6 |
+| 500 | 1,024 | 12 | about 485 |
+
+Each merge adds the other side's ID, which evicted an event that still waited. The archive now has room for both. `DeliveryFilter` has the same
+limit near 500; it was not doubled, because every new warning scans it.
+
+The time is open, and no pace repairs it. A merge is two certificates, which cost an aggregator of 64 members 0.9 s of a 1 Mbit/s uplink. Sending each to
+only a third of the cell would reach about 190 a minute, with one unacknowledged copy, and virtual time has no uplink with which to check that. A real repair
+is a new signed value that links many pairs at once, from which receivers derive the merged versions. It was not built.
+
+### Enrolling during the upgrade from 0.1
+
+Holding new members back until `finish-upgrade` would remove the late alert that is described below. It was rejected: their sirens would stay silent, and a
+dead node could not be replaced, for as long as the upgrade takes, to save 0.2 s for a quake in the minutes of one switch.
+
 ## Public alerts
 
 | Option | Why not, or result |

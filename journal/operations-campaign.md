@@ -83,3 +83,13 @@ to spread before an order, since the product no longer needs that.
 13 alerts were late, eleven by at most 1.6 s and two by 6 and 10 s just after a partition began, so only 1 of 8 trials passed. The seeds
 differ from those above, and this run had the 3 s exemption. The next commit removes the rule, because recorded seeds 21360 and 1781
 get a second ID with it. Repairing that family and restoring the rule is the next step.
+
+## A silent siren after healing
+
+It was suspected that an alert which arrives under 0.5 s before its expiry sounds no siren. That did not reproduce. Two trials each healed 12 partitions
+about 30 s after a quake: all 2,862 warnings sounded, 17 of them with under 0.5 s left. So did 15 such warnings in 36 virtual runs with the real siren logic.
+
+The siren does not check the time of receipt against the expiry, so a live alert that starts a warning always sounds. `silent_siren` therefore needs an alert
+that the node took for another quake's warning. In those trials, `is_same_quake` matched some versions of one pair of consecutive quakes. That is the likely
+cause, but it is not proven. The trials shared a machine with a load over 30, and had 13 late alerts, 7 sides without one, and 3 missed quakes of 124.
+Seven of the late ones were on a cut-off side of 8 nodes, and took 10 to 29 s.
