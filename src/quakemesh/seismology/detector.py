@@ -1,7 +1,8 @@
 """The detector of one district: picks and liveness in, detections out. It has no clock and no I/O."""
 
 import math
-from collections.abc import Sequence
+from bisect import insort
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -14,10 +15,19 @@ from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
 from quakemesh.seismology.tracking.tracker import Tracker
-from quakemesh.seismology.types import BoolArray, Detection, IndexArray, Observation, Solution, StationTable
+from quakemesh.seismology.types import (
+    BoolArray,
+    Detection,
+    FloatArray,
+    IndexArray,
+    Observation,
+    Solution,
+    StationTable,
+)
 
 _FOCUS_DURATION_S = 1.0
 _FOCUS_DENSITY_SHARE = 0.6
+_FOCUS_SPACING_S = 3.0
 _LIVENESS_LOOKBACK_S = 6.0
 _SEARCH_INTERVAL_AGE_SHARE = 0.04
 _RETRY_INTERVAL_S = 0.1
@@ -53,6 +63,23 @@ class Evaluation(NamedTuple):
     rejection: Rejection | None = None
 
 
+class _Focus(NamedTuple):
+    """The arrival time around which a search looks for a wave."""
+
+    time: float
+    retry_end_time: float
+
+
+def _iterate_group_centers(sorted_times: FloatArray) -> Iterator[float]:
+    while len(sorted_times):
+        counts = sorted_times.searchsorted(sorted_times + _FOCUS_DURATION_S) - np.arange(len(sorted_times))
+        # The first dense group is the P wave, even if the S wave has more picks.
+        first = (counts > _FOCUS_DENSITY_SHARE * counts.max()).argmax()
+        center_time = sorted_times.item(first + counts[first] // 2)
+        yield center_time
+        sorted_times = sorted_times[sorted_times > center_time + _FOCUS_SPACING_S]
+
+
 def _describe_refusal(sites: SiteMap, picks: PickBuffer, refusal: Refusal) -> Rejection:
     positions = sites.positions[:2, picks.sites[refusal.rows]]
     latitude, longitude = map(float, sites.projection.to_degrees(*positions.mean(axis=1)))
@@ -70,8 +97,8 @@ class Detector:
         self._picks = PickBuffer(self._sites)
         self._tracker = Tracker(self._sites, self._picks, settings)
         self._search = QuakeSearch(stations, self._sites, self._picks, self._tracker, settings)
-        self._focus_time: float | None = None
-        self._retry_end_time = self._refused_time = -math.inf
+        self._foci: list[_Focus] = []
+        self._refused_time = -math.inf
         self._search_interval_s = 0.0
         self._has_liveness_changed = False
         self._refusal: Refusal | None = None
@@ -97,26 +124,22 @@ class Detector:
         """Process the input since the last call, and return every quake of the last 30 s."""
         rejection = None
         new_rows = self._picks.admit_rows(now)
-        if self._tracker.has_tracks:
+        if self._tracker.has_tracks or self._tracker.known_events:
             self._tracker.update_tracks(now, has_new_rows=bool(new_rows))
         review_time = self._review_shaken_sites(now)
         self._move_focus(new_rows, now)
         next_time = self._refused_time + self._search_interval_s
         if not self._refused_time <= now < next_time:
             next_time = now + _RETRY_INTERVAL_S
-            self._refusal = (
-                None if self._focus_time is None else self._search.search_quake(self._focus_time, now)
-            )
+            self._refusal = self._search_foci(now)
             self._refused_time = now if self._refusal else -math.inf
             if self._refusal and len(self._refusal.rows) >= QUORUM_SITE_COUNT:
                 rejection = _describe_refusal(self._sites, self._picks, self._refusal)
             age_s = now - rejection.time if rejection else _FOCUS_DURATION_S
             self._search_interval_s = min(_SEARCH_INTERVAL_AGE_SHARE * age_s, _RETRY_INTERVAL_S)
         refusal = self._refusal
-        if refusal is None or now >= self._retry_end_time:
-            self._focus_time, next_time = None, math.inf
         detections, update_time = self._tracker.list_detections(now)
-        next_time = min(next_time, update_time, review_time)
+        next_time = min(next_time if self._foci else math.inf, update_time, review_time)
         # The storm of a confirmed quake needs no poll, nor does its coda, but a second quake may.
         needs_poll = refusal is not None and all(
             refusal.verdict is not Verdict.BACKGROUND and now - item.solution.onset_time > _STORM_DURATION_S
@@ -144,19 +167,23 @@ class Detector:
         return math.inf
 
     def _move_focus(self, new_rows: range, now: float) -> None:
-        """Center the search on the new unclaimed picks. They can be old, after a failover or a partition."""
+        """Center the searches on the new unclaimed picks. After a failover they can span several quakes."""
         picks = self._picks
         times = picks.times[new_rows.start :][picks.claims[new_rows.start :] == UNCLAIMED]
         if self._has_liveness_changed:
             self._has_liveness_changed = False
             is_recent = picks.times + picks.delays_s > now - _LIVENESS_LOOKBACK_S
             times = picks.times[is_recent & (picks.claims == UNCLAIMED)]
-        if not len(times):
-            return
-        if len(times) > 1:
-            times.sort()
-            counts = times.searchsorted(times + _FOCUS_DURATION_S) - np.arange(len(times))
-            # The first dense group is the P wave, even if the S wave has more picks.
-            first = (counts > _FOCUS_DENSITY_SHARE * counts.max()).argmax()
-            times = times[first + counts[first] // 2 :]
-        self._focus_time, self._retry_end_time = times.item(0), now + _RETRY_DURATION_S
+        for time in _iterate_group_centers(np.sort(times)):
+            self._foci = [focus for focus in self._foci if abs(focus.time - time) > _FOCUS_SPACING_S]
+            insort(self._foci, _Focus(time, now + _RETRY_DURATION_S))
+
+    def _search_foci(self, now: float) -> Refusal | None:
+        """Search in order of time, keep the foci that deserve a retry, and return the latest refusal."""
+        foci, self._foci, latest_refusal = self._foci, [], None
+        for focus in foci:
+            refusal = self._search.search_quake(focus.time, now)
+            if refusal and now < focus.retry_end_time:
+                self._foci.append(focus)
+            latest_refusal = refusal or latest_refusal
+        return latest_refusal

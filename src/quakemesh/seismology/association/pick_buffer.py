@@ -23,7 +23,7 @@ _REPEAT_COUNT_MAX = 16
 _ROWS_PER_SITE = 5
 _ROW_COUNT_MIN = 2048
 _TIME, _NOISE_RATE, _DELAY = range(3)
-_SITE, _CLAIM = range(2)
+_SITE, _CLAIM, _PHASE_HINT = range(3)
 
 
 class _SitePick(Struct, gc=False):
@@ -54,7 +54,7 @@ class PickBuffer:
         self._site_map = sites
         self._capacity = max(_ROW_COUNT_MIN, _ROWS_PER_SITE * sites.site_count)
         self._floats = np.zeros((3, self._capacity))
-        self._integers = np.zeros((2, self._capacity), dtype=np.int64)
+        self._integers = np.zeros((3, self._capacity), dtype=np.int64)
         self._picks: list[_SitePick] = []
         self._site_picks: list[tuple[_SitePick, ...]] = [()] * sites.site_count
         self._admitted_count = 0
@@ -88,6 +88,10 @@ class PickBuffer:
     @property
     def claims(self) -> IndexArray:
         return self._integers[_CLAIM, : self._admitted_count]
+
+    @property
+    def phase_hints(self) -> IndexArray:
+        return self._integers[_PHASE_HINT, : self._admitted_count]
 
     def get_first_observations(self, rows: IndexArray) -> list[Observation]:
         return [self._picks[row].first for row in rows.tolist()]
@@ -172,7 +176,7 @@ class PickBuffer:
         for pick in self._picks[start:]:
             row, time = pick.row, pick.first.arrival_time
             self._floats[_TIME, row], self._floats[_DELAY, row] = time, now - time
-            self._integers[_SITE, row], self._integers[_CLAIM, row] = pick.site, UNCLAIMED
+            self._integers[:, row] = pick.site, UNCLAIMED, pick.first.phase_hint
         self._admitted_count = stop
         return range(start, stop)
 

@@ -8,7 +8,7 @@ from quakemesh.seismology.association.candidate import compute_residual_limit_s
 from quakemesh.seismology.association.pick_buffer import UNCLAIMED, PickBuffer
 from quakemesh.seismology.association.wave import VP_VS_RATIO, Wave
 from quakemesh.seismology.geometry import compute_median
-from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray
+from quakemesh.seismology.types import FloatArray, IndexArray
 
 _MARGIN_S = 0.5
 _S_PICK_COUNT_MIN = 8
@@ -24,12 +24,14 @@ class PhaseWindows(NamedTuple):
     s_start: FloatArray
     s_end: FloatArray
 
-    def find_unclaimed_rows(self, picks: PickBuffer) -> IndexArray:
+    def find_unclaimed_rows(self, picks: PickBuffer, includes_p: bool) -> IndexArray:
+        """A vertical onset is never taken for the S wave, and a horizontal one at any time after P."""
         rows = np.flatnonzero(picks.claims == UNCLAIMED)
         sites, times = picks.sites[rows], picks.times[rows]
         p_start, p_end, s_start, s_end = (limits[sites] for limits in self)
-        is_inside: BoolArray = ((times > p_start) & (times < p_end)) | ((times > s_start) & (times < s_end))
-        return rows[is_inside]
+        s_start = np.choose(picks.phase_hints[rows], [s_start, np.inf, p_start])
+        is_p, is_s = (times > p_start) & (times < p_end), (times > s_start) & (times < s_end)
+        return rows[(is_p & includes_p) | is_s]
 
 
 def build_phase_windows(

@@ -25,8 +25,6 @@ _DEPTH_ERROR_SHARE = 0.33
 _PATH_KM_MAX = 220.0
 # With fewer sites, an associator that has missed some picks can be confidently wrong.
 _RELIABLE_SITE_COUNT = 100
-_LOCATED_UNCERTAINTY_KM = 6.0
-_LOCATED_SITE_COUNT = 12
 _SAME_NOISE_INTERVAL_S_MAX = 2.0
 
 
@@ -57,11 +55,10 @@ def are_marked_separate(a: Solution, b: Solution) -> bool:
     return _is_marked_separate_from(a, b) or _is_marked_separate_from(b, a)
 
 
-def is_located(solution: Solution) -> bool:
-    return (
-        solution.site_count >= _LOCATED_SITE_COUNT
-        and solution.horizontal_uncertainty_km <= _LOCATED_UNCERTAINTY_KM
-    )
+def can_share_p_wave(a: Solution, b: Solution) -> bool:
+    """Return whether one P wave, from any direction, can have passed both onsets."""
+    travel_s = _compute_onset_distance_km(a, b) / min(_P_VELOCITY_RANGE_KM_S)
+    return abs(get_onset(a).time - get_onset(b).time) < travel_s + _SAME_P_WAVE_RESIDUAL_S_MAX
 
 
 def compute_s_delay_s_max(solution: Solution) -> float:

@@ -17,6 +17,7 @@ from quakemesh.seismology.association.wave_search import select_evenly
 from quakemesh.seismology.tracking.track import Track
 from quakemesh.seismology.types import BoolArray
 
+_BACKLOG_DELAY_S = 1.8
 _FIRST_CHECK_DELAY_S = 2.0
 _LAST_CHECK_DELAY_S = 12.0
 _CHECK_INTERVAL_S = 0.5
@@ -58,7 +59,8 @@ class Refutation:
         self._end_time = now + _LAST_CHECK_DELAY_S
         self._contradiction_count = 0
         # A backlog may be incomplete, so its missing picks are not silence.
-        self.next_check_time = math.inf if track.is_from_backlog else now + _FIRST_CHECK_DELAY_S
+        is_backlog = track.clock_error_s < -_BACKLOG_DELAY_S
+        self.next_check_time = math.inf if is_backlog else now + _FIRST_CHECK_DELAY_S
 
     @property
     def needs_poll(self) -> bool:

@@ -3,18 +3,16 @@
 from collections.abc import Iterable
 from itertools import chain
 from operator import attrgetter
-from statistics import median
 
 import numpy as np
 
 from quakemesh.seismology.association.pick_buffer import PickBuffer
 from quakemesh.seismology.association.wave_search import select_evenly
-from quakemesh.seismology.types import FloatArray, IndexArray, Observation
+from quakemesh.seismology.types import FloatArray, IndexArray, Observation, PhaseHint
 
 RECORD_COUNT_MAX = 96
 
 _OTHER_QUAKE_MARGIN_S = 0.5
-_DECAYED_SHARE = 0.5
 _S_PEAK_SHARE_MIN = 0.7
 
 
@@ -40,17 +38,6 @@ class SiteRecords:
         self.sites: IndexArray = sites[indexes]
         self._end_times = end_times[indexes]
 
-    @property
-    def has_decayed(self) -> bool:
-        """Whether the shaking has decayed at most of the sites that the wave reached first."""
-        records = self.records[: len(self.records) // 3 + 1]
-        count = sum(0 < item.recent_amplitude < _DECAYED_SHARE * item.peak_amplitude for item in records)
-        return 2 * count > len(records)
-
-    @property
-    def duration_s(self) -> float:
-        return median(record.duration_s for record in self.records)
-
     def find_s_picks(self, picks: PickBuffer) -> FloatArray:
         """Return the rows P time and S time. S is presumed to be the last trigger before a record's peak.
 
@@ -64,6 +51,7 @@ class SiteRecords:
             record = self.records[indexes[site]]
             if (
                 record.arrival_time < item.arrival_time < self._end_times[indexes[site]]
+                and item.phase_hint is not PhaseHint.P
                 and item.peak_amplitude > _S_PEAK_SHARE_MIN * record.peak_amplitude
                 and (picks.has_amplitude_updates or site not in pairs)
             ):

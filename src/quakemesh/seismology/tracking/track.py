@@ -10,20 +10,20 @@ from quakemesh.seismology.association.candidate import (
     Candidate,
     associate_picks,
     build_window,
-    compute_residual_limit_s,
 )
 from quakemesh.seismology.association.pick_buffer import UNCLAIMED, PickBuffer
 from quakemesh.seismology.association.site_map import SiteMap
 from quakemesh.seismology.association.wave import Wave, WaveData
 from quakemesh.seismology.association.wave_fit import fit_wave
 from quakemesh.seismology.association.wave_search import search_wave, select_evenly, thin_data
+from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.claims import build_phase_windows
 from quakemesh.seismology.tracking.location import sample_hypocenters
 from quakemesh.seismology.tracking.site_records import RECORD_COUNT_MAX, SiteRecords
 from quakemesh.seismology.tracking.solutions import Onset, build_solution
 from quakemesh.seismology.tracking.source import OriginEstimate, estimate_origin, estimate_source
-from quakemesh.seismology.types import BoolArray, Detection, Solution
+from quakemesh.seismology.types import BoolArray, Detection, PhaseHint, Solution
 
 _UPDATE_INTERVAL_S_MIN = 0.15
 _UPDATE_INTERVAL_S_MAX = 4.0
@@ -37,11 +37,18 @@ _REFIT_GROWTH_RATIO = 1.18
 # Only some picks arrive with a signature, so a new detection offers many to select its evidence from.
 _EVIDENCE_SITE_COUNT_MAX = 384
 _EVIDENCE_DURATION_S = 1.0
-_EXPLAINED_SHARE_MIN = 0.7
+_EXPLAINED_RESIDUAL_S_MAX = 0.6
 _DIFFUSE_SIGMA_S = 0.33
-_POOR_PICK_PROBABILITY = 0.65
+_RELOCATION_ROW_RATIO = 1.5
 _RELOCATION_EVIDENCE_RATIO = 1.25
-_BACKLOG_DELAY_S = 2.0
+# An onset can be this early, if noise just ahead of the wave was taken for its first picks.
+_ONSET_TOLERANCE_S = 2.5
+_SLOWEST_P_VELOCITY_KM_S = 5.0
+_PICK_DELAY_S = 0.2
+# A smaller difference between receipt and arrival is the usual variation of that delay.
+_CLOCK_ERROR_S_MIN = 0.8
+# Up to a sixth of the picks of an S wave are vertical.
+_S_HINTS_PER_P_HINT_MAX = 2
 
 
 def _find_onset(sites: SiteMap, candidate: Candidate) -> Onset:
@@ -52,12 +59,21 @@ def _find_onset(sites: SiteMap, candidate: Candidate) -> Onset:
     return Onset(float(arrivals[nearest].mean()), *np.round(position, _ONSET_DECIMAL_COUNT).tolist())
 
 
+def _find_phase_hint(picks: PickBuffer, candidate: Candidate) -> PhaseHint:
+    """Count all picks along the wave, since a quake has claimed the horizontal ones of its S wave."""
+    is_near = np.abs(picks.times - candidate.site_arrivals[picks.sites]) < 2 * candidate.wave.sigma_s
+    unknown_count, p_count, s_count = np.bincount(picks.phase_hints[is_near], minlength=len(PhaseHint))
+    if unknown_count >= p_count + s_count:
+        return PhaseHint.S if candidate.wave.is_s_wave else PhaseHint.UNKNOWN
+    return PhaseHint.S if s_count > _S_HINTS_PER_P_HINT_MAX * p_count else PhaseHint.P
+
+
 class Track:
     """A track that is not `is_reported` is a later phase of another quake, and only absorbs picks.
 
     `site_arrivals` are the predicted times at every site, and `site_times` the picked ones, or infinity.
-    `origin` is known once the S wave has been picked.
-    `sustained_s` is how long the shaking has lasted, or 0 once it has decayed.
+    The `onset` identifies the quake, and never changes from `reported_time` on.
+    `clock_error_s` is how far the nodes' clocks are ahead, unless the picks are a backlog.
     Updates slow down from `last_wave_time` on, when a P wave that can raise the magnitude last began.
     """
 
@@ -67,18 +83,15 @@ class Track:
         self._number = number
         self._sites = sites
         self._picks = picks
-        self.onset = _find_onset(sites, candidate)
-        self.is_reported = self.is_in_coda = self.has_wrong_clocks = self._is_fit_poor = False
-        self.origin: OriginEstimate | None = None
-        self.sustained_s, self._has_decayed = 0.0, False
-        self.is_from_backlog = bool(
-            picks.delays_s[candidate.rows[:_ONSET_PICK_COUNT]].min() > _BACKLOG_DELAY_S
-        )
+        self.reported_time = math.inf
+        self._origin: OriginEstimate | None = None
+        error_s = _PICK_DELAY_S - compute_median(picks.delays_s[candidate.rows[:_ONSET_PICK_COUNT]]).item()
+        self.clock_error_s = error_s if abs(error_s) > _CLOCK_ERROR_S_MIN else 0.0
         self._magnitude_max = -math.inf
         self._set_wave(candidate.wave, thin_data(candidate.data))
         self._set_picks(candidate, (), _EVIDENCE_SITE_COUNT_MAX)
         self.solution = self._build_solution()
-        self._fitted_row_count = self._updated_row_count = len(candidate.rows)
+        self._fitted_row_count = self._updated_row_count = self._searched_row_count = len(candidate.rows)
         self.start_time = self.updated_time = self.last_wave_time = now
         self._updated_revision = picks.revision
 
@@ -87,8 +100,8 @@ class Track:
         return Detection(self.solution, self._observations)
 
     @property
-    def is_later_phase(self) -> bool:
-        return self.is_in_coda and self.wave.is_s_wave
+    def is_reported(self) -> bool:
+        return self.reported_time < math.inf
 
     @property
     def is_diffuse(self) -> bool:
@@ -106,7 +119,7 @@ class Track:
     def is_negligible(self, magnitude_min: float) -> bool:
         """Whether the amplitudes show a quake too small to be felt. Peaks at the trigger alone cannot."""
         # Most aftershocks are tiny, and their first estimate is mostly the prior.
-        margin = self._source.magnitude_uncertainty / 2 if self.is_in_coda else 0.0
+        margin = self._source.magnitude_uncertainty / 2 if self.solution.separation_ms else 0.0
         return self._picks.has_amplitude_updates and self._magnitude_max < magnitude_min + margin
 
     def update(self, now: float, other_quakes: Sequence["Track"]) -> None:
@@ -114,13 +127,13 @@ class Track:
         picks, sites = self._picks, self._sites
         self.updated_time, self._updated_revision = now, picks.revision
         is_usable = self._find_usable_picks(other_quakes)
-        if self._is_fit_poor and self.is_reported:
+        if self.is_reported:
             self._search_first_arrivals(is_usable, now)
         is_near = np.abs(picks.times - self.site_arrivals[picks.sites]) < _FIT_MARGIN_S
         rows = picks.drop_repeats(np.flatnonzero(is_near & is_usable))
         has_grown = len(rows) > _REFIT_GROWTH_RATIO * self._fitted_row_count
         has_changed = (
-            picks.has_amplitude_updates or self.origin is None or len(rows) > self._updated_row_count
+            picks.has_amplitude_updates or self._origin is None or len(rows) > self._updated_row_count
         )
         if len(rows) < QUORUM_SITE_COUNT or not (has_grown or has_changed):
             return
@@ -133,10 +146,9 @@ class Track:
             if len(rows) <= _GLOBAL_SEARCH_PICK_COUNT_MAX:
                 fits.append(search_wave(sample))
             self._set_wave(max(fits, key=lambda fit: fit[1])[0], sample)
-            self._is_fit_poor = self.is_diffuse and self.wave.pick_probability < _POOR_PICK_PROBABILITY
         candidate = associate_picks(sites, window, self.wave)
         if len(candidate.rows) >= QUORUM_SITE_COUNT:
-            needs_evidence = self.is_reported and now - self.start_time < _EVIDENCE_DURATION_S
+            needs_evidence = now - self.reported_time < _EVIDENCE_DURATION_S
             self._set_picks(
                 candidate,
                 other_quakes,
@@ -144,24 +156,10 @@ class Track:
             )
             self.solution = replace(self._build_solution(), separation_ms=self.solution.separation_ms)
 
-    def try_wave(self, wave: Wave, now: float) -> None:
-        """Continue from `wave` if its P and S arrivals explain most picks of this track."""
-        phases = np.array(wave.predict_phases(self._sites.positions[:, self.site_has_pick]))
-        is_explained = np.abs(self.site_times[self.site_has_pick] - phases) < compute_residual_limit_s(wave)
-        if (
-            is_explained.any(axis=0).mean() > _EXPLAINED_SHARE_MIN
-            and is_explained[0].sum() > _ONSET_PICK_COUNT
-        ):
-            self.wave, self.site_arrivals = wave, wave.predict_arrivals(self._sites.positions)
-            self._fitted_row_count = 0
-            self.update(now, ())
-
-    def inherit_identity(self, other: "Track") -> None:
-        self.onset = other.onset
-        self.solution = replace(self._build_solution(), separation_ms=other.solution.separation_ms)
-
     def claim_picks(self) -> None:
-        if not self.solution.is_refuted and len(rows := self._windows.find_unclaimed_rows(self._picks)):
+        includes_p = self.is_reported or self.phase_hint is not PhaseHint.S
+        rows = self._windows.find_unclaimed_rows(self._picks, includes_p)
+        if len(rows) and not self.solution.is_refuted:
             self._picks.claim_rows(rows, self._number)
 
     def _set_wave(self, wave: Wave, data: WaveData) -> None:
@@ -169,19 +167,29 @@ class Track:
         self.site_arrivals = wave.predict_arrivals(self._sites.positions)
 
     def _find_usable_picks(self, other_quakes: Sequence["Track"]) -> BoolArray:
-        """A reported track may also use the picks of those that only absorb."""
-        claims = self._picks.claims
-        is_usable: BoolArray = (claims == UNCLAIMED) | (claims == self._number) | self.is_reported
+        """Return the picks that a wave through the onset can have caused, so that no track changes its quake.
+
+        A reported track may also use the picks of those that only absorb.
+        """
+        picks, sites = self._picks, self._sites
+        onset_km = np.array(sites.projection.to_km(self.onset.latitude, self.onset.longitude))
+        distances_km = np.hypot(*(sites.positions[:2] - onset_km[:, None]))
+        limits_s = _ONSET_TOLERANCE_S + distances_km / min(self.wave.velocity_km_s, _SLOWEST_P_VELOCITY_KM_S)
+        is_usable: BoolArray = np.abs(picks.times - self.onset.time) < limits_s[picks.sites]
+        is_usable &= (picks.claims == UNCLAIMED) | (picks.claims == self._number) | self.is_reported
         for other in other_quakes:
-            is_usable &= claims != other._number
+            is_usable &= picks.claims != other._number
         return is_usable
 
     def _search_first_arrivals(self, is_usable: BoolArray, now: float) -> None:
-        """Leave a local optimum: a track that began with noise follows only one band of the next quake."""
-        picks, self._is_fit_poor = self._picks, False
-        rows = picks.drop_repeats(np.flatnonzero(is_usable & (picks.times > self.onset.time - _FIT_MARGIN_S)))
-        if len(rows) < _RELOCATION_EVIDENCE_RATIO * self.solution.site_count:
+        """Leave a local optimum: a track that began with noise follows only one band of its quake."""
+        picks = self._picks
+        rows = picks.drop_repeats(np.flatnonzero(is_usable & (picks.phase_hints != PhaseHint.S)))
+        residuals_s = picks.times[rows] - self.site_arrivals[picks.sites[rows]]
+        explained_count = int(np.count_nonzero(np.abs(residuals_s) < _EXPLAINED_RESIDUAL_S_MAX))
+        if len(rows) < _RELOCATION_ROW_RATIO * max(explained_count, self._searched_row_count):
             return
+        self._searched_row_count = len(rows)
         sample = thin_data(
             build_window(self._sites, picks, rows, picks.noise_rates_hz[rows], now, math.inf).data
         )
@@ -194,6 +202,9 @@ class Track:
 
     def _set_picks(self, candidate: Candidate, other_quakes: Sequence["Track"], count_max: int) -> None:
         """Take the picks of `candidate`, and the records of up to `count_max` of its sites."""
+        if not self.is_reported:
+            self.onset = _find_onset(self._sites, candidate)
+            self.phase_hint = _find_phase_hint(self._picks, candidate)
         self.site_has_pick, self.site_times = candidate.site_has_pick, np.full(self._sites.site_count, np.inf)
         self.site_times[candidate.sites] = candidate.times
         self._windows = build_phase_windows(self.wave, self._sites.positions, self.site_times, self._picks)
@@ -204,12 +215,10 @@ class Track:
             self._update_source(shaking)
 
     def _update_source(self, shaking: SiteRecords) -> None:
-        self.origin = None if self.wave.is_s_wave else estimate_origin(*shaking.find_s_picks(self._picks))
+        self._origin = None if self.wave.is_s_wave else estimate_origin(*shaking.find_s_picks(self._picks))
         positions = self._sites.positions[:, shaking.sites]
-        self._source = estimate_source(self._hypocenters, self.origin, positions, shaking.records)
+        self._source = estimate_source(self._hypocenters, self._origin, positions, shaking.records)
         self._magnitude_max = max(self._magnitude_max, self._source.magnitude)
-        self._has_decayed |= shaking.has_decayed
-        self.sustained_s = 0.0 if self._has_decayed else shaking.duration_s
 
     def _build_solution(self) -> Solution:
         site_count = int(np.count_nonzero(self.site_has_pick))

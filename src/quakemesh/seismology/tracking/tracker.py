@@ -3,38 +3,26 @@
 import math
 from collections.abc import Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
 from quakemesh.seismology.association.candidate import Candidate
 from quakemesh.seismology.association.noise_rates import Coda
 from quakemesh.seismology.association.pick_buffer import RETENTION_S, PickBuffer
 from quakemesh.seismology.association.site_map import SiteMap
-from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.settings import DetectorSettings
-from quakemesh.seismology.tracking.events import find_same_quake, is_located, is_same_quake
+from quakemesh.seismology.tracking.claims import build_phase_windows
+from quakemesh.seismology.tracking.events import can_share_p_wave, is_same_p_wave
 from quakemesh.seismology.tracking.refutation import Refutation
-from quakemesh.seismology.tracking.separation import are_separate_quakes
+from quakemesh.seismology.tracking.separation import KnownQuake, explains_track
 from quakemesh.seismology.tracking.solutions import build_p_wave, get_onset, mark_separation
 from quakemesh.seismology.tracking.track import Track
-from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, PhaseHint, Solution
 
 _CODA_DURATION_S = 60.0
-_TRACK_COUNT_MAX = 12
-_SUPERSEDING_SITE_RATIO = 4
-_MISLOCATION_KM = 8.0
-# A quake this soon after another loses many picks to it, so its track cannot predict its S wave.
-_MASKED_SEPARATION_MS = 5000
-# A smaller difference between receipt and arrival is the usual delay of a pick.
-_CLOCK_ERROR_S_MIN = 0.8
-
-
-def _supersedes_track(track: Track, reported: Track) -> bool:
-    """Return whether `reported` was only noise, or a poor fit, ahead of the quake that `track` follows."""
-    return (
-        is_located(track.solution)
-        and not track.wave.is_s_wave
-        and track.solution.site_count > _SUPERSEDING_SITE_RATIO * reported.solution.site_count
-    )
+_TRACK_COUNT_MAX = 24
+_SEARCH_S = 2.0
+_UNTRACKED_CLAIM = -1
 
 
 class Tracker:
@@ -95,6 +83,8 @@ class Tracker:
                 self._review_identity(track, now)
             if is_due or has_new_rows:
                 track.claim_picks()
+        for event in self._list_untracked_events(now) if has_new_rows else ():
+            self._claim_refused_picks(event, now)
         for track, refutation in self._refutations.items():
             if now >= refutation.next_check_time and refutation.check_track(now):
                 track.solution = replace(track.solution, is_refuted=True)
@@ -102,78 +92,49 @@ class Tracker:
     def start_track(self, candidate: Candidate, is_in_coda: bool, now: float) -> None:
         self._track_count += 1
         track = Track(self._track_count, self._sites, self._picks, candidate, now)
-        delay_s = self._picks.delays_s[candidate.rows].mean().item()
-        track.is_in_coda = is_in_coda
-        track.has_wrong_clocks = self._is_known_event_on_wrong_clocks(track, delay_s)
-        if not self._tracks and not self._sites.has_other_districts:
-            self._correct_location(track, now)
         self._review_identity(track, now)
         track.claim_picks()
-        if not (track.is_reported or track.wave.is_s_wave):
+        if not track.is_reported and track.phase_hint is not PhaseHint.S:
             for quake in self._list_quakes():
                 quake.last_wave_time = now
         self._tracks = [*self._tracks[1 - _TRACK_COUNT_MAX :], track]
 
-    def _correct_location(self, track: Track, now: float) -> None:
-        """After a failover the first picks may be missing, and a search of the rest can end far from them."""
-        solution = track.solution
-        event = find_same_quake(
-            solution, ((event, event) for event in self.known_events if is_located(event))
-        )
-        if event is not None and (
-            compute_distance_km(event.latitude, event.longitude, solution.latitude, solution.longitude)
-            > _MISLOCATION_KM
-        ):
-            track.try_wave(build_p_wave(self._sites.projection, event), now)
-
     def _list_quakes(self) -> list[Track]:
         return [track for track in self._tracks if track.is_reported and not track.solution.is_refuted]
 
-    def _review_identity(self, track: Track, now: float) -> None:
-        """Report `track` from now on if it has proved separate from every reported quake."""
-        if track.is_reported or track.has_wrong_clocks or track.is_later_phase:
-            return
-        solution = track.solution
-        for quake in self._list_quakes():
-            solution = mark_separation(solution, quake.onset.time)
-            # Two tracks that the committee takes for one quake would overwrite each other there.
-            if is_same_quake(quake.solution, solution) or not are_separate_quakes(
-                self._sites, self._picks, quake, track
-            ):
-                if _supersedes_track(track, quake):
-                    self._tracks = [other for other in self._tracks if other is not quake]
-                    self._refutations.pop(quake, None)
-                    track.inherit_identity(quake)
-                    self._report_track(track, now)
-                return
-        if not self._is_mark_unfounded(track.solution, solution):
-            track.solution = solution
-            self._report_track(track, now)
+    def _list_untracked_events(self, now: float) -> list[Solution]:
+        """Return the recent certified events whose P wave this detector has missed, as after a failover."""
+        return [
+            event
+            for event in self.known_events
+            if abs(now - get_onset(event).time) < _CODA_DURATION_S
+            and not event.is_refuted
+            and not any(is_same_p_wave(event, track.solution) for track in self._list_quakes())
+        ]
 
-    def _is_mark_unfounded(self, solution: Solution, marked: Solution) -> bool:
-        """Return whether the mark would start an event, although the wave may belong to certified ones.
-
-        The picks have separated it only from this detector's own quakes, one at a time. It can still be a
-        phase of another event, or a front fitted to the crossing waves of two.
-        """
-        passing = [event for event in self.known_events if is_same_quake(event, solution)]
-        if not passing or any(is_same_quake(event, marked) for event in passing):
-            return False
-        events = [(event, event) for event in self.known_events]
-        tested = [find_same_quake(quake.solution, events) for quake in self._list_quakes()]
-        is_masked = 0 < passing[0].separation_ms < _MASKED_SEPARATION_MS
-        return len(passing) > 1 or is_masked or passing[0] not in tested
-
-    def _report_track(self, track: Track, now: float) -> None:
-        track.is_reported = True
-        self._refutations[track] = Refutation(self._sites, self._picks, track, now)
-
-    def _is_known_event_on_wrong_clocks(self, track: Track, delay_s: float) -> bool:
-        """Return whether a known event matches the receipt times of the picks but not their arrival times."""
-        if abs(delay_s) < _CLOCK_ERROR_S_MIN:
-            return False
-        solution = track.solution
-        as_received = replace(solution, onset_time=solution.onset_time + delay_s)
-        return not any(is_same_quake(event, solution) for event in self.known_events) and any(
-            is_same_quake(event, as_received) for event in self.known_events
+    def _claim_refused_picks(self, event: Solution, now: float) -> None:
+        """Take the picks of `event` that the search has given up, so that they do not count as noise."""
+        picks, wave = self._picks, build_p_wave(self._sites.projection, event)
+        windows = build_phase_windows(
+            wave, self._sites.positions, np.full(self._sites.site_count, np.inf), picks
         )
+        rows = windows.find_unclaimed_rows(picks, includes_p=True)
+        picks.claim_rows(rows[picks.times[rows] + picks.delays_s[rows] < now - _SEARCH_S], _UNTRACKED_CLAIM)
+
+    def _review_identity(self, track: Track, now: float) -> None:
+        """Report `track` from now on if it is the first wave, or a P wave that no known quake explains."""
+        if track.is_reported:
+            return
+        sites = self._sites
+        quakes = [KnownQuake(other.solution, other.site_arrivals) for other in self._list_quakes()]
+        quakes += (
+            KnownQuake(event, build_p_wave(sites.projection, event).predict_arrivals(sites.positions))
+            for event in self._list_untracked_events(now)
+            if not can_share_p_wave(event, track.solution)
+        )
+        if any(track.phase_hint is PhaseHint.S or explains_track(quake, track) for quake in quakes):
+            return
+        for quake in quakes:
+            track.solution = mark_separation(track.solution, get_onset(quake.solution).time)
+        track.reported_time = now
+        self._refutations[track] = Refutation(sites, self._picks, track, now)

@@ -1,0 +1,104 @@
+"""Whether each quake gets exactly one warning in time: picker, detector, event planner and delivery filter.
+
+The families are those of `cases` and `swarms`. A quake is due if a quorum picked its P wave within 1 s.
+"""
+
+import math
+from collections import Counter, defaultdict
+
+import typer
+
+from benchmarks.detection.common import FIRST_SEED, map_seeds
+from benchmarks.quakes.cases import draw_network, find_qualifying_time, generate_quake_case
+from benchmarks.quakes.swarms import SWARM_FAMILIES, generate_swarm_case
+from quakemesh.protocol.delivery import DeliveryFilter
+from quakemesh.replay.engine import replay_picks
+from quakemesh.seismology.quorum import fits_one_footprint
+
+FAULTS = ("missed", "late", "doubled", "merged", "drifted")
+P_WINDOW_S = (-0.15, 1.0)
+LATENCY_S_MAX = 1.3
+"""From the emission of the qualifying pick. The picker and the committee need the rest of promise 3."""
+
+
+def generate_case(family, node_counts, seed):
+    city = draw_network(seed, *node_counts)
+    if family in SWARM_FAMILIES:
+        return generate_swarm_case(family, seed, city)
+    return generate_quake_case(family, "test" if seed >= FIRST_SEED else "train", seed, city)
+
+
+def is_p_pick(truth, pick):
+    return P_WINDOW_S[0] < pick.arrival_time - truth.p_times[pick.node_index] < P_WINDOW_S[1]
+
+
+def find_due_time(case, truth):
+    """Return when the alert for `truth` is due, or infinity if promise 3 does not apply."""
+    picks = [p for p in case.picks if not p.observation.duration_s and is_p_pick(truth, p.observation)]
+    nodes = [pick.observation.node_index for pick in picks]
+    if not nodes or fits_one_footprint(case.city.east_km[nodes], case.city.north_km[nodes]):
+        return math.inf
+    return find_qualifying_time(case.stations, truth._replace(p_picks=picks)) + LATENCY_S_MAX
+
+
+def find_cause(case, alert):
+    """Return the index of the quake with the most P picks in the evidence, or else of the latest one."""
+
+    def rank_quake(index):
+        truth = case.quakes[index]
+        is_shaking = [pick.arrival_time > truth.p_times[pick.node_index] - 0.5 for pick in alert.evidence]
+        return sum(is_shaking) >= 3, sum(is_p_pick(truth, pick) for pick in alert.evidence), index
+
+    return max(range(len(case.quakes)), key=rank_quake)
+
+
+def list_faults(case, alerts):
+    """Return pairs of a quake's index and `due` or one of `FAULTS`."""
+    delivery_filter, causes = DeliveryFilter(), {}
+    warning_times, faults = defaultdict(list), set()
+    for alert in alerts:
+        is_new = alert.event_id not in causes
+        index = causes.setdefault(alert.event_id, find_cause(case, alert))
+        if delivery_filter.admit(alert, alert.issued_time) == alert.event_id and is_new:
+            warning_times[index].append(alert.issued_time)
+        if causes.get(alert.merged_into, index) != index:
+            faults.add((index, "merged"))
+        if alert.solution.origin_time > alert.solution.onset_time + 1.0:
+            faults.add((index, "drifted"))
+    for index, truth in enumerate(case.quakes):
+        due_time, times = find_due_time(case, truth), warning_times[index]
+        if len(times) > 1:
+            faults.add((index, "doubled"))
+        if due_time < math.inf:
+            faults.add((index, "due"))
+            if not times or times[0] > due_time:
+                faults.add((index, "late" if times else "missed"))
+    return sorted(faults)
+
+
+def run_seed(family, node_counts, seed):
+    case = generate_case(family, node_counts, seed)
+    return len(case.quakes), list_faults(case, replay_picks(case.stations, case.picks))
+
+
+def main(
+    families: list[str],
+    nodes: tuple[int, int] = (10, 150),
+    first_seed: int = FIRST_SEED,
+    seeds: int = 100,
+    workers: int = 2,
+):
+    print("| Family | Quakes | Due |", " | ".join(map(str.capitalize, FAULTS)), "| First failing seeds |")
+    print("|---|--:|--:|" + "--:|" * len(FAULTS) + "---|")
+    for family in families:
+        outcomes = map_seeds(run_seed, (family, nodes), first_seed, seeds, workers)
+        counts = Counter(name for _, faults in outcomes.values() for _, name in faults)
+        failing_seeds = [
+            seed for seed, (_, faults) in outcomes.items() if any(name in FAULTS for _, name in faults)
+        ]
+        cells = [sum(count for count, _ in outcomes.values()), *(counts[name] for name in ("due", *FAULTS))]
+        print(f"| `{family}` |", *(f"{cell} |" for cell in cells), f"{failing_seeds[:8]} |", flush=True)
+
+
+if __name__ == "__main__":
+    typer.run(main)
