@@ -92,7 +92,7 @@ class QuakeSearch:
         refusal = self._test_rows(rows, np.zeros_like(is_burst), end_time, now)
         if refusal and refusal.verdict is Verdict.NO_QUORUM and len(rows) <= FORGED_NODE_COUNT_MAX:
             # Among a few picks, the best wave may take in a distant false trigger and leave out a true pick.
-            quorum = select_quorum(self.stations, self.picks.get_all_observations(rows))
+            quorum = select_quorum(self.stations, self.picks.get_all_observations(rows[~is_burst]))
             if quorum is not None:
                 quorum_sites = np.array([self.sites.get_site(item.node_index) for item in quorum])
                 return self._test_rows(rows, ~np.isin(self.picks.sites[rows], quorum_sites), end_time, now)
@@ -132,5 +132,5 @@ class QuakeSearch:
         context = CandidateContext(self.stations, sites, picks, self.settings, candidate, now, coda_rate_hz)
         if (verdict := judge_candidate(context)) is not Verdict.QUAKE:
             return Refusal(verdict, candidate.rows)
-        self.tracker.start_track(candidate, coda_rate_hz > 0, now)
+        self.tracker.start_track(candidate, now)
         return None

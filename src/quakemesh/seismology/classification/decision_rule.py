@@ -45,7 +45,7 @@ def judge_candidate(context: CandidateContext) -> Verdict:
         return verdict
     model, features = load_model(), compute_features(context)
     (log_odds,) = model.compute_log_odds(np.array([[features[name] for name in model.feature_names]]))
-    age_s = min(context.age_s, _FOOTPRINT_AGE_S_MAX) if context.fits_one_footprint else context.age_s
+    age_s = min(context.age_s, _FOOTPRINT_AGE_S_MAX) if context.fits_one_footprint else context.waited_s
     threshold = compute_threshold(context.sites.live_site_count, age_s, context.picks.has_amplitude_updates)
     if -np.logaddexp.reduce(-log_odds) >= threshold + context.settings.evidence_margin:
         return Verdict.QUAKE if gates.has_quorum(context) else Verdict.NO_QUORUM

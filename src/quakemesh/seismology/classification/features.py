@@ -4,6 +4,8 @@ import math
 from dataclasses import dataclass
 from functools import cached_property
 
+import numpy as np
+
 from quakemesh.seismology.association.candidate import Candidate
 from quakemesh.seismology.association.pick_buffer import UNCLAIMED, PickBuffer
 from quakemesh.seismology.association.site_map import SiteMap
@@ -17,6 +19,8 @@ from quakemesh.seismology.types import BoolArray, StationTable
 _AGE_S_MAX = 3.0
 _RECOVERY_S = 8.0
 _MASKING_S = 0.6
+_BURST_GAP_S_MIN = 0.5
+_BURST_SHARE_MIN = 0.75
 
 
 @dataclass(frozen=True)
@@ -41,6 +45,17 @@ class CandidateContext:
         observations = self.picks.get_all_observations(self.candidate.rows[:QUORUM_NODE_COUNT])
         node_time = sorted(item.arrival_time for item in observations)[:QUORUM_NODE_COUNT][-1]
         return self.now - max(node_time, self.candidate.times.item(QUORUM_SITE_COUNT - 1))
+
+    @cached_property
+    def waited_s(self) -> float:
+        """`age_s`, counted after the longest pause if the picks before it can be one burst."""
+        times, gaps_s = self.candidate.times, np.diff(self.candidate.times)
+        count = int(gaps_s.argmax()) + 1
+        if count < 2 or gaps_s.max() < _BURST_GAP_S_MIN:
+            return self.age_s
+        if np.mean(extent.assign_bursts(self.sites, self.candidate.sites[:count]) == 0) < _BURST_SHARE_MIN:
+            return self.age_s
+        return min(self.age_s, self.now - times[count:][:QUORUM_NODE_COUNT].item(-1))
 
     @cached_property
     def is_available(self) -> BoolArray:

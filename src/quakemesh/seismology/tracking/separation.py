@@ -27,13 +27,15 @@ _CODA_S = 10.0
 _UPDATE_DELAY_S = 0.5
 _LOCATED_UNCERTAINTY_KM = 6.0
 _LOCATED_SITE_COUNT = 12
+_LEAD_S_MIN = 1.0
 
 
 class KnownQuake(NamedTuple):
-    """`site_arrivals` are the predicted P times at every site."""
+    """`site_arrivals` are the predicted P times at every site. `track` is None if its picks were missed."""
 
     solution: Solution
     site_arrivals: FloatArray
+    track: Track | None = None
 
 
 def explains_track(quake: KnownQuake, track: Track) -> bool:
@@ -42,7 +44,7 @@ def explains_track(quake: KnownQuake, track: Track) -> bool:
     return (
         # Two tracks that the committee takes for one quake would overwrite each other there.
         is_same_quake(solution, mark_separation(track.solution, get_onset(solution).time))
-        or (can_share_p_wave(solution, track.solution) and not _is_located(solution))
+        or (quake.track is not None and _may_continue_p_wave(quake.track, track))
         or _was_shaken_before_confirmation(quake, track)
         or _may_be_coda(solution, track)
         or any(_fits_phase(quake, track, clock_error_s) for clock_error_s in {0.0, track.clock_error_s})
@@ -55,11 +57,20 @@ def _was_shaken_before_confirmation(quake: KnownQuake, track: Track) -> bool:
     return bool(np.mean((times < arrivals) & (arrivals < track.start_time - _UPDATE_DELAY_S)) > 0.5)
 
 
-def _is_located(solution: Solution) -> bool:
-    return (
-        solution.site_count >= _LOCATED_SITE_COUNT
-        and solution.horizontal_uncertainty_km <= _LOCATED_UNCERTAINTY_KM
+def _may_continue_p_wave(known: Track, track: Track) -> bool:
+    """Return whether `track` may be the part of the P wave of `known` that a wrong location has left over.
+
+    A site picks one wave once. So a second wave has the same sites, or arrives where the first has not.
+    """
+    if not can_share_p_wave(known.solution, track.solution):
+        return False
+    is_located = (
+        known.solution.site_count >= _LOCATED_SITE_COUNT
+        and known.solution.horizontal_uncertainty_km <= _LOCATED_UNCERTAINTY_KM
+        and not (known.is_diffuse or known.wave.is_s_wave)
     )
+    is_distinct = known.site_has_pick | (track.site_times < known.site_arrivals - _LEAD_S_MIN)
+    return not is_located or bool(is_distinct[track.site_has_pick].mean() <= 0.5)
 
 
 def _may_be_coda(solution: Solution, track: Track) -> bool:

@@ -89,7 +89,7 @@ class Tracker:
             if now >= refutation.next_check_time and refutation.check_track(now):
                 track.solution = replace(track.solution, is_refuted=True)
 
-    def start_track(self, candidate: Candidate, is_in_coda: bool, now: float) -> None:
+    def start_track(self, candidate: Candidate, now: float) -> None:
         self._track_count += 1
         track = Track(self._track_count, self._sites, self._picks, candidate, now)
         self._review_identity(track, now)
@@ -126,7 +126,7 @@ class Tracker:
         if track.is_reported:
             return
         sites = self._sites
-        quakes = [KnownQuake(other.solution, other.site_arrivals) for other in self._list_quakes()]
+        quakes = [KnownQuake(other.solution, other.site_arrivals, other) for other in self._list_quakes()]
         quakes += (
             KnownQuake(event, build_p_wave(sites.projection, event).predict_arrivals(sites.positions))
             for event in self._list_untracked_events(now)
