@@ -5,7 +5,7 @@ from quakemesh.catalog.api import uploads
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
 from quakemesh.protocol.roster import Member
-from quakemesh.protocol.upload import UPLOAD_PATH, UPLOADS, Cursor, Upload
+from quakemesh.protocol.upload import UPLOAD_PATH, UPLOADS, Cursor, LivenessSnapshot, Upload
 from quakemesh.seismology.types import Station
 from support.catalog.network import OPERATOR_TOKEN, ORIGIN_TIME
 
@@ -111,6 +111,14 @@ async def test_replays_neither_move_the_cursor_nor_use_the_rate_limit(network, m
         assert (await network.post_upload(body))[1].cursor == second_cursor
     assert await network.fetch_ingest_count("upload", "stale") == 21
     assert (await network.upload_records(0)).cursor.upload_count == 3
+
+
+async def test_small_snapshots_of_a_long_swarm_do_not_delay_the_picks_behind_them(sqlite_network):
+    for time_ms in range(1, 61):
+        await sqlite_network.upload_records(0, snapshots=[LivenessSnapshot(time_ms, (1, 2))] * 2)
+    await sqlite_network.upload_records(0, picks=[sqlite_network.build_pick(0)])
+    assert await sqlite_network.fetch_ingest_count("upload", "rate_limited") == 0
+    assert len(await sqlite_network.fetch_pick_keys()) == 1
 
 
 async def test_flooding_node_is_limited_and_others_are_not(sqlite_network, monkeypatch):

@@ -26,7 +26,7 @@ NODE_COST_PER_S = 20
 QUEUED_COST_MAX = 20_000
 _UPLOAD_COST = 20
 _CERTIFICATE_COST = 20
-_SNAPSHOT_COST = 400  # A snapshot can take the disk space of this many picks.
+_STORED_PICK_BYTES = 128  # A snapshot costs as much as the picks that would take its disk space.
 
 # A transaction costs about as much as ten uploads, so under load the uploads must share it.
 _COMMIT_INTERVAL_S_MAX = 0.1
@@ -159,7 +159,7 @@ class UploadService:
     async def _commit_upload(self, node_index: int, sender: _Sender, upload: Upload) -> Receipt:
         certificate_count = len(upload.certificates) + len(upload.epoch_changes)
         cost = _UPLOAD_COST + len(upload.picks) + _CERTIFICATE_COST * certificate_count
-        cost += _SNAPSHOT_COST * len(upload.snapshots)
+        cost += len(msgspec.msgpack.encode(upload.snapshots)) // _STORED_PICK_BYTES
         if delay_s := 1.0 if sender.pending_receipt is not None else sender.charge_cost(cost):
             headers = {"Retry-After": str(math.ceil(delay_s))}
             raise self._count_refusal("rate_limited", web.HTTPTooManyRequests(headers=headers))
