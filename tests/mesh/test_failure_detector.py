@@ -39,7 +39,7 @@ class Node:
 
     def __init__(self, round_trips_s):
         self.round_trips_s, self.sent_counts, self.clock = round_trips_s, Counter(), Clock()
-        rng, phase = random.Random(1), PhaseTracker(self.clock)
+        rng, phase = random.Random(1), PhaseTracker(self.clock, lambda: False)
         member = LocalMember(build_plan().roster, 0, build_plan().derive_key(0), self.clock)
         self._scheduler = Scheduler(self.clock, rng)
         self.detector = FailureDetector(0, self.clock)

@@ -15,7 +15,7 @@ def build_pacer(backlog_s):
     clock = Clock()
     detector = FailureDetector(0, clock)
     detector.record_round_trip(PEER, 0.0, Ack(1, 0, backlog_ms=round(backlog_s * 1000)))
-    return SummaryPacer(clock, detector, PhaseTracker(clock)), clock
+    return SummaryPacer(clock, detector, PhaseTracker(clock, lambda: False)), clock
 
 
 def test_summary_for_a_fast_associator_does_not_wait():

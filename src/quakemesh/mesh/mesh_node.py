@@ -67,7 +67,7 @@ class MeshNode:
         self._member = member = LocalMember(roster, node_index, key, clock)
         self._events = events = EventTable()
         self._effects = effects = EffectQueue()
-        phase = PhaseTracker(clock)
+        phase = PhaseTracker(clock, lambda: member.is_network_small)
 
         self.counters = member.counters
         self._links = links = Links(roster, node_index, key, clock, rng, member.counters)

@@ -1,6 +1,7 @@
 """The stage of a quake as one node sees it, which decides how much a delay costs."""
 
 import math
+from collections.abc import Callable
 from enum import Enum, auto
 
 from quakemesh.mesh.clock import Clock
@@ -17,12 +18,16 @@ class Phase(Enum):
     DETECTING = auto()
     """A fresh pick may lead to a warning, so failover speculates."""
     WARNED = auto()
-    """A warning has just started. The picks that follow mostly refine it, and can be batched."""
+    """A warning has just started. The picks that follow mostly refine it, and can be batched.
+
+    A small network has no load to shed, so it stays ready for the next quake instead.
+    """
 
 
 class PhaseTracker:
-    def __init__(self, clock: Clock) -> None:
+    def __init__(self, clock: Clock, is_network_small: Callable[[], bool]) -> None:
         self._clock = clock
+        self._is_network_small = is_network_small
         self._pick_time = self._warning_time = self._evidence_time = -math.inf
 
     @property
@@ -44,5 +49,6 @@ class PhaseTracker:
         self._pick_time = self._clock.monotonic
 
     def record_warning(self, alert: Alert) -> None:
-        self._warning_time = self._clock.monotonic
+        if not self._is_network_small():
+            self._warning_time = self._clock.monotonic
         self._evidence_time = max(pick.arrival_time for pick in alert.evidence)
