@@ -15,7 +15,7 @@ from quakemesh.protocol.delivery import DeliveryFilter
 from quakemesh.replay.engine import replay_picks
 from quakemesh.seismology.quorum import fits_one_footprint
 
-FAULTS = ("missed", "late", "doubled", "merged", "drifted")
+FAULTS = ("missed", "late", "doubled", "merged", "drifted", "cancelled")
 P_WINDOW_S = (-0.15, 1.0)
 LATENCY_S_MAX = 1.3
 """From the emission of the qualifying pick. The picker and the committee need the rest of promise 3."""
@@ -63,6 +63,8 @@ def list_faults(case, alerts):
             warning_times[index].append(alert.issued_time)
         if causes.get(alert.merged_into, index) != index:
             faults.add((index, "merged"))
+        if alert.status == "cancelled":
+            faults.add((index, "cancelled"))
         if alert.solution.origin_time > alert.solution.onset_time + 1.0:
             faults.add((index, "drifted"))
     for index, truth in enumerate(case.quakes):

@@ -58,6 +58,7 @@ class Refutation:
         self._live_site_count = sites.live_site_count
         self._end_time = now + _LAST_CHECK_DELAY_S
         self._contradiction_count = 0
+        self._has_lasted = False
         # A backlog may be incomplete, so its missing picks are not silence.
         is_backlog = track.clock_error_s < -_BACKLOG_DELAY_S
         self.next_check_time = math.inf if is_backlog else now + _FIRST_CHECK_DELAY_S
@@ -97,8 +98,10 @@ class Refutation:
         if self._picks.has_amplitude_updates and is_recorded.mean() < _RECORDED_SHARE_MIN:
             return False
         is_impulse = is_recorded & (recent_peaks > 0) & (recent_peaks < _IMPULSE_AMPLITUDE_RATIO * peaks)
+        # In the end a quake decays too.
+        self._has_lasted |= is_impulse.mean() < _IMPULSE_SHARE_MIN
         if (
-            is_impulse.mean() >= _IMPULSE_SHARE_MIN
+            not self._has_lasted
             and detection.solution.magnitude >= _IMPULSE_MAGNITUDE_MIN
             and not self._has_second_arrival()
         ):
