@@ -2,12 +2,13 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from quakemesh.seismology.association.chatter import MUTE_DURATION_S
 from quakemesh.seismology.association.pick_buffer import PickBuffer
 from quakemesh.seismology.association.site_map import SiteMap
 from quakemesh.seismology.detector import Detector
-from quakemesh.seismology.types import Observation
+from quakemesh.seismology.types import Observation, PhaseHint
 from tests.seismology.networks import (
     ORIGIN_TIME,
     build_stations,
@@ -51,6 +52,18 @@ def test_chattering_node_loses_its_picks_and_its_liveness(sites, offsets_s, is_c
     add_picks(picks, 0, offsets_s, is_claimed)
     assert len(picks.times) == expected_row_count
     assert sites.is_live[sites.get_site(0)] == (expected_row_count > 0)
+
+
+@pytest.mark.parametrize(("hints", "is_live"), [("PSPS", True), ("PSSSS", False), ("SSSS", False)])
+def test_p_and_s_of_one_quake_count_once_although_their_hints_arrive_late(sites, hints, is_live):
+    picks = PickBuffer(sites)
+    for index, name in enumerate(hints):
+        signed_pick = build_pick(0, 2.2 * index)
+        picks.add_observation(signed_pick)
+        picks.add_observation(replace(signed_pick, phase_hint=PhaseHint[name]))
+        picks.admit_rows(signed_pick.arrival_time + 0.5)
+    assert sites.is_live[sites.get_site(0)] == is_live
+    assert picks.phase_hints.tolist() == [PhaseHint[name] for name in hints if is_live]
 
 
 def test_other_node_of_the_site_still_counts(sites):

@@ -1,6 +1,8 @@
 """The recent picks of one detector, merged by site."""
 
 import math
+from collections.abc import Iterable
+from itertools import pairwise
 
 import numpy as np
 from msgspec import Struct
@@ -9,7 +11,7 @@ from msgspec.structs import replace
 from quakemesh.seismology.association.chatter import ChatterFilter
 from quakemesh.seismology.association.site_map import SiteMap, mark_first_occurrences
 from quakemesh.seismology.association.trigger_counts import TriggerCounts
-from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, IndexArray, Observation
+from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, IndexArray, Observation, PhaseHint
 
 RETENTION_S = PICK_AGE_S_MAX + 5.0
 UNCLAIMED = 0
@@ -37,6 +39,7 @@ class _SitePick(Struct, gc=False):
     site: int
     first: Observation
     trigger_amplitude: float
+    phase_hint: PhaseHint
     others: tuple[Observation, ...] = ()
     repeats: tuple[tuple[int, float], ...] = ()
 
@@ -149,7 +152,9 @@ class PickBuffer:
                 return
         if len(self._picks) == self._capacity:
             self._keep_picks(self._picks[self._capacity // 4 :])
-        pick = _SitePick(len(self._picks), site, observation, _get_trigger_amplitude(observation))
+        pick = _SitePick(
+            len(self._picks), site, observation, _get_trigger_amplitude(observation), observation.phase_hint
+        )
         self._picks.append(pick)
         self._site_picks[site] += (pick,)
         if len(self._site_picks[site]) > 1:
@@ -176,7 +181,7 @@ class PickBuffer:
         for pick in self._picks[start:]:
             row, time = pick.row, pick.first.arrival_time
             self._floats[_TIME, row], self._floats[_DELAY, row] = time, now - time
-            self._integers[:, row] = pick.site, UNCLAIMED, pick.first.phase_hint
+            self._integers[:, row] = pick.site, UNCLAIMED, pick.phase_hint
         self._admitted_count = stop
         return range(start, stop)
 
@@ -189,10 +194,14 @@ class PickBuffer:
     def _mute_chattering_nodes(self, now: float) -> None:
         repeating_node_sites, self._repeating_node_sites = self._repeating_node_sites, {}
         for node, site in repeating_node_sites.items():
-            picks = [pick for pick in self._site_picks[site] if not self._is_claimed(pick)]
-            times = {time: pick for pick in picks for time in pick.list_arrival_times(node)}
-            if self.chatter.add_pick(node, times, now, is_from_file=not self.has_amplitude_updates) and times:
-                self._remove_node(node, list(times.values()))
+            picks = [
+                pick
+                for pick in self._site_picks[site]
+                if not self._is_claimed(pick) and pick.list_arrival_times(node)
+            ]
+            times = {time for pick in _drop_s_picks(picks) for time in pick.list_arrival_times(node)}
+            if self.chatter.add_pick(node, times, now, is_from_file=not self.has_amplitude_updates) and picks:
+                self._remove_node(node, picks)
 
     def _is_claimed(self, pick: _SitePick) -> bool:
         return pick.row < self._admitted_count and self._integers.item(_CLAIM, pick.row) != UNCLAIMED
@@ -210,6 +219,10 @@ class PickBuffer:
         first = pick.first
         if observation.node_index == first.node_index and observation.arrival_time == first.arrival_time:
             pick.trigger_amplitude = max(pick.trigger_amplitude, _get_trigger_amplitude(observation))
+            # A signed pick has no hint, and can arrive before the report that has one.
+            pick.phase_hint = self._integers[_PHASE_HINT, pick.row] = (
+                observation.phase_hint or pick.phase_hint
+            )
         for previous in (first, *pick.others):
             if previous.node_index != observation.node_index:
                 continue
@@ -254,6 +267,16 @@ class PickBuffer:
         for row, pick in enumerate(picks):
             pick.row = row
             self._site_picks[pick.site] += (pick,)
+
+
+def _drop_s_picks(picks: Iterable[_SitePick]) -> list[_SitePick]:
+    """Leave out each horizontal onset that follows a vertical one, so that one quake counts once."""
+    ordered = sorted(picks, key=lambda pick: pick.first.arrival_time)
+    return ordered[:1] + [
+        pick
+        for previous, pick in pairwise(ordered)
+        if (previous.phase_hint, pick.phase_hint) != (PhaseHint.P, PhaseHint.S)
+    ]
 
 
 def _get_trigger_amplitude(observation: Observation) -> float:
