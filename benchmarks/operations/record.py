@@ -142,16 +142,10 @@ def read_soundings(node):
 def list_deliveries(pilot):
     """Yield the receiver's ID and kind, the time, and the fields that it logged or printed."""
     for node in pilot.list_machines("node", include_removed=True):
-        first_times = {}
         for line in read_lines(node.log_file):
             if "received an alert" in line:
                 fields = dict(item.partition("=")[::2] for item in line.split())
-                time = parse_time(fields["time"])
-                # A node that moves during an event remains one receiver of it.
-                placement = pilot.record.get_placement(
-                    node.name, first_times.setdefault(fields["event_id"], time)
-                )
-                yield placement.station_id, "node", time, fields
+                yield node.name, "node", parse_time(fields["time"]), fields
     for subscriber in pilot.list_machines("subscribe"):
         for fields in read_alerts(subscriber):
             yield subscriber.name, "subscriber", parse_time(fields["received_time"]), fields
@@ -229,7 +223,7 @@ def _list_outages(record):
 
 def _list_receipts(pilot, deliveries, get_node_id):
     """A receiver names only the version. Its evidence and committee come from the signers' pick logs."""
-    alerts = defaultdict(dict)
+    alerts, first_times = defaultdict(dict), {}
     for certificate in pilot.record.certificates:
         alert = convert_certificate(certificate, get_node_id)
         evidence = tuple(map(pilot.record.assign_station, alert.evidence))
@@ -240,6 +234,10 @@ def _list_receipts(pilot, deliveries, get_node_id):
             # Logs have no warning ID, so a repeated warning at a node shows only as a repeated siren.
             pick_time = max((pick.arrival_time for pick in alert.evidence), default=received_time)
             quake_number = sum(quake.origin_time < pick_time for quake in pilot.world.true_quakes)
+            if kind == "node":
+                # A node that moves during a quake remains one receiver of it, whatever IDs the quake has.
+                first_time = first_times.setdefault((receiver_id, quake_number), received_time)
+                receiver_id = pilot.record.get_placement(receiver_id, first_time).station_id
             yield Receipt(
                 receiver_id, kind, received_time, alert, fields.get("warning_id", f"quake-{quake_number}")
             )
