@@ -39,3 +39,23 @@ An offset leaves the slope wrong: the observed log odds rise about 0.75 for each
 `train` ran the final fit and the calibration. Its parts and the preliminary model came from the same commands, run separately on 21 machines.
 
 The second fit is `2aabda2`. The next commit removes it and its two gates.
+
+## The third fit
+
+The second fit's "three real quakes for each seed" were no real quakes. The generator did not know that family name, and drew ordinary
+pick-level quakes with the weight of real ones. That is the likely reason why its pilots got worse. The third fit has two real quakes for each such seed,
+the second fit's features, the share of horizontal onsets, and the lead of a possible burst. Some or all hints are omitted in three quarters of the cases, as in
+a mesh or with an older release.
+
+It used 14,000 seeds, mined with the first fit's weights instead of a preliminary model, and 2,000 others to calibrate and for this table.
+The extraction was split by format, and one part of 500 calibration seeds lacks its cases without waveforms. `train` gives equivalent weights, not the same bytes.
+
+| At equal thresholds before calibration | Live: false | Late or missed | Of those, real records (914) | Files: false | Late or missed |
+|---|--:|--:|--:|--:|--:|
+| First fit | 84 | 79 | 24 | 135 | 39 |
+| **Third fit** | 73 | 60 | 9 | 100 | 51 |
+| With 2.5 times the steps | 81 | 60 | 8 | 100 | 42 |
+| With 96 and 48 units, twice the steps and more weight decay | 71 | 54 | 8 | 103 | 46 |
+
+Longer and larger fits gain little, so the cheapest was kept. The offset is −4.5. The thresholds for files moved by a further −0.7, to keep their latency.
+The features were not measured separately. The gate `is_overtaken` was not restored, since the tracker now makes that test.

@@ -21,15 +21,16 @@ FAMILY_WEIGHTS = {
     "burst": 10.0,
     "2-bursts": 3.0,
     "simulated-burst": 2.0,
-    "simulated-mixed": 0.5,
+    "sirens": 2.0,
+    "second-quake": 2.0,
     "weak": 0.5,
-    "real": 3.0,
+    "real": 2.0,
     "quake": 2.0,
 }
 # Noise weighs more by this log factor. An offset in the loss removes it again, so that the log odds keep
 # their meaning but are most accurate near the thresholds.
 NOISE_LOG_WEIGHT = 3.5
-PREMATURE_WEIGHT = 30.0
+PREMATURE_WEIGHT = 60.0
 
 
 class Candidates(NamedTuple):
@@ -58,6 +59,22 @@ class Labels(NamedTuple):
     case_indexes: np.ndarray
     classes: np.ndarray
     weights: np.ndarray
+
+
+class Peaks(NamedTuple):
+    """The highest log odds of each case that has a candidate, with its label and its weight in the prior."""
+
+    log_odds: np.ndarray
+    is_quake: np.ndarray
+    weights: np.ndarray
+
+
+def find_peaks(candidates, log_odds):
+    peaks = np.full(len(candidates.cases), -np.inf)
+    np.maximum.at(peaks, candidates.case_indexes, log_odds)
+    families = candidates.cases.family[np.isfinite(peaks)]
+    weights = np.array([FAMILY_WEIGHTS.get(family, 1.0) for family in families])
+    return Peaks(peaks[np.isfinite(peaks)], ~np.isin(families, list(FAMILY_CLASSES)), weights)
 
 
 def save_candidates(path, cases, columns):

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.decision.networks import draw_city, draw_live_nodes, publish_stations
+from benchmarks.decision.networks import draw_city, draw_live_nodes, draw_pilot, publish_stations
 from benchmarks.decision.noise import Source, generate_noise
 from benchmarks.decision.waveforms import pick_source
 from benchmarks.detection import fragments
@@ -18,7 +18,7 @@ from benchmarks.detection.common import list_districts, list_picks
 from benchmarks.detection.waveform_picks import sort_picks
 from benchmarks.quakes.cases import generate_quake_case
 from quakemesh.replay.engine import ReceivedPick
-from quakemesh.seismology.types import StationTable
+from quakemesh.seismology.types import PhaseHint, StationTable
 from quakemesh.simulation.pick_generator.cases import EVENT_TIME, move_quake
 from quakemesh.simulation.pick_generator.noise import draw_log_uniform, generate_background
 from quakemesh.simulation.pick_generator.quakes import Crust, draw_crust, generate_quake_picks
@@ -27,10 +27,12 @@ from quakemesh.simulation.quake import compute_p_arrival_times, draw_quake
 FORMAT_SHARES = {"file": 0.3, "envelope": 0.3, "picker": 0.4}
 NOISE_FAMILIES = (
     *("burst", "burst", "burst", "2-bursts", "2-bursts", "3-bursts", "many-bursts", "train", "coincidence"),
-    *("thunder", "thunder", "sonic-boom", "power-dip", "power-return", "sirens"),
+    *("thunder", "thunder", "sonic-boom", "power-dip", "power-return", "power-return", "sirens", "sirens"),
 )
 _RECORDED_FAMILY_SHARES = {"real": 0.5, "inside": 0.25, "deep": 0.1, "outside": 0.15}
 _FRAGMENT_SEED_INTERVAL = 5
+_PILOT_SHARE = 0.15
+_HINT_GROUP_COUNT = 101
 # Two overlapping ruptures need a run of the picker for nearly every node.
 _SEQUENCE_NODE_COUNT_MAX = 200
 
@@ -63,6 +65,8 @@ def generate_cases(split, seed):
     yield from map(generator.generate_noise_case, NOISE_FAMILIES)
     yield from map(generator.generate_quake_case, ("quake", "varied", "varied", "weak", "with-noise"))
     yield generator.generate_coda_case()
+    if generator.format == "picker":
+        yield from map(generator.generate_quake_case, ["real"] * 2)
 
 
 def _generate_fragment_cases(seed):
@@ -71,48 +75,61 @@ def _generate_fragment_cases(seed):
     stations = StationTable.from_stations(trial.city.stations)
     for is_live in fragments.draw_fragments(trial, seed):
         districts = list_districts(stations, is_live, trial.district_size_max)
-        for family, all_picks, *truth in _combine_trial_picks(rng, trial):
+        for family, all_picks, *truth in _combine_trial_picks(rng, trial, is_live):
             if picks := sort_picks(pick for pick in all_picks if is_live[pick.observation.node_index]):
                 first_nodes = [pick.observation.node_index for pick in picks[:100]]
                 nodes = districts[np.argmax([np.isin(first_nodes, item).sum() for item in districts])]
-                yield Case(family, "picker", stations, nodes, is_live, picks, *truth)
+                yield Case(family, "picker", stations, nodes, is_live, _omit_phase_hints(rng, picks), *truth)
 
 
-def _combine_trial_picks(rng, trial):
+def _combine_trial_picks(rng, trial, is_live):
     """Yield the quake, the bursts, and then bursts just ahead of the quake or in its coda."""
     p_times = compute_p_arrival_times(trial.city, trial.quake)
     yield "simulated", trial.quake_picks, p_times.min() - 6, p_times
     yield from (("simulated-burst", picks, EVENT_TIME) for picks in trial.noise_picks)
-    is_ahead = rng.random() < 0.4
-    burst_time = p_times.min() + (rng.uniform(-2.5, 1) if is_ahead else rng.uniform(5, 24))
+    first_p_time = p_times[is_live].min(initial=p_times.max())
+    ahead_time, coda_time = first_p_time + rng.uniform([-2.5, 5], [0.5, 24])
+    yield "simulated-mixed", _add_bursts(rng, trial, ahead_time), ahead_time - 1, p_times
+    if rng.random() < 0.4:
+        yield "coda", _add_bursts(rng, trial, coda_time), coda_time, None, True
+
+
+def _add_bursts(rng, trial, burst_time):
     shift_s = burst_time - EVENT_TIME
-    picks = trial.quake_picks + [
+    return trial.quake_picks + [
         ReceivedPick(time + shift_s, sequence, replace(item, arrival_time=item.arrival_time + shift_s))
         for index in rng.permutation(fragments.BURST_COUNT)[: rng.integers(1, 3)]
         for time, sequence, item in trial.noise_picks[index]
     ]
-    yield (
-        ("simulated-mixed", picks, burst_time - 1, p_times)
-        if is_ahead
-        else ("coda", picks, burst_time, None, True)
-    )
+
+
+def _omit_phase_hints(rng, picks):
+    """An older release sends no hints, and a signed pick can arrive before the report that has its hint."""
+    is_omitted = rng.random(_HINT_GROUP_COUNT) < rng.choice([0.0, rng.random(), rng.random(), 1.0])
+    return [
+        pick._replace(observation=replace(pick.observation, phase_hint=PhaseHint.UNKNOWN))
+        if is_omitted[pick.observation.node_index % _HINT_GROUP_COUNT]
+        else pick
+        for pick in picks
+    ]
 
 
 class _CaseGenerator:
     def __init__(self, split, seed):
         self._split, self._rng = split, np.random.default_rng([seed, *b"decision"])
-        self._city = draw_city(self._rng)
-        self._format = self._rng.choice(list(FORMAT_SHARES), p=list(FORMAT_SHARES.values())).item()
+        self._city = (draw_pilot if self._rng.random() < _PILOT_SHARE else draw_city)(self._rng)
+        self.format = self._rng.choice(list(FORMAT_SHARES), p=list(FORMAT_SHARES.values())).item()
 
     def generate_noise_case(self, family):
         return self._build_case(family, self._generate_noise_picks(family, EVENT_TIME + 1), EVENT_TIME)
 
     def generate_quake_case(self, family):
         rng = self._rng
-        if self._format == "picker" and family == "varied":
+        if self.format == "picker" and family == "varied":
             family = rng.choice(
                 list(_RECORDED_FAMILY_SHARES), p=list(_RECORDED_FAMILY_SHARES.values())
             ).item()
+        if family in _RECORDED_FAMILY_SHARES:
             case = generate_quake_case(family, self._split, rng.integers(2**32), self._city, duration_s=15)
             family = family if case.quakes[0].quake.magnitude >= 4 else "weak"
             picks, p_times = case.picks, case.quakes[0].p_times
@@ -130,7 +147,7 @@ class _CaseGenerator:
         has_second_quake = rng.random() < 0.6
         if (
             has_second_quake
-            and self._format == "picker"
+            and self.format == "picker"
             and len(self._city.stations) <= _SEQUENCE_NODE_COUNT_MAX
         ):
             case = generate_quake_case(
@@ -180,14 +197,14 @@ class _CaseGenerator:
         return [pick for pick in picks if p_times[pick.observation.node_index] < np.inf], p_times
 
     def _convert_sources(self, sources):
-        if self._format == "picker":
+        if self.format == "picker":
             return [
                 pick for source in sources for pick in pick_source(self._rng, self._city, source, self._split)
             ]
         return [
             pick
             for source in sources
-            for pick in list_picks(source.picks, self._format == "envelope", self._rng)
+            for pick in list_picks(source.picks, self.format == "envelope", self._rng)
         ]
 
     def _build_case(self, family, picks, start_time, p_times=None, follows_quake=False):
@@ -201,12 +218,12 @@ class _CaseGenerator:
             pick._replace(received_time=start_time + backlog_s)
             if 0 < pick.received_time - start_time < backlog_s
             else pick
-            for pick in self._delay_picks(self._corrupt_gain(picks))
+            for pick in self._delay_picks(self._corrupt_gain(_omit_phase_hints(rng, picks)))
         )
         stations, nodes = publish_stations(rng, city), np.arange(len(is_live))
         return Case(
             family,
-            self._format,
+            self.format,
             stations,
             nodes,
             is_live,
@@ -232,7 +249,7 @@ class _CaseGenerator:
 
     def _delay_picks(self, picks):
         """Many files have no receipt times, and a mesh can be faster or slower than usual."""
-        if self._format == "file" and self._rng.random() < 0.4:
+        if self.format == "file" and self._rng.random() < 0.4:
             return [ReceivedPick(item.arrival_time, sequence, item) for _, sequence, item in picks]
         delay_s = self._rng.uniform(-0.08, 0.2) if self._rng.random() < 0.25 else 0.0
         return [ReceivedPick(time + delay_s, sequence, item) for time, sequence, item in picks]

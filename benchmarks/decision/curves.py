@@ -5,26 +5,23 @@ from pathlib import Path
 import numpy as np
 import typer
 
-from benchmarks.decision.candidates import FAMILY_CLASSES, FAMILY_WEIGHTS, load_candidates
+from benchmarks.decision.candidates import FAMILY_CLASSES, find_peaks, load_candidates
 from benchmarks.decision.evaluate import DEADLINE_S, LIVE_COUNT_EDGES, UNTIMED_FAMILIES
 from quakemesh.seismology.classification.decision_rule import compute_threshold
 from quakemesh.seismology.classification.model import load_model
 
 MARGINS = (-2, 0, 2, 4)
-LOG_ODDS_EDGES = np.arange(-4, 11, 2)
+LOG_ODDS_EDGES = np.arange(-6, 9, 2)
 
 
-def print_calibration(candidates, log_odds, is_noise):
+def print_calibration(peaks):
     """Compare the highest log odds of each case with the weighted share of quakes among similar cases."""
-    peaks = np.full(len(is_noise), -np.inf)
-    np.maximum.at(peaks, candidates.case_indexes, log_odds)
-    weights = np.array([FAMILY_WEIGHTS.get(family, 1.0) for family in candidates.cases.family])
     print("mean log odds | quakes | noise cases | observed log odds")
     for index in range(1, len(LOG_ODDS_EDGES)):
-        is_inside = np.digitize(peaks, LOG_ODDS_EDGES) == index
-        quakes, noise = weights[is_inside & ~is_noise], weights[is_inside & is_noise]
+        is_inside = np.digitize(peaks.log_odds, LOG_ODDS_EDGES) == index
+        quakes, noise = peaks.weights[is_inside & peaks.is_quake], peaks.weights[is_inside & ~peaks.is_quake]
         observed = f"{np.log(quakes.sum() / noise.sum()):.1f}" if len(noise) else "-"
-        print(f"{peaks[is_inside].mean():.1f}", len(quakes), len(noise), observed, sep=" | ")
+        print(f"{peaks.log_odds[is_inside].mean():.1f}", len(quakes), len(noise), observed, sep=" | ")
 
 
 def print_curves(candidates, log_odds, is_noise):
@@ -48,12 +45,9 @@ def print_curves(candidates, log_odds, is_noise):
 
 def main(paths: list[Path]):
     candidates = load_candidates(paths)
-    log_odds, is_noise = (
-        candidates.compute_log_odds(load_model()),
-        np.isin(candidates.cases.family, list(FAMILY_CLASSES)),
-    )
-    print_calibration(candidates, log_odds, is_noise)
-    print_curves(candidates, log_odds, is_noise)
+    log_odds = candidates.compute_log_odds(load_model())
+    print_calibration(find_peaks(candidates, log_odds))
+    print_curves(candidates, log_odds, np.isin(candidates.cases.family, list(FAMILY_CLASSES)))
 
 
 if __name__ == "__main__":

@@ -43,7 +43,7 @@ def record_case(rng, case):
             is_confirmed = case.follows_quake and context.age_s > _EARLIER_QUAKE_AGE_S
             return Verdict.QUAKE if is_confirmed and not context.coda_rate_hz else Verdict.BACKGROUND
         labels = {
-            "age_s": context.age_s,
+            "age_s": context.threshold_age_s,
             "live_site_count": context.sites.live_site_count,
             "latency_s": context.now - qualifying_time,
             "is_due": is_due,

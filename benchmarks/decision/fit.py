@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
+from typing import Annotated
 
 import jax
 import jax.numpy as jnp
@@ -19,7 +20,6 @@ import typer
 
 from benchmarks.decision.candidates import NOISE_LOG_WEIGHT, label_candidates, load_candidates
 from quakemesh.seismology.classification.decision_rule import NOISE_CLASSES
-from quakemesh.seismology.classification.model import WEIGHTS_PATH
 
 # A penalty keeps the log odds from falling with the first group of features, or rising with the second.
 INCREASING_FEATURES = ("evidence", "source_prior", "outside_", "order", "amplitude", "growth", "persistence")
@@ -122,7 +122,7 @@ def fit_network(inputs, signs, labels, hidden_sizes, seed):
     return [np.vstack([matrix, layers[0][-1] - means @ matrix]), *layers[1:]]
 
 
-def main(paths: list[Path], output: Path = WEIGHTS_PATH):
+def main(paths: list[Path], output: Annotated[Path, typer.Option()]):
     candidates = load_candidates(paths)
     names, features = candidates.feature_names, candidates.stack_features(candidates.feature_names)
     lowest, highest = limits = np.quantile(features, (0.0001, 0.9999), axis=0).round(2)

@@ -35,6 +35,12 @@ def draw_city(rng):
     return _vary_city(rng, _select_district(rng, city))
 
 
+def draw_pilot(rng):
+    """Return a group of homes that fits in one noise footprint, or barely exceeds it."""
+    node_count, area_km2 = round(draw_log_uniform(rng, 5, 80)), draw_log_uniform(rng, 0.2, 5.0)
+    return generate_city_in_area(node_count, area_km2, int(rng.integers(2**32)), rng.uniform(0.0, 0.2))
+
+
 def draw_live_nodes(rng, city):
     """Return all nodes, most of them, or one side of a random, radial or straight partition."""
     node_count = len(city.stations)

@@ -144,9 +144,9 @@ def iterate_samples(city, districts, sample_count, has_daily_sources, seed):
         yield name, districts, draw_source_picks(rng, city, bursts, name), 1.0
 
 
-def run_day(node_count, sample_count, has_daily_sources, seed):
+def run_day(node_count, layout, sample_count, has_daily_sources, seed):
     """Return the stratum and weight of each sample, and whether it alerted."""
-    city = build_city(node_count, "citywide", seed)
+    city = build_city(node_count, layout, seed)
     stations = StationTable.from_stations(city.stations)
     samples = iterate_samples(city, list_districts(stations), sample_count, has_daily_sources, seed)
     return [
@@ -157,6 +157,7 @@ def run_day(node_count, sample_count, has_daily_sources, seed):
 
 def main(
     nodes: int = 1000,
+    layout: str = "citywide",
     groups: int = 4,
     daily_sources: bool = True,
     first_seed: int = FIRST_SEED,
@@ -165,7 +166,7 @@ def main(
 ):
     strata = defaultdict(list)
     for seed, samples in map_seeds(
-        run_day, (nodes, groups, daily_sources), first_seed, seeds, workers
+        run_day, (nodes, layout, groups, daily_sources), first_seed, seeds, workers
     ).items():
         for stratum, weight, has_alerted in samples:
             for key in (stratum, "total"):

@@ -17,10 +17,9 @@ _EVIDENCE_MIN = 12.0
 
 # The log odds that an alert needs, by live site count. They fall from early to late between two ages.
 _LOG_SITE_COUNTS = np.log([3, 10, 30, 300, 2000])
-_LIVE_THRESHOLDS = ((7.0, 7.0, 7.0, 7.5, 8.0), (0.0, 1.5, 2.5, 3.5, 7.5))
-_FILE_THRESHOLDS = ((5.5, 5.5, 5.5, 5.5, 7.0), (-5.0, -0.5, 1.0, 4.0, 6.5))
+_LIVE_THRESHOLDS = ((2.5, 2.5, 2.5, 3.0, 3.5), (-4.5, -3.0, -2.0, -1.0, 3.0))
+_FILE_THRESHOLDS = ((0.3, 0.3, 0.3, 0.3, 1.8), (-10.2, -5.7, -4.2, -1.2, 1.3))
 _AGES_S = (0.3, 1.0)
-_FOOTPRINT_AGE_S_MAX = 0.6  # No deadline applies within one footprint, so the threshold stops falling.
 
 
 class Verdict(Enum):
@@ -45,8 +44,8 @@ def judge_candidate(context: CandidateContext) -> Verdict:
         return verdict
     model, features = load_model(), compute_features(context)
     (log_odds,) = model.compute_log_odds(np.array([[features[name] for name in model.feature_names]]))
-    age_s = min(context.age_s, _FOOTPRINT_AGE_S_MAX) if context.fits_one_footprint else context.waited_s
-    threshold = compute_threshold(context.sites.live_site_count, age_s, context.picks.has_amplitude_updates)
+    is_live = context.picks.has_amplitude_updates
+    threshold = compute_threshold(context.sites.live_site_count, context.threshold_age_s, is_live)
     if -np.logaddexp.reduce(-log_odds) >= threshold + context.settings.evidence_margin:
         return Verdict.QUAKE if gates.has_quorum(context) else Verdict.NO_QUORUM
     return NOISE_CLASSES[log_odds.argmin()]

@@ -14,9 +14,10 @@ from quakemesh.seismology.classification import extent, timing
 from quakemesh.seismology.classification.shaking import Shaking, measure_shaking, sample_shaking
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, QUORUM_SITE_COUNT, fits_one_footprint
 from quakemesh.seismology.settings import DetectorSettings
-from quakemesh.seismology.types import BoolArray, StationTable
+from quakemesh.seismology.types import BoolArray, PhaseHint, StationTable
 
 _AGE_S_MAX = 3.0
+_FOOTPRINT_AGE_S_MAX = 0.6
 _RECOVERY_S = 8.0
 _MASKING_S = 0.6
 _BURST_GAP_S_MIN = 0.5
@@ -57,6 +58,11 @@ class CandidateContext:
             return self.age_s
         return min(self.age_s, self.now - times[count:][:QUORUM_NODE_COUNT].item(-1))
 
+    @property
+    def threshold_age_s(self) -> float:
+        """No deadline applies within one footprint, so there the threshold stops falling."""
+        return min(self.age_s, _FOOTPRINT_AGE_S_MAX) if self.fits_one_footprint else self.waited_s
+
     @cached_property
     def is_available(self) -> BoolArray:
         """The sites that could have picked. One that noise triggered shortly before may be unable to."""
@@ -85,14 +91,21 @@ class CandidateContext:
 def compute_features(context: CandidateContext) -> dict[str, float]:
     sites, picks, candidate, wave = context.sites, context.picks, context.candidate, context.candidate.wave
     bursts = extent.assign_bursts(sites, candidate.sites)
+    hint_counts = np.bincount(picks.phase_hints[candidate.rows], minlength=len(PhaseHint))
+    _, vertical_count, horizontal_count = hint_counts.tolist()
     return {
         "live_count": math.log1p(sites.live_site_count),
         "site_count": math.log1p(sites.site_count),
         "pick_count": math.log(context.pick_count),
         "age": math.log1p(min(max(context.age_s, 0), _AGE_S_MAX)),
+        "burst_lead": math.log1p(min(context.age_s - context.waited_s, _AGE_S_MAX)),
+        "horizontal_share": horizontal_count / (vertical_count + horizontal_count + 2),
         "has_updates": float(picks.has_amplitude_updates),
         "coda_rate": math.log1p(context.coda_rate_hz / NODE_NOISE_RATE_HZ),
         "has_excluded_sites": float((sites.is_live & ~candidate.site_is_observed).any()),
+        "excluded_count": math.log1p((sites.is_live & ~candidate.site_is_observed).sum()),
+        "unexplained_count": math.log1p((candidate.data.noise_intervals_s > 0).sum() - context.pick_count),
+        "fits_one_footprint": float(context.fits_one_footprint),
         "evidence": math.log(candidate.evidence),
         "evidence_per_pick": candidate.site_evidence.sum() / context.pick_count,
         "source_prior": math.asinh(wave.log_prior / 4),

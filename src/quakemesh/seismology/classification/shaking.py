@@ -13,6 +13,9 @@ _SAMPLE_COUNT_MAX = 40
 _FIRST_UPDATE_AGE_S = 0.35
 _SUSTAINED_DURATION_S = 0.45
 _SUSTAINED_SHARE = 0.25
+# Growth and frequency mean different things early and late in a record, and noise just ahead of a quake has
+# longer records than the quake.
+_DURATION_RANGES_S = {"short": (0.0, 0.4), "medium": (0.4, 0.9), "long": (0.9, math.inf)}
 # The amplitude at the trigger (m/s²), growth, recent share and frequency (Hz): typical values, which also
 # stand for unknown ones, and limits.
 _MEASURE_NAMES = ("amplitude", "growth", "persistence", "frequency")
@@ -69,7 +72,14 @@ def measure_shaking(shaking: Shaking) -> dict[str, float]:
     measures = measures.clip(ordered[:, 1:2], ordered[:, -2:-1])
     weights = np.minimum(durations_s, 2 * _SUSTAINED_DURATION_S)
     means = measures @ weights / (weights.sum() + _SUSTAINED_DURATION_S / 2)
-    return dict(zip(_MEASURE_NAMES, means.tolist(), strict=True)) | {
+    features = dict(zip(_MEASURE_NAMES, means.tolist(), strict=True))
+    for suffix, (shortest_s, longest_s) in _DURATION_RANGES_S.items():
+        group = measures[:, (durations_s > shortest_s) & (durations_s <= longest_s)]
+        features[f"record_count_{suffix}"] = math.log1p(group.shape[1])
+        for name, total in zip(_MEASURE_NAMES, group.sum(axis=1).tolist(), strict=True):
+            features[f"{name}_{suffix}"] = total / (group.shape[1] + 0.5)
+    return features | {
+        "sustained_amplitude": math.log(max(shaking.compute_sustained_amplitude(), _LOWEST.item(0))),
         "record_total": math.log1p(weights.sum()),
         "record_duration": math.sqrt(durations_s @ weights / (weights.sum() + 1e-9)),
         "onset_frequency": measures[-1].sum() / len(weights),
