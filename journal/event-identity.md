@@ -180,3 +180,53 @@ raised the IDs in that class from 95 to 123 of 150, with no extra one. Excluding
 
 From waveforms, such a pair is rarely separated (5 of 30): in the median case, a fifth of the nodes pick the second P wave within the first one's shaking.
 The polarization of a pick would tell P from S directly. The picker measures it, but a summary has no field for it.
+
+## Swarms, and the rest of a P wave
+
+The [operations campaign](operations-campaign.md) missed 5% of quakes 9 s apart on idle machines. A track could take over the next quake's picks, and
+an associator that took over searched only the oldest quake of its backlog. The rule that replaced this uses each pick's polarization: only a vertical wave
+that no known quake explains starts an event. Its first version gave recorded seeds 21360 and 1781 a second ID. The classes below were built from those and from
+further runs, on seeds of the training split. The changes are cumulative.
+
+**A burst from 3 s before to 0.3 s after the first P wave,** 7,281 cases in fragments of 12 to 400 nodes:
+
+| | Second ID | Onset over 0.6 s early | Under three true picks cited | Late or missed |
+|---|--:|--:|--:|--:|
+| The first version | 10 | 27 | 12 | 47 |
+| With both changes below, which were not measured separately | 1 | 9 | 8 | 47 |
+
+- A track that joins a burst and the first P picks has a wrong location, and the rest of its own P wave then looked separate. A located first quake was
+  enough to separate them. Now the second wave must also have the same sites, or precede the first.
+- The burst made the candidate seem old, and so lowered its threshold. The age now counts from the picks after the pause.
+
+Most of the 47 have the burst at the epicenter, where it hides the first P picks. That was left alone.
+
+**A pilot of 22 to 32 nodes, six quakes 9 s apart, and a fault at the third,** in virtual time. Two in five runs have a partition.
+
+| | Runs | Failed | Later quakes without a fault, p50/p99, s |
+|---|--:|--:|---|
+| The first version | 100 | 6 | 0.66/1.23 |
+| A small network sheds no load after a warning | 100 | 5 | 0.49/0.92 |
+| And the four changes below | 400 | 3 | 0.49/0.86 in the first 100 |
+
+- A signed pick has no polarization, and often reaches an associator before the report. The buffer kept the first value, so half of the hints were lost in the mesh and none in replay.
+- Four picks of a fragment were "too few" beside the 26 of the last quake. The comparison now counts live sites only.
+- P and S of two unconfirmed quakes muted a node as chattering.
+- The new quake's amplitudes raised the previous magnitude from 4.3 to 5.5 ± 1.1, whose rupture then explained the new wave. Using only the earlier magnitude raised
+  the misses in `swarm` from 12 to 21, since an early estimate is uncertain. The lower of both is used.
+
+Two of the three remaining runs have fragments of three or four nodes. In the third, three committee members and two associators restart together. Those
+associators did not learn of the two emergency alerts for 7 s, and so could not mark the next quake as separate. It was missed.
+
+**Large ruptures with a weak start** (`benchmarks.quakes.identity`, 10 to 150 nodes):
+
+| How long a rupture can last | Second ID: `deep` (300) | `outside` (300) | `inside` (400) | Missed in `swarm` (399) |
+|---|--:|--:|--:|--:|
+| By its magnitude | 14 | 7 | 4 | 12 |
+| Or twice as long as it has shaken without a decay | not run | 1 of those 7 | not run | 48 |
+| The same, but only until its S wave (chosen) | 0 | 1 | 3 | 18 |
+
+The missed quakes follow another of similar size within 6 s.
+
+**A real M4.6 was cancelled** 10 s after its alert, as an impulse. Its shaking had simply ended, and no site had picked its S wave. The test for an impulse
+now has to hold from its first check on. The benchmark had not counted cancellations, and now does.

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from quakemesh.seismology.geometry import compute_distance_km, compute_median
 from quakemesh.seismology.tracking.events import can_share_p_wave, compute_s_delay_s_max, is_same_quake
 from quakemesh.seismology.tracking.solutions import get_onset, mark_separation
-from quakemesh.seismology.tracking.track import Track
+from quakemesh.seismology.tracking.track import ShakingState, Track
 from quakemesh.seismology.types import FloatArray, PhaseHint, Solution
 
 _VP_VS_RATIOS = (1.6, 1.73, 1.88)
@@ -23,6 +23,8 @@ _RUPTURE_S_AT_M5 = 2.0
 _RUPTURE_DECADES_PER_MAGNITUDE = 0.45
 # For this long, a large rupture can radiate as little as a small quake.
 _NUCLEATION_S_MAX = 2.0
+# Nodes report the decay of their shaking at doubling intervals.
+_CONTINUED_RUPTURE_RATIO = 2.0
 _CODA_S = 10.0
 _UPDATE_DELAY_S = 0.5
 _LOCATED_UNCERTAINTY_KM = 6.0
@@ -38,16 +40,16 @@ class KnownQuake(NamedTuple):
     track: Track | None = None
 
 
-def explains_track(quake: KnownQuake, track: Track) -> bool:
+def explains_track(quake: KnownQuake, track: Track, live_site_count: int) -> bool:
     """Return whether `quake` can have caused the picks of `track`."""
-    solution = quake.solution
+    solution, rupture_s = quake.solution, _compute_rupture_s_max(quake, track.onset.time)
     return (
         # Two tracks that the committee takes for one quake would overwrite each other there.
         is_same_quake(solution, mark_separation(track.solution, get_onset(solution).time))
         or (quake.track is not None and _may_continue_p_wave(quake.track, track))
         or _was_shaken_before_confirmation(quake, track)
-        or _may_be_coda(solution, track)
-        or any(_fits_phase(quake, track, clock_error_s) for clock_error_s in {0.0, track.clock_error_s})
+        or _may_be_coda(solution, rupture_s, track, min(solution.site_count, live_site_count))
+        or any(_fits_phase(quake, rupture_s, track, error_s) for error_s in {0.0, track.clock_error_s})
     )
 
 
@@ -73,14 +75,14 @@ def _may_continue_p_wave(known: Track, track: Track) -> bool:
     return not is_located or bool(is_distinct[track.site_has_pick].mean() <= 0.5)
 
 
-def _may_be_coda(solution: Solution, track: Track) -> bool:
+def _may_be_coda(solution: Solution, rupture_s: float, track: Track, shaken_site_count: int) -> bool:
     """Return whether `track` may be picks in the shaking of `solution` that line up by chance."""
-    is_in_rupture = track.onset.time - get_onset(solution).time < _compute_rupture_s_max(solution)
+    is_in_rupture = track.onset.time - get_onset(solution).time < rupture_s
     if track.is_diffuse and (is_in_rupture or is_same_quake(solution, track.solution)):
         return True
-    site_count_min = min(_CHANCE_SITE_COUNT_MAX, _CHANCE_SITE_SHARE_MAX * solution.site_count)
+    site_count_min = min(_CHANCE_SITE_COUNT_MAX, _CHANCE_SITE_SHARE_MAX * shaken_site_count)
     if track.is_diffuse:
-        site_count_min = solution.site_count / 2
+        site_count_min = shaken_site_count / 2
     # A node's picker seldom triggers in a coda, and most of such onsets are horizontal.
     weight = 2 if track.phase_hint is PhaseHint.P else 1
     advanced = replace(track.solution, onset_time=max(track.onset.time - _CODA_S, get_onset(solution).time))
@@ -88,7 +90,7 @@ def _may_be_coda(solution: Solution, track: Track) -> bool:
     return is_in_coda and weight * track.solution.site_count < site_count_min
 
 
-def _fits_phase(quake: KnownQuake, track: Track, clock_error_s: float) -> bool:
+def _fits_phase(quake: KnownQuake, rupture_s: float, track: Track, clock_error_s: float) -> bool:
     """Return whether the times of `track` are a linear function of the P times of `quake`.
 
     That holds for every phase of one source (the Wadati line), whatever its depth. The slope is 1 for the P
@@ -97,7 +99,7 @@ def _fits_phase(quake: KnownQuake, track: Track, clock_error_s: float) -> bool:
     solution, onset_time = quake.solution, get_onset(quake.solution).time
     slopes = np.array([1.0] if track.phase_hint is PhaseHint.P else [1.0, *_VP_VS_RATIOS])
     s_delay_s_max = compute_s_delay_s_max(solution) + _compute_rupture_s(solution.magnitude)
-    delay_limits_s = np.where(slopes > 1, s_delay_s_max, _compute_rupture_s_max(solution))
+    delay_limits_s = np.where(slopes > 1, s_delay_s_max, rupture_s)
     times_s = track.site_times[track.site_has_pick] - clock_error_s - onset_time
     delays_s = times_s - np.outer(slopes, quake.site_arrivals[track.site_has_pick] - onset_time)
     median_delays_s = compute_median(delays_s)
@@ -119,5 +121,10 @@ def _compute_rupture_s(magnitude: float) -> float:
     return _RUPTURE_S_AT_M5 * math.pow(10, _RUPTURE_DECADES_PER_MAGNITUDE * (magnitude - 5))
 
 
-def _compute_rupture_s_max(solution: Solution) -> float:
-    return max(_compute_rupture_s(solution.magnitude + solution.magnitude_uncertainty), _NUCLEATION_S_MAX)
+def _compute_rupture_s_max(quake: KnownQuake, time: float) -> float:
+    """Return how long the rupture can last. Shaking after `time` may be a new quake, and does not count."""
+    state = quake.track.get_state_before(time) if quake.track else ShakingState(time, quake.solution, 0.0)
+    magnitude = min(item.magnitude + item.magnitude_uncertainty for item in (quake.solution, state.solution))
+    # Later parts of a rupture trigger again only until its S wave masks them.
+    continued_s = min(_CONTINUED_RUPTURE_RATIO * state.sustained_s, compute_s_delay_s_max(state.solution))
+    return max(_compute_rupture_s(magnitude), _NUCLEATION_S_MAX, continued_s)

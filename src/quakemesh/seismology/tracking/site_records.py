@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from itertools import chain
 from operator import attrgetter
+from statistics import median
 
 import numpy as np
 
@@ -13,6 +14,7 @@ from quakemesh.seismology.types import FloatArray, IndexArray, Observation, Phas
 RECORD_COUNT_MAX = 96
 
 _OTHER_QUAKE_MARGIN_S = 0.5
+_DECAYED_SHARE = 0.5
 _S_PEAK_SHARE_MIN = 0.7
 
 
@@ -37,6 +39,17 @@ class SiteRecords:
         self.records: list[Observation] = [joined[index][0] for index in indexes.tolist()]
         self.sites: IndexArray = sites[indexes]
         self._end_times = end_times[indexes]
+
+    @property
+    def has_decayed(self) -> bool:
+        """Whether the shaking has decayed at most of the sites that the wave reached first."""
+        records = self.records[: len(self.records) // 3 + 1]
+        count = sum(0 < item.recent_amplitude < _DECAYED_SHARE * item.peak_amplitude for item in records)
+        return 2 * count > len(records)
+
+    @property
+    def duration_s(self) -> float:
+        return median(record.duration_s for record in self.records)
 
     def find_s_picks(self, picks: PickBuffer) -> FloatArray:
         """Return the rows P time and S time. S is presumed to be the last trigger before a record's peak.

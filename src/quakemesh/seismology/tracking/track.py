@@ -1,7 +1,10 @@
 """One confirmed wave as it crosses a district: it claims its picks and keeps its solution current."""
 
 import math
+from bisect import bisect
 from collections.abc import Sequence
+from operator import attrgetter
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -68,6 +71,14 @@ def _find_phase_hint(picks: PickBuffer, candidate: Candidate) -> PhaseHint:
     return PhaseHint.S if s_count > _S_HINTS_PER_P_HINT_MAX * p_count else PhaseHint.P
 
 
+class ShakingState(NamedTuple):
+    """What a track knew at `time`. `sustained_s` is how long its shaking had lasted, or 0 after a decay."""
+
+    time: float
+    solution: Solution
+    sustained_s: float
+
+
 class Track:
     """A track that is not `is_reported` is a later phase of another quake, and only absorbs picks.
 
@@ -88,10 +99,12 @@ class Track:
         error_s = _PICK_DELAY_S - compute_median(picks.delays_s[candidate.rows[:_ONSET_PICK_COUNT]]).item()
         self.clock_error_s = error_s if abs(error_s) > _CLOCK_ERROR_S_MIN else 0.0
         self._magnitude_max = -math.inf
+        self._sustained_s, self._has_decayed = 0.0, False
         self._set_wave(candidate.wave, thin_data(candidate.data))
         self._set_picks(candidate, (), _EVIDENCE_SITE_COUNT_MAX)
         self.solution = self._build_solution()
         self._fitted_row_count = self._updated_row_count = self._searched_row_count = len(candidate.rows)
+        self._history = [ShakingState(now, self.solution, self._sustained_s)]
         self.start_time = self.updated_time = self.last_wave_time = now
         self._updated_revision = picks.revision
 
@@ -121,6 +134,9 @@ class Track:
         # Most aftershocks are tiny, and their first estimate is mostly the prior.
         margin = self._source.magnitude_uncertainty / 2 if self.solution.separation_ms else 0.0
         return self._picks.has_amplitude_updates and self._magnitude_max < magnitude_min + margin
+
+    def get_state_before(self, time: float) -> ShakingState:
+        return self._history[max(bisect(self._history, time, key=attrgetter("time")) - 1, 0)]
 
     def update(self, now: float, other_quakes: Sequence["Track"]) -> None:
         """Fit the wave again if it has gained picks, and rebuild the detection."""
@@ -155,6 +171,7 @@ class Track:
                 _EVIDENCE_SITE_COUNT_MAX if needs_evidence else RECORD_COUNT_MAX,
             )
             self.solution = replace(self._build_solution(), separation_ms=self.solution.separation_ms)
+            self._history.append(ShakingState(now, self.solution, self._sustained_s))
 
     def claim_picks(self) -> None:
         includes_p = self.is_reported or self.phase_hint is not PhaseHint.S
@@ -219,6 +236,8 @@ class Track:
         positions = self._sites.positions[:, shaking.sites]
         self._source = estimate_source(self._hypocenters, self._origin, positions, shaking.records)
         self._magnitude_max = max(self._magnitude_max, self._source.magnitude)
+        self._has_decayed |= shaking.has_decayed
+        self._sustained_s = 0.0 if self._has_decayed else shaking.duration_s
 
     def _build_solution(self) -> Solution:
         site_count = int(np.count_nonzero(self.site_has_pick))

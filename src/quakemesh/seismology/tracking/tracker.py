@@ -132,7 +132,10 @@ class Tracker:
             for event in self._list_untracked_events(now)
             if not can_share_p_wave(event, track.solution)
         )
-        if any(track.phase_hint is PhaseHint.S or explains_track(quake, track) for quake in quakes):
+        if any(
+            track.phase_hint is PhaseHint.S or explains_track(quake, track, sites.live_site_count)
+            for quake in quakes
+        ):
             return
         for quake in quakes:
             track.solution = mark_separation(track.solution, get_onset(quake.solution).time)
