@@ -1,4 +1,5 @@
 import time
+from unittest.mock import ANY
 
 import pytest
 from msgspec.structs import replace
@@ -206,6 +207,7 @@ async def test_later_move_changes_neither_the_arrivals_nor_the_warning_times_of_
         )
     await network.publish_roster()
 
+    expected[0]["moved_nodes"] = ANY
     assert [await network.fetch_json(path, OPERATOR_TOKEN) for path in paths] == expected
 
 

@@ -79,6 +79,18 @@ async def test_open_event_page_shows_uploads_that_arrive_minutes_after_the_quake
     await wait_until(lambda: has_pixels(page, ".leaflet-picks-pane canvas"))
 
 
+async def test_event_page_shows_a_moved_node_at_its_site_during_the_event(page, sqlite_network):
+    network = sqlite_network
+    await upload_current_event(network, "first")
+    station = network.members[0].station
+    network.members[0] = replace(network.members[0], station=replace(station, site_id="later-site"))
+    await network.publish_roster()
+    await page.goto(f"{network.url}/#token={OPERATOR_TOKEN}")
+    await page.locator(".event-row").click()
+    await expect(page.locator("#event-summary")).to_contain_text(f"Quorum sites{station.site_id},")
+    await expect(page.locator("#event-summary")).not_to_contain_text("later-site")
+
+
 async def test_public_sees_a_labelled_drill_and_its_cancellation_but_no_nodes(page, sqlite_network):
     await page.goto(sqlite_network.url)
     await upload_current_event(sqlite_network, "drill", drill=True, evidence=())

@@ -23,7 +23,7 @@ from quakemesh.protocol.alerts import EventId
 from quakemesh.protocol.picks import NodeIndex, SafeInteger
 from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S, S_VELOCITY_KM_S
-from quakemesh.seismology.types import PICK_AGE_S_MAX
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Station
 
 _RECENT_EVENT_COUNT = 20
 _RECENT_CLUSTER_COUNT = 20
@@ -99,6 +99,7 @@ async def list_event_arrivals(request: web.Request) -> web.Response:
     return _build_response(
         arrivals=await catalog.read(select_arrivals, roster, event),
         peaks=await catalog.read(select_peaks, event),
+        moved_nodes=await asyncio.to_thread(_find_moved_stations, roster, catalog.roster),
     )
 
 
@@ -185,6 +186,16 @@ def _describe_nodes(roster: Roster) -> list[dict[str, object]]:
         msgspec.structs.asdict(member.station) | {"is_sensor": not (member.is_gateway or member.is_revoked)}
         for member in map(roster.get_member, range(len(roster)))
     ]
+
+
+def _find_moved_stations(event_roster: Roster, current_roster: Roster) -> dict[int, Station]:
+    """Return the stations of `event_roster` that have changed since, by node index."""
+    node_count = 0 if event_roster is current_roster else min(len(event_roster), len(current_roster))
+    return {
+        index: station
+        for index in range(node_count)
+        if (station := event_roster.get_member(index).station) != current_roster.get_member(index).station
+    }
 
 
 def _build_response(**fields: object) -> web.Response:

@@ -58,6 +58,7 @@ export class EventMap {
   #warnings;
   #arrivals;
   #peaks;
+  #movedNodes;
 
   constructor({ layers, network }) {
     this.#network = network;
@@ -65,10 +66,11 @@ export class EventMap {
   }
 
   /** `arrivals` is null for the public and for a drill. `peaks` are accelerations by node index. */
-  setEvent(event, warnings, arrivals, peaks) {
+  setEvent(event, warnings, arrivals, peaks, movedNodes) {
     this.#warnings = warnings;
     this.#arrivals = arrivals;
     this.#peaks = peaks;
+    this.#movedNodes = movedNodes;
     this.#epicenterLayer.clearLayers().addLayer(createEpicenterMarker(event));
     this.#showMode(this.#mode);
   }
@@ -110,7 +112,11 @@ export class EventMap {
   #groupNodes(amplitudes, scale) {
     const groups = OBSERVED_MODE.classes.map((amplitudeClass) => ({ ...amplitudeClass, nodeIndexes: [] }));
     for (const [nodeIndex, amplitude] of amplitudes) findClass(groups, amplitude).nodeIndexes.push(nodeIndex);
-    return groups.map(({ color, nodeIndexes }) => ({ color, nodes: this.#network.getNodes(nodeIndexes), scale }));
+    return groups.map(({ color, nodeIndexes }) => ({
+      color,
+      nodes: this.#network.getNodes(nodeIndexes, this.#movedNodes),
+      scale,
+    }));
   }
 }
 

@@ -46,7 +46,7 @@ export function showEventView(view, eventId) {
     const content = JSON.stringify(event);
     const now = network.getTime();
     if (content === renderedContent && now < refreshTime) return;
-    const [warnings, { arrivals, peaks }] = await Promise.all([
+    const [warnings, { arrivals, peaks, moved_nodes: movedNodes = {} }] = await Promise.all([
       network.fetchGrid(`console/${path}/warnings`, signal),
       network.isOperator && !event.drill
         ? fetchJson(`console/${path}/arrivals`, { signal })
@@ -57,9 +57,10 @@ export function showEventView(view, eventId) {
     getElement("event-details").hidden = false;
     getElement("export").hidden = !arrivals;
     const evidence = (arrivals ?? []).filter((arrival) => arrival.role === "evidence");
-    renderSummary(event, network.getNodes(evidence.map((arrival) => arrival.node_index)));
+    network.projectMovedNodes(movedNodes);
+    renderSummary(event, network.getNodes(evidence.map((arrival) => arrival.node_index), movedNodes));
     renderVersions(event);
-    eventMap.setEvent(event, warnings, arrivals, peaks);
+    eventMap.setEvent(event, warnings, arrivals, peaks, movedNodes);
     redrawChart = () => renderArrivals(event, arrivals, network.velocitiesKmS);
     redrawChart();
   }

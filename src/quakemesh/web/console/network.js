@@ -63,7 +63,12 @@ export class Network extends EventTarget {
   }
 
   /** Indexes of a roster version that is not loaded yet are skipped. */
-  getNodes(nodeIndexes) {
-    return nodeIndexes.map((nodeIndex) => this.nodes[nodeIndex]).filter(Boolean);
+  getNodes(nodeIndexes, movedNodes = {}) {
+    return nodeIndexes.map((nodeIndex) => movedNodes[nodeIndex] ?? this.nodes[nodeIndex]).filter(Boolean);
+  }
+
+  /** Prepare the positions that nodes had during an event, by node index, for `getNodes`. */
+  projectMovedNodes(movedNodes) {
+    projectNodes(this.#map, Object.values(movedNodes));
   }
 }
