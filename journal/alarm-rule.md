@@ -98,3 +98,47 @@ pass. The table has the time from the first P wave until an M6 or more passes it
 This is an empirical limit, not a proven floor. It suggests that another estimator on the same updates gains about 0.2 s at the median. Half of the
 finite ruptures radiate 2% of their power for up to 2 s. Not tried: more frequent updates, and a refitted ramp with less weight on the
 uncertainty, which the second row favors.
+
+## A rule that can also lower the magnitude
+
+In a live run with finite ruptures the alarm came at a median of 2.9 s. The benchmark now has 40 cases of each family at 100 to 3,800 nodes, and a pilot of 30 homes.
+Refitting the ramp alone gained nothing (training, every estimate published: 1.55 s before, 1.60 s after), so the [estimator](magnitude.md#growth-across-sites) changed first.
+
+Its early estimates are higher and vary more. With no margin at all they needlessly alarm 0.9 and 1.5% in small quakes, so the rule must be able to go below the estimate.
+
+| Form, on the first estimator with growth (training) | Cost, s |
+|---|--:|
+| The ramp, from 0 σ up | 3.3: it cannot meet the limit on needless alarms |
+| The ramp, from about -1 σ up | 1.48 |
+| A margin linear in (M - M₀) / σ | 1.73 |
+
+With the pilot and real records added to the cost, that ramp gave 1.87, a ramp from a cap of M3 1.82, and a line clipped at M + Kσ 1.81. The line was chosen, and has one parameter fewer.
+Its optimum is flat: gains of 2 to 4 cost within 0.04 s. A higher gain is faster at the median, and has more alarms after the S wave.
+
+| Test split, 1,320 cases | Before | After |
+|---|---|---|
+| Generated M6+, p50 / p90 / p99, s | 0.98 / 1.42 / 2.01 | 0.97 / 1.37 / **2.32** |
+| Finite ruptures | 1.75 / 3.85 / 5.88 | 1.36 / 3.52 / 5.85 |
+| Those that are steady, weak for up to 1 s, and for up to 2 s: p50 | 1.19, 1.90, 3.48 | 1.07, 1.35, 2.99 |
+| Outside: p50, and in time | 3.03, 86% | 2.12, 94% |
+| Real M6+ | 0.64 / 1.41 / 4.77 | **1.02 / 1.65** / 2.69 |
+| Real M4.5 to M5 (11 cases): p50 | 0.78 | **3.53** |
+| Pilot: after the S wave | 14% | **16%** |
+| Needless: generated and finite M2.5 to M3.5 | 2.6%, 0.3% | 0.5%, 0.5% |
+| Needless: moderate and real | 5.0% | 5.0% |
+| Needless: the one real M3.2 (training) | 12% | 6% |
+| Versions of a finite rupture | 10.4 | 9.6 |
+
+The old rule was faster on real records because it alarmed on strong first peaks, which is also why it missed the limit for generated small quakes. A short, strong real quake
+now looks small. A magnitude and its σ cannot say "small but strong"; that needs the observed amplitude in the alert.
+
+### The floor
+
+Gradient-boosted trees on the count, mean peak, growth and decay of each class of record lengths (four folds, every estimate published) alarmed finite ruptures at
+1.30 / 2.85 / 3.85 s, at 0.7% needless alarms. The adopted estimator and rule are as fast at the median, and about 1 s slower at the p99. The prototype was not committed. This is an empirical limit.
+
+- The first P at any node leads the typical arrival at the epicenter by a few tenths of a second, because of the site delays. An M3.5 and an M6 differ clearly only in the 0.5 s update. So no
+  decision is likely before about 0.8 s, and with 0.5 s of delivery a median of 1.1 s is out of reach unless small quakes alarm too: a margin of 1 σ gives 0.86 s for finite ruptures, and 13 to 17% needless alarms.
+- A quarter of the ruptures radiate 2% of their power for 1 to 2 s. Their strong phase reaches the first sensor only then, and is reported at the next whole second. A p99 of 2 s is impossible for them.
+
+Not tried: amplitude updates at 0.75, 1.5 and 2.5 s, and a track that refreshes more often than 0.35 of its age.

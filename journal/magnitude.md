@@ -248,3 +248,48 @@ With a random station listed 9 km off (386 trials, 12 to 30 picks), the epicente
 rules. Refitting without the pick of the largest Cook's distance gives 0.9 and 10 km, together with the new center. The p99 stays near 4.7 km.
 
 The best-fitting hypocenter is `9079442`. The next commit removes it until it has passed the tests and recorded seeds.
+
+## Growth across sites
+
+Mean log peaks at 10 km, in records of 0.25, 0.5 and 1 s, are -1.65, -1.61 and -1.59 for finite ruptures of M3 to M3.5, and -1.31, -1.04 and -0.71 from M6. Real records of M4 to M5 do not grow, and
+those from M5 grow by 0.4. The slope does not depend on the source's strength, so it also shows a weak start. The estimator averaged it away. The earlier "full likelihood" failed on late
+updates, which only growing sites send; those up to 1 s are unconditional.
+
+Median and p90 of the alarm for finite ruptures, in training, with every estimate published and the rule refitted for each row:
+
+| Change | s | Kept |
+|---|---|---|
+| None | 1.60 / 3.40 | |
+| Peaks and decays weighted by the squared duration | 1.85 / 3.70 | No |
+| Only decays weighted so | 1.50 / 3.10 | Yes |
+| And the slope of the residuals over the log duration, up to 1 s | 1.05 / 3.10 | Yes |
+| The slope up to 3 s, or with the triggers | 1.05 / 3.35, 1.80 / 4.40 | No |
+| A mixture with a weak start | The same loss, 1.022 for 1.020 | No |
+| Decays compared as square roots, and three times the weight for real records in cities | 1.10 / 2.95 | Yes: a real M4.6 had fallen to M3.3 and alarmed at 4.9 s, and then at 0.8 s |
+| A peak that never falls with the magnitude | 1.10 / 3.05 | Yes |
+| A slope that fades with age, a limit on the rise time, or a decay σ that grows with the decay | No gain | No |
+
+Without the monotonic peak, the model explained weak shaking as the slow start of an M8, and an M3.1 was published as M4.6 ± 1.6 after 6 s. The p99 of σ for small quakes after 4 s fell from 2.1 to 1.1.
+
+The prior's b fell from 0.6 to 0.5. On the test split, 2σ covers 84% of first real magnitudes (82% before) and 92% of all versions. The last magnitude under the network is within 0.4 in
+56% of 77 cases (60% before), and its p90 error on all real records rose from 0.80 to 0.94. With one record for most events, 80% stays out of reach.
+
+## The best-fitting hypocenter and seed 20172
+
+The association error of `9079442` is adopted by itself: 2σ covers 98% of first and 92% of last epicenters at Ridgecrest.
+
+With the whole of that commit, recorded seed 20172 is late, and **the cause is in the mesh**. Other versions on one side of a partition shift the network's random draws. On the other side, the third member
+of the regular majority flaps with a period of 0.7 s. The proposal arrives in time, 0.5 s after the qualifying pick. Members then alternate between regular and emergency ballots, and abandon each when their view of the majority
+changes. A retransmitted `Prepare` of an abandoned ballot makes others give up their turn, and receivers hold an emergency certificate while the majority answers. With new draws from 1 s before the
+alert, 0 of 40 runs are late without the commit, and 0 of 18 with it.
+
+| Change to the election; 120 runs with random flapping | Late | Seed 20172, s |
+|---|--:|---|
+| None | 1 | 1.92 |
+| Keep an emergency ballot once the quake has waited 2 *T* | 1 | 1.68 |
+| And keep an unprepared regular ballot through a brief outage | 5 | 1.70 |
+| Or stop retransmitting an abandoned `Prepare` | 1 | Passes, with the same time of the certificate |
+| Or restart at a late promise | 0 | 1.68 |
+
+None showed a gain on the class, so none was adopted, and **the fault remains in the mesh**. The best-fitting hypocenter waits for its repair. With the growth estimator and its own fit of the alarm rule, it gave
+0.91 / 2.00 s for generated quakes (p50 / p99), 1.31 / 4.89 s for finite ruptures, 97% in time outside, and 9% late alarms at the pilot, for 16%.

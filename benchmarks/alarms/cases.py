@@ -17,7 +17,7 @@ from quakemesh.simulation import quake as generator
 from quakemesh.simulation.accelerograms.cases import QuakeCase, TrueQuake, build_case, build_quake
 from quakemesh.simulation.accelerograms.picking import TRANSPORT_DELAY_S
 from quakemesh.simulation.accelerograms.ruptures import draw_rupture
-from quakemesh.simulation.city import generate_city
+from quakemesh.simulation.city import generate_city, generate_city_in_area
 from quakemesh.simulation.pick_generator.cases import EVENT_TIME
 from quakemesh.simulation.synthetic_world import compute_horizontal_peaks
 
@@ -30,17 +30,23 @@ FAMILIES = {
     "generated-moderate": (3.5, 6.0),
     "generated-large": (6.0, 7.0),
     "real": None,
+    "pilot": None,
 }
-"""The range of magnitudes. `generated` quakes are those of `simulate`, and the others finite ruptures."""
+"""The range of magnitudes. `generated` quakes are those of `simulate`, and the others finite ruptures.
+
+`real` lays real records over the city. `pilot` is a real or simulated quake at 30 homes within 2 km.
+"""
 
 PLUM_RADII_KM = (3.0, 10.0, 30.0)
 PLUM_INTENSITIES = (3.0, 4.0, 5.0, 6.0)
 
 _RESIDENT_COUNT = 200
 _SITE_DELAY_S = 0.2
+_PILOT_NODE_COUNT = 30
+_PILOT_AREA_KM2 = 4.0
 _DURATION_S = 10.0
 _DETECTOR_NODE_COUNT = 2000
-_ESTIMATE_TIMES_S = np.arange(0.0, 5.0, 0.05).tolist()
+_ESTIMATE_TIMES_S = np.arange(0.0, 7.0, 0.05).tolist()
 # One household's disturbance must not decide, so PLUM takes the second strongest node.
 _PLUM_NODE_COUNT = 2
 
@@ -50,6 +56,7 @@ class AlarmCase(NamedTuple):
 
     `estimates` are the solutions of a detector that gets every pick at once and publishes every change.
     `plum_times[r, i]` is when nodes within `PLUM_RADII_KM[r]` had reported `PLUM_INTENSITIES[i]`.
+    A simulated rupture radiates little for its first `weak_start_s`.
     """
 
     family: str
@@ -61,13 +68,22 @@ class AlarmCase(NamedTuple):
     intensities: np.ndarray
     s_times: np.ndarray
     plum_times: np.ndarray
+    weak_start_s: float
+
+
+def build_city_case(family, split, node_count, seed):
+    """Return a `QuakeCase`, and the nodes at which its residents live."""
+    rng = np.random.default_rng([seed, node_count, *f"{family} {split}".encode()])
+    city_seed = int(rng.integers(2**31))
+    if family == "pilot":
+        city = generate_city_in_area(_PILOT_NODE_COUNT, _PILOT_AREA_KM2, city_seed, _SITE_DELAY_S)
+    else:
+        city = generate_city(node_count, "citywide", city_seed, _SITE_DELAY_S)
+    return _build_quake_case(rng, family, split, city), rng.choice(len(city.stations), _RESIDENT_COUNT)
 
 
 def replay_case(family, split, node_count, seed):
-    rng = np.random.default_rng([seed, node_count, *f"{family} {split}".encode()])
-    city = generate_city(node_count, "citywide", int(rng.integers(2**31)), _SITE_DELAY_S)
-    stations, _, picks, (truth,) = _build_quake_case(rng, family, split, city)
-    residents = rng.choice(node_count, _RESIDENT_COUNT)
+    (stations, _, picks, (truth,)), residents = build_city_case(family, split, node_count, seed)
     alerts = [alert for alert in replay_picks(stations, picks) if alert.status == "active"]
     return AlarmCase(
         family,
@@ -79,18 +95,25 @@ def replay_case(family, split, node_count, seed):
         compute_intensity(truth.peak_accelerations[residents]),
         truth.s_times[residents] - truth.first_p_time,
         _find_plum_times(stations, picks, residents, truth.first_p_time),
+        _find_weak_start_s(truth),
     )
+
+
+def _find_weak_start_s(truth):
+    kind, _, seed = truth.event_name.partition("-")
+    return draw_rupture(int(seed), truth.quake.magnitude).nucleation_s if kind == "rupture" else 0.0
 
 
 def _build_quake_case(rng, family, split, city):
     seed = int(rng.integers(2**31))
-    if family == "real":
-        return generate_quake_case(family, split, seed, city, _DURATION_S)
+    if family in ("real", "pilot"):
+        quake_family = "inside" if family == "pilot" and seed % 2 else "real"
+        return generate_quake_case(quake_family, split, seed, city, _DURATION_S)
     if family.startswith("generated"):
         quake = replace(
             generator.draw_quake(city, seed, EVENT_TIME), magnitude=rng.uniform(*FAMILIES[family])
         )
-        return _build_generated_case(city, quake, seed)
+        return build_generated_case(city, quake, seed, _DURATION_S / 2)
     rupture = draw_rupture(seed, rng.uniform(*FAMILIES[family]))
     position_km = rng.uniform(-city.side_km / 2, city.side_km / 2, 2)
     if family == "outside":
@@ -99,7 +122,7 @@ def _build_quake_case(rng, family, split, city):
     return build_case(rng, city, [(rupture, quake)], _DURATION_S, load_template)
 
 
-def _build_generated_case(city, quake, seed):
+def build_generated_case(city, quake, seed, duration_s):
     truth = TrueQuake(
         "generated",
         quake,
@@ -108,8 +131,8 @@ def _build_generated_case(city, quake, seed):
         compute_horizontal_peaks(city, quake, seed),
         [],
     )
-    picks = pick_sequence(city, [quake], seed, _DURATION_S / 2)
-    picks = [pick for pick in picks if pick.received_time < truth.first_p_time + _DURATION_S / 2]
+    picks = pick_sequence(city, [quake], seed, duration_s)
+    picks = [pick for pick in picks if pick.received_time < truth.first_p_time + duration_s]
     return QuakeCase(StationTable.from_stations(city.stations), city, picks, [truth])
 
 

@@ -7,6 +7,15 @@ from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.ground_motion import S_HORIZONTAL_SOIL, compute_intensity, compute_peak_acceleration
 from quakemesh.simulation.cluster.alarms import STRONG_INTENSITY_MIN, WEAK_INTENSITY_MAX
 
+_DISTANCES_KM = np.geomspace(0.01, 1000.0, 500)
+
+
+def _list_required_magnitudes():
+    """Return the least magnitude that alarms at each of `_DISTANCES_KM`, or 99 if none does."""
+    magnitudes = np.arange(2.0, 10.0, 0.002)
+    peaks = compute_peak_acceleration(S_HORIZONTAL_SOIL, magnitudes, _DISTANCES_KM[:, None])
+    return np.where(compute_intensity(peaks) >= DEFAULT_ALARM_INTENSITY, magnitudes, 99.0).min(axis=1)
+
 
 class VersionTable:
     """One row for each version of each case. `field_name` is `versions` or `estimates`."""
@@ -23,16 +32,18 @@ class VersionTable:
             for index, case in enumerate(cases)
             for time, solution in getattr(case, field_name)
         ]
-        self._case_indexes, self._times, *self._inputs = map(np.array, zip(*rows, strict=True))
+        indexes, self._times, *self._inputs, distances_km = map(np.array, zip(*rows, strict=True))
+        self._case_indexes, self._starts = np.unique(indexes, return_index=True)
+        self._required_magnitudes = np.interp(distances_km, _DISTANCES_KM, _list_required_magnitudes())
         self._shape = (len(cases), len(cases[0].latitudes))
 
     def find_alarm_times(self, compute_magnitude):
-        """Return the alarm times of each case, for `compute_magnitude(magnitude, sigma, distance_km)`."""
-        peaks = compute_peak_acceleration(
-            S_HORIZONTAL_SOIL, compute_magnitude(*self._inputs), self._inputs[-1]
+        """Return the alarm times of each case, for `compute_magnitude(magnitude, sigma)`."""
+        is_alarmed = compute_magnitude(*self._inputs) >= self._required_magnitudes
+        times = np.full(self._shape, np.inf)
+        times[self._case_indexes] = np.minimum.reduceat(
+            np.where(is_alarmed, self._times, np.inf), self._starts
         )
-        is_alarmed, times = compute_intensity(peaks) >= DEFAULT_ALARM_INTENSITY, np.full(self._shape, np.inf)
-        np.minimum.at(times, self._case_indexes, np.where(is_alarmed, self._times, np.inf))
         return times
 
 

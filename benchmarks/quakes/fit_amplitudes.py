@@ -12,28 +12,38 @@ import numpy as np
 import typer
 from scipy.optimize import minimize
 
-from benchmarks.detection.sequences import pick_sequence
+from benchmarks.alarms.cases import build_city_case, build_generated_case
 from benchmarks.quakes.cases import draw_network, generate_quake_case
 from benchmarks.quakes.records import load_events
 from quakemesh.seismology.association.pick_buffer import PickBuffer
 from quakemesh.seismology.association.site_map import SiteMap
+from quakemesh.seismology.association.wave_search import select_evenly
 from quakemesh.seismology.tracking import magnitude
-from quakemesh.seismology.tracking.magnitude import AmplitudeModel, Measurement, Prediction, Records
-from quakemesh.seismology.types import StationTable
+from quakemesh.seismology.tracking.magnitude import GROUP_COUNT_MAX, AmplitudeModel, Groups, Records
+from quakemesh.seismology.tracking.site_records import RECORD_COUNT_MAX
 from quakemesh.simulation.pick_generator.cases import EVENT_TIME
-from quakemesh.simulation.quake import compute_p_arrival_times, compute_s_arrival_times, draw_quake
+from quakemesh.simulation.quake import draw_quake
 
-# The number of cases of each family, and its share of the likelihood.
+# The number of cases of each family, and its weight in the likelihood. `city` families are those of the alarm
+# benchmark, whose networks are dense enough to show the growth of the first second.
 FAMILIES = {
-    "real": (400, 0.4),
-    "inside": (150, 0.2),
-    "deep": (60, 0.04),
-    "outside": (100, 0.06),
-    "generator": (150, 0.3),
+    "real": (400, 0.28),
+    "inside": (150, 0.1),
+    "deep": (60, 0.03),
+    "outside": (100, 0.04),
+    "generator": (150, 0.15),
+    "city real": (120, 0.3),
+    "city small": (120, 0.05),
+    "city moderate": (120, 0.1),
+    "city large": (120, 0.06),
+    "city generated-small": (60, 0.03),
+    "city generated-moderate": (60, 0.04),
+    "city generated-large": (60, 0.02),
 }
+CITY_NODE_COUNTS = (100, 400, 1500)
 ELAPSED_TIMES_S = (0.25, 0.5, 0.8, 1.3, 2.3, 3.5, 7.0, 14.0, 29.0)
-SITE_COUNT = 8
-MAGNITUDE_ERRORS = np.linspace(-2.5, 2.5, 11)
+CITY_ELAPSED_TIMES_S = (0.4, 0.6, 0.8, 1.0, 1.3, 1.7, 2.3, 3.5)
+MAGNITUDE_ERRORS = np.linspace(-4.2, 4.2, 15, dtype=np.float32)
 DISCRIMINATIVE_SHARE = 0.85
 START_MODEL = AmplitudeModel(
     p_gain=1.0,
@@ -53,50 +63,56 @@ START_MODEL = AmplitudeModel(
     s_hold_ratio=1.0,
     peak_sigma=0.2,
     rising_peak_sigma=0.2,
-    decay_sigma_share=0.2,
+    growth_sigma=0.2,
+    decay_sigma=0.2,
+    decay_site_sigma=0.15,
 )
 
 
 class Sample(NamedTuple):
-    """The arrays have `SITE_COUNT` elements, with repeated sites if fewer have picked."""
+    """`groups` has the epicentral distances, and then a row for each field of `Groups` after `positions`."""
 
     magnitude: float
     depth_km: float
-    site_count: int
-    distances_km: np.ndarray
-    durations_s: np.ndarray
-    log_peaks: np.ndarray
-    decays: np.ndarray
-    has_decay: np.ndarray
+    groups: np.ndarray
 
 
-def generate_picks(family, seed):
-    """Return the weight of a case, its stations, its quake, the P and S times, and the picks."""
+def generate_case(family, seed):
+    if family.startswith("city"):
+        index, size_index = divmod(seed, len(CITY_NODE_COUNTS))
+        return build_city_case(family.split()[1], "train", CITY_NODE_COUNTS[size_index], index)[0]
     city = draw_network(seed, 20, 60)
     if family == "generator":
         size = np.random.default_rng(seed).uniform(2.5, 7.5)
         quake = msgspec.structs.replace(draw_quake(city, seed, EVENT_TIME), magnitude=size)
-        times = compute_p_arrival_times(city, quake), compute_s_arrival_times(city, quake)
-        picks = pick_sequence(city, [quake], seed, ELAPSED_TIMES_S[-1])
-        return 1.0, StationTable.from_stations(city.stations), quake, *times, picks
-    stations, _, picks, (truth,) = generate_quake_case(family, "train", seed, city)
-    # An event with one record mostly shows the amplification of that site.
-    weight = len(load_events()[truth.event_name].records) ** 0.5 if family == "real" else 1.0
-    return weight, stations, truth.quake, truth.p_times, truth.s_times, picks
+        return build_generated_case(city, quake, seed, ELAPSED_TIMES_S[-1] + 1)
+    return generate_quake_case(family, "train", seed, city)
+
+
+def build_sample(quake, hypocenter_km, records):
+    """Pad the groups with empty ones, so that all samples have one shape."""
+    positions, *rows = magnitude.group_records(START_MODEL, hypocenter_km, records, is_s_wave=False)
+    distances_km = np.hypot(*(positions - hypocenter_km[:2, None]))
+    groups = np.pad([distances_km, *rows], [(0, 0), (0, GROUP_COUNT_MAX - len(distances_km))], "edge")
+    groups[-2:, len(distances_km) :] = 0.0
+    return Sample(quake.magnitude, quake.depth_km, groups)
 
 
 def collect_samples(family, seed):
     """Return the weight of a case and its samples."""
-    weight, stations, quake, p_times, s_times, picks = generate_picks(family, seed)
+    stations, _, picks, ((event_name, quake, p_times, s_times, *_),) = generate_case(family, seed)
+    # An event with one record mostly shows the amplification of that site.
+    weight = len(load_events()[event_name].records) ** 0.5 if family.endswith("real") else 1.0
     sites = SiteMap(stations, np.arange(len(p_times)))
     buffer, pending, samples = PickBuffer(sites), picks[::-1], []
-    epicenter_km = np.array(sites.projection.to_km(quake.latitude, quake.longitude))
+    hypocenter_km = np.array([*sites.projection.to_km(quake.latitude, quake.longitude), quake.depth_km])
 
     def is_p_pick(item):
         return p_times[item.node_index] - 0.3 < item.arrival_time < s_times[item.node_index] - 0.1
 
     first_time = next((pick.received_time for pick in picks if is_p_pick(pick.observation)), 0.0)
-    for now in np.add(first_time, ELAPSED_TIMES_S).tolist():
+    elapsed_times_s = CITY_ELAPSED_TIMES_S if family.startswith("city") else ELAPSED_TIMES_S
+    for now in np.add(first_time, elapsed_times_s).tolist():
         while pending and pending[-1].received_time <= now:
             buffer.add_observation(pending.pop().observation)
         buffer.admit_rows(now)
@@ -105,15 +121,10 @@ def collect_samples(family, seed):
         )
         rows = rows[np.unique(buffer.sites[rows], return_index=True)[1]]
         if len(rows) >= 4:
-            chosen = np.resize(np.random.default_rng(seed).permutation(rows), SITE_COUNT)
+            chosen = select_evenly(rows[buffer.times[rows].argsort()], RECORD_COUNT_MAX)
             observations = [buffer.join_records(row, np.inf)[0] for row in chosen.tolist()]
-            positions, *columns = Records.from_observations(
-                sites.positions[:2, buffer.sites[chosen]], observations
-            )
-            distances_km = np.hypot(*(positions - epicenter_km[:, None]))
-            samples.append(
-                Sample(quake.magnitude, quake.depth_km, min(len(rows), SITE_COUNT), distances_km, *columns)
-            )
+            records = Records.from_observations(sites.positions[:2, buffer.sites[chosen]], observations)
+            samples.append(build_sample(quake, hypocenter_km, records))
     return weight, samples
 
 
@@ -126,37 +137,31 @@ def collect_training_set(worker_count):
             samples += (sample for _, items in cases for sample in items)
             case_weights = np.array([weight for weight, items in cases for _ in items])
             weights.append(share * case_weights / case_weights.sum())
-    return Sample._make(map(np.array, zip(*samples, strict=True))), np.concatenate(weights)
+    columns = (np.array(column, dtype=np.float32) for column in zip(*samples, strict=True))
+    return Sample._make(columns), np.concatenate(weights) / sum(map(np.sum, weights))
 
 
 def compute_log_likelihoods(model, samples, magnitudes):
-    """`magnitudes` has one column per sample, or one for all, and so has the result."""
-    log_peak, risen, decay = magnitude.predict_records(
-        model, magnitudes[..., None], samples.distances_km, samples.depth_km[:, None], samples.durations_s
-    )
-    has_decay = samples.has_decay + 1e-12
-    decay_weights = has_decay / has_decay.sum(axis=1, keepdims=True)
-    measured = Measurement(
-        samples.log_peaks.mean(axis=1),
-        np.vecdot(samples.decays, decay_weights),
-        samples.site_count,
-        samples.site_count * has_decay.mean(axis=1),
-    )
-    mean = Prediction(log_peak.mean(axis=-1), risen.mean(axis=-1), np.vecdot(decay, decay_weights))
-    return magnitude.compute_log_likelihood(model, mean, measured)
+    """`magnitudes` has one row per sample, and so has the result."""
+    groups = Groups(*samples.groups.swapaxes(0, 1)[:, :, None])
+    inputs = (magnitudes[..., None], groups.positions, samples.depth_km[:, None, None], groups.durations_s)
+    return magnitude.compute_log_likelihood(model, magnitude.predict_records(model, *inputs), groups)
 
 
 def fit_model(samples, weights):
     """Maximize the odds of the true magnitude against the others, and in part the likelihood itself."""
-    magnitudes = samples.magnitude + MAGNITUDE_ERRORS[:, None]
+    magnitudes = samples.magnitude[:, None] + MAGNITUDE_ERRORS
     is_possible = magnitudes <= magnitude.MAGNITUDES[-1]
 
     def compute_loss(logarithms):
-        log_likelihoods = compute_log_likelihoods(AmplitudeModel(*np.exp(logarithms)), samples, magnitudes)
-        log_totals = np.log((np.exp(log_likelihoods) * is_possible).sum(axis=0))
-        return weights @ (DISCRIMINATIVE_SHARE * log_totals - log_likelihoods[len(magnitudes) // 2])
+        model = AmplitudeModel(*np.exp(logarithms).tolist())
+        log_likelihoods = compute_log_likelihoods(model, samples, magnitudes).astype(np.float64)
+        log_totals = np.log((np.exp(log_likelihoods) * is_possible).sum(axis=1))
+        return weights @ (DISCRIMINATIVE_SHARE * log_totals - log_likelihoods[:, len(MAGNITUDE_ERRORS) // 2])
 
-    result = minimize(compute_loss, np.log(msgspec.structs.astuple(START_MODEL)), method="L-BFGS-B", tol=1e-4)
+    start = np.log(msgspec.structs.astuple(START_MODEL))
+    # The step of the numerical gradient suits the single precision of `samples`.
+    result = minimize(compute_loss, start, method="L-BFGS-B", tol=1e-4, options={"eps": 1e-3})
     print(f"{len(weights)} samples, mean loss {result.fun:.3f}")
     return AmplitudeModel(*(float(f"{value:.3g}") for value in np.exp(result.x)))
 

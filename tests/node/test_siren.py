@@ -28,8 +28,8 @@ def select_actions(*versions):
         ({"magnitude": 2.0, "magnitude_uncertainty": 5.0}, None),
         ({"magnitude": 6.0, "latitude": LATITUDE + 3}, None),
         ({"magnitude": 3.6, "magnitude_uncertainty": 1.0}, None),
-        ({"magnitude": 4.6, "magnitude_uncertainty": 0.1, "latitude": LATITUDE + 0.3}, None),
-        ({"magnitude": 4.6, "magnitude_uncertainty": 0.7, "latitude": LATITUDE + 0.3}, "sound"),
+        ({"magnitude": 4.9, "magnitude_uncertainty": 0.1, "latitude": LATITUDE + 0.3}, None),
+        ({"magnitude": 4.9, "magnitude_uncertainty": 0.7, "latitude": LATITUDE + 0.3}, "sound"),
     ],
 )
 def test_default_threshold_allows_for_an_uncertain_magnitude(fields, expected_action):

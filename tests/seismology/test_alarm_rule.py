@@ -1,23 +1,28 @@
-"""The margin by which the alarm allows for a growing rupture."""
+"""The magnitude for which residents are alarmed."""
 
 import numpy as np
 import pytest
 
-from quakemesh.seismology.alarm_rule import compute_upper_magnitude
+from quakemesh.seismology.alarm_rule import compute_alarm_magnitude
 
 
-@pytest.mark.parametrize(("magnitude", "uncertainty"), [(3.0, 0.5), (3.9, 1.0), (6.0, 0.0)])
-def test_possibly_small_or_exactly_known_quake_gets_no_margin(magnitude, uncertainty):
-    assert compute_upper_magnitude(magnitude, uncertainty) == magnitude
+@pytest.mark.parametrize(("magnitude", "uncertainty"), [(3.0, 0.5), (3.5, 0.4), (3.9, 1.0)])
+def test_possibly_small_quake_alarms_at_most_its_epicenter(magnitude, uncertainty):
+    assert compute_alarm_magnitude(magnitude, uncertainty) < 3.4
 
 
-def test_quake_that_cannot_be_small_gets_over_one_standard_deviation():
-    assert compute_upper_magnitude(4.8, 0.7) > 5.5
+@pytest.mark.parametrize("magnitude", [2.0, 4.0, 6.0])
+def test_exactly_known_quake_gets_no_margin(magnitude):
+    assert compute_alarm_magnitude(magnitude, 0.0) == magnitude
+
+
+def test_quake_that_cannot_be_small_is_alarmed_above_its_estimate():
+    assert compute_alarm_magnitude(4.8, 0.7) > 5.3
 
 
 @pytest.mark.parametrize("uncertainty", [-1.0, 0.3, 1.0, 50.0])
-def test_upper_magnitude_increases_with_a_bounded_margin(uncertainty):
+def test_alarm_magnitude_never_decreases_and_has_a_bounded_margin(uncertainty):
     magnitudes = np.arange(0.0, 9.0, 0.01)
-    upper_magnitudes = compute_upper_magnitude(magnitudes, uncertainty)
-    assert (np.diff(upper_magnitudes) > 0).all()
-    assert ((magnitudes <= upper_magnitudes) & (upper_magnitudes <= magnitudes + 2)).all()
+    alarm_magnitudes = compute_alarm_magnitude(magnitudes, uncertainty)
+    assert (np.diff(alarm_magnitudes) >= 0).all()
+    assert (alarm_magnitudes <= magnitudes + 2).all()

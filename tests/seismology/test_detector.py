@@ -268,7 +268,8 @@ def test_magnitude_ignores_a_few_wrong_sensors():
             for item in observe_wave(CITY)
         ]
         magnitudes.append(detect_quakes(CITY, observations)[0].solution.magnitude)
-    assert magnitudes[0] == pytest.approx(5.0, abs=0.3)
+    # After 1 s, the peaks of a complete M5 may also be the start of a larger rupture.
+    assert 5.0 < magnitudes[0] < 5.6
     assert magnitudes[1] == pytest.approx(magnitudes[0], abs=0.05)
 
 

@@ -39,8 +39,10 @@ def test_uncertain_magnitude_is_raised_sooner_than_it_is_lowered():
     assert is_significant_change(SOLUTION, replace(SOLUTION, magnitude=4.3, magnitude_uncertainty=0.2))
 
 
-def test_larger_uncertainty_that_would_alarm_a_new_area_is_significant():
-    assert is_significant_change(SOLUTION, replace(SOLUTION, magnitude_uncertainty=0.7))
+def test_change_of_the_uncertainty_alone_is_significant_if_it_would_alarm_a_new_area():
+    uncertain = replace(SOLUTION, magnitude_uncertainty=1.2)
+    assert is_significant_change(uncertain, SOLUTION)
+    assert not is_significant_change(SOLUTION, uncertain)
 
 
 def test_mark_of_a_second_quake_survives_an_uncertain_update():

@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from quakemesh.mesh.effects import Delivery
-from quakemesh.seismology.alarm_rule import compute_upper_magnitude
+from quakemesh.seismology.alarm_rule import compute_alarm_magnitude
 from quakemesh.seismology.ground_motion import predict_shaking
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Solution
 
@@ -23,7 +23,7 @@ _WARNING_COUNT_MAX = 64
 
 def predict_upper_intensity(solution: Solution, latitude: float, longitude: float) -> float:
     """Return the intensity with which thresholds are compared. It allows for a rupture that is growing."""
-    magnitude = float(compute_upper_magnitude(solution.magnitude, solution.magnitude_uncertainty))
+    magnitude = float(compute_alarm_magnitude(solution.magnitude, solution.magnitude_uncertainty))
     upper_solution = msgspec.structs.replace(solution, magnitude=magnitude)
     return predict_shaking(upper_solution, latitude, longitude).intensity
 

@@ -1,8 +1,8 @@
 """The magnitude for which residents are alarmed, given an uncertain estimate of a rupture that may grow.
 
-The first second of any quake looks alike, and most quakes are small, so a margin on every estimate would wake
-a city for an M3. The estimate minus its uncertainty is what the peaks have already shown. Once that rules out
-a small quake, the upper tail is heavy, and the alarm allows for it. `benchmarks.alarms fit` gives the values.
+The first half second of any quake looks alike, and most quakes are small, so an alarm for the first estimate
+would wake a city for an M3. As the waves rule out a small quake, the alarm widens quickly, until it allows
+for a rupture that is still growing. `benchmarks.alarms fit` gives the values.
 """
 
 from typing import NamedTuple
@@ -12,25 +12,34 @@ from numpy.typing import ArrayLike
 
 from quakemesh.seismology.types import FloatArray
 
-_UNCERTAINTY_MAX = 1.0
+# Residents with a low threshold still hear of a quake that may be this small.
+_SMALL_MAGNITUDE = 3.0
+_MARGIN_UNCERTAINTY_MAX = 1.0
 
 
 class AlarmRule(NamedTuple):
-    """The margin rises linearly from 0 to `sigma_count_max` over `ramp_width`, from `ramp_magnitude` on."""
+    """The *lower magnitude* is the estimate minus `lower_sigma_count` standard deviations.
 
-    ramp_magnitude: float = 3.3
-    ramp_width: float = 0.2
-    sigma_count_max: float = 1.25
+    The alarm is for a magnitude that is `gain` times as far from `pivot_magnitude` as the lower magnitude is,
+    but never for more than the estimate plus `upper_sigma_count` standard deviations.
+    """
+
+    lower_sigma_count: float = 0.67
+    pivot_magnitude: float = 3.25
+    gain: float = 2.0
+    upper_sigma_count: float = 1.91
 
 
 DEFAULT_RULE = AlarmRule()
 
 
-def compute_upper_magnitude(
+def compute_alarm_magnitude(
     magnitude: ArrayLike, uncertainty: ArrayLike, rule: AlarmRule = DEFAULT_RULE
 ) -> FloatArray:
-    """Return `magnitude` plus a margin of some standard deviations. The arguments broadcast."""
-    sigma = np.clip(np.asarray(uncertainty), 0.0, _UNCERTAINTY_MAX)
-    ramp = np.clip((magnitude - sigma - rule.ramp_magnitude) / rule.ramp_width, 0.0, 1.0)
-    upper_magnitude: FloatArray = magnitude + ramp * rule.sigma_count_max * sigma
-    return upper_magnitude
+    """The result can be below or above `magnitude`. The arguments broadcast."""
+    sigma = np.maximum(uncertainty, 0.0)
+    lower = np.subtract(magnitude, rule.lower_sigma_count * sigma)
+    upper = np.add(magnitude, rule.upper_sigma_count * np.minimum(sigma, _MARGIN_UNCERTAINTY_MAX))
+    amplified = rule.pivot_magnitude + rule.gain * (lower - rule.pivot_magnitude)
+    alarm_magnitude: FloatArray = np.minimum(np.maximum(amplified, _SMALL_MAGNITUDE), upper)
+    return alarm_magnitude

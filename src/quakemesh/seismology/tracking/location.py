@@ -54,6 +54,9 @@ _ISOLATION_SITE_COUNT_MIN = 6
 _DISCORDANCE_SIGMA_COUNT = 4.0
 _DISCORDANCE_PICK_COUNT_MIN = 9
 
+# The area of a square over the summed variance of its points' coordinates.
+_AREA_PER_VARIANCE = 6.0
+
 _GROUP_COUNT_MAX = 48
 _SILENT_SITE_COUNT_MAX = 24
 
@@ -62,6 +65,7 @@ class Hypocenters(NamedTuple):
     """Weighted samples. `positions` has the rows east, north and depth, in km.
 
     `reference` is the east and north of the first pick. `arrival_times` and `paths_km` refer to it.
+    The samples assume that the right picks were associated, and `association_error_km` allows for wrong ones.
     """
 
     positions: FloatArray
@@ -70,6 +74,7 @@ class Hypocenters(NamedTuple):
     arrival_times: FloatArray
     paths_km: FloatArray
     is_s_wave: bool
+    association_error_km: float = 0.0
 
     @property
     def velocity_km_s(self) -> float:
@@ -110,7 +115,8 @@ def sample_hypocenters(data: WaveData, wave: Wave) -> Hypocenters:
     positions = model.convert_coordinates(coordinates)
     paths_km = _compute_paths_km(positions, np.append(model.reference, 0.0)[:, None])[:, 0]
     arrival_times = model.compute_arrival_times(positions, paths_km)
-    return Hypocenters(positions, weights, model.reference, arrival_times, paths_km, wave.is_s_wave)
+    error_km = _compute_association_error_km(data, wave)
+    return Hypocenters(positions, weights, model.reference, arrival_times, paths_km, wave.is_s_wave, error_km)
 
 
 class _ArrivalModel:
@@ -228,6 +234,17 @@ def _omit_discordant_pick(data: WaveData, wave: Wave, rows: IndexArray) -> Index
     gains = residuals_s**2 / np.maximum(1 - np.vecdot(basis, basis), 1e-6)
     variance = (residuals_s @ residuals_s - gains.max()) / (len(rows) - len(derivatives) - 1)
     return np.delete(rows, gains.argmax()) if gains.max() > _DISCORDANCE_SIGMA_COUNT**2 * variance else rows
+
+
+def _compute_association_error_km(data: WaveData, wave: Wave) -> float:
+    """Where picks are left over, the wave may have taken others, and be off by about the station spacing."""
+    unpicked, picked = wave.compute_likelihoods(data)
+    odds = picked / unpicked
+    rows = np.flatnonzero(odds >= min(odds.max(), 1.0))
+    unexplained_count = np.count_nonzero(np.delete(data.noise_intervals_s * data.is_first, rows))
+    unexplained_share = unexplained_count / (unexplained_count + len(rows))
+    spacing_km2 = _AREA_PER_VARIANCE * data.positions[:2, rows].var(axis=1).sum() / len(rows)
+    return float(np.sqrt(unexplained_share * spacing_km2))
 
 
 def _compute_log_prior(coordinates: FloatArray) -> FloatArray:

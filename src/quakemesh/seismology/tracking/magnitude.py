@@ -1,9 +1,10 @@
 """The likelihood of each magnitude and hypocenter, given records of any length.
 
 The peaks of P and S are those of Cua & Heaton. A larger or more distant quake takes longer to reach them, so
-a short record shows only a part. Two means over the sites are compared with the model: the log of the peak,
-and the recent amplitude as a share of it, which shows whether the rupture still grows. Most of their errors
-are common to all sites, so many sites do not make the estimate certain. Logarithms of amplitudes are base 10.
+a short record shows only a part. Three means over the sites are compared with the model: the log of the peak,
+its growth with the length of the record, and the recent amplitude as a share of it. The last two show whether
+the rupture continues, even if it began weakly. Most of the errors are common to all sites, so many sites do
+not make the estimate certain. Logarithms of amplitudes are base 10.
 """
 
 from collections.abc import Sequence
@@ -13,7 +14,6 @@ from typing import NamedTuple, Self, cast
 import msgspec
 import numpy as np
 
-from quakemesh.seismology.association.wave_search import select_evenly
 from quakemesh.seismology.ground_motion import (
     P_VERTICAL_SOIL,
     S_HORIZONTAL_SOIL,
@@ -23,15 +23,20 @@ from quakemesh.seismology.ground_motion import (
 from quakemesh.seismology.types import BoolArray, FloatArray, Observation
 
 MAGNITUDES = np.arange(0.0, 8.01, 0.25)
+GROUP_COUNT_MAX = 16
 
 _TRIGGER_DURATION_S = 0.06
 _CODA_SHARE = 0.04
 _SITE_SIGMA = 0.3
-_SITE_DECAY_SIGMA = 0.15
-_DECAY_SIGMA_MIN = 0.04
 _OUTLIER_RESIDUAL = 3 * _SITE_SIGMA
 _DEGREES_OF_FREEDOM = 6
-_SAMPLE_SITE_COUNT = 16
+# Longer records may hold the S wave, whose growth says nothing about the rupture.
+_GROWTH_DURATION_S_MAX = 1.1
+# A decay needs time to show, so a record's weight grows with the square of its duration, up to this one.
+_DECAY_DURATION_S = 3.0
+_DECAY_OFFSET = 0.01
+# Groups are equal intervals of the natural log of the duration plus this multiple of the relative rank.
+_GROUP_RANK_WEIGHT = 5.0
 
 
 class AmplitudeModel(msgspec.Struct, frozen=True):
@@ -54,7 +59,9 @@ class AmplitudeModel(msgspec.Struct, frozen=True):
     s_hold_ratio: float
     peak_sigma: float
     rising_peak_sigma: float
-    decay_sigma_share: float
+    growth_sigma: float
+    decay_sigma: float
+    decay_site_sigma: float
 
 
 MODEL_FILE = files(__package__) / "amplitude_model.json"
@@ -89,13 +96,15 @@ class Prediction(NamedTuple):
     decay: FloatArray
 
 
-class Measurement(NamedTuple):
-    """The means over `site_count` records, of which `decay_count` have a decay."""
+class Groups(NamedTuple):
+    """Records of similar duration, each group reduced to one site. The last axis is the group."""
 
-    log_peak: float
-    decay: float
-    site_count: float
-    decay_count: float
+    positions: FloatArray
+    durations_s: FloatArray
+    log_peaks: FloatArray
+    decays: FloatArray
+    site_counts: FloatArray
+    decay_counts: FloatArray
 
 
 def predict_records(
@@ -106,7 +115,10 @@ def predict_records(
     durations_s: FloatArray,
     is_s_wave: bool = False,
 ) -> Prediction:
-    """The arrays broadcast. `distances_km` are epicentral. The records begin with P, unless `is_s_wave`."""
+    """The arrays broadcast, and `magnitudes` ascend along the last axis but one.
+
+    `distances_km` are epicentral. The records begin with P, unless `is_s_wave`.
+    """
     paths_km = np.hypot(distances_km, depths_km)
     effective_km = np.hypot(distances_km, model.depth_weight * depths_km)
     gain = model.gain_ratio_per_magnitude ** (magnitudes - 5)
@@ -130,52 +142,92 @@ def predict_records(
     s_remaining = np.exp(-((s_durations_s / model.s_hold_ratio / hold_s) ** 2))
     remaining = s_remaining * _interpolate(p_remaining, 1.0, s_share)
     return Prediction(
-        np.log10(p_energy + s_energy) / 2,
+        # Ruptures of all sizes begin alike, so a larger one is never weaker at the same time.
+        np.maximum.accumulate(np.log10(p_energy + s_energy) / 2, axis=-2),
         _interpolate(p_risen, s_risen, s_share),
         -np.log10(_interpolate(remaining, 1.0, _CODA_SHARE**2)) / 2,
     )
 
 
-def compute_log_likelihood(model: AmplitudeModel, mean: Prediction, measured: Measurement) -> FloatArray:
-    """`mean` is the mean prediction over the measured records."""
-    peak_variance = (
-        model.peak_sigma**2
-        + (model.rising_peak_sigma * (1 - mean.risen)) ** 2
-        + _SITE_SIGMA**2 / measured.site_count
+def compute_log_likelihood(model: AmplitudeModel, predicted: Prediction, groups: Groups) -> FloatArray:
+    """The last axis of `predicted` is the group, and the others broadcast."""
+    residuals = groups.log_peaks - predicted.log_peak
+    return (
+        _compare_peaks(model, residuals, predicted.risen, groups)
+        + _compare_growth(model, residuals, groups)
+        + _compare_decays(model, predicted.decay, groups)
     )
-    decay_variance = (
-        _DECAY_SIGMA_MIN**2
-        + model.decay_sigma_share**2 * mean.decay
-        + _SITE_DECAY_SIGMA**2 / (measured.decay_count + 1e-6)
-    )
-    return _compute_student_log_density(
-        measured.log_peak - mean.log_peak, peak_variance
-    ) + _compute_student_log_density(measured.decay - mean.decay, decay_variance)
 
 
 def compute_magnitude_likelihoods(hypocenters: FloatArray, records: Records, is_s_wave: bool) -> FloatArray:
     """Return the log-likelihood of each of `MAGNITUDES` (columns) at each column of `hypocenters` (rows)."""
-    reference = _fit_reference(hypocenters[:, hypocenters.shape[1] // 2], records, is_s_wave)
-    residuals = records.log_peaks - reference.log_peak
+    groups = group_records(MODEL, hypocenters[:, hypocenters.shape[1] // 2], records, is_s_wave)
+    predicted = _predict_grid(MODEL, hypocenters, groups.positions, groups.durations_s, is_s_wave)
+    return compute_log_likelihood(MODEL, predicted, groups)
+
+
+def group_records(model: AmplitudeModel, hypocenter: FloatArray, records: Records, is_s_wave: bool) -> Groups:
+    """A group is its middle site, with the mean residuals of all its sites from a fit at `hypocenter`."""
+    grid = _predict_grid(model, hypocenter[:, None], records.positions, records.durations_s, is_s_wave)
+    best_index = np.abs(records.log_peaks - grid.log_peak[0]).sum(axis=1).argmin()
+    log_peaks, _, decays = (values[0, best_index] for values in grid)
+    residuals = records.log_peaks - log_peaks
     # Tukey's biweight about the median, so that a sensor with a wrong gain does not count.
     deviations = (residuals - np.sort(residuals)[len(residuals) // 2]) / _OUTLIER_RESIDUAL
-    weights = np.maximum(1 - deviations**2, 0.0) ** 2
-    decay_weights = weights * records.has_decay + 1e-9
-    # All sites give the mean residuals, and a sample shows how those change with magnitude and distance.
-    sample = select_evenly(records.durations_s.argsort(), _SAMPLE_SITE_COUNT)
-    sample_shares = decay_weights[sample] / decay_weights[sample].sum()
-    measured = Measurement(
-        reference.log_peak[sample].mean() + residuals @ weights / weights.sum(),
-        reference.decay[sample] @ sample_shares
-        + (records.decays - reference.decay) @ decay_weights / decay_weights.sum(),
-        weights.sum(),
-        decay_weights.sum(),
+    weights = np.maximum(1 - deviations**2, 1e-6) ** 2
+    decay_weights = weights * (records.has_decay + 1e-9)
+    order = records.durations_s.argsort(kind="stable")
+    keys = np.log(records.durations_s[order]) + np.linspace(0.0, _GROUP_RANK_WEIGHT, len(order))
+    limits = np.linspace(keys[0], keys[-1], GROUP_COUNT_MAX, endpoint=False)
+    starts = np.unique(keys.searchsorted(limits))
+    middles = order[(starts + np.append(starts[1:], len(order))) // 2]
+    columns = [weights, decay_weights, weights * residuals, decay_weights * (records.decays - decays)]
+    counts, decay_counts, peak_sums, decay_sums = np.add.reduceat(np.array(columns)[:, order], starts, axis=1)
+    return Groups(
+        records.positions[:, middles],
+        records.durations_s[middles],
+        log_peaks[middles] + peak_sums / counts,
+        decays[middles] + decay_sums / decay_counts,
+        counts,
+        decay_counts,
     )
-    log_peak, risen, decay = _predict_grid(
-        hypocenters, records.positions[:, sample], records.durations_s[sample], is_s_wave
+
+
+def _compare_peaks(
+    model: AmplitudeModel, residuals: FloatArray, risen: FloatArray, groups: Groups
+) -> FloatArray:
+    remaining = 1 - _compute_mean(risen, groups.site_counts)
+    variance = model.peak_sigma**2 + (model.rising_peak_sigma * remaining) ** 2
+    variance += _SITE_SIGMA**2 / groups.site_counts.sum(axis=-1)
+    return _compute_student_log_density(_compute_mean(residuals, groups.site_counts), variance)
+
+
+def _compare_growth(model: AmplitudeModel, residuals: FloatArray, groups: Groups) -> FloatArray:
+    """Regress the residuals on the log duration. A weak or strong source has the same slope."""
+    weights = groups.decay_counts * (groups.durations_s < _GROWTH_DURATION_S_MAX) + 1e-12
+    offsets = np.log10(groups.durations_s)
+    offsets -= _compute_mean(offsets, weights)[..., None]
+    square_sum = np.vecdot(weights, offsets**2) + 1e-6
+    slope = np.vecdot(residuals, weights * offsets) / square_sum
+    return _compute_student_log_density(slope, model.growth_sigma**2 + _SITE_SIGMA**2 / square_sum)
+
+
+def _compare_decays(model: AmplitudeModel, predicted: FloatArray, groups: Groups) -> FloatArray:
+    """Compare square roots, since large decays vary most: a real M4.5 can end as abruptly as an M3."""
+    site_weights = np.minimum(groups.durations_s, _DECAY_DURATION_S) ** 2
+    weights = groups.decay_counts * site_weights
+    site_count = weights.sum(axis=-1) ** 2 / np.vecdot(weights, site_weights)
+    measured_root, predicted_root = (
+        np.sqrt(np.maximum(_compute_mean(decays, weights), 0.0) + _DECAY_OFFSET)
+        for decays in (groups.decays, predicted)
     )
-    mean = Prediction(log_peak.mean(axis=2), risen.mean(axis=2), decay @ sample_shares)
-    return compute_log_likelihood(MODEL, mean, measured)
+    variance = model.decay_sigma**2 + model.decay_site_sigma**2 / site_count
+    return _compute_student_log_density(measured_root - predicted_root, variance)
+
+
+def _compute_mean(values: FloatArray, weights: FloatArray) -> FloatArray:
+    mean: FloatArray = np.vecdot(values, weights) / weights.sum(axis=-1)
+    return mean
 
 
 def _interpolate(start: FloatArray, end: FloatArray | float, share: FloatArray | float) -> FloatArray:
@@ -183,7 +235,11 @@ def _interpolate(start: FloatArray, end: FloatArray | float, share: FloatArray |
 
 
 def _predict_grid(
-    hypocenters: FloatArray, positions: FloatArray, durations_s: FloatArray, is_s_wave: bool
+    model: AmplitudeModel,
+    hypocenters: FloatArray,
+    positions: FloatArray,
+    durations_s: FloatArray,
+    is_s_wave: bool,
 ) -> Prediction:
     """Return arrays indexed by hypocenter, magnitude and site, in single precision for speed."""
     east_km, north_km, depths_km = hypocenters[:, :, None, None]
@@ -192,14 +248,7 @@ def _predict_grid(
         cast(FloatArray, item.astype(np.float32))
         for item in (MAGNITUDES[:, None], distances_km, depths_km, durations_s)
     )
-    return predict_records(MODEL, magnitudes, distances_km, depths_km, durations_s, is_s_wave)
-
-
-def _fit_reference(hypocenter: FloatArray, records: Records, is_s_wave: bool) -> Prediction:
-    """Return the prediction for each site, at the magnitude that fits the median site's peak."""
-    prediction = _predict_grid(hypocenter[:, None], records.positions, records.durations_s, is_s_wave)
-    index = np.abs(records.log_peaks - prediction.log_peak[0]).sum(axis=1).argmin()
-    return Prediction._make(values[0, index] for values in prediction)
+    return predict_records(model, magnitudes, distances_km, depths_km, durations_s, is_s_wave)
 
 
 def _compute_student_log_density(residuals: FloatArray, variance: FloatArray) -> FloatArray:

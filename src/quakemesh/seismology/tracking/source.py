@@ -22,7 +22,7 @@ from quakemesh.seismology.tracking.magnitude import MAGNITUDES, Records, compute
 from quakemesh.seismology.types import FloatArray, Observation
 
 # Weaker than Gutenberg-Richter's, and flat up to the corner, since an underestimate is the worse error.
-_PRIOR_B_VALUE = 0.6
+_PRIOR_B_VALUE = 0.5
 _PRIOR_CORNER_MAGNITUDE = 4.5
 # The prior stands for the part of the rupture that is still to come, so it fades as the records lengthen.
 _PRIOR_HALVING_DURATION_S = 5.0
@@ -112,7 +112,7 @@ def _build_source(
         depth_km=depth_km,
         origin_time=float(weights @ hypocenters.arrival_times) - path_km / hypocenters.velocity_km_s,
         magnitude=magnitude,
-        horizontal_uncertainty_km=math.sqrt(east_km2 + north_km2),
+        horizontal_uncertainty_km=math.sqrt(east_km2 + north_km2 + hypocenters.association_error_km**2),
         depth_uncertainty_km=math.sqrt(depth_km2 + (_DEPTH_MODEL_SIGMA_SHARE * depth_km) ** 2),
         magnitude_uncertainty=magnitude_sigma,
     )

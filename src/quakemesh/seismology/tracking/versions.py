@@ -1,6 +1,6 @@
 """Whether a new solution of a quake deserves a new alert version."""
 
-from quakemesh.seismology.alarm_rule import compute_upper_magnitude
+from quakemesh.seismology.alarm_rule import compute_alarm_magnitude
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.types import Solution
 
@@ -12,12 +12,12 @@ _SIGNIFICANT_UNCERTAINTY_RATIO = 3.0
 
 
 def widens_warning(previous: Solution, candidate: Solution) -> bool:
-    """Return whether `candidate` would alarm a new area, which depends on the highest likely magnitude."""
-    previous_upper, upper = (
-        float(compute_upper_magnitude(item.magnitude, item.magnitude_uncertainty))
+    """Return whether `candidate` would alarm a new area."""
+    previous_magnitude, magnitude = (
+        float(compute_alarm_magnitude(item.magnitude, item.magnitude_uncertainty))
         for item in (previous, candidate)
     )
-    return upper >= previous_upper + _SIGNIFICANT_MAGNITUDE_CHANGE
+    return magnitude >= previous_magnitude + _SIGNIFICANT_MAGNITUDE_CHANGE
 
 
 def is_significant_change(published: Solution, candidate: Solution) -> bool:
