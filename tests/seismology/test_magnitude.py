@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from quakemesh.seismology.association.wave import Wave
 from quakemesh.seismology.ground_motion import P_VERTICAL_SOIL, S_HORIZONTAL_SOIL, compute_peak_acceleration
 from quakemesh.seismology.tracking.location import Hypocenters
 from quakemesh.seismology.tracking.magnitude import MAGNITUDES, MODEL, predict_records
@@ -8,7 +9,12 @@ from quakemesh.seismology.tracking.source import estimate_source
 from quakemesh.seismology.types import Observation
 
 HYPOCENTER = Hypocenters(
-    np.array([[0.0], [0.0], [10.0]]), np.ones(1), np.array([3.0, 0.0]), np.zeros(1), np.array([10.4]), False
+    Wave(0.0, 0.0, 10.0, 0.0),
+    np.array([[0.0], [0.0], [10.0]]),
+    np.ones(1),
+    np.array([3.0, 0.0]),
+    np.zeros(1),
+    np.array([10.4]),
 )
 DISTANCES_KM = np.linspace(3, 30, 40)
 POSITIONS = np.outer([1, 0, 0], DISTANCES_KM)

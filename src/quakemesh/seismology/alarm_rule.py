@@ -24,10 +24,10 @@ class AlarmRule(NamedTuple):
     but never for more than the estimate plus `upper_sigma_count` standard deviations.
     """
 
-    lower_sigma_count: float = 0.67
-    pivot_magnitude: float = 3.25
-    gain: float = 2.0
-    upper_sigma_count: float = 1.91
+    lower_sigma_count: float = 0.35
+    pivot_magnitude: float = 3.96
+    gain: float = 2.67
+    upper_sigma_count: float = 1.94
 
 
 DEFAULT_RULE = AlarmRule()

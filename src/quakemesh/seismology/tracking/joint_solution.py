@@ -11,10 +11,10 @@ from quakemesh.seismology.association.wave_fit import fit_wave
 from quakemesh.seismology.association.wave_search import search_wave, select_evenly, thin_data
 from quakemesh.seismology.geometry import LocalProjection
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
-from quakemesh.seismology.tracking.location import sample_hypocenters
+from quakemesh.seismology.tracking.location import find_explained_picks, sample_hypocenters
 from quakemesh.seismology.tracking.solutions import build_p_wave, build_solution, get_onset
 from quakemesh.seismology.tracking.source import OriginEstimate, estimate_source
-from quakemesh.seismology.types import BoolArray, Detection, FloatArray, Observation, Solution, StationTable
+from quakemesh.seismology.types import Detection, FloatArray, Observation, Solution, StationTable
 
 _PICK_COUNT_MAX = 480
 _RECORD_COUNT_MAX = 160
@@ -91,9 +91,7 @@ def _fit_detections(
         wave = fit_wave(sample, wave)[0]
     elif best.site_count >= _SUFFICIENT_SITE_COUNT:
         return None
-    members = np.flatnonzero(_mark_explained_picks(wave, data))
-    if not len(members):
-        return None
+    members = find_explained_picks(data, wave)
     recorded = select_evenly(members, _RECORD_COUNT_MAX)
     records = [observations[index] for index in recorded]
     source = estimate_source(
@@ -106,14 +104,9 @@ def _fit_detections(
 
 def _find_wave(data: WaveData, start: Wave) -> Wave:
     fits = [fit_wave(data, start)]
-    if _mark_explained_picks(fits[0][0], data).mean() < _EXPLAINED_SHARE_MIN:
+    if len(find_explained_picks(data, fits[0][0])) < _EXPLAINED_SHARE_MIN * len(data.times):
         fits.append(fit_wave(data, search_wave(thin_data(data))[0]))
     return max(fits, key=lambda fit: fit[1])[0]
-
-
-def _mark_explained_picks(wave: Wave, data: WaveData) -> BoolArray:
-    unpicked, picked = wave.compute_likelihoods(data)
-    return picked > unpicked
 
 
 def _get_origin(solution: Solution) -> OriginEstimate:

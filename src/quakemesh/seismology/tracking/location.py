@@ -4,6 +4,7 @@ A network sees the direction of a distant or deep source, but hardly its distanc
 long ridge or a ring, which no best fit with a covariance describes.
 """
 
+from dataclasses import astuple
 from typing import NamedTuple
 
 import numpy as np
@@ -15,18 +16,18 @@ from quakemesh.seismology.association.wave import (
     WaveData,
     compute_logistic,
 )
+from quakemesh.seismology.association.wave_fit import fit_wave
 from quakemesh.seismology.association.wave_search import select_evenly
-from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S, S_VELOCITY_KM_S
 from quakemesh.seismology.tracking.sampling import Gaussian, sample_posterior
-from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray
+from quakemesh.seismology.types import FloatArray, IndexArray
 
 # The sampled coordinates are the epicenter's offset from the first pick, which is linear within this distance
 # and logarithmic beyond it, and the logarithm of the depth.
 _LINEAR_DISTANCE_KM = 10.0
 _DISTANCE_LIMIT_KM = 250.0
 # The share and the sigma of the offset of local and of regional quakes.
-_OFFSET_PRIORS = ((0.25, 0.6), (0.75, 2.4))
+_OFFSET_PRIORS = ((0.25, 0.4), (0.75, 2.4))
 # The share, median depth (km) and log sigma of crustal and of deep quakes.
 _DEPTH_PRIORS = ((0.8, 9.0, 0.5), (0.2, 35.0, 0.5))
 _WIDE_PROPOSAL = Gaussian(np.array([0.0, 0.0, np.log(12.0)]), np.diag([1.8, 1.8, 0.8]))
@@ -36,49 +37,42 @@ _NARROW_PROPOSAL_FACTOR = 0.25 * np.eye(3)
 _MANTLE_VELOCITY_KM_S = 8.0
 _CROSSOVER_DISTANCE_KM = 100.0
 _VELOCITY_SIGMA_SHARE = 0.08
-_ELEVATION_SIGMA_S_PER_KM = 0.12
 
 # The fit of a few picks understates their scatter, so real records' typical value counts as several picks.
 _TYPICAL_SIGMA_S = 0.2
 _TYPICAL_SIGMA_PICK_COUNT = 4
 _RESIDUAL_SIGMA_COUNT_MAX = 2.5
-# Nearby sites share a part of their delay. The regional part tilts the front, and the fit cannot show it.
-# Scatter beyond the typical comes from emergent onsets, and is not shared.
-_LOCAL_VARIANCE_SHARE = 0.25
-_LOCAL_CORRELATION_KM = 0.7
-_REGIONAL_VARIANCE_RATIO = 1.0
-_REGIONAL_CORRELATION_KM = 20.0
-
-_ISOLATION_RATIO = 1.5
-_ISOLATION_SITE_COUNT_MIN = 6
-_DISCORDANCE_SIGMA_COUNT = 4.0
-_DISCORDANCE_PICK_COUNT_MIN = 9
+# Nearby sites share a delay, which tilts the front, and the fit cannot show it. Scatter beyond the typical
+# comes from emergent onsets, and is not shared.
+_CORRELATION_KM = 20.0
 
 # The area of a square over the summed variance of its points' coordinates.
 _AREA_PER_VARIANCE = 6.0
+_INFLUENCE_MAX = 2.0
+_INFLUENCE_PICK_COUNT_MIN = 8
 
-_GROUP_COUNT_MAX = 48
+_GROUP_COUNT_MAX = 32
 _SILENT_SITE_COUNT_MAX = 24
 
 
 class Hypocenters(NamedTuple):
-    """Weighted samples. `positions` has the rows east, north and depth, in km.
+    """Weighted samples about the best fit, `wave`. `positions` has the rows east, north and depth, in km.
 
     `reference` is the east and north of the first pick. `arrival_times` and `paths_km` refer to it.
     The samples assume that the right picks were associated, and `association_error_km` allows for wrong ones.
     """
 
+    wave: Wave
     positions: FloatArray
     weights: FloatArray
     reference: FloatArray
     arrival_times: FloatArray
     paths_km: FloatArray
-    is_s_wave: bool
     association_error_km: float = 0.0
 
     @property
     def velocity_km_s(self) -> float:
-        return S_VELOCITY_KM_S if self.is_s_wave else P_VELOCITY_KM_S
+        return S_VELOCITY_KM_S if self.wave.is_s_wave else P_VELOCITY_KM_S
 
     def find_center(self, weights: FloatArray) -> FloatArray:
         """Return the typical east, north and depth under `weights`, or under each of their columns.
@@ -106,6 +100,9 @@ class Hypocenters(NamedTuple):
 
 def sample_hypocenters(data: WaveData, wave: Wave) -> Hypocenters:
     """Return the posterior from the picks of `data` that the fitted `wave` explains, and its silent sites."""
+    if (row := _find_influential_pick(data, wave)) is not None:
+        data = WaveData(*(np.delete(column, row, axis=-1) for column in astuple(data)))
+        wave = fit_wave(data, wave)[0]
     model = _ArrivalModel(data, wave)
     offset_km = np.array([wave.east_km, wave.north_km]) - model.reference
     ratio = max(float(np.hypot(*offset_km)) / _LINEAR_DISTANCE_KM, 1e-6)
@@ -116,23 +113,27 @@ def sample_hypocenters(data: WaveData, wave: Wave) -> Hypocenters:
     paths_km = _compute_paths_km(positions, np.append(model.reference, 0.0)[:, None])[:, 0]
     arrival_times = model.compute_arrival_times(positions, paths_km)
     error_km = _compute_association_error_km(data, wave)
-    return Hypocenters(positions, weights, model.reference, arrival_times, paths_km, wave.is_s_wave, error_km)
+    return Hypocenters(wave, positions, weights, model.reference, arrival_times, paths_km, error_km)
+
+
+def find_explained_picks(data: WaveData, wave: Wave) -> IndexArray:
+    """Return the rows that are more likely `wave` than noise, or else the likeliest one."""
+    unpicked, picked = wave.compute_likelihoods(data)
+    odds = picked / unpicked
+    return np.flatnonzero(odds >= min(odds.max(), 1.0))
 
 
 class _ArrivalModel:
     """Gaussian arrival times with correlated site delays. Origin time and velocity are integrated out."""
 
     def __init__(self, data: WaveData, wave: Wave) -> None:
-        unpicked, picked = wave.compute_likelihoods(data)
-        is_trusted = _mark_trusted_positions(data.positions)
-        odds = picked / unpicked * is_trusted
-        rows = _omit_discordant_pick(data, wave, np.flatnonzero(odds >= min(odds.max(), 1.0)))
+        rows = find_explained_picks(data, wave)
         self._wave = wave
         self._slowness_ratio = VP_VS_RATIO if wave.is_s_wave else 1.0
         self.reference: FloatArray = data.positions[:2, rows[data.times[rows].argmin()]]
         typical_share = _TYPICAL_SIGMA_PICK_COUNT / (_TYPICAL_SIGMA_PICK_COUNT + len(rows))
         self._sigma_s = np.sqrt(typical_share * _TYPICAL_SIGMA_S**2 + (1 - typical_share) * wave.sigma_s**2)
-        silent_rows = np.flatnonzero((data.noise_intervals_s == 0) & is_trusted)
+        silent_rows = np.flatnonzero(data.noise_intervals_s == 0)
         self._horizon_time = data.times[silent_rows].min(initial=np.inf)
         self._silent_positions = self._select_silent_sites(data.positions[:, silent_rows])
         self._positions, times, pick_counts = self._group_picks(data, rows)
@@ -199,48 +200,35 @@ class _ArrivalModel:
 
     def _build_covariance(self, pick_counts: FloatArray) -> FloatArray:
         separations_km = _compute_separations_km(self._positions, self._positions)
-        ground_variance = min(self._sigma_s, _TYPICAL_SIGMA_S) ** 2
-        own = np.diag((self._sigma_s**2 - _LOCAL_VARIANCE_SHARE * ground_variance) / pick_counts)
-        local = _LOCAL_VARIANCE_SHARE * np.exp(-separations_km / _LOCAL_CORRELATION_KM)
-        regional = _REGIONAL_VARIANCE_RATIO * np.exp(-((separations_km / _REGIONAL_CORRELATION_KM) ** 2))
-        elevation_s = _ELEVATION_SIGMA_S_PER_KM * self._positions[2]
-        # The constant is the variance of the unknown origin time.
-        covariance: FloatArray = (
-            own + ground_variance * (local + regional) + np.outer(elevation_s, elevation_s) + 100.0
+        shared = min(self._sigma_s, _TYPICAL_SIGMA_S) ** 2 * np.exp(
+            -((separations_km / _CORRELATION_KM) ** 2)
         )
+        # The constant is the variance of the unknown origin time.
+        covariance: FloatArray = np.diag(self._sigma_s**2 / pick_counts) + shared + 100.0
         return covariance
 
 
-def _mark_trusted_positions(positions: FloatArray) -> BoolArray:
-    """Omit one site far from all others. A wave can fit any time there, so no residual shows its errors."""
-    distances_km = np.hypot(*(positions[:2] - compute_median(positions[:2])[:, None]))
-    ordered_km = np.sort(distances_km)
-    limit_km = _ISOLATION_RATIO * ordered_km[-2] if len(ordered_km) > _ISOLATION_SITE_COUNT_MIN else np.inf
-    is_trusted: BoolArray = distances_km <= limit_km
-    return is_trusted
+def _find_influential_pick(data: WaveData, wave: Wave) -> int | None:
+    """Return the row that moves the fit most, if by over `_INFLUENCE_MAX` standard errors (Cook's distance).
 
-
-def _omit_discordant_pick(data: WaveData, wave: Wave, rows: IndexArray) -> IndexArray:
-    """Omit the pick that the others contradict most, if any. At the edge, the fit bends to hide its error."""
-    if len(rows) < _DISCORDANCE_PICK_COUNT_MIN:
-        return rows
+    A fit bends toward a station with a wrong clock or position, so that its residual alone can be small.
+    """
+    rows = find_explained_picks(data, wave)
+    if len(rows) < _INFLUENCE_PICK_COUNT_MIN:
+        return None
     east_km, north_km, _ = positions = data.positions[:, rows]
     travel_s = wave.predict_arrivals(positions) - wave.origin_time
     # These span the derivatives of the times by the hypocenter, the origin time and the velocity.
     derivatives = np.array([east_km, north_km, np.ones(len(rows)), travel_s, travel_s**2]) / travel_s
-    basis = np.linalg.qr(derivatives.T).Q
-    residuals_s = data.times[rows] - wave.origin_time - travel_s
-    residuals_s -= basis @ (residuals_s @ basis)
-    gains = residuals_s**2 / np.maximum(1 - np.vecdot(basis, basis), 1e-6)
-    variance = (residuals_s @ residuals_s - gains.max()) / (len(rows) - len(derivatives) - 1)
-    return np.delete(rows, gains.argmax()) if gains.max() > _DISCORDANCE_SIGMA_COUNT**2 * variance else rows
+    leverages = (np.linalg.qr(derivatives.T).Q ** 2).sum(axis=1)
+    residuals = (data.times[rows] - wave.origin_time - travel_s) / wave.sigma_s
+    influences = np.abs(residuals) * np.sqrt(leverages) / np.maximum(1 - leverages, 1e-6)
+    return rows.item(influences.argmax()) if influences.max() > _INFLUENCE_MAX else None
 
 
 def _compute_association_error_km(data: WaveData, wave: Wave) -> float:
     """Where picks are left over, the wave may have taken others, and be off by about the station spacing."""
-    unpicked, picked = wave.compute_likelihoods(data)
-    odds = picked / unpicked
-    rows = np.flatnonzero(odds >= min(odds.max(), 1.0))
+    rows = find_explained_picks(data, wave)
     unexplained_count = np.count_nonzero(np.delete(data.noise_intervals_s * data.is_first, rows))
     unexplained_share = unexplained_count / (unexplained_count + len(rows))
     spacing_km2 = _AREA_PER_VARIANCE * data.positions[:2, rows].var(axis=1).sum() / len(rows)

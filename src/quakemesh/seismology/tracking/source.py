@@ -39,6 +39,8 @@ _FALSE_S_LIKELIHOOD = 0.01
 # Slow upper layers curve the front like a shallower source in the uniform crust of the model.
 _DEPTH_MODEL_SIGMA_SHARE = 0.35
 
+_CENTRAL_QUANTILES = (0.25, 0.75)
+
 _DISTANCE_CLASS_COUNT_MAX = 8
 _DISTANCE_CLASS_LOG_WIDTH_MIN = 0.25
 
@@ -94,7 +96,7 @@ def estimate_source(
     if any(item.duration_s or item.frequency_hz for item in observations):
         weights, magnitude, magnitude_sigma = _apply_amplitudes(hypocenters, weights, records)
     else:
-        magnitude = _invert_file_peaks(hypocenters.find_center(weights), records)
+        magnitude = _invert_file_peaks(_select_hypocenter(hypocenters, weights), records)
         magnitude_sigma = _FILE_MAGNITUDE_SIGMA
     return _build_source(hypocenters, weights / weights.sum(), magnitude, magnitude_sigma)
 
@@ -102,7 +104,7 @@ def estimate_source(
 def _build_source(
     hypocenters: Hypocenters, weights: FloatArray, magnitude: float, magnitude_sigma: float
 ) -> Source:
-    center = hypocenters.find_center(weights)
+    center = _select_hypocenter(hypocenters, weights)
     east_km, north_km, depth_km = center.tolist()
     east_km2, north_km2, depth_km2 = (hypocenters.positions - center[:, None]) ** 2 @ weights
     path_km = math.dist(center, (*hypocenters.reference, 0.0))
@@ -116,6 +118,19 @@ def _build_source(
         depth_uncertainty_km=math.sqrt(depth_km2 + (_DEPTH_MODEL_SIGMA_SHARE * depth_km) ** 2),
         magnitude_uncertainty=magnitude_sigma,
     )
+
+
+def _select_hypocenter(hypocenters: Hypocenters, weights: FloatArray) -> FloatArray:
+    """Return the best fit of the P times, moved only as far as the posterior requires.
+
+    The mean would follow the long tail of distant sources, even for a quake under the network.
+    """
+    wave = hypocenters.wave
+    lower_km, upper_km = np.quantile(
+        hypocenters.positions, _CENTRAL_QUANTILES, axis=1, weights=weights, method="inverted_cdf"
+    )
+    position: FloatArray = np.clip([wave.east_km, wave.north_km, wave.depth_km], lower_km, upper_km)
+    return position
 
 
 def _compute_origin_likelihoods(hypocenters: Hypocenters, origin: OriginEstimate) -> FloatArray:
@@ -136,7 +151,7 @@ def _apply_amplitudes(
     class_weights = weights * (classes == np.flatnonzero(np.bincount(classes))[:, None])
     log_priors = _LOG_PRIORS / (1 + records.durations_s.mean() / _PRIOR_HALVING_DURATION_S)
     log_posterior = log_priors + compute_magnitude_likelihoods(
-        hypocenters.find_center(class_weights.T), records, hypocenters.is_s_wave
+        hypocenters.find_center(class_weights.T), records, hypocenters.wave.is_s_wave
     )
     likelihoods = np.exp(log_posterior - log_posterior.max())
     posterior = class_weights.sum(axis=1) @ likelihoods
