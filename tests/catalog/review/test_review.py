@@ -147,6 +147,15 @@ def test_event_in_a_swarm_does_not_take_the_solution_of_the_next_quake(network, 
     assert all(event.is_refined for event in events)
 
 
+@pytest.mark.parametrize(("magnitude", "expected_count"), [(7.0, 1), (4.0, 2)])
+def test_later_part_of_a_certified_rupture_is_no_backlog_event(network, database, magnitude, expected_count):
+    window = Window(int(ORIGIN_TIME // WINDOW_S), 0)
+    first = replace(SOLUTION, magnitude=magnitude, horizontal_uncertainty_km=1.0, depth_uncertainty_km=1.0)
+    later = replace(first, origin_time=ORIGIN_TIME + 12, separation_ms=12_000)
+    network.ingest_records(certificates=[network.build_certificate("e1", solution=first)])
+    assert len(database.write(reconcile_events, window, [first, later], ORIGIN_TIME + 1000)) == expected_count
+
+
 async def test_running_catalog_reviews_its_backlog(tmp_path):
     network = Network(tmp_path, CITY.stations)
     network.ingest_records(build_picks(network, compute_p_arrival_times(CITY, QUAKE)))

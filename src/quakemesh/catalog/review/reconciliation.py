@@ -13,6 +13,7 @@ from quakemesh.catalog.review.duplicates import link_duplicate_events
 from quakemesh.catalog.review.windows import Window
 from quakemesh.protocol.alerts import Alert, Status
 from quakemesh.seismology.tracking.events import compute_onset_residual_s, is_same_quake
+from quakemesh.seismology.tracking.separation import compute_rupture_s, is_in_shaking
 from quakemesh.seismology.types import Solution
 
 _ORIGIN_MARGIN_S = 120.0
@@ -30,9 +31,7 @@ def reconcile_events(
     _link_backlog_events(connection, _select_nearby_events(connection, window), now)
     events = _select_nearby_events(connection, window)
     for solution in filter(window.contains_onset, solutions):
-        if window.is_settled(now) and not any(
-            is_same_quake(solution, event.alert.solution) for event in events
-        ):
+        if window.is_settled(now) and not any(_explains_solution(event, solution) for event in events):
             events.append(_insert_backlog_event(connection, solution, now))
     # Each solution belongs to one event. An earlier refinement is not compared, so a wrong one cannot last.
     event_solutions = defaultdict(list)
@@ -45,6 +44,14 @@ def reconcile_events(
         for index, event in enumerate(events)
         if window.contains_onset(event.alert.solution)
     ]
+
+
+def _explains_solution(event: Event, solution: Solution) -> bool:
+    """Stored picks lack amplitude updates and polarization, so they cannot split a certified rupture."""
+    if is_same_quake(solution, event.alert.solution):
+        return True
+    unmarked, rupture_s = replace(solution, separation_ms=0), compute_rupture_s(event.solution.magnitude)
+    return event.source != "backlog" and is_in_shaking(event.solution, unmarked, rupture_s)
 
 
 def _select_nearby_events(connection: sa.Connection, window: Window) -> list[Event]:

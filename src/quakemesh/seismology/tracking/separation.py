@@ -53,6 +53,14 @@ def explains_track(quake: KnownQuake, track: Track, live_site_count: int) -> boo
     )
 
 
+def is_in_shaking(known: Solution, other: Solution, duration_s: float) -> bool:
+    """Return whether `other` can be a phase of `known`, or begins at most `duration_s` after one."""
+    time, latitude, longitude = get_onset(other)
+    advanced_time = max(time - duration_s, min(time, get_onset(known).time))
+    advanced = replace(other, onset_time=advanced_time, onset_latitude=latitude, onset_longitude=longitude)
+    return is_same_quake(known, other) or is_same_quake(known, advanced)
+
+
 def _was_shaken_before_confirmation(quake: KnownQuake, track: Track) -> bool:
     """Return whether `track` may be earlier noise, whose amplitude updates show the shaking of `quake`."""
     arrivals, times = quake.site_arrivals[track.site_has_pick], track.site_times[track.site_has_pick]
@@ -85,8 +93,7 @@ def _may_be_coda(solution: Solution, rupture_s: float, track: Track, shaken_site
         site_count_min = shaken_site_count / 2
     # A node's picker seldom triggers in a coda, and most of such onsets are horizontal.
     weight = 2 if track.phase_hint is PhaseHint.P else 1
-    advanced = replace(track.solution, onset_time=max(track.onset.time - _CODA_S, get_onset(solution).time))
-    is_in_coda = is_same_quake(solution, track.solution) or is_same_quake(solution, advanced)
+    is_in_coda = is_in_shaking(solution, track.solution, _CODA_S)
     return is_in_coda and weight * track.solution.site_count < site_count_min
 
 
@@ -98,7 +105,7 @@ def _fits_phase(quake: KnownQuake, rupture_s: float, track: Track, clock_error_s
     """
     solution, onset_time = quake.solution, get_onset(quake.solution).time
     slopes = np.array([1.0] if track.phase_hint is PhaseHint.P else [1.0, *_VP_VS_RATIOS])
-    s_delay_s_max = compute_s_delay_s_max(solution) + _compute_rupture_s(solution.magnitude)
+    s_delay_s_max = compute_s_delay_s_max(solution) + compute_rupture_s(solution.magnitude)
     delay_limits_s = np.where(slopes > 1, s_delay_s_max, rupture_s)
     times_s = track.site_times[track.site_has_pick] - clock_error_s - onset_time
     delays_s = times_s - np.outer(slopes, quake.site_arrivals[track.site_has_pick] - onset_time)
@@ -117,7 +124,7 @@ def _may_share_epicenter(solution: Solution, other: Solution) -> bool:
     return bool(distance_km < _EPICENTER_SIGMA_COUNT * solution.horizontal_uncertainty_km)
 
 
-def _compute_rupture_s(magnitude: float) -> float:
+def compute_rupture_s(magnitude: float) -> float:
     return _RUPTURE_S_AT_M5 * math.pow(10, _RUPTURE_DECADES_PER_MAGNITUDE * (magnitude - 5))
 
 
@@ -127,4 +134,4 @@ def _compute_rupture_s_max(quake: KnownQuake, time: float) -> float:
     magnitude = min(item.magnitude + item.magnitude_uncertainty for item in (quake.solution, state.solution))
     # Later parts of a rupture trigger again only until its S wave masks them.
     continued_s = min(_CONTINUED_RUPTURE_RATIO * state.sustained_s, compute_s_delay_s_max(state.solution))
-    return max(_compute_rupture_s(magnitude), _NUCLEATION_S_MAX, continued_s)
+    return max(compute_rupture_s(magnitude), _NUCLEATION_S_MAX, continued_s)
