@@ -231,6 +231,6 @@ The missed quakes follow another of similar size within 6 s.
 **A real M4.6 was cancelled** 10 s after its alert, as an impulse. Its shaking had simply ended, and no site had picked its S wave. The test for an impulse
 now has to hold from its first check on. The benchmark had not counted cancellations, and now does.
 
-In a geographic fragment, two parts of one P wave each fitted a local source to 2 km, and were marked as separate (seed 7101020). A wave is now no new quake if one certified
-event's P wave explains both it and a wave that is already reported. Only that seed shows the gain. Of the nine recorded seeds that failed before these changes and the
+In a geographic fragment, two parts of one P wave each fitted a local source to 2 km, and were marked as separate (seed 7101020). Refusing a wave if one certified event's P wave
+explains both it and a reported wave repaired that seed, but hid second quakes 3 s after a first, and was removed. The seed is an open fault. Of the nine recorded seeds that failed before these changes and the
 [third fit](decision-refit.md), six pass. Seed 25939 newly fails: a burst coincides with the P wave, and the alert cites mostly the burst.

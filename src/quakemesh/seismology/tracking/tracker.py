@@ -121,17 +121,9 @@ class Tracker:
         rows = windows.find_unclaimed_rows(picks, includes_p=True)
         picks.claim_rows(rows[picks.times[rows] + picks.delays_s[rows] < now - _SEARCH_S], _UNTRACKED_CLAIM)
 
-    def _is_known_p_wave_tracked(self, track: Track) -> bool:
-        """In a fragment, two parts of one P wave can each seem to have a source of their own."""
-        return any(
-            is_same_p_wave(event, track.solution) and is_same_p_wave(event, other.solution)
-            for event in self.known_events
-            for other in self._list_quakes()
-        )
-
     def _review_identity(self, track: Track, now: float) -> None:
         """Report `track` from now on if it is the first wave, or a P wave that no known quake explains."""
-        if track.is_reported or self._is_known_p_wave_tracked(track):
+        if track.is_reported:
             return
         sites = self._sites
         quakes = [KnownQuake(other.solution, other.site_arrivals, other) for other in self._list_quakes()]
