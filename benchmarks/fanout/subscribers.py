@@ -64,8 +64,6 @@ class Credentials(msgspec.Struct):
 
     def create_client_context(self) -> ssl.SSLContext:
         context = ssl.create_default_context(cadata=self.authority_pem)
-        # The client's key share decides the cost of a handshake, and browsers send this one.
-        context.set_ecdh_curve("X25519")
         return context
 
 

@@ -106,6 +106,4 @@ class _Connection:
 def _create_tls_context() -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    # The client's key share decides the cost of a handshake, and browsers send this one.
-    context.set_ecdh_curve("X25519")
     return context

@@ -28,6 +28,9 @@ from quakemesh.simulation.scenario import FaultSpec, KillFault, PartitionFault, 
 
 _MANIFEST_FILE_NAME = "manifest.json"
 
+# With more, alerts.jsonl would take gigabytes for each quake.
+_LISTED_SUBSCRIBER_COUNT_MAX = 250_000
+
 
 class Manifest(msgspec.Struct, frozen=True):
     """What one host ran. The ground truth is recomputed from `settings`."""
@@ -220,10 +223,11 @@ def _list_alert_lines(run: RecordedRun) -> list[records.AlertLine]:
     """A group receives compact alerts, so its lines have the content that a verifying subscriber received."""
     lines = run.select_records(records.AlertLine)
     contents = {(line.content["event_id"], line.content["version"]): line.content for line in lines}
+    is_complete = run.plan.settings.subscriber_count <= _LISTED_SUBSCRIBER_COUNT_MAX
     return lines + [
         records.AlertLine(run.plan.resident_groups[delivered.member][index], time_ms / 1000, content)
         for delivered in run.select_records(records.GroupDelivered)
-        if delivered.member == run.plan.listed_group
+        if (is_complete or delivered.member == run.plan.listed_group)
         and (content := contents.get((delivered.event_id, delivered.version)))
         for index, time_ms, _ in unpack_columns(delivered.receipts).T.tolist()
     ]
