@@ -157,6 +157,7 @@ def build_history(pilot, deliveries, catalog, end_time):
     placements = [item for items in record.placements.values() for item in items]
     shadow_ids = record.list_shadow_event_ids()
     deliveries = [item for item in deliveries if item[-1]["event_id"] not in shadow_ids]
+    receipts = list(_list_receipts(pilot, deliveries, get_node_id))
     return History(
         stations=[world.get_station(item.position, item.station_id) for item in placements],
         end_time=end_time,
@@ -166,7 +167,7 @@ def build_history(pilot, deliveries, catalog, end_time):
             if not record.is_in_shadow_mode(quake.origin_time)
         ],
         picks=[_observe_pick(pilot, convert_pick(pick, get_node_id)) for pick in record.picks],
-        receipts=list(_list_receipts(pilot, deliveries, get_node_id)),
+        receipts=receipts,
         outages=list(_list_outages(record)),
         exemptions=[
             replace(item, node_id=station_id, end_time=record.find_spread_time(item.end_time))
@@ -197,12 +198,19 @@ def build_history(pilot, deliveries, catalog, end_time):
             for event_id, status in catalog.statuses.items()
             if status != "active"
         },
-        soundings=[
-            Sounding(record.get_placement(node.name, time).station_id, time, event_id)
-            for node in pilot.list_machines("node", include_removed=True)
-            for time, event_id, _ in read_soundings(node)
-        ],
+        soundings=list(_list_soundings(pilot, receipts)),
     )
+
+
+def _list_soundings(pilot, receipts):
+    """A sounding belongs to the station that received its event, so that a repeat after a move shows."""
+    received = {(receipt.receiver_id, receipt.alert.event_id) for receipt in receipts}
+    for node in pilot.list_machines("node", include_removed=True):
+        station_ids = pilot.record.list_station_ids(node.name)
+        for sound_time, event_id, _ in read_soundings(node):
+            current_id = pilot.record.get_placement(node.name, sound_time).station_id
+            station_id = next((item for item in station_ids if (item, event_id) in received), current_id)
+            yield Sounding(station_id, sound_time, event_id)
 
 
 def _observe_pick(pilot, pick):

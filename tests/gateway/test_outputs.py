@@ -194,6 +194,8 @@ async def test_two_gateways_on_one_mqtt_topic_sound_once_and_stay_online_with_ei
         assert json.loads(await receive_payload("alarm"))["event_id"] == "a"
         await gateways[1].stop()
         assert await receive_payload("status") == b"offline"
+        while await receive_payload("status") != b"online":
+            pass
         gateways[0].publish(network.issue_alert("b"))
         assert json.loads(await receive_payload("alarm"))["event_id"] == "b"
     assert topics.count("quakemesh/alarm") == 2
