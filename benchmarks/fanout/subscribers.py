@@ -64,6 +64,8 @@ class Credentials(msgspec.Struct):
 
     def create_client_context(self) -> ssl.SSLContext:
         context = ssl.create_default_context(cadata=self.authority_pem)
+        # The client's key share decides the cost of a handshake. This one costs as much as X25519.
+        context.set_ecdh_curve("prime256v1")
         return context
 
 

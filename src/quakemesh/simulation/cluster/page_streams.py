@@ -106,4 +106,6 @@ class _Connection:
 def _create_tls_context() -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    # The client's key share decides the cost of a handshake. This one costs as much as X25519.
+    context.set_ecdh_curve("prime256v1")
     return context
