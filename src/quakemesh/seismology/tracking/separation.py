@@ -23,8 +23,7 @@ _RUPTURE_S_AT_M5 = 2.0
 _RUPTURE_DECADES_PER_MAGNITUDE = 0.45
 # For this long, a large rupture can radiate as little as a small quake.
 _NUCLEATION_S_MAX = 2.0
-# Nodes report the decay of their shaking at doubling intervals.
-_CONTINUED_RUPTURE_RATIO = 2.0
+_RUPTURE_VELOCITY_KM_S = 3.0
 _CODA_S = 10.0
 _UPDATE_DELAY_S = 0.5
 _LOCATED_UNCERTAINTY_KM = 6.0
@@ -47,6 +46,7 @@ def explains_track(quake: KnownQuake, track: Track, live_site_count: int) -> boo
         # Two tracks that the committee takes for one quake would overwrite each other there.
         is_same_quake(solution, mark_separation(track.solution, get_onset(solution).time))
         or (quake.track is not None and _may_continue_p_wave(quake.track, track))
+        or (quake.track is not None and _may_continue_rupture(quake.track, rupture_s, track))
         or _was_shaken_before_confirmation(quake, track)
         or _may_be_coda(solution, rupture_s, track, min(solution.site_count, live_site_count))
         or any(_fits_phase(quake, rupture_s, track, error_s) for error_s in {0.0, track.clock_error_s})
@@ -81,6 +81,19 @@ def _may_continue_p_wave(known: Track, track: Track) -> bool:
     )
     is_distinct = known.site_has_pick | (track.site_times < known.site_arrivals - _LEAD_S_MIN)
     return not is_located or bool(is_distinct[track.site_has_pick].mean() <= 0.5)
+
+
+def _may_continue_rupture(known: Track, rupture_s: float, track: Track) -> bool:
+    """Return whether the rupture of `known` can have spread to the source of `track` while it still grew.
+
+    A dense network resolves the parts of one fault, so their waves do not fit the P times of the hypocenter.
+    """
+    elapsed_s, first, second = track.onset.time - known.onset.time, known.solution, track.solution
+    if not (0 < elapsed_s < rupture_s and known.get_state_before(track.onset.time).is_sustained):
+        return False
+    distance_km = compute_distance_km(first.latitude, first.longitude, second.latitude, second.longitude)
+    error_km = math.hypot(first.horizontal_uncertainty_km, second.horizontal_uncertainty_km)
+    return bool(distance_km < _RUPTURE_VELOCITY_KM_S * elapsed_s + _EPICENTER_SIGMA_COUNT * error_km)
 
 
 def _may_be_coda(solution: Solution, rupture_s: float, track: Track, shaken_site_count: int) -> bool:
@@ -130,8 +143,8 @@ def compute_rupture_s(magnitude: float) -> float:
 
 def _compute_rupture_s_max(quake: KnownQuake, time: float) -> float:
     """Return how long the rupture can last. Shaking after `time` may be a new quake, and does not count."""
-    state = quake.track.get_state_before(time) if quake.track else ShakingState(time, quake.solution, 0.0)
+    state = quake.track.get_state_before(time) if quake.track else ShakingState(time, quake.solution, False)
     magnitude = min(item.magnitude + item.magnitude_uncertainty for item in (quake.solution, state.solution))
     # Later parts of a rupture trigger again only until its S wave masks them.
-    continued_s = min(_CONTINUED_RUPTURE_RATIO * state.sustained_s, compute_s_delay_s_max(state.solution))
+    continued_s = compute_s_delay_s_max(state.solution) if state.is_sustained else 0.0
     return max(compute_rupture_s(magnitude), _NUCLEATION_S_MAX, continued_s)

@@ -3,7 +3,6 @@
 from collections.abc import Iterable
 from itertools import chain
 from operator import attrgetter
-from statistics import median
 
 import numpy as np
 
@@ -46,10 +45,6 @@ class SiteRecords:
         records = self.records[: len(self.records) // 3 + 1]
         count = sum(0 < item.recent_amplitude < _DECAYED_SHARE * item.peak_amplitude for item in records)
         return 2 * count > len(records)
-
-    @property
-    def duration_s(self) -> float:
-        return median(record.duration_s for record in self.records)
 
     def find_s_picks(self, picks: PickBuffer) -> FloatArray:
         """Return the rows P time and S time. S is presumed to be the last trigger before a record's peak.

@@ -72,11 +72,11 @@ def _find_phase_hint(picks: PickBuffer, candidate: Candidate) -> PhaseHint:
 
 
 class ShakingState(NamedTuple):
-    """What a track knew at `time`. `sustained_s` is how long its shaking had lasted, or 0 after a decay."""
+    """What a track knew at `time`. `is_sustained` means that amplitude updates had shown no decay yet."""
 
     time: float
     solution: Solution
-    sustained_s: float
+    is_sustained: bool
 
 
 class Track:
@@ -99,12 +99,12 @@ class Track:
         error_s = _PICK_DELAY_S - compute_median(picks.delays_s[candidate.rows[:_ONSET_PICK_COUNT]]).item()
         self.clock_error_s = error_s if abs(error_s) > _CLOCK_ERROR_S_MIN else 0.0
         self._magnitude_max = -math.inf
-        self._sustained_s, self._has_decayed = 0.0, False
+        self._has_decayed = False
         self._set_wave(candidate.wave, thin_data(candidate.data))
         self._set_picks(candidate, (), _EVIDENCE_SITE_COUNT_MAX)
         self.solution = self._build_solution()
         self._fitted_row_count = self._updated_row_count = self._searched_row_count = len(candidate.rows)
-        self._history = [ShakingState(now, self.solution, self._sustained_s)]
+        self._history = [self._build_state(now)]
         self.start_time = self.updated_time = self.last_wave_time = now
         self._updated_revision = picks.revision
 
@@ -171,7 +171,7 @@ class Track:
                 _EVIDENCE_SITE_COUNT_MAX if needs_evidence else RECORD_COUNT_MAX,
             )
             self.solution = replace(self._build_solution(), separation_ms=self.solution.separation_ms)
-            self._history.append(ShakingState(now, self.solution, self._sustained_s))
+            self._history.append(self._build_state(now))
 
     def claim_picks(self) -> None:
         includes_p = self.is_reported or self.phase_hint is not PhaseHint.S
@@ -237,7 +237,9 @@ class Track:
         self._source = estimate_source(self._hypocenters, self._origin, positions, shaking.records)
         self._magnitude_max = max(self._magnitude_max, self._source.magnitude)
         self._has_decayed |= shaking.has_decayed
-        self._sustained_s = 0.0 if self._has_decayed else shaking.duration_s
+
+    def _build_state(self, now: float) -> ShakingState:
+        return ShakingState(now, self.solution, self._picks.has_amplitude_updates and not self._has_decayed)
 
     def _build_solution(self) -> Solution:
         site_count = int(np.count_nonzero(self.site_has_pick))
