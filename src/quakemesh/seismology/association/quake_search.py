@@ -130,7 +130,8 @@ class QuakeSearch:
         candidate = associate_picks(sites, window, self.waves.search_wave(window.data, window.horizon_time))
         coda_rate_hz = np.sort(coda_rates_hz).item((len(rows) - 1) // 2)
         context = CandidateContext(self.stations, sites, picks, self.settings, candidate, now, coda_rate_hz)
-        if (verdict := judge_candidate(context)) is not Verdict.QUAKE:
+        verdict = judge_candidate(context)
+        if verdict is not Verdict.QUAKE and not self.tracker.is_certified_backlog(candidate, now):
             return Refusal(verdict, candidate.rows)
         self.tracker.start_track(candidate, now)
         return None

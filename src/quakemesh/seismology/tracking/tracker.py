@@ -10,6 +10,8 @@ from quakemesh.seismology.association.candidate import Candidate
 from quakemesh.seismology.association.noise_rates import Coda
 from quakemesh.seismology.association.pick_buffer import RETENTION_S, PickBuffer
 from quakemesh.seismology.association.site_map import SiteMap
+from quakemesh.seismology.geometry import compute_median
+from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.seismology.settings import DetectorSettings
 from quakemesh.seismology.tracking.claims import build_phase_windows
 from quakemesh.seismology.tracking.events import can_share_p_wave, is_same_p_wave
@@ -22,6 +24,7 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, PhaseHint, Sol
 _CODA_DURATION_S = 60.0
 _TRACK_COUNT_MAX = 24
 _SEARCH_S = 2.0
+_CERTIFIED_RESIDUAL_S_MAX = 0.5
 _UNTRACKED_CLAIM = -1
 
 
@@ -88,6 +91,19 @@ class Tracker:
         for track, refutation in self._refutations.items():
             if now >= refutation.next_check_time and refutation.check_track(now):
                 track.solution = replace(track.solution, is_refuted=True)
+
+    def is_certified_backlog(self, candidate: Candidate, now: float) -> bool:
+        """Return whether `candidate` is the P wave of a certified event, received late as after a failover.
+
+        It needs no second confirmation, and the event's estimate would otherwise stay as it was.
+        """
+        rows, sites = candidate.rows, self._sites
+        if len(rows) < QUORUM_NODE_COUNT or self._picks.delays_s[rows[:QUORUM_NODE_COUNT]].min() < _SEARCH_S:
+            return False
+        positions = sites.positions[:, candidate.sites]
+        waves = (build_p_wave(sites.projection, event) for event in self._list_untracked_events(now))
+        residuals_s = (np.abs(candidate.times - wave.predict_arrivals(positions)) for wave in waves)
+        return any(compute_median(values) < _CERTIFIED_RESIDUAL_S_MAX for values in residuals_s)
 
     def start_track(self, candidate: Candidate, now: float) -> None:
         self._track_count += 1
