@@ -71,3 +71,25 @@ worst of 15 quakes were 0.39 and 0.46 s in a uniform crust, and 0.91 and 1.20 s 
 
 Seeds 8851-8856 passed in both layouts (12 runs): at worst 1.03 s from the first P and 0.82 s from the qualifying pick.
 Fourteen minutes of noise with 57 bursts gave no alert in either layout.
+
+## a49032f against `baseline` and cc72024
+
+Alternating runs on a 32-core virtual machine, each commit with its own simulator. Equal seeds gave equal magnitudes and depths.
+
+```sh
+printf 'duration_s = 80\nquakes = [{first_p_s=15,count=4,interval_s=20}]\n' >quakes.toml
+./run quakemesh simulate quakes.toml --nodes 300 --layout district --site-delay 0.2 --block-ms 20 --settle 20 --seed 6421
+```
+
+| First P to first subscriber, s; M4.0-5.2 | Seed 6421 | 6422 | 6423 | Median of 12 |
+|---|---|---|---|--:|
+| `baseline` | 0.76, 0.92, 0.87, 1.08 | 0.79, 0.90, 0.99, 1.10 | 1.02, 1.03, 1.21, 1.11 | 1.00 |
+| a49032f | 0.61, 0.75, 0.62, 0.57 | 0.49, 0.49, 0.56, 0.55 | 0.48, 0.44, 0.44, 0.39 | 0.52 |
+| cc72024 | 0.66, 0.70, 0.61, 0.73 | 0.86, 0.97, 0.93, 1.19* | 0.71, 0.74, 0.92, 0.70* | 0.74 |
+| a49032f, alternating with cc72024 | 0.56, 0.68, 0.68, 1.58* | 0.58, 0.54, 0.62, 0.56* | 0.54, 0.44, 0.44, 0.43 | 0.56 |
+
+\* The virtual machine's cores waited 80 to 297 s in total for their host, against at most 7 s in the other runs. The comparison with cc72024
+is therefore not reliable. Against `baseline`, a49032f was faster in each of the 12 quakes.
+
+Eleven runs passed every check. **The second run of seed 6423 at a49032f failed `one_event`:** its fourth quake, an M5.2 at a depth of 4 km, got two IDs
+in one connected partition, and 306 receivers were warned twice.

@@ -70,6 +70,15 @@ seed), and 239 at 380,000 nodes.
 One process would have needed over 100 minutes for 380,000 nodes, so the benchmark divides the cells among processes that
 exchange datagrams every 5 ms of virtual time.
 
+| Datagrams a second, one run of seed 1 each; earlier manual → a49032f | 3,800 nodes | 38,000 | 380,000 |
+|---|--:|--:|--:|
+| Committee member, idle | 74 → 45 | 82 → 113 | 179 → 167 |
+| Busiest node, idle | 134 → 86 | 151 → 376 | 356 → 403 |
+| Busiest second of any node | 1,450 → 1,580 | 1,845 → 1,445 | 5,775 → 1,660 |
+
+The peak at 380,000 nodes fell from 3.1 to 1.15 times that at 38,000. The idle load at 38,000 rose: the median associator went from 80 to 113
+datagrams a second, and the busiest ordinary node has 139 against a median of 0.4. The cause was not investigated.
+
 ## The full run
 
 Two cities of 38,000 nodes on 62 machines, 50 quakes each. The rehearsal at a tenth of the size and a few quakes had used 61% of

@@ -140,6 +140,20 @@ connections in 60 random areas and `map` as the loop (medians of 7; two values a
 None reaches the aim. What gains more than a tenth needs a private interface, or gives up the order of S arrival. In the real
 gateway, huge pages gave 54,500 against 52,900 a second, which is noise. The kernels had no TLS module. The write path is unchanged.
 
+### Against cc72024 and nats-server
+
+Alternating runs on an otherwise idle AMD EPYC virtual machine, with the command of docs/fanout.md: 9,000 TLS subscribers, one server core,
+and the median of 5 alerts. cc72024's benchmark measures wall time and one server at a time, so both commits ran a49032f's, with its imports adapted.
+
+| Thousands of deliveries per CPU second; runs 1, 2, 3 | Gateway | nats-server 2.9.10 | Kernel | Gateway / nats-server |
+|---|---|---|---|---|
+| cc72024 | 56, 53, 45 | 64, 53, 56 | 100, 100, 100 | 0.88, 1.00, 0.80 |
+| a49032f | 47, 60, 60 | 50, 60, 56 | 112, 112, 100 | 0.95, 1.00, 1.07 |
+
+Single alerts ranged from 30,000 to 75,000, so no gain over cc72024 is shown, and **twice nats-server is missed**. Earlier runs gave 1.2 times
+nats-server with 18,000 subscribers (50,000 against 42,000) and, at cc72024, 1.5 to 1.6 times with 200,000. The clients sent P-384 here, and the
+gateways accepted 312-344 (cc72024) and 298-325 streams per CPU second, against nats-server's 418-441.
+
 ### Handshakes during an alarm
 
 The worker now accepts one connection at a time, and none while a write that can sound an alarm is queued: a handshake costs

@@ -91,3 +91,18 @@ Two options would close the rest, and were rejected:
 
 - Running without OpenSSL saves about 6 MiB only for a plain HTTP catalog, and the documentation recommends HTTPS.
 - `-OO` needs its own bytecode of the standard library, which the service cannot write and a system upgrade invalidates.
+
+## a49032f against cc72024
+
+Single runs on one shared machine, with a Raspberry Shake. The last two ran at the same time.
+
+| MiB, resident / private | Ordinary node, idle | Associator, idle | Associator after quake 1 | After quake 5 |
+|---|--:|--:|--:|--:|
+| a49032f, seed 6401 | 59.7 / 30.4 | 65.4 / 34.0 | 69.5 / 38.0 | 72.1 / 40.3 |
+| a49032f, seed 6403 | 56.3 / 30.5 | 62.7 / 34.2 | | |
+| cc72024, seed 6401 | 54.4 / 28.9 | 58.4 / 31.0 | 61.9 / 34.6 | 63.8 / 36.3 |
+
+Private memory grew by 1.5 MiB in an ordinary node and by 3 to 4 MiB in an associator. The first run also had about 3 MiB more of mapped files,
+for an unknown reason. Its associator peaked at 73.0 MiB in 30 quakes, against 67.2 in the earlier soak; with standard input (seed 6402), it reached
+66.4 MiB in one quake. **An associator now misses 64 MiB in a single quake.** In quakes 2 to 5, an ordinary node wrote 311-578 kB to disk each
+time, against 102-115 kB at cc72024.

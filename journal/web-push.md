@@ -69,6 +69,23 @@ The benchmark's Python service could not keep up, so nginx now is the service, a
 It made 12,238 and 12,896 messages per CPU second (one run). That is 8 to 12 times cc72024's figures above, but those are from
 another processor and the former benchmark. **The two were not timed alternately, so ten times is not shown.**
 
+### Timed alternately
+
+a49032f against cc72024 on an otherwise idle AMD EPYC virtual machine. cc72024's own benchmark times plain HTTP to a Python service by
+the wall clock, so both ran a49032f's `benchmarks/web_push.py`, with only its imports and the loading of the test certificate adapted.
+Both sent two alarms to 10,000 phones through nginx with TLS and a 30 ms delay, and every message was decrypted. The senders differ:
+cc72024 uses HTTP/1.1, and connects and agrees on keys during the alarm. a49032f uses HTTP/2 and prepares its keys before the timing, so that
+its start takes 3.2-3.5 CPU seconds against 0.2-0.3.
+
+| Messages per CPU second: both alarms (first, second) | Run 1 | 2 | 3 |
+|---|---|---|---|
+| cc72024 | 2,046 (1,962, 2,137) | 1,878 (1,775, 1,994) | 1,925 (1,945, 1,906) |
+| a49032f | 11,144 (9,155, 14,238) | 15,611 (12,996, 19,543) | 20,295 (17,644, 23,883) |
+| Ratio | 5.4 | 8.3 | 10.5 |
+
+The medians differ by a factor of 8.1, so **the aim of ten times is missed**. An alarm took 0.41-1.10 s against 4.7-5.7 s. Why a49032f's runs
+differ by a factor of 1.8 was not investigated.
+
 ## Dead subscriptions
 
 The suffix check accepted any invented subdomain, and each failure held one of 128 senders for a quarter of a second, three times.
