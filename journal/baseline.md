@@ -93,3 +93,5 @@ is therefore not reliable. Against `baseline`, a49032f was faster in each of the
 
 Eleven runs passed every check. **The second run of seed 6423 at a49032f failed `one_event`:** its fourth quake, an M5.2 at a depth of 4 km, got two IDs
 in one connected partition, and 306 receivers were warned twice.
+Repeated on another machine, the seed failed in 1 of 4 runs at a49032f, where the IDs were never merged, and in 1 of 4 at 3a3db41. Both times the
+second ID was issued about 7.4 s after the first P, as an M4.2 with an origin 2.4 s after the true one.

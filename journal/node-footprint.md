@@ -106,3 +106,5 @@ Private memory grew by 1.5 MiB in an ordinary node and by 3 to 4 MiB in an assoc
 for an unknown reason. Its associator peaked at 73.0 MiB in 30 quakes, against 67.2 in the earlier soak; with standard input (seed 6402), it reached
 66.4 MiB in one quake. **An associator now misses 64 MiB in a single quake.** In quakes 2 to 5, an ordinary node wrote 311-578 kB to disk each
 time, against 102-115 kB at cc72024.
+
+With standard input (seed 6404, both at the same time), an idle ordinary node used 2.20% of a core against 1.75% at cc72024. The target is 2%.
