@@ -130,3 +130,17 @@ processes is therefore not the pacing.
 With 1,000 processes on 8 cores, which a quake saturates, batching by content gave 0.63 s against 0.61 (medians of three quakes). In the first 0.4 s,
 the ordinary nodes spent 23% of their CPU time in the picker, 23% on signing and sending picks and 14% outside the main thread, where they save. No
 single function stood out.
+
+## The whole system together
+
+38,000 nodes, 2.1 million TLS subscribers with backup streams, 64 gateway cores and twelve large quakes ran on `a49032f`, with a change of the test clients' key share. docs/performance.md has the result.
+
+- Two rehearsals failed on the clients. Python 3.11.2 refuses `set_ecdh_curve("X25519")`. Without the call, this OpenSSL's default group cost 4 ms on each side instead of 0.7, and
+  136,000 streams a host would have needed 500 s. With `prime256v1`, a host opened 650 a second, and some backup streams were still opening at the first quake.
+- With 99 nodes a core, no reachable node went unwarned and no pick was late for the catalog. That supports starvation as the cause of the earlier losses, but twelve quakes are not a hundred.
+- The scenario kills adjacent chained gateways, so three groups lost both of their streams. They account for the listed violations of `no_missed_quake` that were read (10 of 16).
+- The quakes of `simulate` needed 2.0 to 2.2 s for the version that sounds, against 0.97 s in replay at up to 1,500 nodes. In one, the estimate was M4.7 after 1.3 s and M5.3 after 2.2 s, with
+  0.4 to 0.6 s between versions. The batching after a warning and the committee's joint estimate are the suspects; neither was tested.
+- Delivery took 0.6 to 1.1 s at the median of each quake, with a p99 of 2.3 to 16 s, on saturated hosts.
+
+`examples/dense-faults.toml` on 12,000 real nodes shows what the virtual runs did not: after an emergency certificate, the last nodes are warned after 5 to 7.5 s. Not traced.

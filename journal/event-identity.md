@@ -234,3 +234,24 @@ now has to hold from its first check on. The benchmark had not counted cancellat
 In a geographic fragment, two parts of one P wave each fitted a local source to 2 km, and were marked as separate (seed 7101020). Refusing a wave if one certified event's P wave
 explains both it and a reported wave repaired that seed, but hid second quakes 3 s after a first, and was removed. The seed is an open fault. Of the nine recorded seeds that failed before these changes and the
 [third fit](decision-refit.md), six pass. Seed 25939 newly fails: a burst coincides with the P wave, and the alert cites mostly the burst.
+
+## Large ruptures under a city
+
+Three of eight finite ruptures got a second ID in the run of the whole city. With hundreds of picks, a part of the fault 5 to 20 km from the hypocenter no longer fits its P times.
+Replays of M6.2 or more on 6,000 nodes, inside and outside, showed the same:
+
+| Change, cumulative | Second ID |
+|---|--:|
+| Before | 8 of 60 |
+| A source within 3 km/s times the delay belongs to a rupture that has not decayed | 7 of those 60; 17 of 160 |
+| Such a rupture can last until its S wave, whatever the length of its records | 9 of 160 |
+
+The misses in `swarm` rose from 17 to 22 of 399. Eight of the remaining nine come 11 s or more after the onset, where the district's magnitude, 3.6 to 6.2, is well below
+the certified one. Using the certified magnitude from before the new wave is untried. So is treating 6 s without a decay as a rupture of any length, which might hide quakes in a swarm.
+
+## A roster change during a quake
+
+Two runs of the operations campaign each missed one quake, 6 s after a roster change that came 3 s into the previous quake. A first virtual class, with epicenters among the nodes, passed 256 of 256.
+With epicenters up to 8 km further out, 2 of 760 missed. The new associators received both earlier quakes as a backlog, and refused the later one as the coda of the first. Its certified
+estimate then stayed at M5.6 ± 0.8, which allows a rupture of 9 s, and so explained the next quake. A backlog that matches a certified event's P wave now resumes that track without a
+second confirmation. Both seeds pass. On 16 fresh seeds of `tests/mesh/test_swarms.py`, which also requires the estimate to fall, at least five failed before and none does now.
