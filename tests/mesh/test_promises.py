@@ -6,7 +6,7 @@ from itertools import combinations
 import pytest
 
 from quakemesh.protocol.picks import verify_pick
-from quakemesh.seismology.types import Trigger
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Trigger
 from quakemesh.simulation.checker.uniqueness import measure_merge_delays
 from quakemesh.simulation.scenario import (
     ClockFault,
@@ -154,13 +154,14 @@ class TestTimely:
         assert cluster.get_warning_counts() == {1}
 
     def test_cell_that_boots_with_the_time_of_its_power_cut_is_not_warned_late(self):
-        cluster = ScriptedCluster(duration_s=80, node_count=60)
+        cluster = ScriptedCluster(duration_s=90, node_count=60)
         members = cluster.roster.topology.cell_members[0].tolist()
         cell = [node for node in members if cluster.plan.roles[node] in ("ordinary", "aggregator")]
         cluster.add_fault(KillFault(at_s=FIRST_P_S, duration_s=45), cell)
         cluster.add_fault(ClockFault(at_s=FIRST_P_S, offset_s=-45), cell)
         cluster.start_sensors()
-        cluster.run_until(79)
+        # Until then the alert seems live on the slow clocks.
+        cluster.run_until(FIRST_P_S + 45 + PICK_AGE_S_MAX)
         assert all(cluster.get_node(node).counters["received.Announcement"] for node in cell)
         assert cluster.get_warning_counts(cell) == {0}
 
