@@ -18,8 +18,9 @@ from quakemesh.protocol.upload import (
     LivenessSnapshot,
     pack_detector_input,
 )
+from quakemesh.seismology.geometry import KM_PER_DEGREE
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
-from quakemesh.seismology.types import Observation
+from quakemesh.seismology.types import Observation, PhaseHint
 from quakemesh.simulation.scenario import KillFault, QuakeSpec
 from quakemesh.simulation.virtual.host import START_TIME
 from support.catalog.commands import replay_export, run_catalog_command
@@ -31,9 +32,12 @@ from tests.catalog.nodes import start_node
 
 
 @pytest.fixture
-def export_run(tmp_path, monkeypatch):
-    uploads = record_uploads(monkeypatch)
+def uploads(monkeypatch):
+    return record_uploads(monkeypatch)
 
+
+@pytest.fixture
+def export_run(tmp_path, uploads):
     def export_run(cluster):
         """Run `cluster`, quarantine every node as an operator might, and then export its event."""
         event_id = cluster.run_until_warned(cluster.gateways[0])
@@ -66,7 +70,9 @@ def assert_same_decision(directory, issued, replayed):
     assert parse_time(replayed[0]["origin_time"]) == pytest.approx(
         parse_time(issued[0]["origin_time"]), abs=0.5
     )
-    for field, tolerance in (("latitude", 0.02), ("longitude", 0.02), ("magnitude", 0.3)):
+    # The replay evaluates at other instants, as each replica does, and one more pick moves a vague epicenter.
+    degrees = max(0.02, issued[0]["horizontal_uncertainty_km"] / 5 / KM_PER_DEGREE)
+    for field, tolerance in (("latitude", degrees), ("longitude", degrees), ("magnitude", 0.3)):
         assert replayed[0][field] == pytest.approx(issued[0][field], abs=tolerance)
 
 
@@ -99,6 +105,17 @@ def test_decision_that_needed_amplitude_updates_is_repeated_and_stricter_setting
         directory / "picks.csv", [row for row in read_picks(directory / "picks.csv") if not row.duration_s]
     )
     assert replay_export(directory)[1] == []
+
+
+def test_export_holds_every_field_of_the_detector_input(export_run, uploads):
+    cluster = ScriptedCluster(quakes=[QuakeSpec(FIRST_P_S, magnitude=4.5)], node_count=20, layout="district")
+    cluster.start_sensors()
+    rows = read_picks(export_run(cluster) / "picks.csv")
+    node_indexes = {cluster.roster.get_node_id(index): index for index in cluster.nodes}
+    snapshots = [snapshot for upload in uploads.values() for snapshot in upload.snapshots]
+    inputs = {item for snapshot in snapshots for _, item in snapshot.unpack_inputs()}
+    assert any(item.first_amplitude and item.phase_hint is PhaseHint.P for item in inputs)
+    assert inputs <= {row.to_observation(node_indexes[row.node_id]) for row in rows}
 
 
 def test_decision_of_a_few_surviving_nodes_is_repeated_only_with_their_liveness(export_run):

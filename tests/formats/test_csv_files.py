@@ -125,3 +125,14 @@ def test_sequence_with_a_number_format(write_file, cell, expected):
 def test_invalid_picks_name_the_row_and_cause(write_file, row, expected_message):
     with pytest.raises(InputError, match=f"row 2: {expected_message}"):
         read_picks(write_file(PICK_HEADER + row), node_ids={"a"})
+
+
+def test_phase_hint_is_read_in_either_case_or_refused(write_file):
+    text = PICK_HEADER.replace("\n", ",phase_hint\n") + "a,1,2027-01-08T04:03:08Z,0.1,1,"
+    assert [read_picks(write_file(text + hint))[0].phase_hint.name for hint in ("p", "S", "")] == [
+        "P",
+        "S",
+        "UNKNOWN",
+    ]
+    with pytest.raises(InputError, match="row 2: phase_hint 'Pn' is not P, S or empty"):
+        read_picks(write_file(text + "Pn"))

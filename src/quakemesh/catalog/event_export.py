@@ -24,7 +24,7 @@ from quakemesh.catalog.pick_store import PickQuery, select_picks
 from quakemesh.catalog.review.windows import REPLAY_LEAD_S, REPLAY_PICK_COUNT_MAX, REPLAY_TAIL_S
 from quakemesh.errors import InputError
 from quakemesh.formats.liveness_csv import LivenessRow, write_liveness
-from quakemesh.formats.picks_csv import PickRow, write_picks_with_updates
+from quakemesh.formats.picks_csv import PickRow, build_pick_row, write_picks_with_updates
 from quakemesh.formats.stations_csv import write_stations
 from quakemesh.formats.timestamps import format_time
 from quakemesh.formats.toml_file import write_toml
@@ -156,29 +156,25 @@ def _merge_liveness(
 
 def _build_pick_rows(records: EventRecords, node_ids: dict[int, str]) -> list[PickRow]:
     picks = {(pick.node_index, pick.arrival_time): pick for pick in records.picks}
-    inputs: dict[tuple[int, float, float], tuple[float, Observation]] = {}
+    received_times: dict[Observation, float] = {}
     for snapshot in records.snapshots:
         for received_time, item in snapshot.unpack_inputs():
             if abs(received_time - snapshot.time_ms / 1000) < REPLAY_TAIL_S:
-                inputs.setdefault(
-                    (item.node_index, item.arrival_time, item.duration_s), (received_time, item)
-                )
-    recorded_keys = {key[:2] for key in inputs}
-    delays_s = [time - item.arrival_time for time, item in inputs.values() if not item.duration_s]
+                received_times.setdefault(item, received_time)
+    recorded_keys = {(item.node_index, item.arrival_time) for item in received_times}
+    delays_s = [time - item.arrival_time for item, time in received_times.items() if not item.duration_s]
     delay_s = statistics.median(delays_s or [0.0])
     decision_time = records.snapshots[0].time_ms / 1000 if records.snapshots else math.inf
     for key in picks.keys() - recorded_keys:
         received_time = picks[key].arrival_time + delay_s
         if 0 <= decision_time - received_time < _DECISION_INTERVAL_S:
             received_time = decision_time + _LOST_PICK_DELAY_S
-        inputs[*key, 0.0] = received_time, picks[key].to_observation()
+        received_times[picks[key].to_observation()] = received_time
     rows = []
-    for received_time, item in inputs.values():
+    for item, received_time in received_times.items():
         if item.node_index in node_ids:
             # A snapshot has no sequence numbers, so a pick that is not uploaded yet is named by its time.
             pick = picks.get((item.node_index, item.arrival_time))
             sequence = round(item.arrival_time * 1000) if pick is None else pick.sequence
-            onset = (item.arrival_time, item.peak_amplitude, item.quality)
-            update = (item.duration_s, item.recent_amplitude, item.frequency_hz)
-            rows.append(PickRow(node_ids[item.node_index], sequence, *onset, received_time, *update))
+            rows.append(build_pick_row(node_ids[item.node_index], sequence, received_time, item))
     return sorted(rows, key=lambda row: (row.received_time, row.node_id))

@@ -8,7 +8,7 @@ import msgspec
 from quakemesh.formats.csv_table import TableRow, read_table, write_table
 from quakemesh.formats.stations_csv import get_known_node_id
 from quakemesh.formats.timestamps import format_time
-from quakemesh.seismology.types import Observation
+from quakemesh.seismology.types import Observation, PhaseHint
 
 _REQUIRED_COLUMNS = ("node_id", "sequence", "arrival_time", "peak_amplitude", "quality")
 PICK_COLUMNS = (*_REQUIRED_COLUMNS, "received_time")
@@ -16,7 +16,14 @@ PICK_COLUMNS = (*_REQUIRED_COLUMNS, "received_time")
 _SEQUENCE_MAX = 2**53 - 1
 # Far above any ground motion, because the picks of a broken sensor are valid input.
 _PEAK_AMPLITUDE_MAX = 1e39
-_UPDATE_COLUMN_MAXIMA = {"duration_s": 600.0, "recent_amplitude": _PEAK_AMPLITUDE_MAX, "frequency_hz": 500.0}
+_UPDATE_COLUMN_MAXIMA = {
+    "duration_s": 600.0,
+    "recent_amplitude": _PEAK_AMPLITUDE_MAX,
+    "frequency_hz": 500.0,
+    "first_amplitude": _PEAK_AMPLITUDE_MAX,
+}
+# In the order of PhaseHint.
+_PHASE_HINT_TEXTS = ("", "P", "S")
 
 
 class PickRow(msgspec.Struct, frozen=True):
@@ -31,10 +38,19 @@ class PickRow(msgspec.Struct, frozen=True):
     duration_s: float = 0.0
     recent_amplitude: float = 0.0
     frequency_hz: float = 0.0
+    first_amplitude: float = 0.0
+    phase_hint: PhaseHint = PhaseHint.UNKNOWN
 
     def to_observation(self, node_index: int) -> Observation:
-        update = (self.duration_s, self.recent_amplitude, self.frequency_hz)
-        return Observation(node_index, self.arrival_time, self.peak_amplitude, self.quality, *update)
+        onset = (self.arrival_time, self.peak_amplitude, self.quality)
+        return Observation(node_index, *onset, *_get_update(self), self.phase_hint)
+
+
+def build_pick_row(node_id: str, sequence: int, received_time: float, observation: Observation) -> PickRow:
+    onset = (observation.arrival_time, observation.peak_amplitude, observation.quality)
+    return PickRow(
+        node_id, sequence, *onset, received_time, *_get_update(observation), observation.phase_hint
+    )
 
 
 def read_picks(path: Path, node_ids: Container[str] | None = None) -> list[PickRow]:
@@ -48,14 +64,25 @@ def write_picks(path: Path, rows: Iterable[PickRow]) -> None:
 
 def write_picks_with_updates(path: Path, rows: Iterable[PickRow]) -> None:
     """Write the optional columns too. A further row of the same pick is an amplitude update."""
-    cells = ((*format_pick(row), row.duration_s, row.recent_amplitude, row.frequency_hz) for row in rows)
-    write_table(path, (*PICK_COLUMNS, *_UPDATE_COLUMN_MAXIMA), cells)
+    cells = ((*format_pick(row), *_get_update(row), _PHASE_HINT_TEXTS[row.phase_hint]) for row in rows)
+    write_table(path, (*PICK_COLUMNS, *_UPDATE_COLUMN_MAXIMA, "phase_hint"), cells)
 
 
 def format_pick(row: PickRow) -> tuple[str | float, ...]:
     """Return the cells of `row` in the order of `PICK_COLUMNS`."""
     arrival_time, received_time = format_time(row.arrival_time), format_time(row.received_time)
     return row.node_id, row.sequence, arrival_time, row.peak_amplitude, row.quality, received_time
+
+
+def _get_update(item: PickRow | Observation) -> tuple[float, float, float, float]:
+    return item.duration_s, item.recent_amplitude, item.frequency_hz, item.first_amplitude
+
+
+def _parse_phase_hint(row: TableRow) -> PhaseHint:
+    text = row.get_optional_text("phase_hint")
+    if text.upper() not in _PHASE_HINT_TEXTS:
+        raise row.build_error(f"phase_hint {text!r} is not P, S or empty")
+    return PhaseHint(_PHASE_HINT_TEXTS.index(text.upper()))
 
 
 def _parse_pick(row: TableRow, node_ids: Container[str] | None) -> PickRow:
@@ -70,8 +97,10 @@ def _parse_pick(row: TableRow, node_ids: Container[str] | None) -> PickRow:
         row.get_float("peak_amplitude", 0, _PEAK_AMPLITUDE_MAX),
         quality,
         row.get_time("received_time") if row.get_optional_text("received_time") else arrival_time,
-        *(
-            row.get_float(column, 0, maximum) if row.get_optional_text(column) else 0.0
+        **{
+            column: row.get_float(column, 0, maximum)
             for column, maximum in _UPDATE_COLUMN_MAXIMA.items()
-        ),
+            if row.get_optional_text(column)
+        },
+        phase_hint=_parse_phase_hint(row),
     )

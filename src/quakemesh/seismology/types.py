@@ -66,7 +66,7 @@ class SampleBlock(msgspec.Struct, frozen=True):
 
 
 class PhaseHint(IntEnum):
-    """The polarization of an onset: P shakes vertically, and S horizontally. A picks file has none."""
+    """The polarization of an onset: P shakes vertically, and S horizontally."""
 
     UNKNOWN = 0
     P = 1
