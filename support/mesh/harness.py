@@ -5,7 +5,10 @@ from functools import cache, partial
 from msgspec.structs import replace
 
 from quakemesh.mesh.clock import Instant
+from quakemesh.protocol.alerts import Epoch
+from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT
 from quakemesh.protocol.orders import Cancellation, Drill, sign_order
+from quakemesh.protocol.roster import Roster, build_roster
 from quakemesh.protocol.topology import DISTRICT_SIZE_MAX
 from quakemesh.simulation.faults import Fault
 from quakemesh.simulation.plan import Plan, RunSettings
@@ -138,6 +141,16 @@ class ScriptedCluster(VirtualCluster):
     def build_next_roster(self, revoked=()):
         members = [replace(self.roster.get_member(i), is_revoked=i in revoked) for i in self.members]
         return self.build_roster(members, self.roster.version + 1)
+
+    def reset_committee(self, committee):
+        """Give the first gateway a roster that appoints `committee`."""
+        previous = self.get_node(self.gateways[0]).roster
+        root = Epoch(previous.initial_epoch.number + EPOCHS_PER_ROOT, tuple(committee))
+        members, key = list(map(previous.get_member, self.members)), self.plan.derive_key("network")
+        data = build_roster(
+            key, members, previous.version + 1, root, root_epochs=(*previous.root_epochs, root)
+        )
+        self.hosts[self.gateways[0]].replace_roster(Roster(data, self.plan.network_key))
 
     def submit_order(self, order, gateway=None):
         signed_order = sign_order(self.plan.derive_key("network"), order)

@@ -1,19 +1,17 @@
 """Duplicate IDs are merged although a partition has outlasted the event table."""
 
 import pytest
+from msgspec.structs import replace
 
 from quakemesh.mesh.dissemination.event_archive import EventArchive
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.protocol import wire
-from quakemesh.protocol.alerts import Epoch
-from quakemesh.protocol.delivery import REMEMBERED_EVENT_COUNT_MAX
-from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT
 from quakemesh.protocol.messages import Announcement, Role
-from quakemesh.protocol.roster import Roster, build_roster
-from quakemesh.simulation.scenario import OfflineFault, PartitionFault, PauseFault
+from quakemesh.simulation.scenario import KillFault, OfflineFault, PartitionFault, PauseFault
 from support.gateway.network import Network
-from support.mesh.harness import ScriptedCluster
-from support.mesh.impostor import Signers
+from support.mesh.harness import LINKS, ScriptedCluster
+from support.mesh.impostor import Signers, StolenKeys
+from support.mesh.long_partition import PartitionedCluster
 from support.protocol.signing import derive_link_key, sign_certificate
 
 QUAKE_COUNT = 50
@@ -40,14 +38,6 @@ def certify_quakes(cluster, keys, sides):
         cluster.run_for(0.9)
 
 
-def reset_committee(cluster, committee):
-    previous = cluster.get_node(cluster.gateways[0]).roster
-    root = Epoch(previous.initial_epoch.number + EPOCHS_PER_ROOT, tuple(committee))
-    members, key = list(map(previous.get_member, cluster.members)), cluster.plan.derive_key("network")
-    data = build_roster(key, members, previous.version + 1, root, root_epochs=(*previous.root_epochs, root))
-    cluster.hosts[cluster.gateways[0]].replace_roster(Roster(data, cluster.plan.network_key))
-
-
 @pytest.mark.parametrize("event", ["dropout", "restart of both committees", "reset", "reset to each side"])
 def test_every_duplicate_of_two_days_is_merged_within_a_minute(event):
     cluster = ScriptedCluster(HEAL_S + 60, node_count=24)
@@ -63,11 +53,11 @@ def test_every_duplicate_of_two_days_is_merged_within_a_minute(event):
         for member in (*regular_epoch.members, *keys.emergency_epoch.members):
             cluster.restart_member(member)
     elif event == "reset":
-        reset_committee(cluster, keys.members[-5:])
+        cluster.reset_committee(keys.members[-5:])
     elif event == "reset to each side":
-        reset_committee(cluster, keys.members[-5:])
+        cluster.reset_committee(keys.members[-5:])
         cluster.run_for(130)
-        reset_committee(cluster, regular_epoch.members)
+        cluster.reset_committee(regular_epoch.members)
     cluster.run_for(15)
     cluster.add_fault(
         PauseFault(at_s=cluster.network.now, duration_s=HEAL_S - 10 - cluster.network.now), cluster.members
@@ -85,15 +75,58 @@ def test_every_duplicate_of_two_days_is_merged_within_a_minute(event):
     assert cluster.get_warning_counts(cluster.gateways) == {QUAKE_COUNT}
 
 
-def test_merges_evict_no_remembered_event_that_waits_for_its_own_merge():
+def test_backlog_of_many_event_tables_is_linked_at_every_member_within_a_minute():
+    cluster = PartitionedCluster(150)
+    cluster.limit_uplinks(1e6)
+    cluster.run_until(cluster.heal_s + 60)
+    delays_s = cluster.measure_merge_delays(cluster.members)
+    assert len(delays_s) == 150 * len(cluster.members)
+    assert max(delays_s) < 60
+    versions = {(item.alert.event_id, item.alert.version) for item in cluster.history.receipts}
+    assert len(versions) == 4 * 150
+    uploaded = cluster.hosts[cluster.committee[0]].stored_certificates.values()
+    assert sum(bool(item.alert.linked_event_ids) for item in uploaded) == 2 * 150
+
+
+def test_backlog_is_linked_despite_loss_and_failures_during_the_merge():
+    cluster = PartitionedCluster(60, interval_s=9, node_count=70, links=replace(LINKS, loss=0.05))
+    topology, cells = cluster.roster.topology, range(len(cluster.roster.topology.cell_members))
+    assert len(cells) > 1
+    roots = {node for cell in cells for node in topology.rank_aggregators(cell)[:2]} - set(cluster.committee)
+    failed = {*roots, *cluster.committee[:2]}
+    cluster.add_fault(KillFault(at_s=cluster.heal_s + 8), failed)
+    cluster.add_fault(OfflineFault(at_s=cluster.heal_s, duration_s=35), cluster.keys.members[-1:])
+    cluster.run_until(cluster.heal_s + 59.9)
+    assert max(cluster.measure_merge_delays(set(cluster.members) - failed)) < 60
+
+
+def test_nodes_that_restarted_pass_on_the_merges_of_events_which_they_never_had():
+    cluster = PartitionedCluster(40, interval_s=2 * 86_400)
+    survivors = [cluster.keys.members[-1], *cluster.gateways]
+    for member in set(cluster.members).difference(survivors):
+        cluster.hosts[member].stored_certificates.clear()
+        cluster.restart_member(member)
+    cluster.run_until(cluster.heal_s + 60)
+    assert max(cluster.measure_merge_delays(survivors)) < 60
+
+
+def test_more_ids_of_one_quake_than_the_event_table_holds_are_merged_while_it_is_live():
+    cluster = ScriptedCluster(40, node_count=24)
+    keys, event_ids = StolenKeys(cluster), [f"id{index:02}" for index in range(40)]
+    cluster.run_until(5)
+    first, *others = map(keys.forge_alert, event_ids)
+    regular = sign_certificate(first, cluster.roster.initial_epoch, None, cluster.plan.derive_key)
+    for certificate in (regular, *map(keys.forge_certificate, others)):
+        keys.impostors[0].send_message(cluster.committee, Announcement(Role.MEMBER, certificate))
+    cluster.run_for(29)
+    latest = {item.alert.event_id: item.alert for item in cluster.list_receipts(cluster.gateways[0])}
+    assert [latest[event_id].merged_into for event_id in event_ids] == [None] + [first.event_id] * 39
+    assert cluster.get_warning_counts(keys.honest_members) == {1}
+
+
+def test_untrusted_certificates_evict_no_trusted_one(monkeypatch):
+    monkeypatch.setattr("quakemesh.mesh.dissemination.event_archive.REMEMBERED_EVENT_COUNT_MAX", 2)
     network, archive = Network(), EventArchive()
-
-    def add_version(event_id):
-        archive.add_entry(TableEntry(network.issue_alert(event_id).certificate, is_trusted=True))
-
-    for index in range(REMEMBERED_EVENT_COUNT_MAX):
-        add_version(f"{index}a")
-    for index in range(REMEMBERED_EVENT_COUNT_MAX):
-        assert f"{index}a" in {entry.alert.event_id for entry in archive}
-        add_version(f"{index}a")
-        add_version(f"{index}b")
+    for event_id in "abcdef":
+        archive.add_entry(TableEntry(network.issue_alert(event_id).certificate, is_trusted=event_id < "d"))
+    assert [record.decode_entry().alert.event_id for record in archive] == list("bcef")

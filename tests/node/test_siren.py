@@ -42,6 +42,11 @@ def test_update_that_first_crosses_the_threshold_sounds_once():
     assert select_actions({"magnitude": 2.5}, {}, {}, duplicate, merge) == [None, "sound", None, None, None]
 
 
+def test_backlog_of_old_merges_does_not_make_a_current_warning_sound_again():
+    merges = [{"event_id": f"old{index}", "age_s": 3600, "linked_event_ids": ("z",)} for index in range(100)]
+    assert select_actions({}, *merges, {}) == ["sound"] + [None] * 101
+
+
 def test_cancellation_follows_only_an_alarm():
     cancellation = {"status": "cancelled"}
     assert select_actions({}, cancellation, cancellation) == ["sound", "cancel", None]

@@ -43,6 +43,18 @@ def test_expired_versions_continue_a_warning():
     assert delivery_filter.admit(build_alert(status="cancelled"), NOW + 3600) == "a"
 
 
+def test_merges_of_a_thousand_old_warnings_are_delivered_and_displace_no_current_quake():
+    delivery_filter = DeliveryFilter()
+    solutions = {f"{index}b": build_solution(NOW - 100 * index) for index in range(1000, 0, -1)}
+    for event_id, solution in solutions.items():
+        assert delivery_filter.admit(build_alert(event_id, solution=solution), NOW) == event_id
+    assert delivery_filter.admit(build_alert("current"), NOW) == "current"
+    for event_id, solution in solutions.items():
+        survivor = build_alert(event_id + "a", solution=solution, linked_event_ids=(event_id,))
+        assert delivery_filter.admit(survivor, NOW + 100) == event_id
+    assert delivery_filter.admit(build_alert("duplicate"), NOW) == "current"
+
+
 def test_update_never_follows_a_cancellation():
     first, cancellation, update = build_alert(), build_alert(status="cancelled"), build_alert(revision=50)
     assert admit_alerts(first, cancellation, update) == ["a", "a", None]

@@ -177,6 +177,7 @@ def build_largest_messages():
         messages.Accepted(messages.Accept(epoch, ballot, alert), votes),
         messages.Announcement(messages.Role.MEMBER, alerts.Certificate(alert, epoch, ballot, votes)),
         messages.Inventory(integer, table.list_inventory(), True),
+        messages.ArchivePage(time_ms, integer, integer, table.list_inventory()[: messages.ARCHIVE_PAGE_SIZE]),
         messages.EpochUpdate((alerts.EpochChange(epoch, ballot, votes),) * messages.EPOCH_CHANGE_COUNT_MAX),
     ]
 

@@ -53,6 +53,9 @@ class Alarm:
 
     def select_action(self, delivery: Delivery) -> AlarmAction | None:
         alert = delivery.certificate.alert
+        if alert.status != "cancelled" and alert.issued_time > alert.expiry_time:
+            # Hundreds of old merges can arrive together, and must not evict the state of a current warning.
+            return None
         # The monotonic clock keeps a node with a wrong wall clock sounding.
         now = time.monotonic()
         may_have_sounded = self._cancels_unknown and delivery.warning_id not in self._warnings
@@ -67,7 +70,6 @@ class Alarm:
             alert.status == "active"
             and state.last_action is None
             and now <= state.sound_deadline
-            and alert.issued_time <= alert.expiry_time
             and self._reaches_threshold(alert.solution)
         ):
             state.last_action = "sound"

@@ -5,11 +5,13 @@ from typing import NamedTuple
 from quakemesh.protocol.alerts import Alert
 from quakemesh.seismology.tracking.events import find_same_quake, is_same_p_wave
 
-REMEMBERED_EVENT_COUNT_MAX = 512
+REMEMBERED_EVENT_COUNT_MAX = 4096
+# Each new ID is compared with all of these.
+_COMPARED_EVENT_COUNT_MAX = 128
 
 
 class _Entry(NamedTuple):
-    alert: Alert
+    version: int
     warning_id: str | None
 
 
@@ -18,6 +20,7 @@ class DeliveryFilter:
 
     def __init__(self) -> None:
         self._entries: dict[str, _Entry] = {}
+        self._latest_warnings: dict[str, tuple[Alert, str]] = {}
 
     def admit(self, alert: Alert, now: float) -> str | None:
         """Return the `warning_id` under which to deliver `alert`, or None to drop it.
@@ -27,14 +30,20 @@ class DeliveryFilter:
         """
         previous = self._entries.get(alert.event_id)
         # An equal version passes only if it was not delivered.
-        if previous and (alert.version, True) <= (previous.alert.version, previous.warning_id is not None):
+        if previous and (alert.version, True) <= (previous.version, previous.warning_id is not None):
             return None
         warning_id = self.get_warning_id(alert.event_id) or self._find_related_warning(alert)
         if warning_id is None and alert.is_live(now):
             warning_id = alert.event_id
-        self._entries[alert.event_id] = _Entry(alert, warning_id)
+        self._entries[alert.event_id] = _Entry(alert.version, warning_id)
         if len(self._entries) > REMEMBERED_EVENT_COUNT_MAX:
             del self._entries[next(iter(self._entries))]
+        if warning_id is not None and not alert.drill:
+            warnings = self._latest_warnings
+            warnings[alert.event_id] = alert, warning_id
+            if len(warnings) > _COMPARED_EVENT_COUNT_MAX:
+                # The merges of old quakes must not displace the one that is in progress.
+                del warnings[min(warnings, key=lambda event_id: warnings[event_id][0].solution.origin_time)]
         return warning_id
 
     def get_warning_id(self, event_id: str) -> str | None:
@@ -44,11 +53,13 @@ class DeliveryFilter:
     def _find_related_warning(self, alert: Alert) -> str | None:
         if alert.drill:
             return None
-        entries = [entry for entry in self._entries.values() if entry.warning_id and not entry.alert.drill]
+        entries = self._latest_warnings.values()
         related_ids = alert.related_event_ids
         for known, warning_id in entries:
             if known.related_event_ids & related_ids:
                 return warning_id
+        if earlier_id := next(filter(None, map(self.get_warning_id, sorted(related_ids))), None):
+            return earlier_id
         # A warning that has ended must not absorb a new quake, not even through one of its merged IDs.
         # It still covers another ID for its own P wave, as from the other side of a partition.
         cancelled_ids = {warning_id for known, warning_id in entries if known.status == "cancelled"}

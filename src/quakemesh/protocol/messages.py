@@ -28,6 +28,8 @@ from quakemesh.seismology.types import PhaseHint, Solution
 
 EVENT_RECORD_COUNT_MAX = 5
 EPOCH_CHANGE_COUNT_MAX = 4
+ARCHIVE_PAGE_SIZE = 24
+REQUESTED_EVENT_COUNT_MAX = 4
 
 _Measurement = Annotated[float, Meta(ge=0, le=1e9)]
 
@@ -210,11 +212,13 @@ class Announcement(_Record, frozen=True, tag=15):
     """A certificate, which the receiver relays to the tier below `role`.
 
     `is_expired` protects receivers whose clocks all stopped in the same power cut from a late warning.
+    `is_archived` marks an answer to an `ArchiveQuery`, which the receiver does not spread if it is untrusted.
     """
 
     role: Role
     certificate: Certificate
     is_expired: bool = False
+    is_archived: bool = False
 
 
 class InventoryEntry(_Record, frozen=True, order=True):
@@ -224,15 +228,39 @@ class InventoryEntry(_Record, frozen=True, order=True):
 
 
 class Inventory(_Record, frozen=True, tag=16):
-    """What the sender has. The receiver sends what is missing, and its own inventory if `needs_reply`.
-
-    If `is_partial`, the receiver sends only later versions of the listed events.
-    """
+    """What the sender has. The receiver sends what is missing, and its own inventory if `needs_reply`."""
 
     epoch_number: SafeInteger
     entries: tuple[InventoryEntry, ...]
     needs_reply: bool
-    is_partial: bool = False
+
+
+class ArchiveNotice(_Record, frozen=True, tag=32):
+    """The sender's archive has records up to `last_sequence`. `archive_id` changes when it restarts."""
+
+    archive_id: int
+    last_sequence: SafeInteger
+
+
+class ArchiveQuery(_Record, frozen=True, tag=33):
+    """Requests the certificates of `event_ids` and an empty page, or else the page after `sequence`.
+
+    Unless `lists_all`, the page has only the trusted versions that link IDs.
+    """
+
+    event_ids: Annotated[tuple[EventId, ...], Meta(max_length=REQUESTED_EVENT_COUNT_MAX)]
+    archive_id: int = 0
+    sequence: SafeInteger = 0
+    lists_all: bool = False
+
+
+class ArchivePage(_Record, frozen=True, tag=34):
+    """The records from the queried sequence number to `end_sequence`."""
+
+    archive_id: int
+    last_sequence: SafeInteger
+    end_sequence: SafeInteger
+    items: Annotated[tuple[InventoryEntry, ...], Meta(max_length=ARCHIVE_PAGE_SIZE)]
 
 
 class EpochUpdate(_Record, frozen=True, tag=17):
@@ -262,7 +290,7 @@ class OrderRequest(_Record, frozen=True, tag=18):
 LeaderRequest = Prepare | Lead | Accept | AcceptReconfiguration
 LeaderReply = Promise | ReconfigurationAccepted | Reject | Endorsement
 CommitteeMessage = LeaderRequest | LeaderReply | Proposal | Accepted | OrderRequest
-GossipMessage = Announcement | Inventory | EpochUpdate
+GossipMessage = Announcement | Inventory | EpochUpdate | ArchiveNotice | ArchiveQuery | ArchivePage
 TestMessage = SilentTest | SilentTestReply
 Message = (
     Ping | Ack | Heartbeat | PickReport | Summary | Poll | CommitteeMessage | GossipMessage | TestMessage

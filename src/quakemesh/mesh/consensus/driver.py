@@ -6,11 +6,13 @@ from msgspec.structs import replace
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.clock import Clock
+from quakemesh.mesh.consensus.archive_merger import ArchiveMerger
 from quakemesh.mesh.consensus.core.acceptor import Acceptor
 from quakemesh.mesh.consensus.core.leader import Leader
 from quakemesh.mesh.consensus.core.outputs import CastVote, Output, VoteRequest
 from quakemesh.mesh.consensus.core.replica import Replica
 from quakemesh.mesh.consensus.election import Election
+from quakemesh.mesh.consensus.event_merging import is_expired_merge
 from quakemesh.mesh.consensus.event_planner import EventPlanner
 from quakemesh.mesh.consensus.paging import PageBuffer, PagedT, split_pages
 from quakemesh.mesh.consensus.request_filter import RequestFilter, has_standbys
@@ -22,7 +24,7 @@ from quakemesh.mesh.consensus.verification import (
     verify_records,
     verify_request,
 )
-from quakemesh.mesh.dissemination.event_table import EventTable, is_superseded
+from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
@@ -74,7 +76,10 @@ class Driver:
         self._events = events
         self._replica = Replica(member.node_index, Acceptor(boot_id, member.chain.current))
         self._election = Election(self._replica, clock, detector, quorum, routes)
-        self._filter = RequestFilter(self._replica, self._election, planner, clock, quorum, routes)
+        self._merger = ArchiveMerger(member, clock, channel, events)
+        self._filter = RequestFilter(
+            self._replica, self._election, planner, self._merger, clock, quorum, routes
+        )
         self._tally = Tally(member, channel, detector, events)
         self._pages = PageBuffer()
         self._epoch_time = self._expiry_time = clock.monotonic
@@ -88,7 +93,10 @@ class Driver:
     @property
     def is_busy(self) -> bool:
         """If so, `run_step` must be called again within a fraction of the timeout."""
-        is_planning = self._replica.leader is not None and self._planner.has_pending_updates()
+        leader = self._replica.leader
+        is_planning = leader is not None and (
+            self._planner.has_pending_updates() or (self._merger.is_busy and not leader.epoch.emergency)
+        )
         is_waiting = self._filter.has_requests or self._election.is_awaiting_turn or bool(self._answer_times)
         return is_planning or is_waiting
 
@@ -107,7 +115,7 @@ class Driver:
     def handle_votes(self, sender: int, accepted: Accepted) -> None:
         request = accepted.request
         is_current = request.epoch.emergency or request.epoch == self._member.chain.current
-        if is_current and not is_superseded(request, self._events.versions):
+        if is_current and not self._events.has_certificate(request):
             verify_participants(request, sender, self._member.node_index)
             if not self._tally.add_votes(request, accepted.votes):
                 self._add_request(request)
@@ -143,9 +151,14 @@ class Driver:
         if leader is None or not leader.is_prepared:
             return
         issuer_id = compute_issuer_id(leader.epoch, leader.ballot)
-        for alert in self._planner.plan_alerts(
-            self._clock.wall, issuer_id, leader.epoch.emergency, replica.list_records(), list(leader.rounds)
-        ):
+        records, is_emergency = replica.list_records(), leader.epoch.emergency
+        alerts = self._planner.plan_alerts(
+            self._clock.wall, issuer_id, is_emergency, records, list(leader.rounds)
+        )
+        is_idle = not alerts and self._quake_time == math.inf
+        if is_idle and self._planner.may_merge and not is_emergency:
+            alerts = self._merger.plan_alerts(issuer_id, records, leader.rounds)
+        for alert in alerts:
             self._execute_outputs(replica.propose_alert(alert, self._planner.list_released_ids()))
             self._check_quorum()
 
@@ -167,6 +180,8 @@ class Driver:
         node_index = self._member.node_index
         if not isinstance(request, Accept) or node_index in self._tally.list_missing_voters(request):
             verify_request(self._member.roster, request, self._clock.wall_ms)
+            if isinstance(request, Accept):
+                self._merger.fetch_unknown_event(request)
             self._filter.add_request(request)
             self._update_replica()
             self._answer_requests()
@@ -193,7 +208,7 @@ class Driver:
             replica.acceptor.records.expire_records()
             self._expiry_time = now
         for request in list(replica.leader.rounds.values()) if replica.leader else ():
-            if is_superseded(request, self._events.versions):
+            if self._events.has_certificate(request):
                 replica.finish_round(request.alert.event_id)
 
     def _update_leadership(self, is_quake_waiting: bool) -> None:
@@ -240,6 +255,9 @@ class Driver:
         for output in outputs:
             if isinstance(output, CastVote):
                 self._tally.cast_vote(output.request)
+                continue
+            if isinstance(output.message, Accept) and is_expired_merge(output.message.alert):
+                # The leader's vote repeats the request, and its uplink limits the rate of these.
                 continue
             message, recipients = output.message, sorted(output.recipients, key=self._detector.get_silence_s)
             event_id = message.alert.event_id if isinstance(message, Accept) else None

@@ -1,7 +1,6 @@
 """Links the event IDs that different sides of a partition gave to one quake."""
 
-import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -18,11 +17,12 @@ from quakemesh.seismology.tracking.events import (
 from quakemesh.seismology.tracking.solutions import get_onset
 from quakemesh.seismology.types import Solution
 
+PACED_MERGE_INTERVAL_S = 0.3
+PACED_VERSION_COUNT = 2
+
 # A cancelled ID survives, so that a merge cannot undo a cancellation. Otherwise the earliest active one does.
 _SURVIVOR_PRIORITIES = {"cancelled": 0, "active": 1, "merged": 2}
 _EXPIRY_MARGIN_S = 15.0
-_EXPIRED_MERGE_INTERVAL_S = 0.3
-_UNTRUSTED_MERGE_INTERVAL_S = 5.0
 
 # A new version changes one solution, so most pairs have been compared before.
 _is_same_quake_cached = lru_cache(maxsize=256)(is_same_quake)
@@ -77,27 +77,50 @@ def is_long_expired(alert: Alert, now: float) -> bool:
     return now > alert.expiry_time + _EXPIRY_MARGIN_S
 
 
+def is_expired_merge(alert: Alert) -> bool:
+    """Return whether `alert` only links old IDs. Hundreds of those follow a long partition."""
+    return bool(alert.linked_event_ids) and is_long_expired(alert, alert.issued_time)
+
+
+def may_be_forged(group: Sequence[KnownEvent], now: float) -> bool:
+    """A group without a trusted event is linked only after it can warn nobody."""
+    return not any(event.is_trusted for event in group) and not _has_expired(group, now)
+
+
 def plan_merges(events: Sequence[KnownEvent], is_emergency: bool, now: float) -> list[Alert]:
-    """Return the alerts, still without version numbers, that link every group of duplicate IDs."""
+    """Return the next alerts, still without version numbers, that link duplicate IDs.
+
+    Expired and oversized groups are paced, so that neither a backlog nor forged IDs delay a warning.
+    """
     events = [event for event in events if not event.alert.drill and (event.is_trusted or not is_emergency)]
     last_issued_time = max((event.alert.issued_time for event in events if event.is_trusted), default=0.0)
     alerts: list[Alert] = []
-    for group in _group_duplicates(_select_possible_duplicates(events), now):
-        idle_s = 0.0 if alerts else abs(now - last_issued_time)
-        if len(group) > 1 and idle_s >= _get_required_idle_s(group, now):
-            alerts += _merge_group(group, is_emergency)
+    for group in group_duplicates(_select_possible_duplicates(events)):
+        if may_be_forged(group, now):
+            continue
+        if len(group) <= LINKED_EVENT_COUNT_MAX + 1 and not _has_expired(group, now):
+            alerts += merge_group(group, is_emergency)
+        elif not alerts and abs(now - last_issued_time) >= PACED_MERGE_INTERVAL_S:
+            alerts += merge_group(group, is_emergency)[:PACED_VERSION_COUNT]
     return alerts
 
 
-def _get_required_idle_s(group: list[KnownEvent], now: float) -> float:
-    """Expired events are merged one at a time, so that the backlog of a long partition delays no warning.
+def select_connected_events(events: Sequence[KnownEvent], event_id: str) -> list[KnownEvent]:
+    """Return the `events` that a chain of links and matches connects with `event_id`."""
+    remaining = {event.alert.event_id: event for event in events if not event.alert.drill}
+    connected = [remaining.pop(event_id)] if event_id in remaining else []
+    for event in connected:
+        connected.extend(
+            remaining.pop(other_id)
+            for other_id, other in list(remaining.items())
+            if _are_linked(event, other) or _is_same_quake_cached(event.alert.solution, other.alert.solution)
+        )
+    return connected
 
-    A group without a trusted event may be forged, and is linked only after it can warn nobody.
-    """
-    is_expired = all(is_long_expired(event.alert, now - 1.0) for event in group)
-    if any(event.is_trusted for event in group):
-        return _EXPIRED_MERGE_INTERVAL_S if is_expired else 0.0
-    return _UNTRUSTED_MERGE_INTERVAL_S if is_expired else math.inf
+
+def _has_expired(group: Sequence[KnownEvent], now: float) -> bool:
+    """The extra second is for the voters' clocks."""
+    return all(is_long_expired(event.alert, now - 1.0) for event in group)
 
 
 def _select_possible_duplicates(events: Sequence[KnownEvent]) -> list[KnownEvent]:
@@ -118,7 +141,8 @@ def _select_possible_duplicates(events: Sequence[KnownEvent]) -> list[KnownEvent
     return [event for event in events if event.alert.event_id in event_ids]
 
 
-def _group_duplicates(events: Sequence[KnownEvent], now: float) -> list[list[KnownEvent]]:
+def group_duplicates(events: Sequence[KnownEvent]) -> list[list[KnownEvent]]:
+    """Return the events of each quake that has more than one ID."""
     groups: list[list[KnownEvent]] = []
     for event in sorted(
         events,
@@ -130,7 +154,7 @@ def _group_duplicates(events: Sequence[KnownEvent], now: float) -> list[list[Kno
         candidates = (
             (group, other.alert.solution)
             for group in groups
-            if _can_join_group(event, group, now)
+            if _can_join_group(event, group)
             for other in group
             if (
                 "cancelled" not in (event.alert.status, other.alert.status)
@@ -143,13 +167,10 @@ def _group_duplicates(events: Sequence[KnownEvent], now: float) -> list[list[Kno
             groups.remove(match)
             linked.append(match)
         groups.append([event, *(other for group in linked for other in group)])
-    return groups
+    return [group for group in groups if len(group) > 1]
 
 
-def _can_join_group(event: KnownEvent, group: list[KnownEvent], now: float) -> bool:
-    # A flood of forged IDs must not displace a live event from the event table.
-    if len(group) > LINKED_EVENT_COUNT_MAX and not all(is_long_expired(other.alert, now) for other in group):
-        return False
+def _can_join_group(event: KnownEvent, group: list[KnownEvent]) -> bool:
     solution = event.alert.solution
     return not any(
         other.is_trusted and are_marked_separate(solution, other.alert.solution) for other in group
@@ -163,15 +184,15 @@ def _are_linked(first: KnownEvent, second: KnownEvent) -> bool:
     )
 
 
-def _merge_group(group: list[KnownEvent], is_emergency: bool) -> Iterator[Alert]:
+def merge_group(group: list[KnownEvent], is_emergency: bool) -> list[Alert]:
+    """Return the drafts that are still needed to link `group`, that of the survivor first."""
     group.sort(key=lambda event: (_SURVIVOR_PRIORITIES[event.alert.status], event.alert.event_id))
     survivor = group[0].alert
     if survivor.status == "merged" or (survivor.status == "cancelled" and is_emergency):
-        return
-    # If the links do not all fit, `merged_into` still leads from every ID to the survivor.
-    event_ids = [survivor.event_id, *sorted(event.alert.event_id for event in group)]
+        return []
+    event_ids = {event.alert.event_id for event in group}
     if any(event.is_trusted and event.alert.merged_into not in (None, *event_ids) for event in group):
-        return  # The survivor is not in the event table, and another must not be chosen.
+        return []  # The survivor is not in `group`, and another must not be chosen.
     best = max(
         group,
         key=lambda event: (
@@ -182,14 +203,17 @@ def _merge_group(group: list[KnownEvent], is_emergency: bool) -> Iterator[Alert]
             event.alert.solution.site_count,
         ),
     ).alert
+    drafts = []
     for event in group:
         alert = event.alert
-        other_ids = dict.fromkeys(
-            other for other in (*event_ids, *alert.linked_event_ids) if other != alert.event_id
-        )
-        links = tuple(sorted(list(other_ids)[:LINKED_EVENT_COUNT_MAX]))
+        # If the links do not all fit, `merged_into` still leads from every ID to the survivor. The choice
+        # does not depend on which IDs are in `group`, so a leader that knows only some changes nothing.
+        other_ids = sorted(event_ids.union(alert.linked_event_ids) - {alert.event_id})
+        other_ids.sort(key=survivor.event_id.__ne__)
+        links = tuple(sorted(other_ids[:LINKED_EVENT_COUNT_MAX]))
         draft = replace(alert, linked_event_ids=links)
         if alert is not survivor and alert.status != "cancelled":
             draft = replace(draft, status="merged", merged_into=survivor.event_id)
         if draft != alert or not event.is_published(is_emergency):
-            yield replace(draft, solution=best.solution, evidence=best.evidence)
+            drafts.append(replace(draft, solution=best.solution, evidence=best.evidence))
+    return drafts

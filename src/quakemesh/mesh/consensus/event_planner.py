@@ -13,13 +13,13 @@ from msgspec.structs import replace
 from quakemesh.mesh.consensus.core.records import claims_quake
 from quakemesh.mesh.consensus.event_merging import KnownEvent, find_survivor, is_long_expired, plan_merges
 from quakemesh.mesh.consensus.event_reports import Report, ReportTable
+from quakemesh.mesh.consensus.known_events import KnownEvents
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.certificates import has_quorum
 from quakemesh.protocol.event_ids import build_event_id
 from quakemesh.protocol.messages import EventRecord
 from quakemesh.protocol.orders import ORDER_AGE_S_MAX, Cancellation, Drill
 from quakemesh.protocol.picks import Pick
-from quakemesh.protocol.versions import compute_next_version, get_version_status
 from quakemesh.seismology.tracking.events import is_same_quake
 from quakemesh.seismology.tracking.joint_solution import refine_solution, select_best_solution
 from quakemesh.seismology.tracking.versions import is_significant_change, widens_warning
@@ -41,8 +41,7 @@ class EventPlanner:
     def __init__(self, stations: StationTable) -> None:
         self.stations = stations
         self.may_merge = True
-        self._events: dict[str, KnownEvent] = {}
-        self._versions: list[tuple[str, int]] = []
+        self._events = KnownEvents()
         self._reports = ReportTable()
         self._refined_times: LRUCache[str, float] = LRUCache(_REFINED_EVENT_COUNT_MAX)
         self._orders: list[Cancellation | Drill] = []
@@ -50,10 +49,7 @@ class EventPlanner:
         self._merge_check_time = -math.inf
 
     def set_events(self, events: Iterable[KnownEvent]) -> None:
-        """Replace the certified events. For each ID, trust counts first and then the version."""
-        ordered = sorted(events, key=lambda event: (event.is_trusted, event.alert.version))
-        self._events = {event.alert.event_id: event for event in ordered}
-        self._versions = [(event.alert.event_id, event.alert.version) for event in ordered]
+        self._events = KnownEvents(events)
         self._merge_check_time = -math.inf
         self._reports.assign_events(self._events)
 
@@ -140,7 +136,7 @@ class EventPlanner:
         self._remove_expired(now)
         drafts = [] if is_emergency else [*self._plan_orders(), *self._plan_refutations()]
         if self.may_merge and abs(now - self._merge_check_time) >= _MERGE_CHECK_INTERVAL_S:
-            merges = plan_merges(self._list_merge_candidates(), is_emergency, now)
+            merges = plan_merges(self._events.list_merge_candidates(), is_emergency, now)
             drafts += merges
             self._merge_check_time = -math.inf if merges else now
         excluded_ids = {*busy_event_ids, *(draft.event_id for draft in drafts)}
@@ -150,15 +146,10 @@ class EventPlanner:
                     drafts += self._plan_update(self._events[event_id].alert, reports, now)
                 else:
                     drafts += self._plan_first_version(event_id, reports, now)
-        versions = self._versions + [(record.event_id, record.version) for record in records]
         alerts: dict[str, Alert] = {}
         for draft in drafts:
             if draft.event_id not in busy_event_ids and draft.event_id not in alerts:
-                known = self._events.get(draft.event_id)
-                adds_links = known is not None and draft.linked_event_ids != known.alert.linked_event_ids
-                previous_version = _find_highest_version(versions, draft)
-                version = compute_next_version(previous_version, draft.status, issuer_id, adds_links)
-                alerts[draft.event_id] = replace(draft, version=version, issued_time_ms=round(now * 1000))
+                alerts[draft.event_id] = self._events.assign_version(draft, now, issuer_id, records)
         return list(alerts.values())
 
     def has_pending_updates(self) -> bool:
@@ -168,15 +159,6 @@ class EventPlanner:
         self._reports.remove_expired(now)
         self._orders = [
             order for order in self._orders if now - order.issued_time_ms / 1000 < ORDER_AGE_S_MAX
-        ]
-
-    def _list_merge_candidates(self) -> list[KnownEvent]:
-        """Count an event as unpublished if some receivers hold a higher emergency version of it."""
-        return [
-            event._replace(is_emergency=True)
-            if _find_highest_version(self._versions, event.alert) > event.alert.version
-            else event
-            for event in self._events.values()
         ]
 
     def _group_reports(
@@ -251,15 +233,6 @@ class EventPlanner:
 
 def _find_reserved_id(reserved: Iterable[tuple[str, Solution]], solution: Solution) -> str | None:
     return next((event_id for event_id, other in reserved if is_same_quake(other, solution)), None)
-
-
-def _find_highest_version(versions: Iterable[tuple[str, int]], alert: Alert) -> int:
-    """Return the highest of `versions` that has the event ID and status of `alert`, or 0."""
-    key = (alert.event_id, alert.status)
-    return max(
-        (version for event_id, version in versions if (event_id, get_version_status(version)) == key),
-        default=0,
-    )
 
 
 def _continues_alert(alert: Alert, known: Alert) -> bool:

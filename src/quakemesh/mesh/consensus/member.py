@@ -3,13 +3,12 @@
 import random
 
 from quakemesh.mesh.consensus.driver import Driver
-from quakemesh.mesh.consensus.event_merging import KnownEvent
 from quakemesh.mesh.consensus.event_planner import EventPlanner
+from quakemesh.mesh.consensus.known_events import build_known_event
 from quakemesh.mesh.consensus.monitoring import CommitteeMonitor
 from quakemesh.mesh.consensus.proposals import ProposalTable
 from quakemesh.mesh.consensus.reconfiguration import EndorsementTable
 from quakemesh.mesh.dissemination.event_table import EventTable
-from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
@@ -19,7 +18,6 @@ from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.roles.activation import RoleActivation
 from quakemesh.mesh.roles.role import RoleMachine
 from quakemesh.mesh.roles.routing import Routes
-from quakemesh.protocol.alerts import Epoch, has_regular_majority
 from quakemesh.protocol.messages import (
     Accept,
     Accepted,
@@ -141,8 +139,8 @@ class CommitteeMember(RoleMachine):
         self._step_timer.start()
 
     def handle_events_changed(self) -> None:
-        entries = self._events.list_mergeable_entries(self._clock.monotonic)
-        self._planner.set_events(_build_known_event(entry, self._member.chain.current) for entry in entries)
+        entries = list(self._events)
+        self._planner.set_events(build_known_event(entry, self._member.chain.current) for entry in entries)
         # A merge must not be the first version of an ID that any member delivers.
         self._planner.may_merge = not any(entry.is_delivery_pending for entry in entries)
         self._proposals.review_emergency_alerts()
@@ -201,12 +199,3 @@ class CommitteeMember(RoleMachine):
             self._driver.propose_alerts()
         if is_quake_waiting or self._driver.is_busy:
             self._step_timer.start(_BUSY_INTERVAL_S)
-
-
-def _build_known_event(entry: TableEntry, regular_epoch: Epoch) -> KnownEvent:
-    return KnownEvent(
-        entry.alert,
-        is_emergency=not has_regular_majority(entry.certificate, regular_epoch),
-        is_trusted=entry.is_trusted and entry.has_authority,
-        is_delivered=entry.warning_id is not None or entry.is_delivery_pending,
-    )

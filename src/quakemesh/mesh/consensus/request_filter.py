@@ -3,6 +3,7 @@
 from collections.abc import Hashable, Iterator
 
 from quakemesh.mesh.clock import Clock
+from quakemesh.mesh.consensus.archive_merger import ArchiveMerger
 from quakemesh.mesh.consensus.core.replica import Replica
 from quakemesh.mesh.consensus.election import Election
 from quakemesh.mesh.consensus.event_planner import EventPlanner
@@ -25,6 +26,7 @@ class RequestFilter:
         replica: Replica,
         election: Election,
         planner: EventPlanner,
+        merger: ArchiveMerger,
         clock: Clock,
         quorum: QuorumMonitor,
         routes: Routes,
@@ -32,6 +34,7 @@ class RequestFilter:
         self._replica = replica
         self._election = election
         self._planner = planner
+        self._merger = merger
         self._clock = clock
         self._quorum = quorum
         self._routes = routes
@@ -70,7 +73,10 @@ class RequestFilter:
             return self._election.may_promise(request.epoch, request.ballot, quake_wait_s >= 0)
         return not isinstance(request, Accept) or (
             self._clock.is_fresh(request.alert.issued_time)
-            and self._planner.is_justified(request.alert, self._clock.wall)
+            and (
+                self._planner.is_justified(request.alert, self._clock.wall)
+                or self._merger.is_justified(request.alert)
+            )
         )
 
     def _is_epoch_needed(self, epoch: Epoch, quake_wait_s: float) -> bool:

@@ -5,6 +5,7 @@ from cachetools import LRUCache
 from quakemesh.mesh.consensus.core.outputs import VoteRequest
 from quakemesh.mesh.consensus.core.quorum import is_decided
 from quakemesh.mesh.consensus.core.records import claims_quake
+from quakemesh.mesh.consensus.event_merging import is_expired_merge
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
@@ -53,7 +54,8 @@ class Tally:
             self._channel.send_reliably(request.ballot.leader, ReconfigurationAccepted, reply)
             return
         self._get_votes(request)[vote.node_index] = vote
-        if not self._announce_decision(request):
+        # The certificate of an expired merge may go to the archive, from which nothing is relayed.
+        if not self._announce_decision(request) or is_expired_merge(request.alert):
             self._share_votes(request)
 
     def add_votes(self, request: VoteRequest, votes: tuple[Vote, ...]) -> bool:
@@ -77,6 +79,12 @@ class Tally:
     def _share_votes(self, request: Accept) -> None:
         accepted, key = Accepted(request, self._select_votes(request)), (Accepted, request.alert.event_id)
         others = [member for member in request.epoch.members if member != self._member.node_index]
+        has_spare_voter = sum(map(self._detector.is_answering, others)) >= request.epoch.majority
+        if has_spare_voter and is_expired_merge(request.alert):
+            # These votes fill a slow uplink, where a late acknowledgement would cause retransmissions.
+            for member in others:
+                self._channel.send(member, accepted)
+            return
         # Those who can still add a vote come first, in case this process fails midway.
         others.sort(key=lambda member: member in self._get_votes(request) or member == request.ballot.leader)
         others.sort(key=self._detector.is_overdue)

@@ -1,54 +1,91 @@
 """The certificates for which the event table has no room, kept so that late duplicates can be merged."""
 
-from collections.abc import Iterator
+import heapq
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
-from cachetools import FIFOCache
+import msgspec
 
 from quakemesh.mesh.dissemination.table_entry import TableEntry
-from quakemesh.protocol.alerts import Alert, Certificate
+from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.delivery import REMEMBERED_EVENT_COUNT_MAX
+from quakemesh.protocol.messages import InventoryEntry
+from quakemesh.seismology.tracking.solutions import get_onset
 
-# Each merge adds the other side's ID, which must not evict an event that still waits for its own merge.
-_TRUSTED_COUNT_MAX = 2 * REMEMBERED_EVENT_COUNT_MAX
-# Anybody can fill this part, and its entries are needed only until they are merged or offered again.
-_UNTRUSTED_COUNT_MAX = 64
-_ORIGIN_DIFFERENCE_S_MAX = 60.0
+
+class ArchiveRecord(NamedTuple):
+    """`sequence` increases with each addition. Encoded, a certificate needs a quarter of the memory."""
+
+    sequence: int
+    item: InventoryEntry
+    onset_time: float
+    epoch_members: tuple[int, ...]
+    has_links: bool
+    is_trusted: bool
+    has_authority: bool
+    warning_id: str | None
+    encoded_certificate: bytes
+
+    def decode_entry(self) -> TableEntry:
+        certificate = msgspec.msgpack.decode(self.encoded_certificate, type=Certificate)
+        return TableEntry(
+            certificate, self.is_trusted, self.warning_id, has_authority=self.has_authority, is_expired=True
+        )
 
 
 class EventArchive:
-    """Holds both IDs of as many quakes as a receiver remembers. Only the catalog merges earlier ones."""
+    """Holds as many IDs as a receiver remembers. Only the catalog merges earlier ones."""
 
     def __init__(self) -> None:
-        self._trusted: FIFOCache[str, TableEntry] = FIFOCache(_TRUSTED_COUNT_MAX)
-        self._untrusted: FIFOCache[str, TableEntry] = FIFOCache(_UNTRUSTED_COUNT_MAX)
+        # Keyed by `is_trusted`: anybody can sign an untrusted certificate, and must not evict a trusted one.
+        self._records: dict[bool, dict[str, ArchiveRecord]] = {True: {}, False: {}}
+        self.last_sequence = 0
+        self.on_added: Callable[[], None] = lambda: None
 
-    def __iter__(self) -> Iterator[TableEntry]:
-        return iter([*self._trusted.values(), *self._untrusted.values()])
+    def __iter__(self) -> Iterator[ArchiveRecord]:
+        """Yield the records in the order of their `sequence`."""
+        return iter(heapq.merge(*(records.values() for records in self._records.values())))
+
+    def list_records(self, event_id: str) -> list[ArchiveRecord]:
+        return [records[event_id] for records in self._records.values() if event_id in records]
+
+    def is_missing(self, item: InventoryEntry) -> bool:
+        return not any(
+            record.item.version >= item.version
+            and (record.is_trusted or item.is_emergency or not record.item.is_emergency)
+            for record in self.list_records(item.event_id)
+        )
 
     def find_superseding_entry(self, certificate: Certificate, is_trusted: bool) -> TableEntry | None:
         """Return an entry that has at least the version and the trust of `certificate`."""
-        alert = certificate.alert
-        for entries in (self._trusted,) if is_trusted else (self._trusted, self._untrusted):
-            if (entry := entries.get(alert.event_id)) is not None and entry.alert.version >= alert.version:
-                return entry
+        for record in self.list_records(certificate.alert.event_id):
+            if record.is_trusted >= is_trusted and record.item.version >= certificate.alert.version:
+                return record.decode_entry()
         return None
 
     def add_entry(self, entry: TableEntry) -> None:
-        if self.find_superseding_entry(entry.certificate, entry.is_trusted) is None:
-            self.remove_superseded_entries(entry)
-            (self._trusted if entry.is_trusted else self._untrusted)[entry.alert.event_id] = entry
+        if self.find_superseding_entry(entry.certificate, entry.is_trusted) is not None:
+            return
+        self.remove_superseded_entries(entry)
+        alert, records = entry.alert, self._records[entry.is_trusted]
+        self.last_sequence += 1
+        records[alert.event_id] = ArchiveRecord(
+            self.last_sequence,
+            InventoryEntry(alert.event_id, entry.is_emergency, alert.version),
+            get_onset(alert.solution).time,
+            entry.certificate.epoch.members,
+            bool(alert.linked_event_ids),
+            entry.is_trusted,
+            entry.has_authority,
+            entry.warning_id,
+            msgspec.msgpack.encode(entry.certificate),
+        )
+        if len(records) > REMEMBERED_EVENT_COUNT_MAX:
+            del records[next(iter(records))]
+        self.on_added()
 
     def remove_superseded_entries(self, successor: TableEntry) -> None:
         alert = successor.alert
-        for entries in (self._trusted, self._untrusted) if successor.is_trusted else (self._untrusted,):
-            if (entry := entries.get(alert.event_id)) is not None and entry.alert.version <= alert.version:
-                del entries[alert.event_id]
-
-    def list_nearby_entries(self, alert: Alert) -> list[TableEntry]:
-        """Return the entries that are close enough in time to be the quake of `alert`."""
-        origin_time = alert.solution.origin_time
-        return [
-            entry
-            for entry in self
-            if abs(entry.alert.solution.origin_time - origin_time) <= _ORIGIN_DIFFERENCE_S_MAX
-        ]
+        for record in self.list_records(alert.event_id):
+            if record.is_trusted <= successor.is_trusted and record.item.version <= alert.version:
+                del self._records[record.is_trusted][alert.event_id]

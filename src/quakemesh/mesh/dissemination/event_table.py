@@ -7,13 +7,12 @@ IDs issued on the other side of a partition.
 
 import zlib
 from collections.abc import Iterator
-from operator import attrgetter
 
 import msgspec
 
 from quakemesh.mesh.dissemination.event_archive import EventArchive
 from quakemesh.mesh.dissemination.table_entry import TableEntry
-from quakemesh.protocol.alerts import Certificate
+from quakemesh.protocol.alerts import Alert, Certificate
 from quakemesh.protocol.messages import Accept, InventoryEntry
 
 _RETENTION_S = 24 * 3600.0
@@ -41,9 +40,10 @@ class EventTable:
     def __iter__(self) -> Iterator[TableEntry]:
         return iter(list(self._entries.values()))
 
-    def list_mergeable_entries(self, now: float) -> list[TableEntry]:
-        """Return all entries, and the archived ones that are recalled at the monotonic time `now`."""
-        return [*self, *(entry for entry in self.archive if entry.recall_end_time > now)]
+    def list_entries(self, event_id: str) -> list[TableEntry]:
+        """Include the archived entries."""
+        entries = [entry for key, entry in self._entries.items() if key[0] == event_id]
+        return entries + [record.decode_entry() for record in self.archive.list_records(event_id)]
 
     def find_entry(self, certificate: Certificate) -> TableEntry | None:
         """Return the entry that holds the same version as `certificate`."""
@@ -53,14 +53,21 @@ class EventTable:
     def is_missing(self, item: InventoryEntry) -> bool:
         return item.version > _get_known_version(self.versions, item.event_id, item.is_emergency)
 
-    def is_too_old(self, certificate: Certificate, now: float) -> bool:
-        """Return whether `add_certificate` would evict `certificate` at once."""
-        alert, is_emergency = certificate.alert, certificate.epoch.emergency
+    def has_certificate(self, request: Accept) -> bool:
+        """Return whether the version of `request`, or a higher one, is in the table or the archive."""
+        alert = request.alert
+        return is_superseded(request, self.versions) or any(
+            record.is_trusted and record.item.version >= alert.version
+            for record in self.archive.list_records(alert.event_id)
+        )
+
+    def is_too_old(self, alert: Alert, is_emergency: bool, now: float) -> bool:
+        """Return whether `add_certificate` would evict a certificate of `alert` at once."""
         if alert.is_live(now) or any((alert.event_id, flag) in self._entries for flag in (False, True)):
             return False
+        rank = _get_rank(alert)
         later_count = sum(
-            entry.is_emergency == is_emergency and entry.alert.issued_time_ms > alert.issued_time_ms
-            for entry in self
+            entry.is_emergency == is_emergency and _get_rank(entry.alert) > rank for entry in self
         )
         return later_count >= _ENTRY_COUNTS_MAX[is_emergency] or now - alert.issued_time > _RETENTION_S
 
@@ -98,11 +105,17 @@ class EventTable:
         )
 
 
+def _get_rank(alert: Alert) -> tuple[float, str]:
+    """A merge is as old as its quake, so it displaces no later quake, and no merged ID its survivor."""
+    if alert.status == "merged":
+        return alert.solution.origin_time, alert.event_id
+    is_survivor = alert.status == "active" and alert.linked_event_ids
+    return min(alert.issued_time, alert.expiry_time) if is_survivor else alert.issued_time, alert.event_id
+
+
 def _select_evicted_entry(entries: list[TableEntry], now: float) -> TableEntry:
     # Trust differs between nodes, so it counts only while an alert is live; afterwards tables converge.
-    ordered = sorted(
-        entries, key=attrgetter("certificate.alert.issued_time_ms", "certificate.alert.event_id")
-    )
+    ordered = sorted(entries, key=lambda entry: _get_rank(entry.alert))
     return next(
         (entry for entry in ordered if not (entry.is_trusted and entry.alert.is_live(now))), ordered[0]
     )

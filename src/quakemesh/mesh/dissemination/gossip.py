@@ -6,11 +6,11 @@ from quakemesh.errors import VerificationError
 from quakemesh.mesh.clock_monitor import ClockMonitor
 from quakemesh.mesh.consensus.tally import Tally
 from quakemesh.mesh.dissemination.announcements import announce_entry
-from quakemesh.mesh.dissemination.archive_repair import ArchiveRepair
+from quakemesh.mesh.dissemination.archive_reader import ArchiveReader
+from quakemesh.mesh.dissemination.archive_server import POLL_INTERVAL_S, ArchiveServer
 from quakemesh.mesh.dissemination.deliverer import Deliverer
 from quakemesh.mesh.dissemination.emergency_trust import EmergencyTrust
 from quakemesh.mesh.dissemination.event_table import EventTable, is_superseded
-from quakemesh.mesh.dissemination.reconciler import Reconciler
 from quakemesh.mesh.dissemination.relay import Relay
 from quakemesh.mesh.dissemination.repair import Repair
 from quakemesh.mesh.dissemination.table_entry import TableEntry
@@ -28,6 +28,9 @@ from quakemesh.protocol.certificates import UnknownEpochError, has_authority, ve
 from quakemesh.protocol.messages import (
     Accepted,
     Announcement,
+    ArchiveNotice,
+    ArchivePage,
+    ArchiveQuery,
     EpochUpdate,
     GossipMessage,
     Heartbeat,
@@ -71,8 +74,10 @@ class Gossip:
         self._emergency_trust = EmergencyTrust(
             member, scheduler, channel, detector, probes, quorum, events, self._deliverer, on_events_changed
         )
-        self._reconciler = Reconciler(member, events, channel, quorum, scheduler, on_events_changed)
-        self._archive_repair = ArchiveRepair(member, events, channel, scheduler)
+        self._archive_server = ArchiveServer(member, scheduler, channel, events)
+        self._archive_reader = ArchiveReader(member, scheduler, channel, detector.health, events)
+        self._archive_timer = scheduler.create_timer(self._synchronize_archive)
+        events.archive.on_added = self._handle_record_archived
         self._repair = Repair(member, scheduler.clock, channel, detector, events)
         self._gateway_tally = Tally(member, channel, detector, events)
         self._on_events_changed = on_events_changed
@@ -82,8 +87,12 @@ class Gossip:
         match message:
             case Announcement():
                 self._handle_announcement(sender, message)
-            case Inventory(is_partial=True):
-                self._archive_repair.handle_query(sender, message)
+            case ArchiveQuery():
+                self._archive_server.handle_query(sender, message)
+                # A node without an archive must still fetch what its descendants need.
+                self._archive_timer.start_throttled(POLL_INTERVAL_S)
+            case ArchiveNotice() | ArchivePage():
+                self._archive_reader.handle_message(sender, message)
             case Inventory():
                 self._repair.handle_inventory(sender, message)
             case EpochUpdate():
@@ -100,7 +109,6 @@ class Gossip:
 
     def archive_old_events(self) -> None:
         self._events.remove_old_entries(self._clock.wall)
-        self._reconciler.start_offering()
 
     def compare_digest(self, sender: int, heartbeat: Heartbeat) -> None:
         self._repair.compare_digest(sender, heartbeat)
@@ -142,6 +150,18 @@ class Gossip:
     def retry_deliveries(self) -> None:
         self._deliverer.retry_deliveries()
 
+    def _handle_record_archived(self) -> None:
+        self._archive_server.handle_record_added()
+        self._archive_timer.start_throttled(POLL_INTERVAL_S)
+
+    def _synchronize_archive(self) -> None:
+        if self._events.archive.last_sequence:
+            self._archive_timer.start(POLL_INTERVAL_S)
+        # Release 0.1 does not know these messages.
+        if self._member.roster.is_upgrade_finished:
+            self._archive_server.notify_committee()
+            self._archive_reader.poll_sources()
+
     def _add_epoch_changes(self, changes: Iterable[EpochChange]) -> bool:
         """Extend the chain, and return whether it grew."""
         has_grown = False
@@ -157,7 +177,6 @@ class Gossip:
         if is_superseded(certificate, self._events.versions):
             if (entry := self._events.find_entry(certificate)) is not None:
                 self._handle_duplicate(entry, announcement)
-                self._reconciler.recall_duplicates(entry)
             return
         if not announcement.is_expired and not self._clock.is_fresh(certificate.alert.issued_time):
             self._clock_monitor.request_samples()
@@ -171,25 +190,26 @@ class Gossip:
         is_trusted = any(vote.node_index == self._member.node_index for vote in certificate.votes) or (
             is_authorized and has_regular_majority(certificate, chain.current)
         )
-        is_recent = is_authorized and not self._events.is_too_old(certificate, self._clock.wall)
+        is_recent = (
+            is_authorized
+            and (is_trusted or not announcement.is_archived)
+            and not self._events.is_too_old(certificate.alert, certificate.epoch.emergency, self._clock.wall)
+        )
         entry = self._events.archive.find_superseding_entry(certificate, is_trusted or is_recent)
         if entry is not None:
             if entry.is_trusted and entry.alert.version > certificate.alert.version:
                 announce_entry(self._channel, self._clock, [sender], Role.MEMBER, entry, needs_ack=False)
         elif is_recent:
-            entry = self._add_recent_certificate(sender, announcement, is_trusted)
+            self._add_recent_certificate(sender, announcement, is_trusted)
         else:
             entry = TableEntry(certificate, is_trusted, has_authority=is_authorized, is_expired=True)
-            self._events.archive.add_entry(entry)
-            if is_trusted and is_authorized and self._deliverer.has_delivered(entry.alert.event_id):
+            alert = certificate.alert
+            is_needed = alert.linked_event_ids or self._deliverer.has_delivered(alert.event_id)
+            if is_trusted and is_authorized and is_needed:
                 self._deliverer.emit_delivery(entry)
-        self._reconciler.recall_duplicates(entry)
-        if is_trusted and certificate.alert.linked_event_ids:
-            self._archive_repair.handle_merge(sender)
+            self._events.archive.add_entry(entry)
 
-    def _add_recent_certificate(
-        self, sender: int, announcement: Announcement, is_trusted: bool
-    ) -> TableEntry:
+    def _add_recent_certificate(self, sender: int, announcement: Announcement, is_trusted: bool) -> None:
         certificate = announcement.certificate
         for other in self._events:
             if other.is_delivery_pending and other.alert.event_id == certificate.alert.event_id:
@@ -211,7 +231,6 @@ class Gossip:
         else:
             self._emergency_trust.review_entry(entry, sender)
         self._on_events_changed()
-        return entry
 
     def _handle_duplicate(self, entry: TableEntry, announcement: Announcement) -> None:
         entry.announced_time = self._clock.monotonic

@@ -1,6 +1,5 @@
 """A stored certificate, with what this node has done with it."""
 
-import math
 from dataclasses import dataclass, field
 
 from quakemesh.protocol.alerts import Alert, Certificate
@@ -22,9 +21,6 @@ class TableEntry:
     is_delivery_pending: bool = False
     requested_roles: set[Role] = field(default_factory=set)
     relayed_roles: set[Role] = field(default_factory=set)
-    offer_count: int = 0
-    recall_end_time: float = -math.inf
-    """Until this monotonic time, the committee considers an archived entry for merging."""
 
     @property
     def alert(self) -> Alert:
