@@ -71,12 +71,17 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         self._receive = environment.wrap_receive(self._receive_datagram)
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = 0.0
+        self._is_started = False
 
     def read_clock(self) -> Instant:
         return Instant(self._get_monotonic_time(), self._environment.get_wall_time())
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.DatagramTransport, transport)
+
+    def start_node(self) -> None:
+        """Earlier datagrams are dropped, because the owner of this endpoint could not act on an alert yet."""
+        self._is_started = True
         self.execute_effects(self.node.start(self.read_clock()))
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -86,7 +91,7 @@ class MeshEndpoint(asyncio.DatagramProtocol):
     def datagram_received(self, data: bytes, addr: tuple[str | Any, int]) -> None:
         if data.startswith(PROBE_PREFIX):
             self.reachability_monitor.handle_probe(data)
-        else:
+        elif self._is_started:
             start_time = self._get_monotonic_time()
             self._receive(data, addr)
             self.node.record_datagram_cost(self._get_monotonic_time() - start_time)
@@ -175,6 +180,7 @@ async def open_endpoint(
         coroutines.append(endpoint.reachability_monitor.run_checks(config.registrar_url, bound_address[1]))
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
     try:
+        endpoint.start_node()
         yield endpoint
     finally:
         for task in tasks:
