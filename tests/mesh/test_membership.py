@@ -87,6 +87,20 @@ def test_only_the_side_with_the_majority_changes_the_epoch():
     assert not set(epoch.members) & set(minority)
 
 
+def test_members_that_missed_a_live_alert_and_two_epochs_are_still_warned():
+    cluster = ScriptedCluster(90, [QuakeSpec(55, magnitude=4.5)], node_count=NODE_COUNT)
+    absent_members = [cluster.gateways[0]]
+    cluster.add_fault(KillFault(at_s=10), cluster.committee[-2:])
+    cluster.add_fault(OfflineFault(at_s=50, duration_s=30), absent_members)
+    cluster.start_sensors()
+    cluster.run_until(69)
+    assert {epoch.number for epoch in get_epochs(cluster)} == {0}
+    cluster.run_until(84)
+    assert {epoch.number for epoch in get_epochs(cluster)} >= {2}
+    assert cluster.get_warning_counts(cluster.gateways) == {1}
+    assert len(cluster.get_event_ids()) == 1
+
+
 def test_revoked_member_is_replaced_although_it_keeps_running():
     cluster = ScriptedCluster(90, [QuakeSpec(85, magnitude=5.5)], node_count=NODE_COUNT)
     cluster.schedule_revocation({cluster.committee[0]}, start_s=5, end_s=10)

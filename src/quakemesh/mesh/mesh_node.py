@@ -356,5 +356,6 @@ class MeshNode:
 
     def _handle_epoch_changed(self) -> None:
         self._routes.handle_epoch_changed()
+        self._gossip.handle_epoch_changed()
         self._roles.request_regular_membership()
         self._suspects_timer.start()

@@ -140,6 +140,15 @@ class Gossip:
                 entry.announced_time = self._clock.monotonic
                 self._emergency_trust.consult_committee(entry)
 
+    def handle_epoch_changed(self) -> None:
+        """Members that lack a live alert now refuse it from a retired epoch, so it must be issued again."""
+        for entry in self._events:
+            if entry.alert.is_live(self._clock.wall) and self._member.chain.is_retired(
+                entry.certificate.epoch
+            ):
+                entry.has_authority = False
+                self._on_events_changed()
+
     def handle_results(self) -> None:
         self._emergency_trust.handle_results()
 
