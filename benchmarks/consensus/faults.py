@@ -98,22 +98,26 @@ def build_cluster(seed, released_source=None):
     return cluster, names
 
 
+def measure_latencies(truth):
+    return [
+        float(receipt.received_time - qualification.time)
+        for quake in truth.quakes
+        for qualification in quake.qualifications
+        if (receipt := truth.find_leaving_receipt(quake, qualification.side))
+    ]
+
+
 def run_seed(released_source, seed):
     cluster, names = build_cluster(seed, released_source)
     cluster.run_until(DURATION_S)
     counters = cluster.sum_counters()
     result = cluster.run_to_convergence()
     (quake,) = result.truth.quakes
-    latencies_s = [
-        float(receipt.received_time - qualification.time)
-        for qualification in quake.qualifications
-        if (receipt := result.truth.find_leaving_receipt(quake, qualification.side))
-    ]
     return Outcome(
         seed,
         names,
         sorted({violation.kind for violation in result.violations}),
-        latencies_s,
+        measure_latencies(result.truth),
         [float(delay_s) for delay_s in measure_merge_delays(result.truth, quake).values()],
         len(quake.event_ids),
         {

@@ -22,8 +22,9 @@ _BLOCK_SAMPLE_COUNT = 10
 # The coda of an earlier quake is below every sensor's noise.
 _SHAKING_QUAKE_COUNT = 12
 # A narrow range, because a quake that is far weaker than the coda of the previous one need not be detected.
-_MAGNITUDE_RANGE = (4.1, 4.4)
-_DEPTH_RANGE_KM = (5.0, 10.0)
+MAGNITUDE_RANGE = (4.1, 4.4)
+DEPTH_RANGE_KM = (5.0, 10.0)
+PILOT_AREA_KM2 = np.pi * _PILOT_RADIUS_KM**2
 
 
 class World:
@@ -48,8 +49,8 @@ class World:
         source = (
             station.latitude,
             station.longitude,
-            self._random.uniform(*_DEPTH_RANGE_KM),
-            self._random.uniform(*_MAGNITUDE_RANGE),
+            self._random.uniform(*DEPTH_RANGE_KM),
+            self._random.uniform(*MAGNITUDE_RANGE),
         )
         quake = Quake(time.time() - self.start_time, *source)
         self._quakes.append(quake)
