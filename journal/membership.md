@@ -84,6 +84,39 @@ The time is open, and no pace repairs it. A merge is two certificates, which cos
 only a third of the cell would reach about 190 a minute, with one unacknowledged copy, and virtual time has no uplink with which to check that. A real repair
 is a new signed value that links many pairs at once, from which receivers derive the merged versions. It was not built.
 
+### Pulling merges along a tree
+
+The guess above, that only a new signed value would do, was wrong. The limit was the aggregator's fan-out of 64, not the size of a certificate.
+
+| Option | Why not, or result |
+|---|---|
+| One signed list of many links | Subscribers, the catalog and stored files would all need a second kind of proof. Not built. |
+| Acknowledged push along a narrow tree | A node that restarts loses its subtree's backlog, so it needs a pull as well. Not built. |
+| One cursor for all sources, in order of issue time | A gap at a source, or a leader's slow clock, skips a merge for good. Not built. |
+| **A cursor for each source's archive, and a tree of degree 3** | Built. It replaces the offers, the recall and the partial inventories. |
+
+`benchmarks.consensus.merges`, 24 nodes, 1 Mbit/s uplinks, seed 1, one run for each step:
+
+| Step | Result |
+|---|---|
+| First version | 40 of 100 duplicates in 57 s. A round ended only when the event table had its certificate, so the leader stepped down after each archived one. |
+| Rounds also end on an archived certificate | 300 in under 48 s |
+| No `Accept` beside the leader's vote, and no page beside requested certificates | 500 in 73 s: no gain in rate |
+| Two quakes in flight | 500 in 103 s. Presumably acknowledgements waited behind votes, which were then retransmitted. |
+| Unacknowledged votes while four members answer | 500 in 56 s |
+| Sources take turns of 64 queries, so that a faulty one starves no other | 500 in 49 s |
+
+Two smaller bounds went with it. The event table ranked a merge by its issue time, so merges displaced live quakes; that was the reason for holding back
+the tenth ID of a quake. A merged ID now ranks by its origin time, and 40 IDs of one quake merge within 29 s. A siren's table of 64 warnings would have
+lost a current one to the backlog, and sounded again.
+
+The time is still linear, and the memory still ends at 4,096 IDs: of 2,500 duplicates on 20 Mbit/s, 82% were linked within 153 s and the rest never. The tree was run with at most 300 nodes, and not on weak boards or behind routers.
+
+### Two epochs during one alert
+
+Receivers refuse a live certificate from before the previous epoch. Two members that fail together are replaced within seconds, so a gateway that returned
+just then stayed unwarned. Accepting older epochs would let more stolen keys warn. The committee now issues such an alert again, as after a revocation.
+
 ### Enrolling during the upgrade from 0.1
 
 Holding new members back until `finish-upgrade` would remove the late alert that is described below. It was rejected: their sirens would stay silent, and a

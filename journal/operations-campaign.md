@@ -93,3 +93,19 @@ The siren does not check the time of receipt against the expiry, so a live alert
 that the node took for another quake's warning. In those trials, `is_same_quake` matched some versions of one pair of consecutive quakes. That is the likely
 cause, but it is not proven. The trials shared a machine with a load over 30, and had 13 late alerts, 7 sides without one, and 3 missed quakes of 124.
 Seven of the late ones were on a cut-off side of 8 nodes, and took 10 to 29 s.
+
+## Late alerts around partitions and roster changes
+
+`39c0bf5`, `--seed 7800 --mixed 5 --only 'upgrade|mixed'`, at a load of about 32: 3 of 6 trials passed. The failures differed from an earlier run of
+the same seeds, since the keys differ.
+
+- **A silent siren.** A restarted node logged three alerts 9 ms before "node started". uvloop reads the socket before `create_datagram_endpoint` returns,
+  and the siren did not exist yet. The endpoint now drops datagrams until its owner has it.
+- **An alert of 3.3 s on a partition's small side, and a missed quake during a move.** The guess was the committee. In both, new associators had started during
+  the P wave, and published the previous M4 quake as M6.7 or M6.8. A resumed track has no state from before the next onset, so that quake's shaking counted as
+  its own rupture. With the detector alone and 12 nodes, a backlog hid 4 of 96 quakes, with or without the summary's limit of 52 picks; no backlog hid none.
+  Using the certified solution as the earlier state took other draws from 3 of 432 to 0, and fresh worlds from 6 of 80 to 0.
+- **Misses early in `upgrade`** did not recur. Release 0.1's mesh and detector alone, with today's picker and no fault, missed 1 of 72 such quakes in virtual
+  time, and alerted 1 late.
+
+`benchmarks.operations.virtual` repeats one fault at each quake of a swarm, and can be replayed.
