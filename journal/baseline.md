@@ -95,3 +95,6 @@ Eleven runs passed every check. **The second run of seed 6423 at a49032f failed 
 in one connected partition, and 306 receivers were warned twice.
 Repeated on another machine, the seed failed in 1 of 4 runs at a49032f, where the IDs were never merged, and in 1 of 4 at 3a3db41. Both times the
 second ID was issued about 7.4 s after the first P, as an M4.2 with an origin 2.4 s after the true one.
+The cause was the simulator: the scenario ended 5 s into that quake, and every sensor's signal stopped at once. That kink triggered the whitening
+filter of up to 13 in 40 nodes, and the uncut signal of none. The picker now restarts at the end, as it does at boot. Many real sensors that fail
+together during shaking, but keep sending noise, could have the same effect.

@@ -1,8 +1,10 @@
 import itertools
 
+from msgspec.structs import replace
+
 from quakemesh.seismology.picking.picker import Picker
-from quakemesh.simulation.cluster.sensor import split_at_outputs
-from quakemesh.simulation.scenario import load_scenario
+from quakemesh.simulation.cluster.sensor import end_with_quiet, split_at_outputs
+from quakemesh.simulation.scenario import QuakeSpec, load_scenario
 from quakemesh.simulation.synthetic_world import SyntheticWorld
 
 
@@ -29,3 +31,12 @@ def test_batching_changes_neither_the_picks_nor_their_emission_times():
         assert len(batches) < len(blocks) / 20
         output_count += len(list_timed_outputs(batches)[0])
     assert output_count > 20
+
+
+def test_end_of_a_scenario_during_shaking_triggers_nothing():
+    scenario = replace(load_scenario("quake"), duration_s=79, quakes=tuple(map(QuakeSpec, (15, 35, 55, 75))))
+    world = SyntheticWorld(scenario, 300, "district", seed=6423, site_delay_s=0.2)
+    for node_index in range(20):
+        blocks = end_with_quiet(world.generate_blocks(node_index, 50.0, 0.02, lambda: ([], [])), 79)
+        outputs, _ = list_timed_outputs(itertools.takewhile(lambda item: item.start_time < 90, blocks))
+        assert 75 < max(arrival_time for _, _, arrival_time, _ in outputs) < 78.9

@@ -20,7 +20,8 @@ _BATCH_SPREAD_S = 1.0
 _PREFETCH_S = 30.0
 # 2 MiB for each node.
 _PREFETCH_S_MAX = 900.0
-_BOOT_SAMPLE_RATE_HZ = 77.0
+# It differs from the sample rate of the scenario, so the picker starts afresh at each change.
+_QUIET_SAMPLE_RATE_HZ = 77
 _GOLDEN_RATIO = 1.618034
 _QUIET_NOISE_M_S2 = 1e-6
 
@@ -39,7 +40,7 @@ class Sensor:
         batch_s = _BATCH_S_MIN + phase * _BATCH_SPREAD_S if host.batches_blocks else 0.0
         length_s = max(1, round(batch_s / host.block_s)) * host.block_s
         blocks = host.plan.world.generate_blocks(node_index, first_s, length_s, self._get_injected_times)
-        self._blocks = _end_with_quiet(
+        self._blocks = end_with_quiet(
             split_at_outputs(blocks, host.block_s) if host.batches_blocks else blocks,
             math.inf if host.options.is_interactive else host.plan.scenario.duration_s,
         )
@@ -59,10 +60,8 @@ class Sensor:
 
     async def stream_blocks(self) -> AsyncIterator[SampleBlock]:
         """Yield each block once its last sample was taken. After a pause, the missed blocks come at once."""
-        # A real sensor works from boot, before the first heartbeat. The picker starts afresh at the next
-        # block, whose sample rate differs.
-        boot_samples = [0.0, _QUIET_NOISE_M_S2]
-        yield SampleBlock(time.time(), _BOOT_SAMPLE_RATE_HZ, boot_samples, boot_samples, boot_samples)
+        # A real sensor works from boot, before the first heartbeat.
+        yield _build_quiet_block(time.time(), sample_count=2)
         start_time = await self._state.wait_for_start_time()
         while self._buffer:
             block = self._buffer.popleft()
@@ -108,15 +107,16 @@ def _get_last_sample_s(block: SampleBlock) -> float:
     return block.start_time + (len(block.vertical) - 1) / block.sample_rate_hz
 
 
-def _end_with_quiet(blocks: Iterator[SampleBlock], end_s: float) -> Iterator[SampleBlock]:
+def end_with_quiet(blocks: Iterator[SampleBlock], end_s: float) -> Iterator[SampleBlock]:
     """After `end_s` the sensor works but triggers nothing, so that the catalog can catch up."""
     for block in blocks:
         if _get_last_sample_s(block) < end_s:
             yield block
             continue
-        east, north, vertical = (
-            [axis[0] + index % 2 * _QUIET_NOISE_M_S2 for index in range(round(block.sample_rate_hz))]
-            for axis in (block.east, block.north, block.vertical)
-        )
         for start_s in itertools.count(block.start_time):
-            yield SampleBlock(start_s, block.sample_rate_hz, east, north, vertical)
+            yield _build_quiet_block(start_s, _QUIET_SAMPLE_RATE_HZ)
+
+
+def _build_quiet_block(start_time: float, sample_count: int) -> SampleBlock:
+    samples = [index % 2 * _QUIET_NOISE_M_S2 for index in range(sample_count)]
+    return SampleBlock(start_time, _QUIET_SAMPLE_RATE_HZ, samples, samples, samples)
