@@ -59,3 +59,23 @@ The extraction was split by format, and one part of 500 calibration seeds lacks 
 
 Longer and larger fits gain little, so the cheapest was kept. The offset is −4.5. The thresholds for files moved by a further −0.7, to keep their latency.
 The features were not measured separately. The gate `is_overtaken` was not restored, since the tracker now makes that test.
+
+## Fitting the thresholds
+
+The five failing recorded seeds are all bursts: 6743, 87911 and 9602470 pass as a quake by themselves, and in 20956 and 25939 a burst joins two or three true picks. Four of them
+pass by under 0.3 in log odds, which suggested a poor schedule. A coordinate search therefore minimized latency, lateness and false alerts over the live thresholds, with
+two or three ages and three prices for a false alert.
+
+On 1,000 seeds, a flatter schedule seemed to halve the false alerts of small networks at the same latency. That was sampling noise. On 4,000 unfitted seeds of the training
+split (15,993 due quakes), which the search itself used:
+
+| Schedule | False alerts from noise | On noise during a quake | Late or missed | Median at 12 to 49 nodes, s |
+|---|--:|--:|--:|--:|
+| Present (kept) | 139 | 101 | 216 | 0.32 |
+| A false alert costs 3 s | 119 | 98 | 241 | 0.28 |
+| 6 s | 77 | 73 | 273 | 0.31 |
+| 12 s | 29 | 44 | 416 | 0.33 |
+| 6 s, with three ages | 65 | 71 | 300 | 0.30 |
+
+Each avoided false alert costs about one late one, so the present schedule is on the curve. Raising it would pass those seeds and repair nothing. The class needs new evidence, such
+as real records of how traffic is polarized.
