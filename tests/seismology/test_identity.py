@@ -12,7 +12,7 @@ from quakemesh.seismology.association.wave import Wave
 from quakemesh.seismology.classification.features import CandidateContext
 from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.settings import DEFAULT_SETTINGS
-from quakemesh.seismology.types import Observation
+from quakemesh.seismology.types import Observation, PhaseHint
 from tests.seismology.networks import (
     ORIGIN_TIME,
     build_stations,
@@ -32,6 +32,42 @@ def test_each_quake_of_a_swarm_warns_once_and_in_time(seed):
 def test_later_part_of_a_rupture_is_no_second_quake(family, seed):
     _, faults = run_seed(family, (10, 150), seed)
     assert {name for _, name in faults} <= {"due"}
+
+
+@pytest.mark.parametrize(("certified_magnitude", "expected_count"), [(4.5, 2), (7.0, 1)])
+def test_rupture_lasts_as_long_as_the_magnitude_from_all_districts_allows(
+    certified_magnitude, expected_count
+):
+    stations = draw_stations(100, side_km=15)
+    detector = Detector(stations, np.arange(100))
+
+    def observe_growing_wave(delay_s):
+        return [
+            Observation(
+                item.node_index,
+                item.arrival_time + delay_s,
+                peak,
+                0.8,
+                duration_s,
+                peak,
+                7.0,
+                0.02,
+                PhaseHint.P,
+            )
+            for item in observe_wave(stations)
+            for duration_s, peak in {
+                0.0: 0.02,
+                0.25: 0.05,
+                0.5: 0.06,
+                1.0: 0.06,
+                2.0: 0.06,
+                3.0: 0.06,
+            }.items()
+        ]
+
+    (first,) = stream_observations(detector, observe_growing_wave(0.0))
+    detector.set_known_events([replace(first.solution, magnitude=certified_magnitude, site_count=1000)])
+    assert len(stream_observations(detector, observe_growing_wave(12.0))) == expected_count
 
 
 def test_short_quake_is_not_refuted_as_an_impulse_when_it_has_decayed():

@@ -32,11 +32,16 @@ _LEAD_S_MIN = 1.0
 
 
 class KnownQuake(NamedTuple):
-    """`site_arrivals` are the predicted P times at every site. `track` is None if its picks were missed."""
+    """`site_arrivals` are the predicted P times at every site. `track` is None if its picks were missed.
+
+    `wider_solution` is the certified estimate of a tracked quake, if it has more sites. A district with few
+    P picks underestimates the quake.
+    """
 
     solution: Solution
     site_arrivals: FloatArray
     track: Track | None = None
+    wider_solution: Solution | None = None
 
 
 def explains_track(quake: KnownQuake, track: Track, live_site_count: int) -> bool:
@@ -48,7 +53,7 @@ def explains_track(quake: KnownQuake, track: Track, live_site_count: int) -> boo
         or (quake.track is not None and _may_continue_p_wave(quake.track, track))
         or (quake.track is not None and _may_continue_rupture(quake.track, rupture_s, track))
         or _was_shaken_before_confirmation(quake, track)
-        or _may_be_coda(solution, rupture_s, track, min(solution.site_count, live_site_count))
+        or _may_be_coda(quake.wider_solution or solution, rupture_s, track, live_site_count)
         or any(_fits_phase(quake, rupture_s, track, error_s) for error_s in {0.0, track.clock_error_s})
     )
 
@@ -96,17 +101,18 @@ def _may_continue_rupture(known: Track, rupture_s: float, track: Track) -> bool:
     return bool(distance_km < _RUPTURE_VELOCITY_KM_S * elapsed_s + _EPICENTER_SIGMA_COUNT * error_km)
 
 
-def _may_be_coda(solution: Solution, rupture_s: float, track: Track, shaken_site_count: int) -> bool:
+def _may_be_coda(solution: Solution, rupture_s: float, track: Track, live_site_count: int) -> bool:
     """Return whether `track` may be picks in the shaking of `solution` that line up by chance."""
     is_in_rupture = track.onset.time - get_onset(solution).time < rupture_s
     if track.is_diffuse and (is_in_rupture or is_same_quake(solution, track.solution)):
         return True
+    shaken_site_count = min(solution.site_count, live_site_count)
     site_count_min = min(_CHANCE_SITE_COUNT_MAX, _CHANCE_SITE_SHARE_MAX * shaken_site_count)
     if track.is_diffuse:
         site_count_min = shaken_site_count / 2
     # A node's picker seldom triggers in a coda, and most of such onsets are horizontal.
     weight = 2 if track.phase_hint is PhaseHint.P else 1
-    is_in_coda = is_in_shaking(solution, track.solution, _CODA_S)
+    is_in_coda = is_in_shaking(solution, track.solution, rupture_s + _CODA_S)
     return is_in_coda and weight * track.solution.site_count < site_count_min
 
 
@@ -145,6 +151,8 @@ def _compute_rupture_s_max(quake: KnownQuake, time: float) -> float:
     """Return how long the rupture can last. Shaking after `time` may be a new quake, and does not count."""
     state = quake.track.get_state_before(time) if quake.track else ShakingState(time, quake.solution, False)
     magnitude = min(item.magnitude + item.magnitude_uncertainty for item in (quake.solution, state.solution))
+    if state.is_sustained and (wider := quake.wider_solution):
+        magnitude = max(magnitude, wider.magnitude + wider.magnitude_uncertainty)
     # Later parts of a rupture trigger again only until its S wave masks them.
     continued_s = compute_s_delay_s_max(state.solution) if state.is_sustained else 0.0
     return max(compute_rupture_s(magnitude), _NUCLEATION_S_MAX, continued_s)

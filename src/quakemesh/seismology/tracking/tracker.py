@@ -14,7 +14,7 @@ from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.seismology.settings import DetectorSettings
 from quakemesh.seismology.tracking.claims import build_phase_windows
-from quakemesh.seismology.tracking.events import can_share_p_wave, is_same_p_wave
+from quakemesh.seismology.tracking.events import can_share_p_wave, find_same_quake, is_same_p_wave
 from quakemesh.seismology.tracking.refutation import Refutation
 from quakemesh.seismology.tracking.separation import KnownQuake, explains_track
 from quakemesh.seismology.tracking.solutions import build_p_wave, get_onset, mark_separation
@@ -128,6 +128,10 @@ class Tracker:
             and not any(is_same_p_wave(event, track.solution) for track in self._list_quakes())
         ]
 
+    def _find_wider_solution(self, solution: Solution) -> Solution | None:
+        events = ((event, event) for event in self.known_events if event.site_count > solution.site_count)
+        return find_same_quake(solution, events)
+
     def _claim_refused_picks(self, event: Solution, now: float) -> None:
         """Take the picks of `event` that the search has given up, so that they do not count as noise."""
         picks, wave = self._picks, build_p_wave(self._sites.projection, event)
@@ -142,7 +146,10 @@ class Tracker:
         if track.is_reported:
             return
         sites = self._sites
-        quakes = [KnownQuake(other.solution, other.site_arrivals, other) for other in self._list_quakes()]
+        quakes = [
+            KnownQuake(other.solution, other.site_arrivals, other, self._find_wider_solution(other.solution))
+            for other in self._list_quakes()
+        ]
         quakes += (
             KnownQuake(event, build_p_wave(sites.projection, event).predict_arrivals(sites.positions))
             for event in self._list_untracked_events(now)
