@@ -135,6 +135,10 @@ class Track:
         margin = self._source.magnitude_uncertainty / 2 if self.solution.separation_ms else 0.0
         return self._picks.has_amplitude_updates and self._magnitude_max < magnitude_min + margin
 
+    def add_certified_state(self, event: Solution) -> None:
+        """Use `event` for the time before this track, whose first state may include a later quake."""
+        self._history.insert(0, ShakingState(-math.inf, event, is_sustained=False))
+
     def get_state_before(self, time: float) -> ShakingState:
         return self._history[max(bisect(self._history, time, key=attrgetter("time")) - 1, 0)]
 

@@ -108,6 +108,9 @@ class Tracker:
     def start_track(self, candidate: Candidate, now: float) -> None:
         self._track_count += 1
         track = Track(self._track_count, self._sites, self._picks, candidate, now)
+        for event in self._list_untracked_events(now):
+            if is_same_p_wave(event, track.solution):
+                track.add_certified_state(event)
         self._review_identity(track, now)
         track.claim_picks()
         if not track.is_reported and track.phase_hint is not PhaseHint.S:

@@ -57,7 +57,7 @@ def _can_confirm_in_time(
     """Try the detector of each district, and one of the whole network, as in a fragment."""
     roster, topology = cluster.plan.roster, cluster.plan.roster.topology
     live_nodes = _list_live_nodes(truth, quake, qualification)
-    inputs = [item for node in live_nodes for item in _convert_outputs(node, cluster.reported_outputs[node])]
+    inputs = [item for node in live_nodes for item in convert_outputs(node, cluster.reported_outputs[node])]
     inputs.sort(key=lambda item: item[0])
     transit_s = _HOP_COUNT * cluster.plan.scenario.links.round_trip_ms / 2000
     deadline = qualification.time + ALERT_LATENCY_S_MAX - transit_s
@@ -92,7 +92,7 @@ def _list_live_nodes(truth: GroundTruth, quake: QuakeTruth, qualification: Quali
     ]
 
 
-def _convert_outputs(node_index: int, outputs: list[PickerOutput]) -> list[_TimedObservation]:
+def convert_outputs(node_index: int, outputs: list[PickerOutput]) -> list[_TimedObservation]:
     triggers = {value.arrival_time: value for _, value in outputs if isinstance(value, Trigger)}
     converted = []
     for emitted_s, value in outputs:

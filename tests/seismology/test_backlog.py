@@ -1,0 +1,43 @@
+"""A detector that starts during a swarm, as after a failover or a roster change."""
+
+import random
+from collections import deque
+
+import numpy as np
+import pytest
+
+from quakemesh.seismology.detector import Detector
+from quakemesh.simulation import synthetic_world
+from quakemesh.simulation.city import generate_city_in_area
+from quakemesh.simulation.plan import Plan, RunSettings
+from quakemesh.simulation.scenario import QuakeSpec, Scenario
+from quakemesh.simulation.virtual.host import START_TIME
+from quakemesh.simulation.virtual.lateness import convert_outputs
+from quakemesh.simulation.virtual.sensors import compute_picker_outputs
+
+NODE_COUNT = 12
+
+
+def detect_quakes(plan, inputs, start_s, end_s, known_events=()):
+    detector, pending = Detector(plan.roster.stations, np.arange(NODE_COUNT)), deque(inputs)
+    detector.set_known_events(known_events)
+    for now in (START_TIME + np.arange(start_s, end_s, 0.1)).tolist():
+        while pending and pending[0][0] <= now:
+            detector.add_observation(pending.popleft()[1])
+        detections = detector.evaluate(now).detections
+    return [detection.solution for detection in detections]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_certified_quake_in_a_backlog_does_not_explain_the_next_one(monkeypatch, seed):
+    monkeypatch.setattr(
+        synthetic_world, "generate_city", lambda *_: generate_city_in_area(NODE_COUNT, 170.0, seed)
+    )
+    quakes = (QuakeSpec(12.0, 4.3, depth_km=8.0, count=2, interval_s=9.0),)
+    plan = Plan(RunSettings(Scenario(30.0, quakes=quakes), NODE_COUNT, "citywide", seed))
+    outputs = (convert_outputs(node, compute_picker_outputs(plan, node)) for node in range(NODE_COUNT))
+    inputs = sorted((item for items in outputs for item in items), key=lambda item: item[0])
+    certified = detect_quakes(plan, inputs, 11.0, 21.0)
+    for start_s in (21.5, 21.75, 22.0):
+        solutions = detect_quakes(plan, inputs, start_s, 23.2, certified)
+        assert max(solution.onset_time for solution in solutions) > START_TIME + 20
