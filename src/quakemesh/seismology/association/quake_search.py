@@ -95,7 +95,9 @@ class QuakeSearch:
             quorum = select_quorum(self.stations, self.picks.get_all_observations(rows[~is_burst]))
             if quorum is not None:
                 quorum_sites = np.array([self.sites.get_site(item.node_index) for item in quorum])
-                return self._test_rows(rows, ~np.isin(self.picks.sites[rows], quorum_sites), end_time, now)
+                return self._test_rows(
+                    rows, ~np.isin(self.picks.sites[rows], quorum_sites, kind="table"), end_time, now
+                )
         return refusal
 
     def _find_separate_bursts(self, rows: IndexArray, now: float) -> BoolArray:

@@ -52,7 +52,7 @@ class SiteRecords:
         Without amplitude updates the peak is unknown, and S is the first trigger after P.
         """
         indexes = {site: index for index, site in enumerate(self.sites.tolist())}
-        rows = np.flatnonzero(np.isin(picks.sites, self.sites))
+        rows = np.flatnonzero(np.isin(picks.sites, self.sites, kind="table"))
         rows = rows[picks.times[rows].argsort()]
         pairs: dict[int, tuple[float, float]] = {}
         for site, item in zip(picks.sites[rows].tolist(), picks.get_first_observations(rows), strict=True):
