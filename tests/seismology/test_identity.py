@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.quakes import pairs
 from benchmarks.quakes.identity import run_seed
 from quakemesh.seismology.association.candidate import associate_picks, build_window
 from quakemesh.seismology.association.pick_buffer import PickBuffer
@@ -68,6 +69,13 @@ def test_rupture_lasts_as_long_as_the_magnitude_from_all_districts_allows(
     (first,) = stream_observations(detector, observe_growing_wave(0.0))
     detector.set_known_events([replace(first.solution, magnitude=certified_magnitude, site_count=1000)])
     assert len(stream_observations(detector, observe_growing_wave(12.0))) == expected_count
+
+
+@pytest.mark.parametrize("seed", [10004, 10016], ids=["its S wave", "its P wave"])
+def test_district_that_has_only_the_first_quake_gives_the_second_no_further_id(seed):
+    latency_s, extra_event_count = pairs.run_seed(6000, "citywide", 3.0, 15.0, True, seed)
+    assert np.isfinite(latency_s)
+    assert extra_event_count == 0
 
 
 def test_short_quake_is_not_refuted_as_an_impulse_when_it_has_decayed():

@@ -24,7 +24,7 @@ from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.claims import build_phase_windows
 from quakemesh.seismology.tracking.location import sample_hypocenters
 from quakemesh.seismology.tracking.site_records import RECORD_COUNT_MAX, SiteRecords
-from quakemesh.seismology.tracking.solutions import Onset, build_solution
+from quakemesh.seismology.tracking.solutions import Onset, build_solution, get_onset
 from quakemesh.seismology.tracking.source import OriginEstimate, estimate_origin, estimate_source
 from quakemesh.seismology.types import BoolArray, Detection, PhaseHint, Solution
 
@@ -138,6 +138,10 @@ class Track:
     def add_certified_state(self, event: Solution) -> None:
         """Use `event` for the time before this track, whose first state may include a later quake."""
         self._history.insert(0, ShakingState(-math.inf, event, is_sustained=False))
+
+    def adopt_identity(self, event: Solution) -> None:
+        self.onset = get_onset(event)
+        self.solution = replace(self._build_solution(), separation_ms=event.separation_ms)
 
     def get_state_before(self, time: float) -> ShakingState:
         return self._history[max(bisect(self._history, time, key=attrgetter("time")) - 1, 0)]

@@ -153,17 +153,24 @@ class Tracker:
             KnownQuake(other.solution, other.site_arrivals, other, self._find_wider_solution(other.solution))
             for other in self._list_quakes()
         ]
-        quakes += (
+        events = self._list_untracked_events(now)
+        same_event = next((event for event in events if is_same_p_wave(event, track.solution)), None)
+        # A first wave gets no mark, so the committee can match it with an event whose P wave it may share.
+        quakes += [
             KnownQuake(event, build_p_wave(sites.projection, event).predict_arrivals(sites.positions))
-            for event in self._list_untracked_events(now)
-            if not can_share_p_wave(event, track.solution)
-        )
+            for event in events
+            if not can_share_p_wave(event, track.solution) or (quakes and same_event is None)
+        ]
         if any(
             track.phase_hint is PhaseHint.S or explains_track(quake, track, sites.live_site_count)
             for quake in quakes
         ):
             return
-        for quake in quakes:
-            track.solution = mark_separation(track.solution, get_onset(quake.solution).time)
+        if quakes and same_event:
+            # A mark is only an interval, so one of its own could separate the wave from this event too.
+            track.adopt_identity(same_event)
+        else:
+            for quake in quakes:
+                track.solution = mark_separation(track.solution, get_onset(quake.solution).time)
         track.reported_time = now
         self._refutations[track] = Refutation(sites, self._picks, track, now)
