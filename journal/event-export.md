@@ -19,3 +19,7 @@ The catalog keeps the roster of each event, because an operator is likely to qua
 The first export from real processes had no snapshot, although the virtual-time tests passed: the node's endpoint
 skipped effects that held nothing else. It alerted at M3.72 against the mesh's M4.37. After the fix, two demos (80 and
 110 nodes, exported through the console) gave the same magnitude and site count, 0.05 and 0.17 s earlier.
+
+The export once lacked each pick's polarization and first amplitude, which the fitted model uses. Even with them, a replay evaluates at other instants than the
+associator did. In one pilot, the live replicas decided with 13 or 14 picks, and that pick moved an epicenter with σ 22 km by 2.9 km. Exact repetition would need the evaluation
+times in the snapshot, which was not built.

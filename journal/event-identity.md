@@ -232,7 +232,7 @@ The missed quakes follow another of similar size within 6 s.
 now has to hold from its first check on. The benchmark had not counted cancellations, and now does.
 
 In a geographic fragment, two parts of one P wave each fitted a local source to 2 km, and were marked as separate (seed 7101020). Refusing a wave if one certified event's P wave
-explains both it and a reported wave repaired that seed, but hid second quakes 3 s after a first, and was removed. The seed is an open fault. Of the nine recorded seeds that failed before these changes and the
+explains both it and a reported wave repaired that seed, but hid second quakes 3 s after a first, and was removed. The seed passes with the rule on growing ruptures below. Of the nine recorded seeds that failed before these changes and the
 [third fit](decision-refit.md), six pass. Seed 25939 newly fails: a burst coincides with the P wave, and the alert cites mostly the burst.
 
 ## Large ruptures under a city
@@ -247,7 +247,21 @@ Replays of M6.2 or more on 6,000 nodes, inside and outside, showed the same:
 | Such a rupture can last until its S wave, whatever the length of its records | 9 of 160 |
 
 The misses in `swarm` rose from 17 to 22 of 399. Eight of the remaining nine come 11 s or more after the onset, where the district's magnitude, 3.6 to 6.2, is well below
-the certified one. Using the certified magnitude from before the new wave is untried. So is treating 6 s without a decay as a rupture of any length, which might hide quakes in a swarm.
+the certified one. Treating 6 s without a decay as a rupture of any length is untried, and might hide quakes in a swarm.
+
+| Change, cumulative; other seeds | Training split | Test split |
+|---|--:|--:|
+| Before | 12 of 160 | 8 of 160 |
+| While the shaking has not decayed, a certified estimate with more sites bounds the rupture | 5 | |
+| It also bounds the coda, which begins at the rupture's end | 2 of those 12 | 4 |
+
+Second quakes did not suffer: `sequence` on 4,000 to 8,000 nodes had the same 3 missed and 3 late of 120. The 22 misses of `swarm` all follow another quake within 7.2 s, and share its ID.
+
+## Pairs in a city
+
+On 6,000 nodes, 8 of 40 pairs got an extra ID. A district that tracked only the first quake marked the second one's P or S wave as separate. The mark is only an interval,
+so it also covered the second quake's own event. Such a wave now takes the onset and mark of the certified event whose P wave it is, or else is tested against that event.
+On 80 fresh seeds, extra IDs fell from 7 to 2, and second quakes without an ID rose from 2 to 3.
 
 ## A roster change during a quake
 
@@ -255,3 +269,7 @@ Two runs of the operations campaign each missed one quake, 6 s after a roster ch
 With epicenters up to 8 km further out, 2 of 760 missed. The new associators received both earlier quakes as a backlog, and refused the later one as the coda of the first. Its certified
 estimate then stayed at M5.6 ± 0.8, which allows a rupture of 9 s, and so explained the next quake. A backlog that matches a certified event's P wave now resumes that track without a
 second confirmation. Both seeds pass. On 16 fresh seeds of `tests/mesh/test_swarms.py`, which also requires the estimate to fall, at least five failed before and none does now.
+
+A resumed track had no state from before the next quake, so its first one, which already held the new shaking, bounded its rupture. It now starts from the certified
+estimate. A detector that starts during the second P wave was late or missed it in 6 of 80 pilots before, and in none after. In 22 of 432 such starts, the resumed track
+still publishes over M5.5, or an uncertainty over 20 km, for an M4.
