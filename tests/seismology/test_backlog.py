@@ -1,6 +1,5 @@
 """A detector that starts during a swarm, as after a failover or a roster change."""
 
-import random
 from collections import deque
 
 import numpy as np
