@@ -124,6 +124,33 @@ def test_more_ids_of_one_quake_than_the_event_table_holds_are_merged_while_it_is
     assert cluster.get_warning_counts(keys.honest_members) == {1}
 
 
+def test_signer_stores_a_certificate_once_although_the_table_evicts_it_at_once(monkeypatch):
+    """A signer relays to itself, and would do so for ever if it did not recognize the certificate."""
+    cluster = ScriptedCluster(node_count=24)
+    cluster.run_until(3)
+    keys = Signers(cluster)
+    signer = keys.members[0]
+    events = cluster.get_node(signer)._events
+    old_fields = {"age_s": 3600, "issued_time_ms": round((cluster.wall_time - 3600) * 1000)}
+    first = keys.forge_alert("old", **old_fields)
+    regular = sign_certificate(first, cluster.roster.initial_epoch, None, cluster.plan.derive_key)
+    later = [keys.forge_certificate(keys.forge_alert(f"later{index}", 100)) for index in range(12)]
+    for certificate in (regular, *later):
+        events.add_certificate(certificate, cluster.wall_time)
+    add_certificate, added = events.add_certificate, []
+
+    def add_once(certificate, now):
+        assert certificate not in added
+        added.append(certificate)
+        return add_certificate(certificate, now)
+
+    monkeypatch.setattr(events, "add_certificate", add_once)
+    update = keys.forge_certificate(keys.forge_alert("old", revision=2, **old_fields))
+    cluster.hosts[signer].apply_input(lambda node, now: node.restore_certificates([update], now))
+    cluster.run_for(5)
+    assert update in added
+
+
 def test_untrusted_certificates_evict_no_trusted_one(monkeypatch):
     monkeypatch.setattr("quakemesh.mesh.dissemination.event_archive.REMEMBERED_EVENT_COUNT_MAX", 2)
     network, archive = Network(), EventArchive()

@@ -239,6 +239,9 @@ class Gossip:
             self._deliverer.deliver_entry(entry)
         else:
             self._emergency_trust.review_entry(entry, sender)
+        if self._events.find_entry(certificate) is None:
+            # The table evicted `entry` at once, so its archived record lacks the trust that it has gained.
+            self._events.archive.add_entry(entry)
         self._on_events_changed()
 
     def _handle_duplicate(self, entry: TableEntry, announcement: Announcement) -> None:
