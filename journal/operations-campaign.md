@@ -109,3 +109,14 @@ the same seeds, since the keys differ.
   time, and alerted 1 late.
 
 `benchmarks.operations.virtual` repeats one fault at each quake of a swarm, and can be replayed.
+At `1acd30e`, seeds 200 to 206 had no late alert in 63 with three committee
+members killed (at most 0.99 s), restarted (0.97 s) or reset (0.99 s). With partitions 2 of 119 were late, and with restarted associators 1 of 63. At `b3f8691`,
+which has the certified state, two of those three remain (3.3 and 1.8 s). In both, most new associators proposed only the previous quake.
+
+| Real processes, load 12 to 35 | Passed | Failures |
+|---|--:|---|
+| `1acd30e`, `--seed 7800 --mixed 2`, with `upgrade` and `long-partition` | 2 of 4 | A restarted node hung; see below. One side put a quake's onset 2.3 s early, so the checker counted a second ID of the previous quake. |
+| `b3f8691`, `--seed 7801 --mixed 4`, with `long-partition` | 4 of 5 | In `mixed` 7803, two nodes were killed just before a quake. Only one associator proposed it, and it was missed. Not traced further. |
+
+The hang came with the encoded archive, whose records are copies. A certificate that the table evicted on arrival was archived before it became trusted, so
+its signer took its own relay for new, without end. No test or recorded seed had shown it; the node's stored certificates reproduced it.
