@@ -103,10 +103,13 @@ class Election:
         leader = self._replica.leader
         current = leader.epoch if leader and leader.epoch.emergency else None
         outage_s = sorted(map(self._detector.get_outage_s, regular.members))[regular.majority - 1]
-        if not (is_quake_waiting or current or outage_s >= self.get_timeout_s()):
+        route = self._routes.get_committee_route()
+        if not (
+            is_quake_waiting or current or route.is_warning_blocked() or outage_s >= self.get_timeout_s()
+        ):
             return None
         age_s_max = _URGENT_ANSWER_AGE_S_MAX if is_quake_waiting else LEADER_TIMEOUT_S
-        members = self._routes.get_committee_route().find_responders(age_s_max)
+        members = route.find_responders(age_s_max)
         if members is None or (
             is_quake_waiting and current and len(set(members) & set(current.members)) > current.majority
         ):
