@@ -66,6 +66,15 @@ def test_samples_after_a_restart_do_not_replace_the_onset(tmp_path):
     assert files.read_recording("a") == build_recording("a")
 
 
+def test_unchanged_recording_is_not_written_again(tmp_path):
+    files = RecordingFiles(tmp_path)
+    files.save_recording(build_recording("a"))
+    [path] = tmp_path.glob("recordings/*")
+    inode = path.stat().st_ino
+    files.save_recording(build_recording("a"))
+    assert path.stat().st_ino == inode
+
+
 def test_sensor_whose_clock_has_stopped_has_no_peak():
     assert fill_buffer([5] * 90).build_recording("e1", 0, 90, 0, (15, 90)).peak_acceleration is None
 

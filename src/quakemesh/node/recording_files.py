@@ -29,7 +29,8 @@ class RecordingFiles:
         saved = _read_file(path) if path.exists() else None
         if saved is not None and saved.segments[-1].end_time < recording.segments[0].start_time:
             return  # The node has restarted since, and the saved part has the onset.
-        replace_file(path, msgspec.msgpack.encode(recording), 0o600)
+        if saved != recording:
+            replace_file(path, msgspec.msgpack.encode(recording), 0o600)
         pending, delivered = self._list_files(_PENDING), self._list_files(_DELIVERED)
         if len(pending) + len(delivered) > FILE_COUNT_MAX:
             # Not the oldest pending one: during a long outage, that is the main shock's.

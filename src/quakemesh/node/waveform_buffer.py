@@ -1,8 +1,9 @@
 """The latest samples of the sensor, from which the recording of a quake is cut."""
 
 import math
+from array import array
 from collections import deque
-from itertools import accumulate
+from itertools import accumulate, chain
 
 import numpy as np
 
@@ -23,7 +24,8 @@ class WaveformBuffer:
         self._duration_s = 0.0
 
     def add_block(self, block: SampleBlock) -> None:
-        data = np.array((block.east, block.north, block.vertical), "<f4").tobytes("F")
+        # A sensor can deliver 50 blocks a second, and NumPy's overhead would exceed their conversion.
+        data = array("f", chain(*zip(block.east, block.north, block.vertical, strict=True))).tobytes()
         segment = Segment(block.start_time, block.sample_rate_hz, data)
         self._duration_s += segment.duration_s
         if self._segments and _can_extend(last := self._segments[-1], segment):

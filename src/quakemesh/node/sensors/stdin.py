@@ -1,6 +1,7 @@
 """Samples as text lines on standard input, so that a short script can connect any sensor."""
 
 import asyncio
+import codecs
 import contextlib
 import math
 import os
@@ -138,8 +139,8 @@ def _watch_descriptor(file_descriptor: int) -> Iterator[Callable[[], Awaitable[N
 def _parse_line(line: bytes) -> _Row:
     if len(line) > LINE_LENGTH_MAX:
         raise ValueError(f"longer than {LINE_LENGTH_MAX} bytes")
-    text = line.decode("utf-8-sig").strip()
-    separator = next((candidate for candidate in ";," if candidate in text), None)
+    text = line.removeprefix(codecs.BOM_UTF8).decode().strip()
+    separator = ";" if ";" in text else "," if "," in text else None
     fields = [field.replace(",", ".") for field in text.split(separator)]
     if len(fields) not in (3, 4):
         raise ValueError(f"expected [time] east north vertical, got {text!r}")
