@@ -4,10 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from quakemesh.mesh.liveness.local_health import TIMEOUT_S_MAX
-from quakemesh.protocol.messages import Announcement, Role
+from quakemesh.protocol.messages import Announcement, Heartbeat, Role
 from quakemesh.simulation.scenario import KillFault, PauseFault
 from support.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
-from support.mesh.impostor import StolenKeys
+from support.mesh.impostor import Impostor, StolenKeys
 
 LOSSLESS_LINKS = replace(LINKS, loss=0)
 
@@ -63,3 +63,19 @@ def test_loaded_role_uses_standbys_before_its_timeout(failed_role, loaded_role):
     stretch_timeouts(cluster, cluster.list_holders(loaded_role), penalty_s)
     cluster.run_until_warned(cluster.gateways[0])
     assert cluster.network.now < FIRST_P_S + penalty_s
+
+
+def test_emergency_leader_is_prepared_and_kept_while_a_warning_is_awaited():
+    cluster = ScriptedCluster(quakes=(), links=LOSSLESS_LINKS)
+    standbys = cluster.roster.topology.committee_ranking[5:10]
+    associator = Impostor(cluster, cluster.list_holders("associator")[0])
+    heartbeat = Heartbeat(Role.COMMITTEE, 0, 0, is_sensing=True, is_urgent=True)
+    cluster.add_fault(KillFault(at_s=5), cluster.committee)
+    cluster.add_fault(KillFault(at_s=6), standbys[-1:])
+    for time_s in range(5, 10):
+        cluster.schedule_call(time_s, associator.send_message, standbys, heartbeat)
+    for time_s in (5.4, 10):
+        cluster.run_until(time_s)
+        leader = cluster.get_node(standbys[0])._roles._machines[Role.COMMITTEE]._driver._replica.leader
+        assert leader.is_prepared
+        assert leader.epoch.members == standbys

@@ -104,14 +104,14 @@ class Election:
         current = leader.epoch if leader and leader.epoch.emergency else None
         outage_s = sorted(map(self._detector.get_outage_s, regular.members))[regular.majority - 1]
         route = self._routes.get_committee_route()
-        if not (
-            is_quake_waiting or current or route.is_warning_blocked() or outage_s >= self.get_timeout_s()
-        ):
+        # A proposal may be imminent, so a leader is needed at once, and is kept if one member is late.
+        is_urgent = is_quake_waiting or route.is_warning_blocked()
+        if not (is_urgent or current or outage_s >= self.get_timeout_s()):
             return None
         age_s_max = _URGENT_ANSWER_AGE_S_MAX if is_quake_waiting else LEADER_TIMEOUT_S
         members = route.find_responders(age_s_max)
         if members is None or (
-            is_quake_waiting and current and len(set(members) & set(current.members)) > current.majority
+            is_urgent and current and len(set(members) & set(current.members)) > current.majority
         ):
             return current
         return Epoch(regular.number, tuple(members), True) if len(members) >= QUORUM_NODE_COUNT else None
