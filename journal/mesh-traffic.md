@@ -66,3 +66,10 @@ all. The cores saturate 0.5 s after the first P, aggregators take queued associa
 
 Four seeds under cProfile: picker and generator 13%, detector 9%, timeout arithmetic 4%, and no function above 3.2% by itself. There was
 no cheap gain. The picker cache could save only that 13% of a repeated seed, and was removed.
+
+## The busiest idle node
+
+At 38,000 nodes (seed 1, seconds 15 to 30), the busiest nodes are associators in a district that was polled: 340 datagrams a second, against
+113 for a committee member. Of those, 136 are summaries and their acknowledgements, 118 are probes received and answered, and 60 are their own polls and probes with the answers.
+Requiring three failures in a sample of 16 instead of two would make polls rarer. It was not built: by calculation, a sample
+would then miss a 35% partition in 4.5% of cases instead of 1%.
