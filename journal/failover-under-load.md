@@ -59,3 +59,6 @@ In three other pairs of runs (42 against 39, 38 against 39, and 38 each), the di
 
 A weak standby associator needs 0.6 to 0.8 s from its start to its confirmation, and 0.3 s for that. An emergency leader waits half a
 stretched timeout before it excludes a slow member. Shortening that could cost a second ID, and was not tried.
+
+**Recorded seed 73017025 now takes 1.60 s**, against 0.58 s before. One of its partitions has just healed, and two of the three associators still
+suspect the whole shaken cell and have no summary from it. Suspects are rechecked by random samples, which these changes only reorder. The class is not repaired, and its rate was not measured.
