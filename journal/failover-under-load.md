@@ -62,3 +62,13 @@ stretched timeout before it excludes a slow member. Shortening that could cost a
 
 **Recorded seed 73017025 now takes 1.60 s**, against 0.58 s before. One of its partitions has just healed, and two of the three associators still
 suspect the whole shaken cell and have no summary from it. Suspects are rechecked by random samples, which these changes only reorder. The class is not repaired, and its rate was not measured.
+
+## Choice
+
+The design is in the commits "Fail over without waiting for timeouts that load has stretched" and "Keep an emergency leader while a warning is awaited". It was removed again:
+
+- It still misses the 2 s target, and fails a recorded seed.
+- A sensor node would accept a forged emergency certificate after 0.24 s of silence, however loaded the committee is. Every node that gets the forgery probes the committee,
+  so the forgery itself might cause that silence. This was not measured.
+
+The relay to a silent cell's standbys does not change whom a node trusts, and should be tried alone first.

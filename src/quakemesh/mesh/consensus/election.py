@@ -103,15 +103,12 @@ class Election:
         leader = self._replica.leader
         current = leader.epoch if leader and leader.epoch.emergency else None
         outage_s = sorted(map(self._detector.get_outage_s, regular.members))[regular.majority - 1]
-        route = self._routes.get_committee_route()
-        # A proposal may be imminent, so a leader is needed at once, and is kept if one member is late.
-        is_urgent = is_quake_waiting or route.is_warning_blocked()
-        if not (is_urgent or current or outage_s >= self.get_timeout_s()):
+        if not (is_quake_waiting or current or outage_s >= self.get_timeout_s()):
             return None
         age_s_max = _URGENT_ANSWER_AGE_S_MAX if is_quake_waiting else LEADER_TIMEOUT_S
-        members = route.find_responders(age_s_max)
+        members = self._routes.get_committee_route().find_responders(age_s_max)
         if members is None or (
-            is_urgent and current and len(set(members) & set(current.members)) > current.majority
+            is_quake_waiting and current and len(set(members) & set(current.members)) > current.majority
         ):
             return current
         return Epoch(regular.number, tuple(members), True) if len(members) >= QUORUM_NODE_COUNT else None

@@ -67,7 +67,7 @@ class Gossip:
         self._events = events
         self._effects = effects
         self._clock_monitor = clock_monitor
-        self._relay = Relay(member, scheduler, channel, detector, probes, events, routes)
+        self._relay = Relay(member, scheduler, channel, detector, events, routes)
         self._deliverer = Deliverer(
             member, scheduler, channel, phase, events, effects, self._relay, on_events_changed
         )

@@ -11,17 +11,16 @@ from collections.abc import Iterable
 from quakemesh.mesh.dissemination.announcements import announce_entry, build_announcement
 from quakemesh.mesh.dissemination.cell_relay import CellRelay
 from quakemesh.mesh.dissemination.event_table import EventTable
-from quakemesh.mesh.dissemination.standby_relay import StandbyRelay
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
-from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.messages import Role
 
 _DISTRICT_TREE_DEGREE = 8
+_SENDER_SILENCE_S_MAX = 3.0
 
 
 class Relay:
@@ -31,7 +30,6 @@ class Relay:
         scheduler: Scheduler,
         channel: Channel,
         detector: FailureDetector,
-        probes: ProbeScheduler,
         events: EventTable,
         routes: Routes,
     ) -> None:
@@ -40,7 +38,6 @@ class Relay:
         self._channel = channel
         self._routes = routes
         self._cell_relay = CellRelay(member, scheduler, channel, detector, events, routes)
-        self._standby_relay = StandbyRelay(scheduler, channel, detector, probes)
 
     def relay_entry(self, entry: TableEntry) -> None:
         """Relay `entry` once in each role in which that was requested."""
@@ -77,11 +74,14 @@ class Relay:
         self._announce_to_districts([*children, *topology.get_adjacent_districts(district)], entry, position)
         self._announce_to_districts([district], entry)
         announcement = build_announcement(self._clock, Role.AGGREGATOR, entry)
-        routes = [self._routes.get_cell_route(cell) for cell in topology.district_cells[district]]
-        for route in routes:
+        for cell in topology.district_cells[district]:
+            route = self._routes.get_cell_route(cell)
             route.publish(entry.alert.event_id, announcement, position=position)
-        if entry.is_first_delivery and entry.can_start_warning(self._clock.wall):
-            self._standby_relay.relay_warning(announcement, routes, position)
+            if entry.is_first_delivery:
+                # A standby that sends summaries already works, so the sirens need not wait for a timeout.
+                senders = route.list_best_senders(_SENDER_SILENCE_S_MAX)[position : position + 1]
+                for standby in set(senders).difference(route.get_replicas()):
+                    self._channel.send(standby, announcement)
 
     def _announce_to_districts(
         self, districts: Iterable[int], entry: TableEntry, position: int | None = None

@@ -94,15 +94,7 @@ class FailureDetector:
         """Return whether `peer` would be suspected if it were given no more time than the others."""
         state, timeout_s = self._peers.get(peer, _UNKNOWN_PEER), self.health.timeout_s
         is_slow = state.round_trip_s >= timeout_s and self._clock.monotonic - state.ack_time < timeout_s
-        is_late = self.get_wait_s(peer) >= timeout_s or self.is_overtaken(peer)
-        return is_slow or is_late or peer in self.suspects
-
-    def is_overtaken(self, peer: int) -> bool:
-        """Return whether another peer has answered a datagram sent `TIMEOUT_S_MIN` after a request to `peer`.
-
-        The queues of this node and its link keep their order, so they cannot explain the missing answer.
-        """
-        return self._peers.get(peer, _UNKNOWN_PEER).waiting_since + TIMEOUT_S_MIN <= self._reached_time
+        return is_slow or peer in self.suspects or self.get_wait_s(peer) >= timeout_s
 
     def is_awaited(self, peer: int) -> bool:
         return self._peers.get(peer, _UNKNOWN_PEER).waiting_since < math.inf

@@ -75,11 +75,6 @@ class ProbeScheduler:
         self.request_results(unheard, age_s_max, is_bulk=True)
         return sample
 
-    def probe_witnesses(self) -> None:
-        """Test this node's own link on the peers that it heard last."""
-        for witness in self._witnesses:
-            self._probe_peer(witness)
-
     def _probe_peer(self, peer: int, reserved_count: int = 0) -> None:
         is_idle = peer != self._member.node_index and not self._detector.is_awaited(peer)
         if is_idle and self._charge_probe(reserved_count):
@@ -113,11 +108,10 @@ class ProbeScheduler:
             self._discovery_timer.start_throttled(_DISCOVERY_INTERVAL_S)
             return
         if link_mode is LinkMode.UNCERTAIN:
-            self.probe_witnesses()
             # An associator hears mostly aggregators, which can all fail at once.
             is_associator = Role.ASSOCIATOR in self._member.active_roles
             committee = self._member.chain.current.members if is_associator else ()
-            for witness in filter(self._detector.is_answering, committee):
+            for witness in (*self._witnesses, *filter(self._detector.is_answering, committee)):
                 self._probe_peer(witness)
         if self._needs_indirect_probe(peer, miss_count):
             self._probe_indirectly(peer)

@@ -1,7 +1,6 @@
 """The test of whether this member reaches a majority of the regular committee."""
 
 import math
-from collections.abc import Callable
 
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
@@ -29,15 +28,6 @@ class QuorumMonitor:
 
     def is_majority_missing(self, age_s_max: float = math.inf) -> bool:
         """Return whether timeouts in the last `age_s_max` leave the regular epoch without a majority."""
-        return self._lacks_majority(lambda member: self._detector.has_failed_within(member, age_s_max))
-
-    def is_majority_overtaken(self, age_s_max: float) -> bool:
-        """Like `is_majority_missing`, but an overtaken member counts as failed before its timeout."""
-        detector = self._detector
-        return self._lacks_majority(
-            lambda member: detector.is_overtaken(member) or detector.has_failed_within(member, age_s_max)
-        )
-
-    def _lacks_majority(self, has_failed: Callable[[int], bool]) -> bool:
         epoch = self._member.chain.current
-        return len(epoch.members) - sum(map(has_failed, epoch.members)) < epoch.majority
+        failed_count = sum(self._detector.has_failed_within(member, age_s_max) for member in epoch.members)
+        return len(epoch.members) - failed_count < epoch.majority

@@ -190,8 +190,8 @@ class Associator(RoleMachine):
         lifetime_s = max(
             _PROPOSAL_INTERVAL_S, self._clock.get_remaining_life_s(track.evidence[0].arrival_time)
         )
-        self._routes.get_committee_route().start_monitoring()
         self._routes.get_committee_route().publish(track.track_id, proposal, lifetime_s)
+        self._routes.get_committee_route().start_monitoring()
 
     def _select_evidence(self, detection: Detection) -> tuple[Pick, ...]:
         """Return verified picks of `detection` that prove a quorum, or nothing if too few have arrived."""

@@ -178,8 +178,6 @@ class Candidates:
 
     def _is_presumed_failed(self, peer: int) -> bool:
         """One miss is enough to pass over a candidate. Under congestion, the many lower-tier nodes wait."""
-        if self.role is Role.COMMITTEE and self._detector.is_overtaken(peer):
-            return True
         if peer not in self._detector.late_peers:
             return peer in self._detector.suspects
         if not self._detector.health.is_congested:

@@ -116,13 +116,10 @@ class DistrictView:
 
     def _update_overdue_peers(self) -> None:
         """In a fresh partition, waiting for the timeouts of a poll would cost half of the failover."""
-        detector = self._detector
-        is_partitioned = detector.connectivity.is_newly_partitioned
-        overdue = [
-            peer
-            for peer in (() if self._phase.current is Phase.WARNED else detector.late_peers)
-            if detector.is_overtaken(peer) or (is_partitioned and detector.is_overdue(peer))
-        ]
+        is_partitioned = (
+            self._detector.connectivity.is_newly_partitioned and self._phase.current is not Phase.WARNED
+        )
+        overdue = list(filter(self._detector.is_overdue, self._detector.late_peers)) if is_partitioned else []
         self._changed_cells.update(
             cell for cell, view in self._views.items() if view.set_overdue_peers(overdue)
         )

@@ -26,8 +26,6 @@ _SEARCH_MARGIN = 1.5
 _FIRST_STAGE_RATIO_MAX = 16
 _SENDER_COUNT_MAX = 60
 _COMMITTEE_TARGET_COUNT = 10
-# Few nodes search for the committee, so their first stage is always as wide as after five failures.
-_COMMITTEE_SEARCH_WIDTH = 25
 # An aggregator is monitored by a whole cell.
 _MONITOR_INTERVALS_S = {Role.AGGREGATOR: 0.15, Role.ASSOCIATOR: 0.1, Role.COMMITTEE: 0.1}
 _MONITOR_DURATION_S = 1.5
@@ -77,14 +75,6 @@ class Route(Candidates):
     @property
     def is_searching(self) -> bool:
         return self._search_time is not None
-
-    def is_warning_blocked(self) -> bool:
-        """Return whether a warning is awaited from a committee whose majority has missed a transmission."""
-        return (
-            self.role is Role.COMMITTEE
-            and self._clock.monotonic < self._monitor_end_time
-            and self._quorum.count_answering_members() < self._member.chain.current.majority
-        )
 
     def verify_claim(self, peer: int) -> None:
         """If `peer` is not a replica, find out whether those who outrank it have failed."""
@@ -137,9 +127,7 @@ class Route(Candidates):
         }
 
     def send_heartbeat(self, is_urgent: bool = False) -> None:
-        heartbeat = self._member.build_heartbeat(self._events.digest, self.role, is_urgent)
-        # With its own key, an urgent heartbeat does not wait for the acknowledgement of a routine one.
-        self.publish((Heartbeat, is_urgent), heartbeat)
+        self.publish(Heartbeat, self._member.build_heartbeat(self._events.digest, self.role, is_urgent))
         self.recheck_suspects()
 
     def alert_candidates(self, count: int) -> None:
@@ -154,7 +142,8 @@ class Route(Candidates):
     def update_targets(self) -> None:
         """Send each current publication to the replicas, and best responders, that have not been sent it."""
         detector, replicas = self._detector, self.get_replicas()
-        if self._search_time is None and self._needs_search(replicas):
+        # While most replicas answer, the role works, and a failed one can wait for its timeout.
+        if self._search_time is None and 2 * sum(map(detector.is_overdue, replicas)) >= len(replicas):
             self._search_time = self._clock.monotonic
         targets = replicas if self._search_time is None else replicas + self._search(self._search_time)
         if self.role is Role.COMMITTEE and self._publications:
@@ -169,16 +158,12 @@ class Route(Candidates):
         if self.is_settled or all(detector.is_reachable(replica, start_time) for replica in replicas):
             self._search_time = None
 
-    def _needs_search(self, replicas: list[int]) -> bool:
-        """While most `replicas` answer, the role works, and a failed one can wait for its timeout."""
-        return 2 * sum(map(self._detector.is_overdue, replicas)) >= len(replicas) or self.is_warning_blocked()
-
     def _speculate(self) -> None:
         """In a new partition, start a wide search before the replicas are overdue."""
         connectivity = self._detector.connectivity
         is_needed = connectivity.is_newly_partitioned
-        if self._is_outside and (self.role is Role.AGGREGATOR or not self._publications):
-            # Standbys report by themselves, and searching all cells or districts would stall their receiver.
+        if self.role is Role.AGGREGATOR and self._is_outside:
+            # A cell's standbys report by themselves, and searching dozens of cells would stall an associator.
             is_needed = connectivity.is_scattered and self._detector.health.sender_count <= _SENDER_COUNT_MAX
         if (
             is_needed
@@ -203,7 +188,7 @@ class Route(Candidates):
         """Continue the search that began at `search_time`, and return its best responders so far."""
         start_time = self._get_cutoff_time(self._clock.monotonic - search_time + RESULT_AGE_S_MAX)
         if self._phase.current is not Phase.QUIET or not self._detector.connectivity.is_isolated:
-            self._advance_search(start_time, _COMMITTEE_SEARCH_WIDTH if self.role is Role.COMMITTEE else 0)
+            self._advance_search(start_time)
         if self._detector.connectivity.ack_time < search_time:
             # If this node's own link has failed, it must not take the role itself.
             return []
@@ -216,15 +201,12 @@ class Route(Candidates):
         if len(replicas) < self._replica_count:
             self._append_reachable_peers()
             return self.get_replicas()
-        if not self.is_warning_blocked():
-            return []
-        # A standby votes only on proposals that it has received, so these do not wait for any timeout.
-        candidates = self._get_candidates(self._replica_count + _COMMITTEE_SEARCH_WIDTH)
-        start_time = self._get_cutoff_time(_MONITOR_DURATION_S)
-        responders = [peer for peer in candidates if self._detector.is_reachable(peer, start_time)]
         # Where links are not transitive, a leader chooses other standbys than this node does.
-        unconfirmed = [] if self._detector.health.is_congested else candidates[:_COMMITTEE_TARGET_COUNT]
-        return responders[: self._replica_count] + unconfirmed
+        is_monitored = self._clock.monotonic < self._monitor_end_time
+        is_silent = self._quorum.count_answering_members() < self._member.chain.current.majority
+        if is_monitored and is_silent and not self._detector.health.is_congested:
+            return self._get_candidates(_COMMITTEE_TARGET_COUNT)
+        return []
 
     def _append_reachable_peers(self) -> None:
         """A fragment that spans districts may need nodes outside this ranking to fill its committee."""
