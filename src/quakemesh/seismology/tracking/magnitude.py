@@ -179,7 +179,7 @@ def group_records(model: AmplitudeModel, hypocenter: FloatArray, records: Record
     order = records.durations_s.argsort(kind="stable")
     keys = np.log(records.durations_s[order]) + np.linspace(0.0, _GROUP_RANK_WEIGHT, len(order))
     limits = np.linspace(keys[0], keys[-1], GROUP_COUNT_MAX, endpoint=False)
-    starts = np.unique(keys.searchsorted(limits))
+    starts = np.flatnonzero(np.bincount(keys.searchsorted(limits)))  # np.unique would import numpy.ma.
     middles = order[(starts + np.append(starts[1:], len(order))) // 2]
     columns = [weights, decay_weights, weights * residuals, decay_weights * (records.decays - decays)]
     counts, decay_counts, peak_sums, decay_sums = np.add.reduceat(np.array(columns)[:, order], starts, axis=1)
