@@ -106,8 +106,12 @@ class Fanout:
         queue = OrderedDict(sorted(writes.items(), key=lambda item: item[1].priority))
         self._events[frames.alert.event_id] = _Event(forecast, queue)
         if len(self._events) > EVENT_COUNT_MAX:
-            alerts = (event.newest.frames.alert for event in self._events.values())
-            del self._events[min(alerts, key=lambda alert: alert.issued_time).event_id]
+            # Hundreds of old merges follow a long partition, and must not evict a live warning.
+            alerts, now = (
+                (event.newest.frames.alert for event in self._events.values()),
+                self._get_wall_time(),
+            )
+            del self._events[min(alerts, key=lambda alert: (alert.is_live(now), alert.issued_time)).event_id]
         self._has_no_alarm.clear()
         self._has_work.set()
 

@@ -100,11 +100,11 @@ class Output(ABC):
 
     def _queue_message(self, key: tuple[str, str], message: Message | Notice) -> None:
         """A message replaces an unsent one with the same `key`."""
-        if message.is_obsolete(self._state.get_time()):
+        if message.is_obsolete(now := self._state.get_time()):
             return
         self._queue[key] = message
         if len(self._queue) > 2 * EVENT_COUNT_MAX:
-            del self._queue[next(iter(self._queue))]
+            del self._queue[min(self._queue, key=lambda other: any(_rank_message(self._queue[other], now)))]
         self._retry_delay_s = _RETRY_DELAY_S_MIN
         self._has_new_message.set()
 

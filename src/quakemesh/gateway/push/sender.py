@@ -73,10 +73,10 @@ class PushSender:
                 self._log_outcomes()
 
     def _queue_alert(self, delivery: Delivery, areas: Iterable[_Position]) -> None:
-        notifications = self._notifications.setdefault(delivery.warning_id, {})
         for area in areas:
             message = Message(delivery, self._alarms[area].select_action(delivery))
             if message.action is not None and not message.is_obsolete(self._state.get_time()):
+                notifications = self._notifications.setdefault(delivery.warning_id, {})
                 if area in notifications:
                     notifications[area].deadline = 0.0  # A cancellation withdraws the unsent alarms.
                 notifications[area] = build_alert_notification(message, area)
