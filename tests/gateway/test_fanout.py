@@ -11,6 +11,7 @@ from quakemesh.gateway.api import REPLAY_DURATION_S, Area
 from quakemesh.gateway.batch import BATCH_SIZE, Audience, Subscriber
 from quakemesh.gateway.fanout import AREA_COUNT_MAX, Fanout
 from quakemesh.gateway.frames import AlertFrames
+from quakemesh.gateway.history import EVENT_COUNT_MAX
 from support.gateway.network import LATITUDE, LONGITUDE, Network
 from support.waiting import cancel_task, wait_until
 
@@ -225,3 +226,11 @@ def test_any_interleaving_gives_increasing_versions_up_to_the_newest(operations)
             revisions = [0] + [int(label[1:]) for label in labels if label[0] == event_id]
             assert revisions == sorted(set(revisions))
             assert revisions[-1] == operations.count(event_id)
+
+
+def test_old_merges_do_not_evict_a_live_warning(harness):
+    harness.queue_alert("live")
+    for index in range(EVENT_COUNT_MAX):
+        harness.queue_alert(f"old{index}", age_s=3600, linked_event_ids=("other",))
+    harness.add_subscriber("page")
+    assert ("page", "live1") in harness.writes

@@ -13,11 +13,12 @@ from aiohttp.test_utils import RawTestServer
 from lxml import etree
 
 from quakemesh.gateway.config import MqttConfig, NtfyConfig, WebhookConfig
+from quakemesh.gateway.history import EVENT_COUNT_MAX
 from quakemesh.gateway.notices import OperatorNotice
 from quakemesh.gateway.outputs import output, standby
-from support.gateway.network import LATITUDE, LONGITUDE
+from support.gateway.network import LATITUDE, LONGITUDE, Network
 from support.ports import find_free_port
-from support.waiting import TIMEOUT_S, wait_until
+from support.waiting import TIMEOUT_S, cancel_task, wait_until
 
 SECRET_BYTES = bytes(range(32))
 SECRET = "whsec_" + base64.b64encode(SECRET_BYTES).decode()
@@ -345,3 +346,19 @@ async def test_mqtt_announces_its_entities_after_a_broker_restart_and_sounds_onc
 def test_invalid_setting_is_named(table_type, fields, field_name):
     with pytest.raises(msgspec.ValidationError, match=field_name):
         msgspec.convert(fields, table_type)
+
+
+async def test_old_merges_do_not_evict_an_unsent_warning():
+    network, messages = Network(), asyncio.Queue()
+
+    class QueueOutput(output.Output):
+        async def _run_connection(self):
+            await self._send_messages(messages.put)
+
+    sender = QueueOutput("queue", WebhookConfig(url="http://127.0.0.1", secret=SECRET), sends_versions=True)
+    sender.publish_update(network.issue_alert("live"))
+    for index in range(2 * EVENT_COUNT_MAX):
+        sender.publish_update(network.issue_alert(f"old{index}", age_s=3600, linked_event_ids=("other",)))
+    task = asyncio.create_task(sender.run())
+    assert (await messages.get()).delivery.warning_id == "live"
+    await cancel_task(task)
