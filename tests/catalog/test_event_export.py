@@ -1,6 +1,7 @@
 """`quakemesh replay` repeats, from an export, a decision that the real mesh made."""
 
 import re
+from collections import defaultdict
 
 import pytest
 from msgspec.structs import replace
@@ -18,7 +19,8 @@ from quakemesh.protocol.upload import (
     LivenessSnapshot,
     pack_detector_input,
 )
-from quakemesh.seismology.geometry import KM_PER_DEGREE
+from quakemesh.replay.engine import Replay
+from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.seismology.types import Observation, PhaseHint
 from quakemesh.simulation.scenario import KillFault, QuakeSpec
@@ -34,6 +36,32 @@ from tests.catalog.nodes import start_node
 @pytest.fixture
 def uploads(monkeypatch):
     return record_uploads(monkeypatch)
+
+
+@pytest.fixture
+def live_evaluation_times(monkeypatch):
+    """Make a replay evaluate when the first deciding associator did, since a fit depends on earlier fits."""
+    evaluation_times, decided_detectors = defaultdict(list), set()
+    evaluate, start_timer = Detector.evaluate, Replay._start_timer
+
+    def record_evaluation(detector, now):
+        evaluation = evaluate(detector, now)
+        if detector not in decided_detectors:
+            # An exported received_time is rounded to 1 ms.
+            evaluation_times[detector].append(now + 0.0005)
+        if evaluation.detections and now > START_TIME + FIRST_P_S:  # Excludes `warm_up_detector`.
+            decided_detectors.add(detector)
+        return evaluation
+
+    def start_aligned_timer(replay, index, due_time):
+        if index >= 0:
+            times = min((evaluation_times[item] for item in decided_detectors), key=max)
+            previous_time = replay._districts[index].evaluated_time
+            due_time = next((time for time in times if time > previous_time), due_time)
+        start_timer(replay, index, due_time)
+
+    monkeypatch.setattr(Detector, "evaluate", record_evaluation)
+    monkeypatch.setattr(Replay, "_start_timer", start_aligned_timer)
 
 
 @pytest.fixture
@@ -70,9 +98,7 @@ def assert_same_decision(directory, issued, replayed):
     assert parse_time(replayed[0]["origin_time"]) == pytest.approx(
         parse_time(issued[0]["origin_time"]), abs=0.5
     )
-    # The replay evaluates at other instants, as each replica does, and one more pick moves a vague epicenter.
-    degrees = max(0.02, issued[0]["horizontal_uncertainty_km"] / 5 / KM_PER_DEGREE)
-    for field, tolerance in (("latitude", degrees), ("longitude", degrees), ("magnitude", 0.3)):
+    for field, tolerance in (("latitude", 0.02), ("longitude", 0.02), ("magnitude", 0.3)):
         assert replayed[0][field] == pytest.approx(issued[0][field], abs=tolerance)
 
 
@@ -89,6 +115,7 @@ def test_export_names_the_other_events_that_it_replays(tmp_path):
     ]
 
 
+@pytest.mark.usefixtures("live_evaluation_times")
 def test_decision_that_needed_amplitude_updates_is_repeated_and_stricter_settings_change_it(export_run):
     cluster = ScriptedCluster(quakes=[QuakeSpec(FIRST_P_S, magnitude=4.5)], node_count=20, layout="district")
     cluster.start_sensors()
