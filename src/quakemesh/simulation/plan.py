@@ -111,10 +111,10 @@ class Plan:
         return receiver if receiver < self.node_count else self._home_nodes[receiver % self.node_count]
 
     def list_chained_gateways(self, group: int) -> list[int]:
-        """Return the gateway of a resident group, and then that of its backup streams, if it has them."""
+        """Return the gateway of a resident group, and then those that its backup streams choose from."""
         gateways, index = self.chained_gateways, group - self.subscribers.stop
-        stream_count = 2 if self.scenario.residents.backup_streams else 1
-        return [gateways[(index + offset) % len(gateways)] for offset in range(stream_count)]
+        count = max(2, len(gateways)) if self.scenario.residents.backup_streams else 1
+        return [gateways[(index + offset) % len(gateways)] for offset in range(count)]
 
     def list_gateways(self, subscriber: int) -> list[int]:
         """A subscriber knows both gateways, its own first, unless that would bridge a partition."""

@@ -97,6 +97,15 @@ def check_resident_groups(
             verdict.add_violation("unwarned_subscriber", message)
 
 
+def check_group_versions(run: RecordedRun, verdict: Verdict) -> None:
+    for item in run.select_records(records.GroupRegressed):
+        verdict.add_violation(
+            "version_regression",
+            f"{item.stream_count} streams of {run.plan.member_ids[item.member]} received event "
+            f"{item.event_id} version {item.version} after the same or a higher one",
+        )
+
+
 def _is_served(plan: Plan, truth: GroundTruth, quake: QuakeTruth, group: int) -> bool:
     """Return whether a gateway of `group` kept running, with an upstream gateway that the alert reached."""
     ids, interval = plan.member_ids, (quake.first_p_time, quake.first_p_time + PICK_AGE_S_MAX)

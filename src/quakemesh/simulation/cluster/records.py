@@ -84,6 +84,14 @@ class GroupDelivered(BaseRecord, frozen=True):
     receipts: Columns
 
 
+class GroupRegressed(BaseRecord, frozen=True):
+    """`stream_count` connections received `version` after the same or a higher one."""
+
+    event_id: str
+    version: int
+    stream_count: int
+
+
 class CancelOrdered(BaseRecord, frozen=True):
     event_id: str
 
@@ -192,6 +200,7 @@ Record = (
     | Sounded
     | Alarmed
     | GroupDelivered
+    | GroupRegressed
     | CancelOrdered
     | Reported
     | Hop

@@ -3,9 +3,11 @@
 import asyncio
 import datetime
 import gc
+import itertools
+import math
 import time
-from collections import defaultdict
-from functools import partial
+from collections import Counter, defaultdict
+from functools import lru_cache, partial
 from pathlib import Path
 
 import msgspec
@@ -24,10 +26,13 @@ from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.compaction import pack_rows
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.instrumentation import Instrumentation
-from quakemesh.simulation.cluster.page_streams import PageStreams
+from quakemesh.simulation.cluster.page_streams import AlertHandler, PageStreams
 from quakemesh.simulation.cluster.record_files import RECORDS_FILE_NAME
 
 _POLL_INTERVAL_S = 1.0
+# By then, most alarms of the quake that caused a read have been delivered.
+_DECODE_DELAY_S = 4.0
+_DECODE_BATCH_SIZE = 100
 
 
 class _CompactAlert(msgspec.Struct, frozen=True):
@@ -47,6 +52,9 @@ class _CompactAlert(msgspec.Struct, frozen=True):
         return (intensities >= DEFAULT_ALARM_INTENSITY) & (self.status == "active")
 
 
+_decode_alert = lru_cache(maxsize=64)(msgspec.json.Decoder(_CompactAlert).decode)
+
+
 class ResidentGroup:
     def __init__(self, host: Host, member: int) -> None:
         plan = host.plan
@@ -55,53 +63,83 @@ class ResidentGroup:
         homes = [plan.world.stations[plan.get_home_node(item)] for item in plan.resident_groups[member]]
         self._positions = np.array([(home.latitude, home.longitude) for home in homes])
         self._receipt_times: defaultdict[bytes, dict[int, float]] = defaultdict(dict)
-        self._last_receipt_time = 0.0
+        self._regression_counts: Counter[bytes] = Counter()
+        self._page_versions: defaultdict[str, list[int]] = defaultdict(lambda: [-1] * len(homes))
+        self._streams = PageStreams(plan.scenario.residents.tls)
         self._is_warned: defaultdict[str, BoolArray] = defaultdict(lambda: np.zeros(len(homes), np.bool_))
         self._is_alarmed = self._is_warned.copy()
 
     async def run_clients(self) -> None:
-        host, streams = self._host, PageStreams(self._host.plan.scenario.residents.tls)
+        host, streams = self._host, self._streams
         gc.disable()  # A collection would count as latency.
+        own_address, *backup_addresses = (
+            host.addresses.gateways[gateway] for gateway in host.plan.list_chained_gateways(self._member)
+        )
         clients = [
-            streams.follow_gateway(
-                host.addresses.gateways[gateway],
-                Area.from_position(*position),
-                rank > 0,
-                partial(self._add_receipt, index),
+            streams.follow_gateways(
+                addresses, Area.from_position(*position), is_backup, partial(self._create_handler, index)
             )
-            for rank, gateway in enumerate(host.plan.list_chained_gateways(self._member))
+            for is_backup, addresses in ((False, [own_address]), (True, backup_addresses))
+            if addresses
             for index, position in enumerate(self._positions.tolist())
         ]
         try:
             async with asyncio.TaskGroup() as tasks:
                 for client in clients:
                     tasks.create_task(client)
-                tasks.create_task(self._record_when_idle())
+                tasks.create_task(self._record_periodically())
                 while streams.open_count < len(clients):
                     await asyncio.sleep(_POLL_INTERVAL_S)
                 host.pipe.write_record(records.Ready(self._member, time.time()))
         finally:
+            while streams.decode_next_read(math.inf):
+                pass
             self._record_receipts()
 
-    def _add_receipt(self, index: int, alert: bytes) -> None:
-        self._last_receipt_time = time.time()
-        self._receipt_times[alert].setdefault(index, self._last_receipt_time)
+    def _create_handler(self, index: int) -> AlertHandler:
+        return partial(self._add_receipt, index, {})
 
-    async def _record_when_idle(self) -> None:
+    def _add_receipt(
+        self, index: int, stream_versions: dict[str, int], data: bytes, read_time: float
+    ) -> None:
+        """Versions must increase on one connection. The page ignores an older one from another."""
+        alert = _decode_alert(data)
+        page_versions = self._page_versions[alert.event_id]
+        if alert.version <= stream_versions.get(alert.event_id, -1):
+            self._regression_counts[data] += 1
+        elif alert.version > page_versions[index]:
+            page_versions[index], self._receipt_times[data][index] = alert.version, read_time
+        stream_versions[alert.event_id] = alert.version
+
+    async def _record_periodically(self) -> None:
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
-            if time.time() > self._last_receipt_time + _POLL_INTERVAL_S:
-                self._record_receipts()
+            end_time = time.time() - _DECODE_DELAY_S
+            for read_count in itertools.count(1):
+                if not self._streams.decode_next_read(end_time):
+                    break
+                if read_count % _DECODE_BATCH_SIZE == 0:
+                    await asyncio.sleep(0)
+            self._record_receipts()
 
     def _record_receipts(self) -> None:
-        deliveries = [self._build_record(*item) for item in self._receipt_times.items()]
+        deliveries = [
+            self._build_record(data, self._receipt_times[data])
+            for data in sorted(self._receipt_times, key=lambda data: _decode_alert(data).version)
+        ]
+        regressions = [
+            records.GroupRegressed(self._member, time.time(), alert.event_id, alert.version, count)
+            for data, count in self._regression_counts.items()
+            for alert in [_decode_alert(data)]
+        ]
         self._receipt_times.clear()
+        self._regression_counts.clear()
         # These records are too long for an atomic write to the pipe.
         with (self._host.options.output_directory / RECORDS_FILE_NAME).open("ab", buffering=0) as file:
-            file.write(records.ENCODER.encode_lines(deliveries))
+            file.write(records.ENCODER.encode_lines([*deliveries, *regressions]))
 
     def _build_record(self, data: bytes, receipt_times: dict[int, float]) -> records.GroupDelivered:
-        alert = msgspec.json.decode(data, type=_CompactAlert)
+        alert = _decode_alert(data)
         indexes, times = np.array(list(receipt_times)), np.array(list(receipt_times.values()))
         is_warned, is_alarmed = self._is_warned[alert.event_id], self._is_alarmed[alert.event_id]
         is_alarm = alert.apply_page_rule(self._positions[indexes]) & ~is_alarmed[indexes]

@@ -17,7 +17,12 @@ from quakemesh.simulation.checker.ground_truth import QuakeTruth
 from quakemesh.simulation.checker.history import PickRecord
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.addresses import list_host_members
-from quakemesh.simulation.cluster.alarms import check_resident_groups, collect_alarms, write_alarms
+from quakemesh.simulation.cluster.alarms import (
+    check_group_versions,
+    check_resident_groups,
+    collect_alarms,
+    write_alarms,
+)
 from quakemesh.simulation.cluster.compaction import expand_records, unpack_columns
 from quakemesh.simulation.cluster.record_files import read_records
 from quakemesh.simulation.cluster.report import Report, build_report
@@ -106,6 +111,7 @@ def check_run(
     result = check_history(run.history)
     alarms = collect_alarms(run, result.truth)
     check_resident_groups(run.plan, result.truth, alarms, result.verdicts["no_missed_quake"])
+    check_group_versions(run, result.verdicts["one_event"])
     manifests = list(map(read_manifest, host_directories))
     process_count = sum(manifest.process_count for manifest in manifests)
     report = build_report(run, result, alarms, process_count, max(manifest.block_s for manifest in manifests))

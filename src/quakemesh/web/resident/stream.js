@@ -24,7 +24,7 @@ export class GatewayStream {
   #clockOffsetsS = [];
 
   /**
-   * Holds a random one of `baseUrls`, and moves to the next when that fails. `handlers` has getPosition(),
+   * Holds a random one of `baseUrls`, and moves to another when that fails. `handlers` has getPosition(),
    * onAlert(alert, isExpired), onExplanation(explanation) and onStatus().
    */
   constructor(baseUrls, isBackup, handlers) {
@@ -66,7 +66,9 @@ export class GatewayStream {
     this.#source.close();
     this.heartbeat = null;
     this.hasFailed = true;
-    this.#urlIndex = (this.#urlIndex + 1) % this.#baseUrls.length;
+    // Adjacent entries often share a machine, and the next one would get all of a dead gateway's pages.
+    const offset = 1 + Math.floor(Math.random() * (this.#baseUrls.length - 1));
+    this.#urlIndex = (this.#urlIndex + offset) % this.#baseUrls.length;
     this.#setTimer(() => this.connect(), this.#retryDelayMs * (0.1 + 0.9 * Math.random()));
     this.#retryDelayMs = Math.min(2 * this.#retryDelayMs, RETRY_DELAY_MS_MAX);
     this.#handlers.onStatus();
