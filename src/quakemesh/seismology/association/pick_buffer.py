@@ -24,7 +24,6 @@ _CHANCE_REPEAT_COUNT_MAX = 3
 _REPEAT_COUNT_MAX = 16
 _ROWS_PER_SITE = 5
 _ROW_COUNT_MIN = 2048
-_EARLY_UPDATE_S_MAX = 1.0
 _TIME, _NOISE_RATE, _DELAY = range(3)
 _SITE, _CLAIM, _PHASE_HINT = range(3)
 
@@ -34,7 +33,6 @@ class _SitePick(Struct, gc=False):
 
     `trigger_amplitude` is the peak of `first` before any update, or 0 if unknown. `repeats` has the node and
     arrival time of the latest picks that an earlier pick of the same node has absorbed.
-    `early_updates` are the updates of the first second that `first` has replaced, except for an S pick.
     """
 
     row: int
@@ -44,7 +42,6 @@ class _SitePick(Struct, gc=False):
     phase_hint: PhaseHint
     others: tuple[Observation, ...] = ()
     repeats: tuple[tuple[int, float], ...] = ()
-    early_updates: tuple[Observation, ...] = ()
 
     def list_arrival_times(self, node_index: int) -> list[float]:
         keys = (*((item.node_index, item.arrival_time) for item in (self.first, *self.others)), *self.repeats)
@@ -105,9 +102,6 @@ class PickBuffer:
     def get_all_observations(self, rows: IndexArray) -> list[Observation]:
         picks = map(self._picks.__getitem__, rows.tolist())
         return [item for pick in picks for item in (pick.first, *pick.others)]
-
-    def get_early_updates(self, row: int) -> tuple[Observation, ...]:
-        return self._picks[row].early_updates
 
     def get_trigger_amplitudes(self, rows: IndexArray) -> list[float]:
         return [self._picks[row].trigger_amplitude for row in rows.tolist()]
@@ -240,10 +234,8 @@ class PickBuffer:
                 return
         self.revision += 1
         if observation.arrival_time < first.arrival_time:
-            pick.trigger_amplitude, pick.early_updates = _get_trigger_amplitude(observation), ()
+            pick.trigger_amplitude = _get_trigger_amplitude(observation)
             self._floats[_TIME, pick.row] = observation.arrival_time
-        elif observation.node_index == first.node_index and pick.phase_hint is not PhaseHint.S:
-            pick.early_updates += (first,) if 0 < first.duration_s <= _EARLY_UPDATE_S_MAX else ()
         if observation.node_index == first.node_index:
             pick.first = observation
         else:

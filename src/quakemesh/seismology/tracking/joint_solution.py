@@ -2,12 +2,10 @@
 
 import math
 from collections.abc import Sequence
-from statistics import median
 
 import numpy as np
 from msgspec.structs import replace
 
-from quakemesh.seismology.alarm_rule import compute_alarm_magnitude
 from quakemesh.seismology.association.wave import Wave, WaveData
 from quakemesh.seismology.association.wave_fit import fit_wave
 from quakemesh.seismology.association.wave_search import search_wave, select_evenly, thin_data
@@ -28,7 +26,6 @@ _PASSED_SHARE_MIN = 0.25
 _PASSED_PICK_COUNT_MIN = 12
 # The fit of a district with this many sites, and its silent ones, is better than one of an incomplete front.
 _SUFFICIENT_SITE_COUNT = 100
-_SUFFICIENT_DURATION_S = 2.0
 
 
 def sample_observations(stations: StationTable, detection: Detection, count: int) -> tuple[Observation, ...]:
@@ -42,17 +39,14 @@ def sample_observations(stations: StationTable, detection: Detection, count: int
 
 
 def select_best_solution(detections: Sequence[Detection]) -> Solution:
-    return _find_leading_solution(detections) or min(
-        (item.solution for item in detections), key=lambda item: item.horizontal_uncertainty_km
-    )
+    return min((item.solution for item in detections), key=lambda item: item.horizontal_uncertainty_km)
 
 
 def refine_solution(stations: StationTable, previous: Solution, detections: Sequence[Detection]) -> Solution:
     """Return the estimate from the latest sampled detection of each district that has seen the quake."""
     if not detections:
         return previous
-    needs_fit = len(detections) > 1 and _find_leading_solution(detections) is None
-    joint = _fit_detections(stations, previous, detections) if needs_fit else None
+    joint = _fit_detections(stations, previous, detections) if len(detections) > 1 else None
     solution = joint or select_best_solution(detections)
     # An associator that has just taken over may have only a part of the picks.
     if (
@@ -67,23 +61,6 @@ def refine_solution(stations: StationTable, previous: Solution, detections: Sequ
         onset_latitude=onset.latitude,
         onset_longitude=onset.longitude,
         separation_ms=previous.separation_ms,
-    )
-
-
-def _find_leading_solution(detections: Sequence[Detection]) -> Solution | None:
-    """Return the widest warning of a dense district, while the sampled records are short and will lengthen.
-
-    It rests on that district's leading records, of which the samples have hardly any.
-    """
-    solutions = [item.solution for item in detections if item.solution.site_count >= _SUFFICIENT_SITE_COUNT]
-    # Only a node's picker measures frequencies and sends updates.
-    durations_s = [
-        item.duration_s for other in detections for item in other.observations if item.frequency_hz
-    ]
-    if not solutions or not durations_s or median(durations_s) >= _SUFFICIENT_DURATION_S:
-        return None
-    return max(
-        solutions, key=lambda item: float(compute_alarm_magnitude(item.magnitude, item.magnitude_uncertainty))
     )
 
 

@@ -36,7 +36,6 @@ class SiteRecords:
         is_unmixed = record_end_times < end_times + _OTHER_QUAKE_MARGIN_S
         indexes = select_evenly(np.flatnonzero(is_unmixed), RECORD_COUNT_MAX)
         self.records: list[Observation] = [joined[index][0] for index in indexes.tolist()]
-        self.rows: IndexArray = rows[indexes]
         self.sites: IndexArray = sites[indexes]
         self._end_times = end_times[indexes]
 

@@ -22,11 +22,6 @@ from quakemesh.seismology.association.wave_search import search_wave, select_eve
 from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.claims import build_phase_windows
-from quakemesh.seismology.tracking.leading_records import (
-    LEADING_MAGNITUDE_BIAS,
-    LeadingRecords,
-    select_leading_records,
-)
 from quakemesh.seismology.tracking.location import sample_hypocenters
 from quakemesh.seismology.tracking.site_records import RECORD_COUNT_MAX, SiteRecords
 from quakemesh.seismology.tracking.solutions import Onset, build_solution, get_onset
@@ -238,22 +233,16 @@ class Track:
         self.site_has_pick, self.site_times = candidate.site_has_pick, np.full(self._sites.site_count, np.inf)
         self.site_times[candidate.sites] = candidate.times
         self._windows = build_phase_windows(self.wave, self._sites.positions, self.site_times, self._picks)
-        other_arrivals = [other.site_arrivals for other in other_quakes]
+        other_arrivals = (other.site_arrivals for other in other_quakes)
         shaking = SiteRecords(self._picks, select_evenly(candidate.rows, count_max), other_arrivals)
         self._observations = shaking.observations
-        leading = None
-        if len(candidate.rows) > RECORD_COUNT_MAX:
-            earliest = SiteRecords(self._picks, candidate.rows[:RECORD_COUNT_MAX], other_arrivals)
-            leading = select_leading_records(self._picks, earliest)
         if len(shaking.records) >= QUORUM_SITE_COUNT or not other_quakes:
-            self._update_source(shaking, leading)
+            self._update_source(shaking)
 
-    def _update_source(self, shaking: SiteRecords, leading: LeadingRecords | None) -> None:
+    def _update_source(self, shaking: SiteRecords) -> None:
         self._origin = None if self.wave.is_s_wave else estimate_origin(*shaking.find_s_picks(self._picks))
-        sites, records = leading or (shaking.sites, shaking.records)
-        source = estimate_source(self._hypocenters, self._origin, self._sites.positions[:, sites], records)
-        bias = LEADING_MAGNITUDE_BIAS if leading else 0.0
-        self._source = source._replace(magnitude=source.magnitude - bias)
+        positions = self._sites.positions[:, shaking.sites]
+        self._source = estimate_source(self._hypocenters, self._origin, positions, shaking.records)
         self._magnitude_max = max(self._magnitude_max, self._source.magnitude)
         self._has_decayed |= shaking.has_decayed
 
