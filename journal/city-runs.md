@@ -144,3 +144,18 @@ single function stood out.
 - Delivery took 0.6 to 1.1 s at the median of each quake, with a p99 of 2.3 to 16 s, on saturated hosts.
 
 `examples/dense-faults.toml` on 12,000 real nodes shows what the virtual runs did not: after an emergency certificate, the last nodes are warned after 5 to 7.5 s. Not traced.
+
+## The late version that sounds
+
+In a dense district, a sample that is even in the order of arrival has up to 96% bare triggers, so the magnitude ignores the few long records. `aab63af` estimates it from the
+96 earliest sites instead, less a bias of 0.3, and lets the committee publish the widest district's warning. Both designs ran once, at the same time, with 6,000 nodes at city density
+on 12 machines each, 20,000 subscribers, seven quakes of M6 to M7 and four of M3.3 (seed 9411). Every check passed in both.
+
+| | Even sample (kept) | Leading records |
+|---|--:|--:|
+| First P to the version that sounds, p50/p90/p99, s | 1.43/1.83/4.56 | 1.27/2.24/4.30 |
+| First P to the alarm, s | 1.67/3.54/4.91 | 1.44/2.97/4.49 |
+| Alarmed after the S wave, of 176,966 | 27,090 | 28,015 |
+| Needless alarms | 14,395 | 13,022 |
+
+The gain is mixed, the first run had 3 s of saturation, and the bias was not fitted, so the next commit removes it. The cause still deserves a repair without that constant.

@@ -120,3 +120,12 @@ which has the certified state, two of those three remain (3.3 and 1.8 s). In bot
 
 The hang came with the encoded archive, whose records are copies. A certificate that the table evicted on arrival was archived before it became trusted, so
 its signer took its own relay for new, without end. No test or recorded seed had shown it; the node's stored certificates reproduced it.
+
+## Whole runs
+
+| Seed | Trials passed, of 18 | Remarks |
+|---|--:|---|
+| 7300 | 1 | 47 of 573 quakes missed |
+| 7500, 7600, 7700 | 8, 15, 16 | During the repairs for swarms |
+| 7800, at `3a3db41` | 13 | 4 missed and 4 late |
+| 7900, at `ddd533e`, at a load of up to 80 on 32 cores with 25% steal time | 8 | 1 missed and 38 late; every other check held |
