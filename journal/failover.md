@@ -156,3 +156,9 @@ A summary carried the least often sent signed picks. The earliest picks had been
 that needed them for its quorum waited through up to eight polls. They now rotate by the time of their last use, which took seed 25610 from a median
 of 1.17 to 0.63 s (20 sequences of link delays). Of 800 further seeds with two faults below the committee, three added over 0.7 s to the
 rule's time, and none was late.
+
+## Nodes that share a wrong clock
+
+With a fifth of 100 nodes an hour fast, one node stayed unwarned in 2 of 100 virtual runs, and in one real run. Its eight random samples did not outvote the peers with the same
+error, and the next probe comes only 6.7 s later. Asking 15 distinct peers left one failure in an unfinished run of 300 seeds, so it only narrows the class, and was not kept.
+Probing again at once, for as long as a certificate contradicts the clock, is untried.

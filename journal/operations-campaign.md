@@ -129,3 +129,4 @@ its signer took its own relay for new, without end. No test or recorded seed had
 | 7500, 7600, 7700 | 8, 15, 16 | During the repairs for swarms |
 | 7800, at `3a3db41` | 13 | 4 missed and 4 late |
 | 7900, at `ddd533e`, at a load of up to 80 on 32 cores with 25% steal time | 8 | 1 missed and 38 late; every other check held |
+| The same, two trials on each of 9 idle machines | 15 | 1 missed and 4 late. `upgrade` had the miss and an alert of 13 s. |
