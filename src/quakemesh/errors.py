@@ -1,8 +1,11 @@
 """Exceptions shared by all components."""
 
 import contextlib
+import errno
 from collections.abc import Iterator
 from pathlib import Path
+
+_DISK_ERROR_NUMBERS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO, errno.EROFS)
 
 
 class InputError(ValueError):
@@ -19,6 +22,8 @@ def report_file_errors(path: Path | None = None) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        if path is None and error.filename is None:
-            raise
-        raise InputError(f"{path or error.filename}: {error.strerror}") from error
+        if path is not None or error.filename is not None:
+            raise InputError(f"{path or error.filename}: {error.strerror}") from error
+        if error.errno in _DISK_ERROR_NUMBERS:  # The error of a read, write or fsync names no file.
+            raise InputError(f"disk error: {error.strerror}") from error
+        raise

@@ -1,6 +1,12 @@
 import pytest
+from nacl.pwhash import argon2id
 
 from support.administration.organizer import Organizer
+
+
+@pytest.fixture(autouse=True)
+def reduce_key_derivation_cost(monkeypatch):
+    monkeypatch.setattr(argon2id, "MEMLIMIT_MODERATE", argon2id.MEMLIMIT_MIN)
 
 
 @pytest.fixture

@@ -13,6 +13,7 @@ from quakemesh.formats.toml_file import read_toml
 from quakemesh.protocol.alerts import Epoch, EpochChange
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.keys import read_signing_key
+from quakemesh.protocol.roster import build_roster
 from quakemesh.protocol.votes import sign_vote
 from support.administration.organizer import NODE_IDS, run_server
 from support.protocol.signing import BALLOT, sign_epoch_change
@@ -21,9 +22,9 @@ from support.protocol.signing import BALLOT, sign_epoch_change
 @pytest.fixture
 async def changes(organizer):
     """A running catalog with three epoch changes, signed by the nodes 0, then 1 and 2, then 4 and 5."""
-    for node_ids in (NODE_IDS[:1], NODE_IDS[1:]):
-        organizer.register_members(*node_ids)
-        epoch = organizer.publish_roster().initial_epoch
+    organizer.register_members(*NODE_IDS)
+    members, epoch = list(map(organizer.publish_roster().get_member, range(len(NODE_IDS)))), Epoch(0, (0,))
+    organizer.network.write_roster(build_roster(organizer.network.read_signing_key(), members, 1, epoch))
     keys = [read_signing_key(organizer.root / node_id / "member.key") for node_id in NODE_IDS]
     config, changes = read_toml(organizer.directory / "catalog.toml", CatalogConfig), []
     with open_database(config) as database:
@@ -59,8 +60,16 @@ async def test_reset_appoints_the_best_ranked_members_after_the_latest_epoch(org
     assert [epoch.number for epoch in roster.root_epochs] == [0, 1_000_000]
 
 
+@pytest.mark.parametrize("first_count", [1, 2, 3])
+def test_committee_of_an_early_publication_is_replaced(organizer, first_count):
+    for node_ids in (NODE_IDS[:first_count], NODE_IDS[first_count:]):
+        organizer.register_members(*node_ids)
+        roster = organizer.publish_roster()
+    assert len(roster.initial_epoch.members) == 5
+
+
 def test_revocation_stays_pending_while_the_catalog_is_down(organizer):
-    organizer.register_members(*NODE_IDS[:2])
+    organizer.register_members(*NODE_IDS[:5])
     organizer.publish_roster()
     organizer.run_command("revoke", "home-0")
     with pytest.raises(InputError, match="start the catalog and publish again"):

@@ -114,3 +114,15 @@ def test_restore_keeps_the_quarantine_and_settings_published_since_the_backup(or
     roster = organizer.publish_roster()
     assert roster.quarantined_indexes.tolist() == [1]
     assert getattr(roster.detector_settings, SETTING_NAME) == SETTING_MAX
+
+
+def test_roster_keeps_the_times_of_shadow_mode_and_revocations(organizer):
+    organizer.register_members(*NODE_IDS)
+    times = []
+    for mode in ("live", "shadow", "live", "shadow"):
+        organizer.run_command("mode", mode, "--yes")
+        organizer.run_command("revoke", NODE_IDS[len(times)])
+        times.append(organizer.publish_roster("--reset-committee").publication_time)
+    roster = organizer.read_roster()
+    assert list(map(roster.was_shadow_mode, times)) == [False, True, False, True]
+    assert roster.revocation_times == dict(enumerate(times))

@@ -1,16 +1,10 @@
 import shutil
 
 import pytest
-from nacl.pwhash import argon2id
 
 from quakemesh.administration.network import Network
 from quakemesh.errors import InputError
 from support.administration.organizer import NODE_IDS, PASSPHRASE_INPUT
-
-
-@pytest.fixture(autouse=True)
-def reduce_key_derivation_cost(monkeypatch):
-    monkeypatch.setattr(argon2id, "MEMLIMIT_MODERATE", argon2id.MEMLIMIT_MIN)
 
 
 @pytest.fixture
@@ -36,7 +30,7 @@ def test_only_the_backup_with_the_new_key_can_be_restored(organizer, first_roste
     assert "Members: 2 enrolled, 6 new" in organizer.run_command("list")
     organizer.register_members("home-2")
     roster = organizer.publish_roster()
-    assert (roster.version, roster.network_key) == (1_000_002, first_roster.current_key)
+    assert (roster.version, roster.network_key) == (1_001_001, first_roster.current_key)
     assert roster.current_key.hex() in (organizer.root / "home-2/node.toml").read_text()
     assert f"rotate the key to {roster.current_key.hex()}" in organizer.run_command("history")
 

@@ -41,10 +41,10 @@ def test_starter_files_are_valid_and_match_the_roster(organizer):
 
 
 def test_later_versions_keep_indexes_and_the_initial_epoch(organizer):
-    organizer.register_members("home-5", "home-6")
+    organizer.register_members("home-5", "home-6", *NODE_IDS[:2])
     first = organizer.publish_roster()
     assert organizer.publish_roster().version == 1
-    organizer.register_members(*NODE_IDS[:5])
+    organizer.register_members(*NODE_IDS[2:5])
     organizer.run_command("move", "home-5", *MOVE_OPTIONS)
 
     second = organizer.publish_roster()
@@ -170,7 +170,7 @@ def test_restored_backup_continues_from_the_newest_roster(organizer):
     organizer.register_members("home-0")
     roster = organizer.publish_roster()
 
-    assert roster.version == 2
+    assert roster.version == 1001
     assert [roster.get_node_id(index) for index in range(len(roster))] == ["home-4", "home-3", "home-0"]
 
 

@@ -33,7 +33,7 @@ async def test_metrics_count_members_and_enrollments(organizer):
 
 async def test_health_fails_for_an_overdue_publication_and_for_a_missing_key(organizer, monkeypatch):
     monkeypatch.setattr("quakemesh.administration.monitoring._PUBLICATION_DURATION_S_MAX", 0)
-    organizer.register_members(*NODE_IDS[:2])
+    organizer.register_members(*NODE_IDS[:4])
     organizer.publish_roster()
     async with run_server(run_registrar(organizer.network), organizer.network.settings.registrar.url):
         organizer.run_command("revoke", "home-0")  # Its publication needs the catalog, which is down.

@@ -1,3 +1,6 @@
+import subprocess
+import sys
+
 import pytest
 from msgspec.structs import replace
 
@@ -114,3 +117,23 @@ def test_key_file_is_private_and_is_never_overwritten(tmp_path):
         write_signing_key(path, derive_key(2))
     assert read_signing_key(path) == derive_key(1)
     assert path.stat().st_mode & 0o077 == 0
+
+
+def test_loaded_roster_is_unaffected_by_a_copy_over_its_file(tmp_path):
+    members, path = build_members(6), tmp_path / "roster"
+    path.write_bytes(sign_roster(members).data)
+    roster = read_roster(path, NETWORK_KEY.hex())
+    path.write_bytes(bytes(len(roster.data)))
+    assert list(map(roster.get_member, range(6))) == members
+
+
+def test_failed_write_leaves_no_key_file(tmp_path):
+    script = (
+        "import pathlib, resource, sys; from nacl.signing import SigningKey;"
+        "from quakemesh.protocol.keys import write_signing_key;"
+        "resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0));"
+        "write_signing_key(pathlib.Path(sys.argv[1]), SigningKey.generate())"
+    )
+    result = subprocess.run([sys.executable, "-c", script, tmp_path / "key"], capture_output=True, text=True)
+    assert "File too large" in result.stderr
+    assert list(tmp_path.iterdir()) == []

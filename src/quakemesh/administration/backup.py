@@ -10,16 +10,25 @@ from nacl.secret import SecretBox
 from nacl.signing import SigningKey
 
 from quakemesh.administration.invitations import cancel_unused_codes
-from quakemesh.administration.network import FILE_NAMES, KEY_FILE_NAME, Network, prepare_directory
-from quakemesh.administration.publication import round_position
-from quakemesh.administration.registry import Entry, Registry
-from quakemesh.errors import InputError
+from quakemesh.administration.network import (
+    FILE_NAMES,
+    KEY_FILE_NAME,
+    ROSTER_FILE_NAME,
+    Network,
+    stage_network,
+)
+from quakemesh.administration.roster_adoption import adopt_roster
+from quakemesh.administration.roster_query import fetch_newest_roster, select_signing_key
+from quakemesh.errors import InputError, VerificationError
 from quakemesh.formats.atomic_file import replace_file
 from quakemesh.protocol.keys import encode_signing_key
 from quakemesh.protocol.roster import Roster, read_roster
 
 _MAGIC = b"QMBACKUP1"
 PASSPHRASE_LENGTH_MIN = 12
+_PENDING_KEY_NAME = "pending key"
+_SKIPPED_VERSION_COUNT = 1000
+"""A week of the registrar's publications, which only members that are offline may have."""
 
 
 class _File(msgspec.Struct, frozen=True):
@@ -27,7 +36,10 @@ class _File(msgspec.Struct, frozen=True):
     mode: int
 
 
-def write_backup(network: Network, path: Path, passphrase: str) -> None:
+def write_backup(
+    network: Network, path: Path, passphrase: str, pending_key: SigningKey | None = None
+) -> None:
+    """With the `pending_key` of a rotation, the backup is valid whether or not that is completed."""
     if len(passphrase) < PASSPHRASE_LENGTH_MIN:
         raise InputError(f"the passphrase must have at least {PASSPHRASE_LENGTH_MIN} characters")
     salt = nacl.utils.random(argon2id.SALTBYTES)
@@ -45,39 +57,56 @@ def write_backup(network: Network, path: Path, passphrase: str) -> None:
         }
         # After an interrupted rotation the current key has another file name.
         files[KEY_FILE_NAME] = _File(encode_signing_key(network.read_signing_key()), 0o600)
+        if pending_key is not None:
+            files[_PENDING_KEY_NAME] = _File(encode_signing_key(pending_key), 0o600)
         replace_file(path, _MAGIC + salt + box.encrypt(msgspec.msgpack.encode(files)), mode=0o600)
 
 
 def restore_backup(
-    path: Path, passphrase: str, roster_file: Path, directory: Path, keeps_codes: bool
+    path: Path, passphrase: str, roster_file: Path | None, directory: Path, keeps_codes: bool
 ) -> Network:
-    """Recreate the network in `directory`, and add the changes published since, from `roster_file`.
+    """Recreate the network in `directory`, and add the changes published since, from the newest roster.
 
     Without them the next publication would reuse version numbers and indexes, and undo revocations.
     No roster shows which codes were cancelled or used since, so all are cancelled unless `keeps_codes`.
     """
     files = _read_backup(path, passphrase)
-    key = SigningKey(bytes.fromhex(files[KEY_FILE_NAME].content.decode("utf-8-sig")))
+    keys = [
+        SigningKey(bytes.fromhex(files[name].content.decode("utf-8-sig")))
+        for name in (KEY_FILE_NAME, _PENDING_KEY_NAME)
+        if name in files
+    ]
+    with stage_network(directory, keeps_roster=True) as staging_directory:
+        for name in files.keys() & FILE_NAMES:
+            replace_file(staging_directory / name, files[name].content, files[name].mode)
+        network = Network(staging_directory)
+        paths = [path for path in (directory / ROSTER_FILE_NAME, network.roster_file) if path.exists()]
+        paths += [roster_file] if roster_file else []
+        with network.open_registry() as registry:
+            if paths:
+                roster = _find_newest_roster(network, paths, keys)
+                if roster.version > registry.get_published_version():
+                    adopt_roster(registry, roster)
+                    registry.record_publication(roster.version, roster.current_key)
+                    network.replace_signing_key(
+                        select_signing_key(roster.key_chain, keys), bytes(roster.data)
+                    )
+                registry.save_version_min(roster.version + _SKIPPED_VERSION_COUNT)
+            registry.log_action(f"restore a backup with roster version {registry.get_published_version()}")
+            if not keeps_codes:
+                cancel_unused_codes(registry)
+    return Network(directory)
+
+
+def _find_newest_roster(network: Network, paths: list[Path], keys: list[SigningKey]) -> Roster:
     try:
-        roster = read_roster(roster_file, bytes(key.verify_key).hex())
-    except InputError as error:
+        rosters = [read_roster(path, network.settings.network_key) for path in paths]
+        newest = max(rosters, key=lambda roster: roster.version)
+        for roster in rosters:
+            roster.key_chain.verify_successor(newest.key_chain)
+    except (InputError, VerificationError) as error:
         raise InputError(f"{error}; copy the newest roster.bin from a running node or gateway") from error
-    if roster.current_key != bytes(key.verify_key):
-        raise InputError(
-            f"{path} holds a retired key; use the backup that the last `rotate-key` wrote, or a later one"
-        )
-    prepare_directory(directory, roster_file)
-    for name in files.keys() & FILE_NAMES:
-        replace_file(directory / name, files[name].content, files[name].mode)
-    network = Network(directory)
-    with network.open_registry() as registry:
-        if roster.version > registry.get_published_version():
-            _adopt_roster(registry, roster)
-            network.write_roster(bytes(roster.data))
-        registry.log_action(f"restore a backup with roster version {registry.get_published_version()}")
-        if not keeps_codes:
-            cancel_unused_codes(registry)
-    return network
+    return fetch_newest_roster(newest, keys, network.settings.catalog_url)
 
 
 def _read_backup(path: Path, passphrase: str) -> dict[str, _File]:
@@ -96,19 +125,3 @@ def _read_backup(path: Path, passphrase: str) -> dict[str, _File]:
 def _derive_box(passphrase: str, salt: bytes) -> SecretBox:
     limits = (argon2id.OPSLIMIT_MODERATE, argon2id.MEMLIMIT_MODERATE)
     return SecretBox(argon2id.kdf(SecretBox.KEY_SIZE, passphrase.encode(), salt, *limits))
-
-
-def _adopt_roster(registry: Registry, roster: Roster) -> None:
-    for node_index in range(len(roster)):
-        member = roster.get_member(node_index)
-        known = registry.find_by_id(member.station.node_id)
-        if known is not None and round_position(known.station) == member.station:
-            member = msgspec.structs.replace(member, station=known.station)
-        entry = msgspec.convert(member, Entry, from_attributes=True)
-        registry.save_entry(msgspec.structs.replace(entry, node_index=node_index))
-    registry.save_quarantined_sites(
-        {roster.get_member(node_index).station.site_id for node_index in roster.quarantined_indexes}
-    )
-    registry.save_detector_settings(roster.detector_settings)
-    registry.save_shadow_mode(roster.is_shadow_mode)
-    registry.record_publication(roster.version, roster.current_key)

@@ -9,16 +9,21 @@ from quakemesh.protocol.decoding import decode_untrusted
 from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT, EpochChain
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.roster_transfer import ROSTER_BYTES_MAX, ROSTER_EPOCHS_PATH
+from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 
 
 def select_initial_epoch(catalog_url: str, previous: Roster, candidate: Roster) -> Epoch:
     """Carry the anchor over, but advance it past every epoch change that a revoked member signed.
 
     After the anchor, a change with two revoked voters is refused. The catalog may still lack one that the
-    members have accepted, so a committee that loses two members is replaced with a new root.
+    members have accepted, so a committee that loses two members is replaced with a new root. So is
+    that of a network too small to alert, which may never have the majority that fills its vacancies.
     """
+    old_indexes, new_indexes = previous.sensor_indexes.tolist(), candidate.sensor_indexes.tolist()
+    if len(old_indexes) < QUORUM_NODE_COUNT and old_indexes != new_indexes and previous.is_upgrade_finished:
+        return select_new_committee(previous, candidate)
     revoked_indexes = set(filter(candidate.is_revoked, range(len(candidate))))
-    if revoked_indexes.isdisjoint(previous.sensor_indexes.tolist()):
+    if revoked_indexes.isdisjoint(old_indexes):
         return previous.initial_epoch
     chain = fetch_epoch_chain(catalog_url, previous)
     kept_members = [member for member in chain.current.members if member not in revoked_indexes]

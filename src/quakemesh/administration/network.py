@@ -1,8 +1,10 @@
 """The network directory: the signing key, the settings, the member registry and the published roster."""
 
+import contextlib
 import getpass
 import os
-from contextlib import AbstractContextManager
+import shutil
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated
 from urllib.parse import urlsplit
@@ -10,12 +12,13 @@ from urllib.parse import urlsplit
 import msgspec
 from nacl.signing import SigningKey
 
-from quakemesh.administration.registry import Registry, create_registry, open_registry
+from quakemesh.administration.registry import Action, Registry, create_registry, open_registry
 from quakemesh.administration.starter_files import write_starter_file
 from quakemesh.errors import InputError
-from quakemesh.formats.atomic_file import replace_file
+from quakemesh.formats.atomic_file import lock_directory, move_file, replace_file
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.protocol.catalog_key_file import CATALOG_KEY_FILE_NAME, add_catalog_key
+from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.keys import encode_signing_key, read_signing_key, write_signing_key
 from quakemesh.protocol.roster import Roster, read_roster
 
@@ -34,6 +37,7 @@ FILE_NAMES = (
 )
 
 _NEXT_KEY_FILE_NAME = "network.next.key"
+_STAGING_DIRECTORY_NAME = ".new-network"
 
 
 class RegistrarConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -69,9 +73,21 @@ class Network:
         self.roster_file = directory / ROSTER_FILE_NAME
         self.registry_file = directory / REGISTRY_FILE_NAME
 
-    def open_registry(self, actor: str | None = None) -> AbstractContextManager[Registry]:
+    @contextlib.contextmanager
+    def open_registry(self, actor: str | None = None) -> Iterator[Registry]:
         """`actor` is the name for the action log, by default that of the person who runs this process."""
-        return open_registry(self.registry_file, actor or get_login_name())
+        with open_registry(self.registry_file, actor or get_login_name()) as registry:
+            # Only the commands that need the roster report a missing or damaged one.
+            with contextlib.suppress(InputError):
+                self._record_interrupted_publication(registry, self.read_roster())
+            yield registry
+
+    def _record_interrupted_publication(self, registry: Registry, roster: Roster) -> None:
+        """The roster file is replaced before the registry commits."""
+        if roster.version > registry.get_published_version():
+            registry.record_publication(roster.version, roster.current_key, has_changes=True)
+            description = describe_publication(roster.version, roster.key_chain)
+            registry.save_action(Action(self.roster_file.stat().st_mtime, "(interrupted)", description))
 
     def write_roster(self, content: bytes) -> None:
         add_catalog_key(self.directory, self.read_signing_key())
@@ -109,6 +125,12 @@ class Network:
         )
 
 
+def describe_publication(version: int, key_chain: KeyChain) -> str:
+    if key_chain.rotations and version == key_chain.roster_versions.start:
+        return f"rotate the key to {key_chain.current_key.hex()} in roster version {version}"
+    return f"publish roster version {version}"
+
+
 def get_login_name() -> str:
     """Under sudo, return the name of the person who ran it."""
     return os.environ.get("SUDO_USER") or getpass.getuser()
@@ -120,7 +142,12 @@ def create_network(directory: Path, server: str, catalog_port: int, registrar_po
         raise InputError(f"server is {server!r}; expected only a host name, such as quake.example.org")
     if catalog_port == registrar_port:
         raise InputError(f"the catalog and the registrar cannot share port {catalog_port}")
-    prepare_directory(directory)
+    with stage_network(directory) as staging_directory:
+        _write_new_network(staging_directory, server, catalog_port, registrar_port)
+    return Network(directory)
+
+
+def _write_new_network(directory: Path, server: str, catalog_port: int, registrar_port: int) -> None:
     key = SigningKey.generate()
     write_signing_key(directory / KEY_FILE_NAME, key)
     create_registry(directory / REGISTRY_FILE_NAME)
@@ -135,13 +162,35 @@ def create_network(directory: Path, server: str, catalog_port: int, registrar_po
         host=host,
         port=registrar_port,
     )
-    return Network(directory)
 
 
-def prepare_directory(directory: Path, roster_file: Path | None = None) -> None:
-    """Create `directory` if necessary, and refuse one that holds any file of a network but `roster_file`."""
+@contextlib.contextmanager
+def stage_network(directory: Path, keeps_roster: bool = False) -> Iterator[Path]:
+    """Yield an empty directory, whose files become the network in `directory` unless the block raises.
+
+    Refuses a `directory` with any file of a network, except a roster if `keeps_roster`. The settings are
+    moved last, so while they are staged, the other files are those of an interrupted attempt.
+    """
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    for name in FILE_NAMES:
-        path = directory / name
-        if path.exists() and not (roster_file and path.samefile(roster_file)):
-            raise InputError(f"{path} already exists; choose another --directory")
+    staging_directory = directory / _STAGING_DIRECTORY_NAME
+    paths = [directory / name for name in FILE_NAMES if name != ROSTER_FILE_NAME]
+    with lock_directory(directory):
+        if (staging_directory / SETTINGS_FILE_NAME).exists() and not (
+            directory / SETTINGS_FILE_NAME
+        ).exists():
+            for path in paths:
+                path.unlink(missing_ok=True)
+        shutil.rmtree(staging_directory, ignore_errors=True)
+        for path in paths if keeps_roster else (*paths, directory / ROSTER_FILE_NAME):
+            if path.exists():
+                raise InputError(f"{path} already exists; choose another --directory")
+        staging_directory.mkdir(mode=0o700)
+        try:
+            yield staging_directory
+        except BaseException:
+            shutil.rmtree(staging_directory)
+            raise
+        for name in sorted(FILE_NAMES, key=lambda name: name == SETTINGS_FILE_NAME):
+            if (staging_directory / name).exists():
+                move_file(staging_directory / name, directory / name)
+        shutil.rmtree(staging_directory)

@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.network_extent import DISTANCE_LIMIT_KM_MIN, NetworkExtent
 from quakemesh.seismology.types import Station, StationTable
@@ -56,3 +58,16 @@ def _find_distant_positions(
 def _has_member_nearby(known: StationTable, latitude: float, longitude: float) -> bool:
     distances_km = compute_distance_km(latitude, longitude, known.latitude, known.longitude)
     return bool((distances_km <= DISTANCE_LIMIT_KM_MIN).any())
+
+
+def round_position(station: Station) -> Station:
+    """Every member gets the roster, so it names a block of about 100 m and not a house.
+
+    That moves a P arrival by at most 13 ms, which is less than the error of the clocks.
+    """
+    return replace(
+        station,
+        latitude=round(station.latitude, 3),
+        longitude=round(station.longitude, 3),
+        elevation_m=round(station.elevation_m, -1),
+    )

@@ -1,17 +1,21 @@
 """Builds and signs the next roster version from the registry."""
 
+import time
 from functools import partial
 
 from msgspec.structs import replace
 from nacl.signing import SigningKey
 
 from quakemesh.administration.committee import select_initial_epoch, select_new_committee
-from quakemesh.administration.network import Network
+from quakemesh.administration.network import Network, describe_publication
+from quakemesh.administration.positions import round_position
 from quakemesh.administration.registry import Registry
+from quakemesh.administration.roster_adoption import adopt_roster
+from quakemesh.administration.roster_query import fetch_newest_roster
 from quakemesh.errors import InputError
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.roster import Member, Roster, build_roster
-from quakemesh.seismology.types import Station
+from quakemesh.protocol.roster_header import RosterTimeline
 
 
 def publish_roster(
@@ -25,40 +29,42 @@ def publish_roster(
     is_changed = reset_committee or finish_upgrade or registry.has_unpublished_changes()
     if previous is not None and previous.catalog_key is not None and not is_changed:
         return None
+    if previous is not None:
+        previous = _catch_up_after_restore(network, registry, previous)
     key = network.read_signing_key()
     key_chain = KeyChain(bytes(key.verify_key)) if previous is None else previous.key_chain
     version, content = _build_next_roster(
         network, registry, previous, key, key_chain, reset_committee, finish_upgrade
     )
-    network.write_roster(content)
+    # The registry comes first, so that a disk without room for its journal publishes nothing.
     registry.record_publication(version, key_chain.current_key)
-    registry.log_action(
-        f"publish roster version {version}" + (" with a new committee" if reset_committee else "")
-    )
+    suffix = " with a new committee" if reset_committee else ""
+    registry.log_action(describe_publication(version, key_chain) + suffix)
+    network.write_roster(content)
     return version
 
 
-def publish_new_key(network: Network, registry: Registry) -> None:
-    """Replace the signing key, and publish the roster version that announces its successor."""
-    previous, key = _read_previous_roster(network, registry), SigningKey.generate()
-    key_chain = network.read_roster().key_chain.append_key(network.read_signing_key(), bytes(key.verify_key))
+def publish_new_key(network: Network, registry: Registry, key: SigningKey) -> None:
+    """Replace the signing key with `key`, and publish the roster version that announces it."""
+    previous = _read_previous_roster(network, registry) or network.read_roster()
+    previous = _catch_up_after_restore(network, registry, previous)
+    key_chain = previous.key_chain.append_key(network.read_signing_key(), bytes(key.verify_key))
     version, content = _build_next_roster(network, registry, previous, key, key_chain)
-    network.replace_signing_key(key, content)
     registry.record_publication(version, key_chain.current_key)
-    registry.log_action(f"rotate the key to {key_chain.current_key.hex()} in roster version {version}")
+    registry.log_action(describe_publication(version, key_chain))
+    network.replace_signing_key(key, content)
 
 
-def round_position(station: Station) -> Station:
-    """Every member gets the roster, so it names a block of about 100 m and not a house.
-
-    That moves a P arrival by at most 13 ms, which is less than the error of the clocks.
-    """
-    return replace(
-        station,
-        latitude=round(station.latitude, 3),
-        longitude=round(station.longitude, 3),
-        elevation_m=round(station.elevation_m, -1),
-    )
+def _catch_up_after_restore(network: Network, registry: Registry, previous: Roster) -> Roster:
+    """Return the roster to continue. A source that was down during the restore may have a later one."""
+    if previous.version >= registry.get_version_min():
+        return previous
+    newest = fetch_newest_roster(previous, [network.read_signing_key()], network.settings.catalog_url)
+    if newest is not previous:
+        adopt_roster(registry, newest, base=previous)
+        registry.log_action(f"recover roster version {newest.version}, which the restore lacked")
+        registry.commit_changes()
+    return max(newest, network.read_roster(), key=lambda roster: roster.version)
 
 
 def _build_next_roster(
@@ -80,7 +86,14 @@ def _build_next_roster(
             "members with release 0.1 would miss alerts after a committee reset; "
             "upgrade them all, and then run `quakemesh network finish-upgrade`"
         )
-    version = max(key_chain.roster_versions.start, 0 if previous is None else previous.version + 1)
+    version = max(key_chain.roster_versions.start, registry.get_version_min())
+    timeline, revoked_indexes = (
+        RosterTimeline(),
+        [index for index, item in enumerate(members) if item.is_revoked],
+    )
+    if previous is not None:
+        version, timeline = max(version, previous.version + 1), previous.timeline
+        revoked_indexes = [index for index in revoked_indexes if not previous.is_revoked(index)]
     build = partial(
         build_roster,
         key,
@@ -90,6 +103,8 @@ def _build_next_roster(
         detector_settings=registry.get_detector_settings(),
         is_shadow_mode=registry.is_shadow_mode(),
         is_upgrade_finished=is_upgrade_finished,
+        quarantined_site_ids=tuple(sorted(registry.get_quarantined_sites())),
+        timeline=timeline.add_publication(time.time(), revoked_indexes, registry.is_shadow_mode()),
     )
     if previous is None:
         return version, build()
@@ -103,7 +118,6 @@ def _build_next_roster(
 
 
 def _read_previous_roster(network: Network, registry: Registry) -> Roster | None:
-    """The file is one version ahead of the registry if a publication was interrupted before its commit."""
     path, published_version = network.roster_file, registry.get_published_version()
     roster = network.read_roster() if path.exists() else None
     if (0 if roster is None else roster.version) < published_version:

@@ -160,6 +160,13 @@ class Registry:
         self._connection.execute("REPLACE INTO flags VALUES ('shadow_mode', ?)", (is_shadow_mode,))
         self._record_change()
 
+    def get_version_min(self) -> int:
+        """Return the lowest roster version that may be published after the last restore, or 0."""
+        return self._select_integer("SELECT coalesce(max(value), 0) FROM flags WHERE name = 'version_min'")
+
+    def save_version_min(self, version: int) -> None:
+        self._connection.execute("REPLACE INTO flags VALUES ('version_min', ?)", (version,))
+
     def get_published_version(self) -> int:
         """Return 0 before the first publication."""
         return self._select_integer("SELECT roster_version FROM publication")
@@ -177,16 +184,24 @@ class Registry:
         (current_key,) = self._connection.execute("SELECT current_key FROM publication").fetchone()
         return None if current_key is None else bytes(current_key)
 
-    def record_publication(self, roster_version: int, current_key: bytes) -> None:
+    def record_publication(self, roster_version: int, current_key: bytes, has_changes: bool = False) -> None:
+        """`has_changes` means that the roster may lack the unpublished changes."""
         self._connection.execute(
-            "UPDATE publication SET roster_version = ?, current_key = ?, first_change_time = NULL",
-            (roster_version, current_key),
+            "UPDATE publication SET roster_version = ?, current_key = ?,"
+            " first_change_time = CASE WHEN ? THEN first_change_time END",
+            (roster_version, current_key, has_changes),
         )
 
     def log_action(self, description: str) -> None:
-        self._connection.execute(
-            "INSERT INTO actions VALUES (?, ?, ?)", (time.time(), self._actor, description)
-        )
+        self.save_action(Action(time.time(), self._actor, description))
+
+    def save_action(self, action: Action) -> None:
+        self._connection.execute("INSERT INTO actions VALUES (?, ?, ?)", msgspec.structs.astuple(action))
+
+    def commit_changes(self) -> None:
+        """Start another transaction. Other writers can run between the two."""
+        self._connection.execute("COMMIT")
+        self._connection.execute("BEGIN IMMEDIATE")
 
     def list_actions(self) -> list[Action]:
         return [Action(*row) for row in self._connection.execute("SELECT * FROM actions ORDER BY rowid")]

@@ -1,6 +1,7 @@
 """Replaces a file so that a reader, or a restart after a power cut, sees the old or the new content."""
 
 import contextlib
+import fcntl
 import os
 import tempfile
 from collections.abc import Iterator
@@ -17,9 +18,25 @@ def stage_replacement(path: Path, mode: int) -> Iterator[Path]:
         temporary_path = Path(temporary_directory, path.name)
         yield temporary_path
         temporary_path.chmod(mode)
-        _sync_path(temporary_path)
-        temporary_path.replace(path)
-    _sync_path(path.parent)
+        move_file(temporary_path, path)
+
+
+def move_file(source: Path, destination: Path) -> None:
+    """Rename within one file system. Both the content and the new name are durable on return."""
+    _sync_path(source)
+    source.replace(destination)
+    _sync_path(destination.parent)
+
+
+@contextlib.contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Exclude other holders of this lock, for example between the check for a file and its creation."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def replace_file(path: Path, content: bytes, mode: int) -> None:

@@ -1,5 +1,6 @@
 """Ed25519 key files and domain-separated signatures."""
 
+import errno
 import os
 from pathlib import Path
 from typing import Annotated
@@ -9,6 +10,7 @@ from nacl.exceptions import CryptoError
 from nacl.signing import SigningKey, VerifyKey
 
 from quakemesh.errors import InputError, VerificationError
+from quakemesh.formats.atomic_file import lock_directory, replace_file
 from quakemesh.formats.text_file import read_text
 
 PUBLIC_KEY_BYTES = 32
@@ -23,10 +25,10 @@ def encode_signing_key(key: SigningKey) -> bytes:
 
 def write_signing_key(path: Path, key: SigningKey) -> None:
     """Create `path`, readable by its owner only. An existing key is never overwritten."""
-    with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as key_file:
-        key_file.write(encode_signing_key(key))
-        key_file.flush()
-        os.fsync(key_file)
+    with lock_directory(path.parent):
+        if path.exists():
+            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
+        replace_file(path, encode_signing_key(key), mode=0o600)
 
 
 def read_signing_key(path: Path) -> SigningKey:

@@ -11,6 +11,9 @@ those that it does not know.
 
 import hashlib
 import mmap
+import os
+import shutil
+from bisect import bisect_right
 from collections import Counter
 from collections.abc import Sequence
 from functools import cached_property
@@ -27,7 +30,7 @@ from quakemesh.protocol.alerts import COMMITTEE_SIZE, Epoch
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.key_directory import KeyDirectory
 from quakemesh.protocol.keys import SIGNATURE_BYTES, sign_value
-from quakemesh.protocol.roster_header import RosterHeader, decode_header, encode_header
+from quakemesh.protocol.roster_header import RosterHeader, RosterTimeline, decode_header, encode_header
 from quakemesh.protocol.topology import CELL_SIZE_MAX, DISTRICT_SIZE_MAX, Topology
 from quakemesh.protocol.upload_encryption import derive_catalog_key
 from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
@@ -107,6 +110,10 @@ class Roster:
         self.detector_settings = header.build_detector_settings()
         self.is_shadow_mode = header.is_shadow_mode
         """Quakes are detected and recorded, but no siren or resident is warned of them."""
+        timeline = header.timeline or RosterTimeline(mode_change_times=(0.0,) * header.is_shadow_mode)
+        self.timeline, self.publication_time = timeline, timeline.publication_time
+        self.lists_quarantined_sites = header.quarantined_site_ids is not None
+        """Otherwise a quarantine shows only in the flags of the site's active nodes."""
         self.stations = _view_stations(self._records)
         self.gateway_indexes: list[int] = np.flatnonzero(self._records["kind"] == _GATEWAY).tolist()
         self.release_pages()
@@ -121,6 +128,19 @@ class Roster:
     @cached_property
     def quarantined_indexes(self) -> IndexArray:
         return np.flatnonzero(self._records["flags"] & _QUARANTINED_FLAG)
+
+    @cached_property
+    def quarantined_site_ids(self) -> frozenset[str]:
+        flagged_ids = (self.get_member(node_index).station.site_id for node_index in self.quarantined_indexes)
+        return frozenset(self._header.quarantined_site_ids or flagged_ids)
+
+    @cached_property
+    def revocation_times(self) -> dict[int, float]:
+        """By node index. A revocation that release 0.1 or 0.2 published has no time."""
+        return dict(self.timeline.revocation_times)
+
+    def was_shadow_mode(self, time: float) -> bool:
+        return bisect_right(self.timeline.mode_change_times, time) % 2 == 1
 
     @cached_property
     def is_reachable(self) -> BoolArray:
@@ -209,10 +229,15 @@ def _release_pages(data: bytes | mmap.mmap) -> None:
 
 
 def read_roster(path: Path, network_key_hex: str) -> Roster:
-    """Memory-map and verify the roster at `path`. Replace that file by renaming, never in place."""
+    """Verify a private copy of the roster at `path`.
+
+    A map of the file itself would change when the file is overwritten, and block or fault with its disk.
+    """
     try:
-        with path.open("rb") as roster_file:
-            data = mmap.mmap(roster_file.fileno(), 0, access=mmap.ACCESS_READ)
+        with path.open("rb") as roster_file, open(os.memfd_create("roster"), "w+b") as copy:
+            shutil.copyfileobj(roster_file, copy)
+            copy.flush()
+            data = mmap.mmap(copy.fileno(), 0, access=mmap.ACCESS_READ)
         return Roster(data, bytes.fromhex(network_key_hex))
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
@@ -233,6 +258,8 @@ def build_roster(
     root_epochs: tuple[Epoch, ...] = (),
     is_upgrade_finished: bool = True,
     is_shadow_mode: bool = False,
+    quarantined_site_ids: tuple[str, ...] | None = None,
+    timeline: RosterTimeline | None = None,
 ) -> bytes:
     """Return the content of a roster file.
 
@@ -264,6 +291,8 @@ def build_roster(
         root_epochs=root_epochs,
         is_upgrade_finished=is_upgrade_finished,
         catalog_key=bytes(derive_catalog_key(network_signing_key).public_key),
+        quarantined_site_ids=quarantined_site_ids,
+        timeline=timeline,
     )
     directory = _build_key_directory(records, ids, header)
     directory_signature = sign_value(network_signing_key, "key directory", directory.signed_fields)

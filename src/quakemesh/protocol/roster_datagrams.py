@@ -7,7 +7,7 @@ member must be able to reach a peer whose roster lacks it. Layout: `DATAGRAM_TYP
 
 import hashlib
 import struct
-from typing import Annotated
+from typing import Annotated, Self
 
 import msgspec
 from msgspec import Meta
@@ -15,14 +15,18 @@ from nacl.exceptions import CryptoError
 from nacl.secret import SecretBox
 
 from quakemesh.errors import VerificationError
-from quakemesh.protocol.key_chain import KeyRotation
+from quakemesh.protocol.key_chain import VERSIONS_PER_KEY, KeyChain, KeyRotation
 from quakemesh.protocol.keys import PUBLIC_KEY_BYTES, Signature
 from quakemesh.protocol.picks import SafeInteger
+from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.roster_transfer import BLOCK_COUNT_MAX, HASH_BYTES
 from quakemesh.protocol.wire import MESSAGE_DATAGRAM_BYTES_MAX
 
 DATAGRAM_TYPE = b"R"
 """Takes the place of the protocol version of other datagrams."""
+
+SERVER_INDEX = 2**32 - 1
+"""The sender index of a restored server, which authenticates with the network's key."""
 
 MANIFEST_INDEX = -1
 """Names the block that consists of the hashes of all others."""
@@ -45,6 +49,19 @@ class RosterOffer(msgspec.Struct, frozen=True, array_like=True, tag=0):
     digest: bytes
     signature: Signature
     latest_rotations: Annotated[tuple[KeyRotation, ...], Meta(max_length=OFFERED_ROTATION_COUNT_MAX)] = ()
+
+    @classmethod
+    def from_roster(cls, roster: Roster) -> Self:
+        rotations = roster.key_chain.rotations[-OFFERED_ROTATION_COUNT_MAX:]
+        return cls(roster.version, roster.digest, roster.signature, rotations)
+
+    def verify_signature(self, own_chain: KeyChain) -> KeyChain:
+        """Return the signer's chain. Raise VerificationError unless it is `own_chain` or extends it."""
+        missed_count = self.version // VERSIONS_PER_KEY - len(own_chain.rotations)
+        missed_rotations = self.latest_rotations[len(self.latest_rotations) - missed_count :]
+        chain = KeyChain(own_chain.first_key, own_chain.rotations + missed_rotations)
+        chain.verify_publication(own_chain.current_key, self.version, "roster", self.digest, self.signature)
+        return chain
 
 
 class BlockRequest(msgspec.Struct, frozen=True, array_like=True, tag=1):

@@ -1,6 +1,7 @@
 """The start of a roster file: magic, header length (uint32, little-endian) and a MessagePack map."""
 
 import struct
+from collections.abc import Iterable
 from typing import Any
 
 import msgspec
@@ -14,6 +15,26 @@ from quakemesh.seismology.settings import DetectorSettings
 
 _MAGIC = b"QMROSTR1"
 _PREFIX = struct.Struct("<8sI")
+
+
+class RosterTimeline(msgspec.Struct, frozen=True):
+    """When this roster and earlier changes were published, in Unix seconds. Release 0.2 recorded none."""
+
+    publication_time: float = 0.0
+    revocation_times: tuple[tuple[int, float], ...] = ()
+    """Pairs of a node index and a time."""
+    mode_change_times: tuple[float, ...] = ()
+    """The starts and ends of shadow mode, alternately."""
+
+    def add_publication(
+        self, time: float, revoked_indexes: Iterable[int], is_shadow_mode: bool
+    ) -> "RosterTimeline":
+        """Earlier changes of mode are limited to `time`, in case the clock was ahead then."""
+        change_times = [min(change_time, time) for change_time in self.mode_change_times]
+        if is_shadow_mode != (len(change_times) % 2 == 1):
+            change_times.append(time)
+        revocations = (*self.revocation_times, *((node_index, time) for node_index in revoked_indexes))
+        return RosterTimeline(time, revocations, tuple(change_times))
 
 
 class RosterHeader(msgspec.Struct, frozen=True):
@@ -31,6 +52,8 @@ class RosterHeader(msgspec.Struct, frozen=True):
     root_epochs: tuple[Epoch, ...] = ()
     is_upgrade_finished: bool = False
     catalog_key: PublicKey | None = None
+    quarantined_site_ids: tuple[str, ...] | None = None
+    timeline: RosterTimeline | None = None
 
     def build_detector_settings(self) -> DetectorSettings:
         """Ignore the settings of later releases."""

@@ -90,12 +90,14 @@ class DeltaEncoder:
         self._blocks = list(zip(blocks.hashes, map(zlib.compress, blocks.blocks), strict=True))
 
     def encode_delta(self, request_body: bytes) -> bytes:
-        """Raise VerificationError unless a member that is not revoked signed the request."""
+        """Raise VerificationError unless the network's key or an unrevoked member signed the request."""
         request, signature = decode_untrusted(request_body, tuple[RosterRequest, Signature], "roster request")
-        node_index = self.roster.find_index_by_key(request.public_key)
-        if node_index is None:
-            raise VerificationError(f"the key is not in roster version {self.roster.version}")
-        public_key = self.roster.get_public_key(node_index)
+        public_key = request.public_key
+        if public_key != self.roster.current_key:
+            node_index = self.roster.find_index_by_key(public_key)
+            if node_index is None:
+                raise VerificationError(f"the key is not in roster version {self.roster.version}")
+            public_key = self.roster.get_public_key(node_index)
         verify_value(public_key, _SIGNATURE_DOMAIN, request, signature)
         known_blocks = {block_hash: index for index, block_hash in enumerate(request.block_hashes)}
         delta = [known_blocks.get(block_hash, compressed) for block_hash, compressed in self._blocks]

@@ -4,12 +4,14 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from nacl.signing import SigningKey
 
 from quakemesh.administration.backup import PASSPHRASE_LENGTH_MIN, restore_backup, write_backup
 from quakemesh.administration.invitations import cancel_unused_codes
 from quakemesh.administration.network import Network
 from quakemesh.administration.publication import publish_new_key
 from quakemesh.cli.network.options import Directory, refuse_existing_file
+from quakemesh.errors import InputError
 
 
 def back_up_directory(backup_file: Path, directory: Directory = Path()) -> None:
@@ -23,8 +25,11 @@ def back_up_directory(backup_file: Path, directory: Directory = Path()) -> None:
 def restore_directory(
     backup_file: Path,
     roster_file: Annotated[
-        Path, typer.Option("--roster", help="The newest roster.bin, from any running node.")
-    ],
+        Path | None, typer.Option("--roster", help="The newest roster.bin, from any running node.")
+    ] = None,
+    has_no_roster: Annotated[
+        bool, typer.Option("--no-roster", help="Only if no member has got a roster.bin yet.")
+    ] = False,
     keeps_codes: Annotated[
         bool,
         typer.Option("--keep-codes", help="Keep unused enrollment codes. Only if none was cancelled since."),
@@ -32,6 +37,10 @@ def restore_directory(
     directory: Directory = Path(),
 ) -> None:
     """Recreate the network's directory from a backup."""
+    if has_no_roster == (roster_file is not None):
+        raise InputError(
+            "expected either --roster with a member's roster.bin, or --no-roster if none has one"
+        )
     passphrase = typer.prompt("Passphrase", hide_input=True)
     network = restore_backup(backup_file, passphrase, roster_file, directory, keeps_codes)
     print(f"Restored network {network.settings.network_key} in {directory.resolve()}")
@@ -51,13 +60,17 @@ def rotate_key(
     refuse_existing_file(backup_file)
     network.read_roster()
     passphrase = _prompt_new_passphrase()
-    # An invalid path or passphrase must fail while the earlier backups still hold the current key.
-    write_backup(network, backup_file, passphrase)
+    key = SigningKey.generate()
+    write_backup(network, backup_file, passphrase, pending_key=key)
     with network.open_registry() as registry:
         # Whoever copied the signing key could also copy the secrets of the codes.
         code_count = 0 if keeps_codes else cancel_unused_codes(registry)
-        publish_new_key(network, registry)
-    write_backup(network, backup_file, passphrase)
+        registry.commit_changes()
+        publish_new_key(network, registry, key)
+    try:
+        write_backup(network, backup_file, passphrase)
+    except (OSError, InputError) as error:
+        print(f"{backup_file} can be restored, but also holds the retired key: {error}")
     roster = network.read_roster()
     print(f"Published roster version {roster.version} with the new key {roster.current_key.hex()}")
     print("Members follow within 6 minutes.")

@@ -24,6 +24,8 @@ class Contact(NamedTuple):
     peer: int
     link_key: bytes
     address: Address | None
+    network_key: bytes | None = None
+    """The current or retired key of the network with which a restored server has authenticated."""
 
 
 class RosterChannel:
@@ -37,6 +39,13 @@ class RosterChannel:
         """Send to the confirmed address of `peer`, unless it is unknown or revoked."""
         if (link := self._table.open_link(peer)) is not None:
             self.send_to_contact(Contact(peer, link.key, link.address), message)
+
+    def send_reply(self, contact: Contact, message: RosterMessage) -> None:
+        """Only the server, which has no confirmed address, is answered at the source of its request."""
+        if contact.network_key is None:
+            self.send_to_member(contact.peer, message)
+        else:
+            self.send_to_contact(contact, message)
 
     def send_to_contact(self, contact: Contact, message: RosterMessage) -> None:
         table, public_key = self._table, bytes(self._key.verify_key)
@@ -52,7 +61,8 @@ class RosterChannel:
         link_key = self._link_keys.get(public_key) or self._derive_key(public_key)
         message = roster_datagrams.decode_message(link_key, payload)
         self._link_keys[public_key] = link_key
-        return Contact(sender, link_key, source), message
+        network_key = public_key if public_key in roster.key_chain.keys else None
+        return Contact(sender, link_key, source, network_key), message
 
     def _derive_key(self, public_key: bytes) -> bytes:
         if not self._derivation_budget.take_token(self._table.clock.monotonic):

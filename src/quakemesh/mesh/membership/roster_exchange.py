@@ -20,12 +20,10 @@ from quakemesh.mesh.membership.roster_download import RosterDownload
 from quakemesh.mesh.timers import Scheduler, Timer
 from quakemesh.mesh.transport.link_table import PATH_LIFETIME_S, LinkTable
 from quakemesh.mesh.transport.token_bucket import TokenBucket
-from quakemesh.protocol.key_chain import VERSIONS_PER_KEY, KeyChain
 from quakemesh.protocol.roster import Address
 from quakemesh.protocol.roster_datagrams import (
     FRAGMENT_BYTES,
     MANIFEST_INDEX,
-    OFFERED_ROTATION_COUNT_MAX,
     BlockFragment,
     BlockRequest,
     RosterOffer,
@@ -104,10 +102,12 @@ class RosterExchange:
         try:
             contact, message = self._channel.receive_datagram(payload, source)
             match message:
+                case RosterOffer() if contact.network_key is not None:
+                    self._channel.send_reply(contact, RosterOffer.from_roster(self._table.roster))
                 case RosterOffer():
                     self._handle_offer(contact, message)
                 case BlockRequest():
-                    self._serve_request(contact.peer, message)
+                    self._serve_request(contact, message)
                 case BlockFragment():
                     self._handle_fragment(contact, message)
         except VerificationError:
@@ -116,10 +116,7 @@ class RosterExchange:
     def _send_offer(self, peer: int) -> None:
         if peer not in self._offered_peers:
             self._offered_peers[peer] = None
-            roster = self._table.roster
-            rotations = roster.key_chain.rotations[-OFFERED_ROTATION_COUNT_MAX:]
-            offer = RosterOffer(roster.version, roster.digest, roster.signature, rotations)
-            self._channel.send_to_member(peer, offer)
+            self._channel.send_to_member(peer, RosterOffer.from_roster(self._table.roster))
 
     def _handle_offer(self, contact: Contact, offer: RosterOffer) -> None:
         roster = self._table.roster
@@ -127,7 +124,7 @@ class RosterExchange:
             self.handle_peer_version(contact.peer, offer.version)
             return
         if contact.peer >= len(roster):
-            _verify_offer(roster.key_chain, offer)
+            offer.verify_signature(roster.key_chain)
         if self._download is None and self._table.clock.monotonic > self._installation_deadline:
             self._download, self._timeout_count = RosterDownload(offer, self._own_blocks), 0
             self._sources.clear()
@@ -136,10 +133,10 @@ class RosterExchange:
         elif self._download is not None and offer == self._download.offer and contact not in self._sources:
             self._sources.append(contact)
 
-    def _serve_request(self, peer: int, request: BlockRequest) -> None:
+    def _serve_request(self, contact: Contact, request: BlockRequest) -> None:
         table, own = self._table, self._own_blocks
-        if peer >= len(table.roster):
-            raise VerificationError(f"the unknown member {peer} requested the roster")
+        if contact.peer >= len(table.roster) and contact.network_key != table.roster.current_key:
+            raise VerificationError(f"the unknown member {contact.peer} requested the roster")
         if request.version != table.roster.version:
             return
         for block_index in request.block_indexes:
@@ -151,8 +148,8 @@ class RosterExchange:
             parts = [data[start : start + FRAGMENT_BYTES] for start in range(0, len(data), FRAGMENT_BYTES)]
             self._fragment_budget.tokens -= len(parts)
             for index, part in enumerate(parts):
-                self._channel.send_to_member(
-                    peer, BlockFragment(request.version, block_index, index, len(parts), part)
+                self._channel.send_reply(
+                    contact, BlockFragment(request.version, block_index, index, len(parts), part)
                 )
 
     def _handle_fragment(self, contact: Contact, fragment: BlockFragment) -> None:
@@ -181,11 +178,3 @@ class RosterExchange:
         else:
             self._sources.rotate()
             self._send_request(self._download)
-
-
-def _verify_offer(own_chain: KeyChain, offer: RosterOffer) -> None:
-    """Raise VerificationError unless the current key of `own_chain`, or its successor, signed `offer`."""
-    missed_count = offer.version // VERSIONS_PER_KEY - len(own_chain.rotations)
-    missed_rotations = offer.latest_rotations[len(offer.latest_rotations) - missed_count :]
-    chain = KeyChain(own_chain.first_key, own_chain.rotations + missed_rotations)
-    chain.verify_publication(own_chain.current_key, offer.version, "roster", offer.digest, offer.signature)

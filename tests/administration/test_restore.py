@@ -1,0 +1,108 @@
+"""`network restore` with a roster that is out of date, or without one."""
+
+import asyncio
+import contextlib
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.errors import InputError
+from quakemesh.formats.toml_file import read_toml
+from quakemesh.member.endpoint import open_endpoint
+from quakemesh.member.environment import Environment
+from quakemesh.node.config import NodeConfig
+from support.administration.organizer import NODE_IDS, PASSPHRASE_INPUT
+from support.ports import find_free_port
+
+
+@pytest.fixture
+def old_files(organizer):
+    """A backup and a roster with six members. Only home-0 has an address."""
+    backup_file, roster_file = organizer.root / "network.backup", organizer.root / "old-roster.bin"
+    organizer.register_members(*NODE_IDS[:6])
+    organizer.run_command("set-address", "home-0", f"127.0.0.1:{find_free_port()}")
+    roster_file.write_bytes(organizer.publish_roster().data)
+    organizer.run_command("backup", backup_file, standard_input=PASSPHRASE_INPUT)
+    return backup_file, roster_file
+
+
+def delete_server(organizer):
+    """Return the path of the only copy of the last roster, which is that of home-0."""
+    roster_file = shutil.copy(organizer.network.roster_file, organizer.root / "home-0")
+    shutil.rmtree(organizer.directory)
+    return roster_file
+
+
+def run_member(organizer):
+    config = read_toml(organizer.root / "home-0/node.toml", NodeConfig).mesh
+    config = replace(config, host="127.0.0.1", port=None, registrar_url=None)
+    return open_endpoint(config, Environment(), lambda _effects: None)
+
+
+@pytest.mark.parametrize("is_member_online_at_restore", [True, False])
+async def test_newer_roster_of_a_member_is_adopted(organizer, old_files, is_member_online_at_restore):
+    organizer.run_command("revoke", "home-5")
+    organizer.register_members("home-6")
+    organizer.run_command("quarantine", "site-1")
+    lost_roster = organizer.publish_roster("--reset-committee")
+    delete_server(organizer)
+
+    async with contextlib.AsyncExitStack() as stack:
+        if is_member_online_at_restore:
+            await stack.enter_async_context(run_member(organizer))
+        await asyncio.to_thread(organizer.restore_backup, *old_files)
+        if not is_member_online_at_restore:
+            await stack.enter_async_context(run_member(organizer))
+        organizer.register_members("home-7")
+        organizer.run_command("quarantine", "site-2")
+        organizer.run_command("mode", "shadow", "--yes")
+        roster = await asyncio.to_thread(organizer.publish_roster)
+
+    assert roster.version > lost_roster.version
+    assert list(map(roster.get_node_id, range(len(roster)))) == NODE_IDS
+    assert roster.is_revoked(5) and roster.is_shadow_mode
+    assert roster.quarantined_indexes.tolist() == [1, 2]
+    assert roster.initial_epoch == lost_roster.initial_epoch
+
+
+def test_version_is_not_reused_if_no_member_answers(organizer, old_files):
+    lost_version = organizer.publish_roster("--reset-committee").version
+    delete_server(organizer)
+    organizer.restore_backup(*old_files)
+    organizer.run_command("mode", "shadow", "--yes")
+    assert organizer.publish_roster().version > lost_version
+
+
+async def test_retired_key_is_refused_despite_a_roster_from_before_the_rotation(organizer, old_files):
+    organizer.rotate_key("new.backup")
+    delete_server(organizer)
+    async with run_member(organizer) as endpoint:
+        with pytest.raises(InputError, match="holds a retired key"):
+            await asyncio.to_thread(organizer.restore_backup, *old_files)
+        assert endpoint.node.counters["sent.BlockFragment"] == 0
+
+
+@pytest.mark.parametrize("is_in_backup", [True, False])
+def test_quarantine_of_a_site_without_an_active_node_is_restored(organizer, old_files, is_in_backup):
+    backup_file, _ = old_files
+    organizer.run_command("quarantine", "site-5")
+    if is_in_backup:
+        backup_file.unlink()
+        organizer.run_command("backup", backup_file, standard_input=PASSPHRASE_INPUT)
+    organizer.run_command("replace", "home-5", "successor")
+    organizer.publish_roster("--reset-committee")
+    organizer.restore_backup(backup_file, delete_server(organizer))
+    organizer.run_command("replace", "home-5", "successor")
+    assert "1 quarantined" in organizer.run_command("list")
+
+
+def test_backup_is_restored_before_the_first_roster(organizer):
+    backup_file = organizer.root / "network.backup"
+    organizer.run_command("backup", backup_file, standard_input=PASSPHRASE_INPUT)
+    shutil.rmtree(organizer.directory)
+    with pytest.raises(InputError, match="--no-roster"):
+        organizer.run_command("restore", backup_file, standard_input=PASSPHRASE_INPUT)
+    organizer.run_command("restore", backup_file, "--no-roster", standard_input=PASSPHRASE_INPUT)
+    organizer.register_members(*NODE_IDS)
+    assert len(organizer.publish_roster()) == len(NODE_IDS)
