@@ -12,6 +12,8 @@ import threading
 import sqlalchemy as sa
 
 from quakemesh.catalog.server import run_catalog
+from quakemesh.cli import catalog as catalog_cli
+from quakemesh.formats.toml_file import write_toml
 from quakemesh.node import forwarder, pick_log, recorder
 from tests.catalog.nodes import deliver_picks
 
@@ -70,3 +72,22 @@ def run_crashing_catalog(crash_step, config):
     for target, name in ((sa.Engine, "before_cursor_execute"), (sa.Engine, "commit"), (sa.Pool, "checkin")):
         sa.event.listen(target, name, handle_event)
     asyncio.run(run_catalog(config))
+
+
+def run_crashing_command(crash_step, config, *arguments):
+    """A step precedes and follows each commit, and precedes each creation, renaming and removal of a file."""
+    count_step = _build_step_counter(crash_step)
+
+    def handle_audit_event(name, event_arguments):
+        is_write = name in ("os.rename", "os.remove", "os.mkdir") or (
+            name == "open" and event_arguments[2] & os.O_CREAT
+        )
+        if is_write and str(event_arguments[0]).startswith(str(config.roster_file.parent)):
+            count_step()
+
+    write_toml(config_file := config.roster_file.with_name("catalog.toml"), config)
+    sys.addaudithook(handle_audit_event)
+    for target, name in ((sa.Engine, "commit"), (sa.Pool, "checkin")):
+        sa.event.listen(target, name, lambda *_: count_step())
+    with config_file.with_name("output").open("w") as file, contextlib.redirect_stdout(file):
+        catalog_cli._commands([*map(str, arguments), "--config", str(config_file)])

@@ -2,6 +2,7 @@
 
 import contextlib
 import gzip
+import itertools
 import time
 
 import pytest
@@ -149,3 +150,54 @@ async def test_restore_does_not_revive_a_revoked_token(tmp_path):
     assert "'former' needs a new token" in run_catalog_command(network.config, "restore", tmp_path / "backup")
     async with network.serve_catalog():
         assert (await network.send_request("/v1/picks", token=token))[0] == 401
+
+
+def test_row_of_every_table_survives_a_round_trip_between_both_databases(tmp_path, postgresql_server):
+    sqlite_config = Network(tmp_path).config
+    postgresql_config = replace(sqlite_config, database_url=postgresql_server.create_database())
+    values = {int: 2**40 + 1, float: 2**40 + 0.1, str: "é '%s\" ?", bytes: bytes(range(256)), bool: True}
+    rows = {
+        table: tuple(values[column.type.python_type] for column in table.c)
+        for table in schema.metadata.sorted_tables
+    }
+    with open_database(sqlite_config) as database:
+        for table, row in rows.items():
+            database.write(sa.Connection.execute, table.insert().values(row))
+    configs = (sqlite_config, postgresql_config, replace(sqlite_config, data_directory=tmp_path / "new"))
+    for index, (source, target) in enumerate(itertools.pairwise(configs)):
+        run_catalog_command(source, "backup", tmp_path / f"backup-{index}")
+        run_catalog_command(target, "restore", tmp_path / f"backup-{index}", "--keep-operators")
+        with open_database(target) as database, database.engine.connect() as connection:
+            for table, row in rows.items():
+                assert row in connection.execute(table.select()).all(), table.name
+
+
+def test_pick_stored_while_the_clock_was_ahead_does_not_stop_the_archive(tmp_path, database_url, monkeypatch):
+    network = Network(tmp_path, database_url=database_url)
+    network.ingest_records([network.build_pick(0) for _ in range(12)])
+    monkeypatch.setattr(archive, "_SEARCH_ROW_COUNT", 2, raising=False)
+    with open_database(network.config) as database:
+        is_ahead = schema.picks.c.pick_id.in_([1, 5, 6, 7, 8])
+        received_time_ms = sa.case((is_ahead, round(time.time() + 365 * 86_400) * 1000), else_=0)
+        database.write(sa.Connection.execute, schema.picks.update().values(received_time_ms=received_time_ms))
+        output = run_catalog_command(network.config, "archive", tmp_path / "archive")
+        assert output.endswith("Archived 7 picks")
+        assert [item.pick_id for item in database.read(select_picks, PickQuery())] == [1, 5, 6, 7, 8]
+
+
+def test_pick_that_joins_an_event_during_an_archive_run_stays(tmp_path, database_url, monkeypatch):
+    network, write_file = Network(tmp_path, database_url=database_url), archive._write_file
+    certificate = network.build_certificate("e1")
+    network.ingest_records([*certificate.alert.evidence, network.build_pick(9, 1000)], [certificate])
+
+    def write_file_during_review(*arguments):
+        network.review_picks()
+        return write_file(*arguments)
+
+    monkeypatch.setattr(archive, "_write_file", write_file_during_review)
+    with open_database(network.config) as database:
+        files = dict(
+            archive.archive_picks(database, network.roster, tmp_path / "archive", time.time() + 86_400)
+        )
+        assert len(database.read(select_picks, PickQuery(event_id="e1"))) == 4
+    assert files == dict.fromkeys((tmp_path / "archive").iterdir(), 1) != {}

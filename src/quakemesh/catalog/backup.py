@@ -2,6 +2,7 @@
 
 import contextlib
 import sqlite3
+from collections.abc import Callable
 from pathlib import Path
 
 import alembic.util
@@ -10,6 +11,7 @@ import sqlalchemy as sa
 from quakemesh.catalog import schema
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.database import (
+    BULK_STATEMENT_TIMEOUT_S,
     DATABASE_FILE_NAME,
     Database,
     create_engine,
@@ -29,24 +31,29 @@ def write_backup(database: Database, path: Path) -> dict[str, int]:
     if path.exists():
         raise InputError(f"{path}: the file exists, and a backup never overwrites one")
     try:
-        return _copy_to_file(database, path)
+        return _copy_to_file(database, path, lambda _: None)
     except _COPY_ERRORS as error:
         raise InputError(f"{path}: no backup was written: {error.__cause__ or error}") from error
 
 
-def restore_backup(config: CatalogConfig, path: Path) -> dict[str, int]:
-    """Copy the backup at `path` into the configured database, which must be empty, atomically."""
+def restore_backup(
+    config: CatalogConfig, path: Path, amend_copy: Callable[[sa.Connection], None]
+) -> dict[str, int]:
+    """Copy the backup at `path` into the configured database, which must be empty.
+
+    The copy appears atomically, and only with the changes that `amend_copy` makes to it.
+    """
     if not path.is_file():
         raise InputError(f"{path}: no such file")
     url = sa.URL.create("sqlite", database=path.resolve().as_uri(), query={"mode": "ro", "uri": "true"})
     try:
         with contextlib.closing(Database(sa.create_engine(url))) as backup:
-            with contextlib.closing(Database(create_engine(config))) as database:
+            with contextlib.closing(Database(create_engine(config, BULK_STATEMENT_TIMEOUT_S))) as database:
                 database.read(_require_empty_database)
                 if not database.is_sqlite:
-                    backup.read(lambda source: database.write(_copy_tables, source))
+                    backup.read(lambda source: database.write(_copy_tables, source, amend_copy))
                     return database.read(_count_rows)
-            return _copy_to_file(backup, config.data_directory / DATABASE_FILE_NAME)
+            return _copy_to_file(backup, config.data_directory / DATABASE_FILE_NAME, amend_copy)
     except _COPY_ERRORS as error:
         raise InputError(f"{path}: nothing was restored: {error.__cause__ or error}") from error
 
@@ -58,7 +65,9 @@ def _require_empty_database(connection: sa.Connection) -> None:
         )
 
 
-def _copy_to_file(source: Database, path: Path) -> dict[str, int]:
+def _copy_to_file(
+    source: Database, path: Path, amend_copy: Callable[[sa.Connection], None]
+) -> dict[str, int]:
     with (
         stage_replacement(path, 0o600) as temporary_path,
         contextlib.closing(Database(create_sqlite_engine(temporary_path, "DELETE"))) as target,
@@ -66,8 +75,9 @@ def _copy_to_file(source: Database, path: Path) -> dict[str, int]:
         if source.is_sqlite:
             source.read(_copy_pages, temporary_path)
             target.write(upgrade_schema, "head")
+            target.write(amend_copy)
         else:
-            source.read(lambda connection: target.write(_copy_tables, connection))
+            source.read(lambda connection: target.write(_copy_tables, connection, amend_copy))
         return target.read(_count_rows)
 
 
@@ -81,7 +91,9 @@ def _copy_pages(source: sa.Connection, path: Path) -> None:
         raise sqlite3.DatabaseError(f"the database is damaged: {result}")
 
 
-def _copy_tables(target: sa.Connection, source: sa.Connection) -> None:
+def _copy_tables(
+    target: sa.Connection, source: sa.Connection, amend_copy: Callable[[sa.Connection], None]
+) -> None:
     """Copy at the schema revision of `source`, and then migrate `target` to the current one."""
     upgrade_schema(target, _select_revision(source))
     metadata = sa.MetaData()
@@ -98,6 +110,7 @@ def _copy_tables(target: sa.Connection, source: sa.Connection) -> None:
         for table in (schema.picks, schema.conflicting_picks):
             sequence = sa.func.pg_get_serial_sequence(table.name, "pick_id")
             target.execute(sa.select(sa.func.setval(sequence, sa.func.max(table.c.pick_id))))
+    amend_copy(target)
 
 
 def _copy_rows(target: sa.Connection, source: sa.Connection, table: sa.Table) -> None:

@@ -10,6 +10,7 @@ from prometheus_client import CollectorRegistry, ProcessCollector
 
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.database import ArgumentsT, Database, ResultT
+from quakemesh.catalog.health_check import HealthCheck
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.upload_encryption import CatalogKeys
 
@@ -24,6 +25,7 @@ class Catalog:
         """Replaced when `config.roster_file` gets a higher version."""
         self.keys: CatalogKeys = {}
         self.database = database
+        self.health_check = HealthCheck(database)
         self.recent_actions: TTLCache[tuple[str, str], None] = TTLCache(
             _RECENT_ACTION_COUNT_MAX, _RECENT_ACTION_AGE_S_MAX
         )

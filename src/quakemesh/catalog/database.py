@@ -9,6 +9,8 @@ from typing import TypeVar, TypeVarTuple
 
 import alembic.command
 import alembic.config
+import alembic.migration
+import alembic.script
 import alembic.util
 import sqlalchemy as sa
 
@@ -17,9 +19,11 @@ from quakemesh.errors import InputError, report_file_errors
 
 DATABASE_FILE_NAME = "catalog.sqlite"
 DATABASE_ERRORS = (sa.exc.DBAPIError, sa.exc.TimeoutError)
+BULK_STATEMENT_TIMEOUT_S = 3600.0
+"""For a migration or a restore, in which one statement can index every pick."""
 
+_STATEMENT_TIMEOUT_S = 30.0
 _LOCK_TIMEOUT_S = 30
-_WRITE_LOCK_ID = int.from_bytes(b"quakemsh")
 _STATEMENT_ROW_COUNT_MAX = 500
 _SQLITE_CACHE_KIB = 32 * 1024
 
@@ -51,11 +55,22 @@ class Database:
         self, function: Callable[[sa.Connection, *ArgumentsT], ResultT], *arguments: *ArgumentsT
     ) -> ResultT:
         """Writers of all processes run one at a time. The transaction is durable on return."""
-        with self.engine.begin() as connection:
-            connection.exec_driver_sql(
-                "BEGIN IMMEDIATE" if self.is_sqlite else f"SELECT pg_advisory_xact_lock({_WRITE_LOCK_ID})"
-            )
-            return function(connection, *arguments)
+        with self.engine.connect() as connection:
+            if self.is_sqlite:
+                connection.exec_driver_sql("BEGIN IMMEDIATE")
+            else:
+                from quakemesh.catalog.postgresql import acquire_write_lock
+
+                acquire_write_lock(connection, _LOCK_TIMEOUT_S)
+            result = function(connection, *arguments)
+            connection.commit()
+            return result
+
+    def checkpoint_log(self) -> None:
+        """Let the next SQLite transaction reuse the space of the write-ahead log, if that is possible now."""
+        if self.is_sqlite:
+            with contextlib.suppress(*DATABASE_ERRORS), self.engine.connect() as connection:
+                connection.exec_driver_sql("PRAGMA wal_checkpoint(PASSIVE)").close()
 
 
 @contextlib.contextmanager
@@ -63,7 +78,9 @@ def open_database(config: CatalogConfig) -> Iterator[Database]:
     """Connect to the configured database, and create or upgrade its schema."""
     with contextlib.closing(Database(create_engine(config))) as database:
         try:
-            database.write(upgrade_schema, "head")
+            if not database.read(_has_current_schema):
+                with contextlib.closing(Database(create_engine(config, BULK_STATEMENT_TIMEOUT_S))) as bulk:
+                    bulk.write(upgrade_schema, "head")
         except (sa.exc.DBAPIError, alembic.util.CommandError) as error:
             cause = error.orig if isinstance(error, sa.exc.DBAPIError) else f"unknown schema version: {error}"
             raise InputError(f"cannot open the database {database.engine.url}: {cause}") from error
@@ -71,21 +88,34 @@ def open_database(config: CatalogConfig) -> Iterator[Database]:
 
 
 def upgrade_schema(connection: sa.Connection, revision: str) -> None:
+    alembic.command.upgrade(_build_alembic_config(connection), revision)
+
+
+def _has_current_schema(connection: sa.Connection) -> bool:
+    head = alembic.script.ScriptDirectory.from_config(_build_alembic_config(connection)).get_current_head()
+    return alembic.migration.MigrationContext.configure(connection).get_current_revision() == head
+
+
+def _build_alembic_config(connection: sa.Connection) -> alembic.config.Config:
     config = alembic.config.Config(attributes={"connection": connection})
     config.set_main_option("script_location", "quakemesh.catalog:migrations")
-    alembic.command.upgrade(config, revision)
+    return config
 
 
-def create_engine(config: CatalogConfig) -> sa.Engine:
+def is_disk_full(error: Exception) -> bool:
+    """Return whether `error` means that SQLite could not grow one of its files."""
+    return getattr(error.__cause__, "sqlite_errorcode", None) == sqlite3.SQLITE_FULL
+
+
+def create_engine(config: CatalogConfig, statement_timeout_s: float | None = None) -> sa.Engine:
     if config.database_url is None:
         return create_sqlite_engine(config.data_directory / DATABASE_FILE_NAME)
     if not config.database_url.startswith(("postgresql://", "postgres://")):
         raise InputError("database_url must start with postgresql://; omit it to use SQLite")
     try:
-        url = sa.make_url(config.database_url).set(drivername="postgresql+psycopg")
-        # With several hosts in the URL, libpq connects to the one that is currently the primary.
-        options = {"target_session_attrs": "read-write", "connect_timeout": 5, "tcp_user_timeout": 15_000}
-        return sa.create_engine(url, connect_args=options | {"keepalives_idle": 10}, hide_parameters=True)
+        from quakemesh.catalog.postgresql import create_postgresql_engine
+
+        return create_postgresql_engine(config.database_url, statement_timeout_s or _STATEMENT_TIMEOUT_S)
     except ValueError as error:
         raise InputError(f"database_url is invalid: {error}") from error
     except ImportError as error:
@@ -122,9 +152,11 @@ def insert_rows(
     The values go to the driver as they are, because SQLAlchemy's conversion costs more than the insert.
     """
     placeholders = ", ".join(["?" if connection.dialect.name == "sqlite" else "%s"] * len(column_names))
+    quote = connection.dialect.identifier_preparer.quote
+    column_names = list(map(quote, column_names))
     action = "DO NOTHING"
     if replace:
-        key_names = table.primary_key.columns.keys()
+        key_names = list(map(quote, table.primary_key.columns.keys()))
         assignments = [f"{name} = excluded.{name}" for name in column_names if name not in key_names]
         action = f"({', '.join(key_names)}) DO UPDATE SET {', '.join(assignments)}"
     row_count = 0

@@ -26,6 +26,7 @@ from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.console.routes import add_console_routes
 from quakemesh.catalog.context import CATALOG, Catalog
 from quakemesh.catalog.database import DATABASE_ERRORS, open_database
+from quakemesh.catalog.disk_reserve import allocate_reserve
 from quakemesh.catalog.review.supervisor import supervise_review
 from quakemesh.catalog.roster_file import RosterFile
 from quakemesh.http.server import serve_application
@@ -33,6 +34,7 @@ from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
 from quakemesh.protocol.upload import CLEAR_TEXT_UPLOAD_PATH, UPLOAD_PATH
 
 _ROSTER_POLL_INTERVAL_S = 2.0
+_RESERVE_INTERVAL_S = 3600.0
 
 logger = logging.getLogger(__name__)
 
@@ -53,6 +55,7 @@ async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef
             logger.info("serving on http://%s:%d", config.host, config.port)
             tasks.create_task(uploads.run_commits())
             tasks.create_task(_watch_roster(catalog, roster_file, uploads))
+            tasks.create_task(_maintain_reserve(config))
             tasks.create_task(supervise_review(config))
 
 
@@ -99,3 +102,9 @@ async def _watch_roster(catalog: Catalog, roster_file: RosterFile, uploads: Uplo
         if roster is not catalog.roster:
             catalog.roster = roster
             uploads.request_commit()
+
+
+async def _maintain_reserve(config: CatalogConfig) -> None:
+    while True:
+        await asyncio.to_thread(allocate_reserve, config)
+        await asyncio.sleep(_RESERVE_INTERVAL_S)

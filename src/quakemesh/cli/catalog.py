@@ -1,9 +1,14 @@
 """`quakemesh catalog` and its maintenance commands."""
 
+import contextlib
+import sys
 import time
+from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
+import sqlalchemy as sa
 import typer
 
 from quakemesh.administration.network import get_login_name
@@ -12,11 +17,12 @@ from quakemesh.catalog.archive import archive_picks
 from quakemesh.catalog.audit_log import insert_action, select_actions
 from quakemesh.catalog.backup import restore_backup, write_backup
 from quakemesh.catalog.config import CatalogConfig
-from quakemesh.catalog.database import Database, open_database
+from quakemesh.catalog.database import DATABASE_ERRORS, Database, open_database
+from quakemesh.catalog.disk_reserve import release_reserve
 from quakemesh.catalog.event_export import select_event_records, write_event_files
 from quakemesh.catalog.server import run_catalog
 from quakemesh.cli.network.options import refuse_existing_file
-from quakemesh.errors import InputError
+from quakemesh.errors import InputError, report_file_errors
 from quakemesh.formats.atomic_file import stage_replacement
 from quakemesh.formats.timestamps import format_time
 from quakemesh.formats.toml_file import read_toml
@@ -29,6 +35,8 @@ _ConfigOption = Annotated[
 ]
 
 _DAY_S = 86_400
+# Just after midnight, the review has yet to find the events of yesterday's last picks.
+_REVIEW_DELAY_S_MAX = 900
 
 _commands = typer.Typer()
 
@@ -48,23 +56,25 @@ def start_catalog(context: typer.Context, config_file: _ConfigOption = None) -> 
 @_commands.command()
 def add_operator(context: typer.Context, name: str, config_file: _ConfigOption = None) -> None:
     """Create an operator and print its token, which cannot be shown again."""
-    with open_database(_read_config(context, config_file)) as database:
-        print(database.write(operators.add_operator, name))
-        _record_command(database, f"add-operator {name}")
+
+    def create_token(connection: sa.Connection) -> None:
+        # Printed before the commit, so that no interruption leaves an operator whose token nobody has.
+        print(operators.add_operator(connection, name), flush=True)
+
+    _commit_command(_read_config(context, config_file), f"add-operator {name}", create_token)
 
 
 @_commands.command()
 def revoke_operator(context: typer.Context, name: str, config_file: _ConfigOption = None) -> None:
     """Invalidate an operator's token, with immediate effect."""
-    with open_database(_read_config(context, config_file)) as database:
-        database.write(operators.revoke_operator, name)
-        _record_command(database, f"revoke-operator {name}")
+    config = _read_config(context, config_file)
+    _commit_command(config, f"revoke-operator {name}", partial(operators.revoke_operator, name=name))
 
 
 @_commands.command()
 def list_operators(context: typer.Context, config_file: _ConfigOption = None) -> None:
     """Print the operators' names."""
-    with open_database(_read_config(context, config_file)) as database:
+    with _open_for_maintenance(_read_config(context, config_file)) as database:
         for name in database.read(operators.select_operator_names):
             print(name)
 
@@ -76,7 +86,7 @@ def print_history(
     config_file: _ConfigOption = None,
 ) -> None:
     """Print what each operator has read, and the maintenance commands that were run."""
-    with open_database(_read_config(context, config_file)) as database:
+    with _open_for_maintenance(_read_config(context, config_file)) as database:
         for item in database.read(select_actions, time.time() - days * _DAY_S):
             print(format_time(item.time), item.operator, item.action, sep="\t")
 
@@ -88,11 +98,15 @@ def export_event(
     """Write an event's stations, picks, liveness and settings to a new directory, for `quakemesh replay`."""
     config = _read_config(context, config_file)
     roster = read_roster(config.roster_file, config.network_key)
-    with open_database(config) as database:
+    with _open_for_maintenance(config) as database:
         records = database.read(select_event_records, roster, event_id)
-        output_directory.mkdir(mode=0o700, parents=True)
-        summary = write_event_files(records, output_directory)
+        if output_directory.exists():
+            raise InputError(f"{output_directory}: File exists; choose a new directory")
         _record_command(database, f"export-event {event_id} {output_directory}")
+    output_directory.parent.mkdir(parents=True, exist_ok=True)
+    with report_file_errors(output_directory), stage_replacement(output_directory, 0o700) as directory:
+        directory.mkdir()
+        summary = write_event_files(records, directory)
     print(f"Wrote {output_directory}\n{summary}", end="")
 
 
@@ -116,18 +130,18 @@ def write_go_live_report(
 
     config = _read_config(context, config_file)
     refuse_existing_file(output_file)
-    with stage_replacement(output_file, mode=0o600) as path, open_database(config) as database:
-        path.write_text(build_report(config, database, reference, records, cells, seed), "utf-8")
+    with stage_replacement(output_file, mode=0o600) as path, _open_for_maintenance(config) as database:
         _record_command(database, f"go-live-report {output_file}")
+        path.write_text(build_report(config, database, reference, records, cells, seed), "utf-8")
     print(f"Wrote {output_file}, which has the maps.")
 
 
 @_commands.command("backup")
 def create_backup(context: typer.Context, output_file: Path, config_file: _ConfigOption = None) -> None:
     """Write a snapshot of the database to a new file. The catalog may be running."""
-    with open_database(_read_config(context, config_file)) as database:
-        row_counts = write_backup(database, output_file)
+    with _open_for_maintenance(_read_config(context, config_file)) as database:
         _record_command(database, f"backup {output_file}")
+        row_counts = write_backup(database, output_file)
     print(f"Wrote {row_counts['picks']} picks and {row_counts['events']} events to {output_file}")
 
 
@@ -143,12 +157,19 @@ def restore_database(
 ) -> None:
     """Fill an empty database from a backup. The nodes then upload what the backup lacks."""
     config = _read_config(context, config_file)
-    row_counts = restore_backup(config, backup_file)
-    with open_database(config) as database:
-        _record_command(database, f"restore {backup_file}")
-        for name in [] if keeps_operators else database.read(operators.select_operator_names):
-            database.write(operators.revoke_operator, name)
-            print(f"Operator {name!r} needs a new token from `add-operator`: it may have been revoked since.")
+    notices = []
+
+    def amend_copy(connection: sa.Connection) -> None:
+        _insert_command(connection, f"restore {backup_file}")
+        for name in [] if keeps_operators else operators.select_operator_names(connection):
+            operators.revoke_operator(connection, name)
+            notices.append(
+                f"Operator {name!r} needs a new token from `add-operator`: it may have been revoked since."
+            )
+
+    row_counts = restore_backup(config, backup_file, amend_copy)
+    for notice in notices:
+        print(notice)
     print(f"Restored {row_counts['picks']} picks and {row_counts['events']} events from {backup_file}")
 
 
@@ -162,9 +183,9 @@ def archive_old_picks(
     """Move old picks that belong to no event to compressed CSV files. The catalog may be running."""
     config = _read_config(context, config_file)
     roster = read_roster(config.roster_file, config.network_key)
-    before_time = time.time() - keep_days * _DAY_S
+    before_time = time.time() - max(keep_days * _DAY_S, _REVIEW_DELAY_S_MAX)
     pick_count = 0
-    with open_database(config) as database:
+    with _open_for_maintenance(config) as database:
         _record_command(database, f"archive {output_directory} --keep-days {keep_days}")
         for path, file_pick_count in archive_picks(database, roster, output_directory, before_time):
             print(path)
@@ -179,18 +200,15 @@ def start_rollout(context: typer.Context, release: str, config_file: _ConfigOpti
     directory = config.data_directory / rollout.RELEASES_DIRECTORY_NAME
     if not has_release(directory, release):
         raise InputError(f"{directory} lacks release {release}; copy the output of `upgrade sign` there")
-    with open_database(config) as database:
-        database.write(rollout.start_rollout, release, time.time())
-        _record_command(database, f"start-rollout {release}")
+    start = partial(rollout.start_rollout, release=release, now=time.time())
+    _commit_command(config, f"start-rollout {release}", start)
     print_rollout_status(context, config_file)
 
 
 @_commands.command("roll-back")
 def start_rollback(context: typer.Context, config_file: _ConfigOption = None) -> None:
     """Stop the rollout, and return the upgraded nodes to their previous release."""
-    with open_database(_read_config(context, config_file)) as database:
-        database.write(rollout.start_rollback)
-        _record_command(database, "roll-back")
+    _commit_command(_read_config(context, config_file), "roll-back", rollout.start_rollback)
     print_rollout_status(context, config_file)
 
 
@@ -199,7 +217,7 @@ def print_rollout_status(context: typer.Context, config_file: _ConfigOption = No
     """Print the progress of the rollout, and why it failed on any node."""
     config = _read_config(context, config_file)
     roster = read_roster(config.roster_file, config.network_key)
-    with open_database(config) as database:
+    with _open_for_maintenance(config) as database:
         if (current := database.read(rollout.find_rollout)) is None:
             raise InputError("no rollout has been started")
         print(f"Release {current.release}: {'stopped' if current.is_rolled_back else 'rolling out'}")
@@ -209,8 +227,40 @@ def print_rollout_status(context: typer.Context, config_file: _ConfigOption = No
             print(f"{roster.get_node_id(node_index)} failed: {failure}")
 
 
+@contextlib.contextmanager
+def _open_for_maintenance(config: CatalogConfig) -> Iterator[Database]:
+    with release_reserve(config), open_database(config) as database:
+        try:
+            yield database
+        except DATABASE_ERRORS as error:
+            raise InputError(
+                f"the database {database.engine.url} failed: {error.__cause__ or error}"
+            ) from error
+
+
+def _commit_command(
+    config: CatalogConfig, command: str, apply_change: Callable[[sa.Connection], None]
+) -> None:
+    """Commit a change together with its entry in the history."""
+
+    def apply_command(connection: sa.Connection) -> None:
+        _insert_command(connection, command)
+        apply_change(connection)
+
+    with _open_for_maintenance(config) as database:
+        database.write(apply_command)
+
+
 def _record_command(database: Database, command: str) -> None:
-    database.write(insert_action, f"(login {get_login_name()})", command)
+    """For a command that copies data out, which must work even if the database is no longer writable."""
+    try:
+        database.write(_insert_command, command)
+    except DATABASE_ERRORS as error:
+        print(f"quakemesh: `history` will lack this command: {error.__cause__ or error}", file=sys.stderr)
+
+
+def _insert_command(connection: sa.Connection, command: str) -> None:
+    insert_action(connection, f"(login {get_login_name()})", command)
 
 
 def _read_config(context: typer.Context, config_file: Path | None) -> CatalogConfig:

@@ -12,7 +12,6 @@ from quakemesh.catalog import schema
 from quakemesh.catalog.console.snapshot import SNAPSHOTS, Snapshot
 from quakemesh.catalog.context import CATALOG
 from quakemesh.catalog.database import DATABASE_ERRORS
-from quakemesh.catalog.event_store import select_epoch_numbers
 from quakemesh.protocol.upload import COVERAGE_PATH, HEALTH_INTERVAL_S, CoverageSummary
 
 routes = web.RouteTableDef()
@@ -20,9 +19,10 @@ routes = web.RouteTableDef()
 
 @routes.get("/health")
 async def get_health(request: web.Request) -> web.Response:
-    """Answer 200 only if the database answers a query."""
+    """Answer 200 only if this process can store uploads."""
     catalog = request.app[CATALOG]
-    await catalog.read(select_epoch_numbers)
+    if failure := await catalog.health_check.find_failure():
+        raise web.HTTPServiceUnavailable(text=failure)
     roster = catalog.roster
     return web.json_response(
         {"status": "ok", "roster_version": roster.version, "shadow_mode": roster.is_shadow_mode}

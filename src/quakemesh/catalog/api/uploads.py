@@ -108,8 +108,10 @@ class UploadService:
                 uploads, self._queue, self._queued_cost = self._queue, {}, 0
                 interval_s = min(_COMMIT_INTERVAL_S_MAX, _COMMIT_INTERVAL_S_PER_UPLOAD * len(uploads))
                 self._commit_start_time = time.monotonic()
+                self._catalog.health_check.record_commit_start()
                 self._commit = executor.submit(self._ingest_group, uploads)
                 receipts = await asyncio.wrap_future(self._commit)
+                self._catalog.health_check.record_commit_end(receipts.keys() == uploads.keys())
                 for node_index in uploads:
                     sender = self._senders[node_index]
                     sender.receipt = receipts.get(node_index)
