@@ -105,7 +105,8 @@ class Network:
             merged_into,
             drill,
         )
-        return Delivery(sign_certificate(alert, self.epoch, get_key=get_key), warning_id or event_id)
+        certificate = sign_certificate(alert, self.epoch, get_key=get_key)
+        return Delivery(certificate, warning_id or event_id, time.monotonic() + alert.expiry_time - now)
 
 
 class Gateway(Source, Observer):

@@ -6,9 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from quakemesh.errors import InputError
+from quakemesh.gateway import network_clock
 from quakemesh.gateway.client import subscribe
 from quakemesh.gateway.config import UpstreamConfig
-from quakemesh.gateway.feed import EpochsUpdate, FeedState
+from quakemesh.gateway.feed import EpochsUpdate, FeedState, StatusUpdate
 from quakemesh.gateway.server import run_gateway
 from quakemesh.gateway.sources import build_keys_update
 from quakemesh.gateway.subscription import Subscription
@@ -75,6 +76,30 @@ async def test_wrong_time_of_one_of_two_gateways_does_not_affect_expiry(
     network.clock_offset_s = 0.0
     client = await connect_client(gateway.url, wrong_gateway.url)
     await assert_only_live_alert_arrives(network, wrong_gateway, client)
+
+
+@pytest.mark.parametrize("reconnects", [False, True])
+def test_buffered_heartbeats_do_not_set_the_clock_back(monkeypatch, reconnects):
+    clock, uptime_s = network_clock.NetworkClock(), 0.0
+    monkeypatch.setattr(network_clock, "get_uptime_s", lambda: uptime_s)
+    clock.add_response("url", 1000.0, request_uptime_s=0.0)
+    uptime_s = 600.0
+    if reconnects:
+        clock.add_response("url", 1001.0, request_uptime_s=1.0)
+    for gateway_time in range(1015, 1590, 15):
+        clock.add_sample("url", gateway_time)
+    assert clock.get_time() == pytest.approx(1600.0, abs=0.2)
+
+
+async def test_alert_right_after_the_gateway_corrects_its_fast_clock_is_live(
+    network, gateway, connect_client
+):
+    gateway.clock_offset_s = 3600
+    gateway.publish(StatusUpdate(True, 3600))
+    client = await connect_client(gateway.url)
+    gateway.clock_offset_s = 0
+    gateway.publish(StatusUpdate(True, 0))
+    await assert_only_live_alert_arrives(network, gateway, client)
 
 
 async def assert_only_live_alert_arrives(network, gateway, client):

@@ -1,12 +1,13 @@
 import asyncio
 import contextlib
 import os
+import time
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
 from quakemesh.errors import InputError
-from quakemesh.member import alarm as alarm_module
 from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY, Alarm
 from quakemesh.node.siren import Siren, SirenConfig
 from quakemesh.node.siren_history import SirenHistory
@@ -53,21 +54,28 @@ def test_cancellation_follows_only_an_alarm():
     assert select_actions({"magnitude": 2.5}, cancellation) == [None, None]
 
 
-def test_update_that_was_issued_or_delivered_late_does_not_sound(monkeypatch):
+def test_update_that_was_issued_or_delivered_late_does_not_sound():
     assert select_actions({"magnitude": 2.5}, {"age_s": 31}) == [None, None]
-    monkeypatch.setattr(alarm_module, "PICK_AGE_S_MAX", 0.0)
-    assert select_actions({"magnitude": 2.5}, {}) == [None, None]
+    network, alarm = Network(), Alarm(SCHOOL.latitude, SCHOOL.longitude, DEFAULT_ALARM_INTENSITY)
+    assert alarm.select_action(network.issue_alert(magnitude=2.5)) is None
+    assert alarm.select_action(replace(network.issue_alert(), deadline=time.monotonic() - 0.01)) is None
+
+
+def test_merge_of_a_sounded_and_a_silent_warning_sounds_once_and_is_cancelled():
+    survivor = {"linked_event_ids": ("b",)}
+    versions = ({"magnitude": 2.5}, {"event_id": "b"}, survivor, survivor | {"status": "cancelled"})
+    assert select_actions(*versions) == [None, "sound", None, "cancel"]
 
 
 @contextlib.asynccontextmanager
-async def open_siren(directory):
+async def open_siren(directory, **config_fields):
     """Yield a siren whose commands each append a line to a log in `directory`."""
     (log_file := directory / "siren.log").touch()
     command = ("sh", "-c", 'echo "$1 $QUAKEMESH_EVENT_ID $QUAKEMESH_DRILL" >> "$0"', str(log_file))
     history = SirenHistory(directory)
     await history.load_deliveries()
     writer = asyncio.create_task(history.run_writer())
-    yield Siren(SirenConfig((*command, "sound"), (*command, "cancel")), SCHOOL, history)
+    yield Siren(SirenConfig((*command, "sound"), (*command, "cancel"), **config_fields), SCHOOL, history)
     await cancel_task(writer)
 
 
@@ -135,6 +143,86 @@ async def test_siren_follows_a_move_and_does_not_repeat_a_warning(tmp_path):
         siren.set_station(replace(SCHOOL, latitude=LATITUDE + 3))
         siren.handle_delivery(network.issue_alert("north", latitude=LATITUDE + 3, age_s=-300))
         assert await wait_for_commands(tmp_path, 2) == ["sound a 0", "sound north 0"]
+
+
+async def sound_and_stop(directory, *deliveries):
+    async def is_history_saved():
+        await (history := SirenHistory(directory)).load_deliveries()
+        return len(history.deliveries) == len(deliveries)
+
+    async with open_siren(directory) as siren:
+        for delivery in deliveries:
+            siren.handle_delivery(delivery)
+        await wait_for_commands(directory, len(deliveries))
+        await wait_until(is_history_saved)
+
+
+async def test_restarted_siren_cancels_only_what_it_sounded_and_sounds_nothing_undelivered(tmp_path):
+    network = Network()
+    await sound_and_stop(tmp_path, network.issue_alert("a"))
+    async with open_siren(tmp_path) as siren:
+        for event_id, status, age_s in (("b", "active", 300), ("b", "cancelled", 300), ("a", "cancelled", 0)):
+            delivery = network.issue_alert(event_id, status=status, age_s=age_s)
+            siren.handle_undelivered_certificate(delivery.certificate)
+        await wait_until(lambda: not siren._tasks)
+        assert await wait_for_commands(tmp_path, 1) == ["cancel a 0", "sound a 0"]
+
+
+async def test_cancellation_that_overtakes_a_slow_read_of_the_history_is_run(tmp_path):
+    network, path = Network(), SirenHistory(tmp_path).path
+    await sound_and_stop(tmp_path, network.issue_alert())
+    content = path.read_bytes()
+    path.unlink()
+    os.mkfifo(path)
+    async with open_siren(tmp_path) as siren:
+        siren.handle_undelivered_certificate(network.issue_alert(status="cancelled").certificate)
+        path.write_bytes(content)
+        assert await wait_for_commands(tmp_path, 2) == ["cancel a 0", "sound a 0"]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("is_drill", [False, True])
+async def test_cancellation_waits_for_another_real_alarm(tmp_path, is_drill, restarts):
+    network, fields = Network(), {"event_id": "other", "drill": is_drill}
+    deliveries = network.issue_alert(**fields), network.issue_alert("real", age_s=-100)
+    if restarts:
+        await sound_and_stop(tmp_path, *deliveries)
+    async with open_siren(tmp_path) as siren:
+        for delivery in (*deliveries, network.issue_alert(**fields, status="cancelled")):
+            siren.handle_delivery(delivery)
+        await asyncio.sleep(0.3)
+        assert await wait_for_commands(tmp_path, 2) == [f"sound other {is_drill:d}", "sound real 0"]
+        siren.handle_delivery(network.issue_alert("real", age_s=-100, status="cancelled"))
+        assert (await wait_for_commands(tmp_path, 4))[:2] == [f"cancel other {is_drill:d}", "cancel real 0"]
+
+
+async def test_deferred_cancellation_runs_after_the_timeout_of_the_real_alarm(tmp_path):
+    network, start_time = Network(), time.monotonic()
+    async with open_siren(tmp_path, timeout_s=2) as siren:
+        for fields in ({"event_id": "real"}, {"drill": True}, {"drill": True, "status": "cancelled"}):
+            siren.handle_delivery(network.issue_alert(**fields))
+        assert (await wait_for_commands(tmp_path, 3))[0] == "cancel a 1"
+    assert time.monotonic() - start_time >= 2
+
+
+async def test_alert_that_expires_before_the_task_runs_does_not_sound(tmp_path):
+    async with open_siren(tmp_path) as siren:
+        siren.handle_delivery(Network().issue_alert(age_s=29.8))
+        time.sleep(0.3)
+        await wait_until(lambda: not siren._tasks)
+        assert await wait_for_commands(tmp_path, 0) == []
+
+
+async def test_timeout_kills_the_children_of_the_command(tmp_path):
+    def has_player_exited():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return psutil.Process(int(pid_file.read_text())).status() == psutil.STATUS_ZOMBIE
+        return True
+
+    pid_file = tmp_path / "pid"
+    config = SirenConfig(("sh", "-c", 'sleep 90 & echo $! > "$0"; wait', str(pid_file)), timeout_s=2)
+    await Siren(config, SCHOOL, SirenHistory(tmp_path)).run_test()
+    await wait_until(has_player_exited)
 
 
 def test_missing_program_is_refused_at_start_up(tmp_path):

@@ -57,5 +57,5 @@ async def subscribe(
         while True:
             delivery, received_time = await subscription.receive_delivery()
             record = build_delivery_record(delivery)
-            is_live = delivery.certificate.alert.is_live(subscription.clock.get_time())
+            is_live = delivery.certificate.alert.status == "active" and not delivery.is_expired
             yield ReceivedAlert(record, received_time, delivery.warning_id, is_live, delivery.certificate)

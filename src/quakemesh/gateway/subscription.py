@@ -4,6 +4,7 @@ import asyncio
 import base64
 import contextlib
 import logging
+import math
 import random
 import ssl
 import time
@@ -19,7 +20,7 @@ from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway import api
 from quakemesh.gateway.feed import PublishUpdate, StatusUpdate
 from quakemesh.gateway.history import History, PastDelivery
-from quakemesh.gateway.network_clock import NetworkClock
+from quakemesh.gateway.network_clock import NetworkClock, get_uptime_s
 from quakemesh.gateway.trust import TrustStore
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import Certificate, EpochChange
@@ -35,6 +36,9 @@ _RETRY_DELAY_S_MIN = 0.5
 _RETRY_DELAY_S_MAX = 8.0
 _CONNECT_TIMEOUT_S = 10.0
 _CLOCK_OFFSET_S_MAX = 5.0
+_HEARTBEAT_LAG_S_MAX = 1.0
+_TIME_REQUEST_INTERVAL_S = 1.0
+_TIME_REQUEST_TIMEOUT_S = 3.0
 _DOWNLOAD_BYTES_MAX = 64 * 1024 * 1024
 _QUEUE_SIZE = 1024
 _UNVERIFIED_COUNT_MAX = 16
@@ -92,6 +96,7 @@ class Subscription:
         self._has_heartbeat = {url: asyncio.Event() for url in urls}
         self._unverified: deque[_SignedEvent] = deque(maxlen=_UNVERIFIED_COUNT_MAX)
         self._foreign_urls: set[str] = set()
+        self._has_late_heartbeat = {url: asyncio.Event() for url in urls}
 
     def build_status(self) -> StatusUpdate:
         return StatusUpdate(
@@ -112,7 +117,7 @@ class Subscription:
         self._tasks = [
             asyncio.create_task(self._forward_exception(job, url))
             for url in self._base_urls
-            for job in (self._follow_gateway, self._refresh_keys)
+            for job in (self._follow_gateway, self._refresh_keys, self._refresh_time)
         ]
 
     async def __aexit__(self, *_exception_info: object) -> None:
@@ -129,9 +134,10 @@ class Subscription:
                 raise item
             certificate, received_time = item
             # Filtered here and not on arrival, because an alert can expire while a slow consumer is busy.
-            alert, now = certificate.alert, self.clock.get_time()
+            alert, monotonic_time, now = certificate.alert, time.monotonic(), self.clock.get_time()
             if (warning_id := self._filter.admit(alert, now)) is not None:
-                return Delivery(certificate, warning_id), received_time
+                deadline = monotonic_time + alert.expiry_time - max(now, alert.issued_time)
+                return Delivery(certificate, warning_id, deadline), received_time
             if self._is_relay and not alert.is_live(now):
                 return PastDelivery(certificate, alert.event_id), received_time
 
@@ -167,26 +173,56 @@ class Subscription:
             retry_delay_s = min(2 * retry_delay_s, _RETRY_DELAY_S_MAX)
 
     async def _read_stream(self, url: str) -> None:
+        request_uptime_s, check_uptime_s = get_uptime_s(), -math.inf
         async with self._session.get(self._base_urls[url] + api.ALERTS_PATH, params=self._query) as response:
             async for event_type, data in read_events(response.content):
                 if event_type == "status":
-                    await self._handle_heartbeat(url, msgspec.json.decode(data, type=api.Heartbeat))
+                    heartbeat = msgspec.json.decode(data, type=api.Heartbeat)
+                    await self._handle_heartbeat(url, heartbeat, request_uptime_s)
                 elif (event := _decode_event(event_type, data)) is not None:
+                    if (
+                        event_type == "alert"
+                        and isinstance(event, Certificate)
+                        and self.clock.get_time() > event.alert.expiry_time
+                        and get_uptime_s() > check_uptime_s + _TIME_REQUEST_INTERVAL_S
+                    ):
+                        # Either the alert has waited in a buffer, or the gateway has set its clock back.
+                        await self._request_time(url)
+                        check_uptime_s = get_uptime_s()
                     try:
                         await self._accept_event(url, event)
                     except VerificationError as error:
                         _logger.warning("%s: cannot verify an event of type %s: %s", url, event_type, error)
                         self._unverified.append(event)
 
-    async def _handle_heartbeat(self, url: str, heartbeat: api.Heartbeat) -> None:
+    async def _refresh_time(self, url: str) -> None:
+        while await self._has_late_heartbeat[url].wait():
+            self._has_late_heartbeat[url].clear()
+            await self._request_time(url)
+            await asyncio.sleep(_TIME_REQUEST_INTERVAL_S)
+
+    async def _request_time(self, url: str) -> None:
+        """Read the first heartbeat of a new stream, whose age is at most the round trip."""
+        request_uptime_s = get_uptime_s()
+        try:
+            async with (
+                asyncio.timeout(_TIME_REQUEST_TIMEOUT_S),
+                self._session.get(self._base_urls[url] + api.ALERTS_PATH) as response,
+            ):
+                _, data = await anext(read_events(response.content), ("", b""))
+            self.clock.add_response(url, msgspec.json.decode(data, type=api.Heartbeat).time, request_uptime_s)
+        except _GATEWAY_ERRORS as error:
+            _logger.warning("%s: cannot check the time: %r", url, error)
+
+    async def _handle_heartbeat(self, url: str, heartbeat: api.Heartbeat, request_uptime_s: float) -> None:
         if not heartbeat.network_key:
             return
         self._trust.verify_network_key(bytes.fromhex(heartbeat.network_key))
         previous = self._heartbeats.get(url)
-        if previous is None or not previous.can_warn:
-            # A gateway that was cut off from the network may have corrected its time since.
-            self.clock.clear_samples(url)
-        self.clock.add_sample(url, heartbeat.time)
+        if previous is None:
+            self.clock.add_response(url, heartbeat.time, request_uptime_s)
+        if self.clock.add_sample(url, heartbeat.time) > _HEARTBEAT_LAG_S_MAX:
+            self._has_late_heartbeat[url].set()
         if previous is None and abs(offset_s := time.time() - heartbeat.time) > _CLOCK_OFFSET_S_MAX:
             _logger.warning("%s: the local clock differs from the gateway's by %+.0f s", url, offset_s)
         if self._trust.roster_version < 0:

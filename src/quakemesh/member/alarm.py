@@ -1,15 +1,14 @@
 """When an alert is worth waking someone: the rule shared by sirens, notifications and the resident's page."""
 
-import time
-from dataclasses import dataclass
 from typing import Annotated, Literal
 
 import msgspec
+from cachetools import FIFOCache
 
 from quakemesh.mesh.effects import Delivery
 from quakemesh.seismology.alarm_rule import compute_alarm_magnitude
 from quakemesh.seismology.ground_motion import predict_shaking
-from quakemesh.seismology.types import PICK_AGE_S_MAX, Solution
+from quakemesh.seismology.types import Solution
 
 Intensity = Annotated[float, msgspec.Meta(ge=1, le=10)]
 """Modified Mercalli intensity."""
@@ -18,7 +17,8 @@ DEFAULT_ALARM_INTENSITY = 4.0
 
 AlarmAction = Literal["sound", "cancel"]
 
-_WARNING_COUNT_MAX = 64
+_EVENT_COUNT_MAX = 1024
+_CANCELLATION_COUNT_MAX = 64
 
 
 def predict_upper_intensity(solution: Solution, latitude: float, longitude: float) -> float:
@@ -26,12 +26,6 @@ def predict_upper_intensity(solution: Solution, latitude: float, longitude: floa
     magnitude = float(compute_alarm_magnitude(solution.magnitude, solution.magnitude_uncertainty))
     upper_solution = msgspec.structs.replace(solution, magnitude=magnitude)
     return predict_shaking(upper_solution, latitude, longitude).intensity
-
-
-@dataclass(slots=True)
-class _WarningState:
-    sound_deadline: float
-    last_action: AlarmAction | None = None
 
 
 class Alarm:
@@ -46,36 +40,72 @@ class Alarm:
         self._position = (latitude, longitude)
         self._alarm_intensity = alarm_intensity
         self._cancels_unknown = cancels_unknown
-        self._warnings: dict[str, _WarningState] = {}
+        self._sounded_ids: FIFOCache[str, None] = FIFOCache(_EVENT_COUNT_MAX)
+        # Apart, because hundreds of old versions can arrive together, and must not evict a current warning.
+        self._possibly_sounded_ids: FIFOCache[str, None] = FIFOCache(_EVENT_COUNT_MAX)
+        self._cancelled_warning_ids: FIFOCache[str, None] = FIFOCache(_EVENT_COUNT_MAX)
+        self._cancellations: FIFOCache[str, Delivery] = FIFOCache(_CANCELLATION_COUNT_MAX)
 
     def has_sounded(self, warning_id: str) -> bool:
-        return warning_id in self._warnings and self._warnings[warning_id].last_action is not None
+        return warning_id in self._sounded_ids or warning_id in self._possibly_sounded_ids
+
+    def set_position(self, latitude: float, longitude: float) -> None:
+        self._position = (latitude, longitude)
+
+    def record_action(self, delivery: Delivery) -> None:
+        """Record that `delivery` has sounded or cancelled its warning."""
+        if delivery.certificate.alert.status == "cancelled":
+            self._cancelled_warning_ids[delivery.warning_id] = None
+        else:
+            self._sounded_ids.update(dict.fromkeys(delivery.event_ids))
 
     def select_action(self, delivery: Delivery) -> AlarmAction | None:
-        alert = delivery.certificate.alert
-        if alert.status != "cancelled" and alert.issued_time > alert.expiry_time:
-            # Hundreds of old merges can arrive together, and must not evict the state of a current warning.
+        alert, event_ids = delivery.certificate.alert, delivery.event_ids
+        # A merge can join two warnings, of which only one has sounded.
+        for known_ids in (self._sounded_ids, self._possibly_sounded_ids):
+            if any(event_id in known_ids for event_id in event_ids):
+                known_ids.update(dict.fromkeys(event_ids))
+        if delivery.warning_id in self._cancelled_warning_ids:
             return None
-        # The monotonic clock keeps a node with a wrong wall clock sounding.
-        now = time.monotonic()
-        may_have_sounded = self._cancels_unknown and delivery.warning_id not in self._warnings
-        state = self._warnings.setdefault(delivery.warning_id, _WarningState(now + PICK_AGE_S_MAX))
-        if len(self._warnings) > _WARNING_COUNT_MAX:
-            del self._warnings[next(iter(self._warnings))]
-        if alert.status == "cancelled" and (
-            state.last_action == "sound" or (may_have_sounded and self._reaches_threshold(alert.solution))
-        ):
-            state.last_action = "cancel"
-        elif (
-            alert.status == "active"
-            and state.last_action is None
-            and now <= state.sound_deadline
-            and self._reaches_threshold(alert.solution)
-        ):
-            state.last_action = "sound"
-        else:
-            return None
-        return state.last_action
+        if delivery.warning_id not in self._sounded_ids:
+            if alert.status == "active" and not delivery.is_expired:
+                if self._reaches_threshold(alert.solution):
+                    self._discard_cancellations(event_ids)
+                    self.record_action(delivery)
+                    return "sound"
+            elif (
+                self._cancels_unknown
+                and not self.has_sounded(delivery.warning_id)
+                and self._reaches_threshold(alert.solution)
+            ):
+                self._possibly_sounded_ids.update(dict.fromkeys(event_ids))
+        if alert.status == "cancelled":
+            if self.has_sounded(delivery.warning_id):
+                self.record_action(delivery)
+                return "cancel"
+            self._cancellations[alert.event_id] = delivery
+        return None
+
+    def take_overdue_cancellations(self) -> list[Delivery]:
+        """Return each cancellation that arrived before the version which shows that its warning sounded."""
+        overdue = [
+            self._cancellations.pop(event_id)
+            for event_id, delivery in list(self._cancellations.items())
+            if any(map(self.has_sounded, delivery.event_ids))
+        ]
+        return [delivery for delivery in overdue if self.select_action(delivery) == "cancel"]
+
+    def list_actions(self, delivery: Delivery) -> list[tuple[Delivery, AlarmAction]]:
+        """Return the action of `delivery`, if any, and the cancellations that it makes overdue."""
+        action = self.select_action(delivery)
+        actions = [] if action is None else [(delivery, action)]
+        return actions + [(cancellation, "cancel") for cancellation in self.take_overdue_cancellations()]
+
+    def _discard_cancellations(self, event_ids: set[str]) -> None:
+        """An earlier cancellation of another ID must not end an alarm that starts now."""
+        for event_id, cancellation in list(self._cancellations.items()):
+            if cancellation.event_ids & event_ids:
+                del self._cancellations[event_id]
 
     def _reaches_threshold(self, solution: Solution) -> bool:
         return predict_upper_intensity(solution, *self._position) >= self._alarm_intensity

@@ -1,5 +1,8 @@
 """What the state machines ask their runtime to do. No effect has to be durable before another is executed."""
 
+import math
+import time
+
 from msgspec import Struct, field
 
 from quakemesh.protocol.alerts import Certificate, EpochChange
@@ -27,11 +30,25 @@ class Delivery(Struct, frozen=True):
 
     certificate: Certificate
     warning_id: str
+    deadline: float = math.inf
+    """The alert's expiry on this boot's monotonic clock. It is meaningless once stored."""
+
+    @property
+    def event_ids(self) -> set[str]:
+        """The IDs under which another receiver, or an earlier boot, may know the same warning."""
+        return self.certificate.alert.related_event_ids | {self.warning_id}
+
+    @property
+    def is_expired(self) -> bool:
+        """For the runtime only, because it reads the clock."""
+        return time.monotonic() > self.deadline
 
 
 class Effects(Struct):
     datagrams: list[Datagram] = field(default_factory=list)
     deliveries: list[Delivery] = field(default_factory=list)
+    undelivered_certificates: list[Certificate] = field(default_factory=list)
+    """Trusted versions that start or continue no warning of this boot. They may end an earlier boot's."""
     certificates_to_upload: list[Certificate] = field(default_factory=list)
     """Certificates of this node's committee, or with its pick. Log them and forward them to the catalog."""
     epoch_changes: list[EpochChange] = field(default_factory=list)

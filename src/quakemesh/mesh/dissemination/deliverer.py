@@ -3,6 +3,8 @@
 import math
 from collections.abc import Callable
 
+from cachetools import FIFOCache
+
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.dissemination.relay import Relay
 from quakemesh.mesh.dissemination.table_entry import TableEntry
@@ -11,10 +13,12 @@ from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.timers import Scheduler
+from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.delivery import DeliveryFilter
 from quakemesh.protocol.messages import Announcement, Role
 
 _SIGNER_DELIVERY_DELAY_S_MAX = 0.12
+_WARNING_COUNT_MAX = 64
 
 
 class Deliverer:
@@ -37,6 +41,8 @@ class Deliverer:
         self._relay = relay
         self._on_events_changed = on_events_changed
         self._delivery_filter = DeliveryFilter()
+        self._warning_offsets_s: FIFOCache[str, float] = FIFOCache(_WARNING_COUNT_MAX)
+        """The wall clock minus the monotonic one, at the start of each warning."""
         self._delivery_timer = scheduler.create_timer(self._emit_pending_deliveries)
         channel.on_announced = self._handle_acknowledgement
 
@@ -78,8 +84,11 @@ class Deliverer:
         entry.is_delivery_pending = False
         is_expired = entry.is_expired or entry.predates_clock_step
         warning_id = self._delivery_filter.admit(alert, math.inf if is_expired else self._clock.wall)
-        if warning_id is not None:
-            self._effects.pending.deliveries.append(Delivery(entry.certificate, warning_id))
+        if warning_id is None:
+            self._effects.pending.undelivered_certificates.append(entry.certificate)
+        else:
+            deadline = self._compute_deadline(alert, warning_id, is_expired)
+            self._effects.pending.deliveries.append(Delivery(entry.certificate, warning_id, deadline))
             if entry.is_first_delivery and warning_id == alert.event_id and not alert.drill:
                 self._phase.record_warning(alert)
         entry.warning_id = self._delivery_filter.get_warning_id(alert.event_id)
@@ -89,6 +98,18 @@ class Deliverer:
             *(pick.node_index for pick in alert.evidence),
         ):
             self._effects.pending.certificates_to_upload.append(entry.certificate)
+
+    def _compute_deadline(self, alert: Alert, warning_id: str, is_reported_expired: bool) -> float:
+        """Return the monotonic time at which `alert` expires.
+
+        If the wall clock has stepped during the warning, the sender's report selects the reading to use.
+        The report alone decides nothing, so one sender cannot silence an update.
+        """
+        offset_s = self._clock.wall - self._clock.monotonic
+        offsets_s = (offset_s, self._warning_offsets_s.setdefault(warning_id, offset_s))
+        deadline = alert.expiry_time - (max(offsets_s) if is_reported_expired else min(offsets_s))
+        # However slow the clock is, the version has already been issued.
+        return min(deadline, self._clock.monotonic + alert.expiry_time - alert.issued_time)
 
     def _handle_acknowledgement(self, peer: int, announcement: Announcement) -> None:
         """A signer delivers a new ID once a node outside the regular committee holds it."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 
 import msgspec
@@ -45,7 +46,8 @@ class Subscriber:
         ):
             record_receipt(host, member, alert.received_time, alert.certificate, alert.warning_id)
             host.pipe.write_record(records.AlertLine(member, alert.received_time, alert.record))
-            alarm_recorder.handle_delivery(Delivery(alert.certificate, alert.warning_id), alert.received_time)
+            delivery = Delivery(alert.certificate, alert.warning_id, math.inf if alert.is_live else -math.inf)
+            alarm_recorder.handle_delivery(delivery, alert.received_time)
             self._has_seen_cancellation |= alert.certificate.alert.status == "cancelled"
             if not self._first_event_id.done():
                 self._first_event_id.set_result(alert.certificate.alert.event_id)

@@ -1,0 +1,56 @@
+"""What a member's runtime learns about the expiry of each version."""
+
+import pytest
+
+from quakemesh.mesh.clock import Instant
+from quakemesh.mesh.mesh_node import MeshNode
+from quakemesh.protocol.messages import Announcement, Role
+from quakemesh.protocol.versions import compute_next_version
+from support.protocol.signing import (
+    NOW,
+    build_alert,
+    build_members,
+    derive_key,
+    encode_datagram,
+    sign_certificate,
+    sign_roster,
+)
+
+RECEIVER, SENDER = 9, 10
+ROSTER = sign_roster(build_members(12))
+
+
+@pytest.fixture
+def node():
+    node = MeshNode(ROSTER, RECEIVER, derive_key(RECEIVER), seed=1)
+    node.start(Instant(0.0, NOW))
+    return node
+
+
+def announce_alert(node, alert, now, counter=1, is_expired=False):
+    announcement = Announcement(Role.MEMBER, sign_certificate(alert), is_expired)
+    payload = encode_datagram(SENDER, RECEIVER, announcement, counter)
+    return node.receive_datagram(payload, ROSTER.get_address(SENDER), now)
+
+
+@pytest.mark.parametrize(
+    ("age_s", "clock_step_s", "is_reported_expired"),
+    [(45, 0, True), (45, 0, False), (45, -30, True), (22, 3600, False), (22, 0, True)],
+    ids=["late", "buffered", "late after a step back", "live after a step forward", "wrong sender"],
+)
+def test_update_of_a_warning_that_started_late_has_the_deadline_of_its_picks(
+    node, age_s, clock_step_s, is_reported_expired
+):
+    first = build_alert()
+    announce_alert(node, first, Instant(20.0, NOW + 20))
+    update = build_alert(version=compute_next_version(first.version, "active"))
+    now = Instant(age_s, NOW + age_s + clock_step_s)
+    (delivery,) = announce_alert(node, update, now, 2, is_reported_expired).deliveries
+    assert delivery.deadline == pytest.approx(update.expiry_time - NOW)
+
+
+def test_cancellation_of_an_earlier_boots_warning_reaches_the_runtime(node):
+    cancellation = build_alert(version=compute_next_version(0, "cancelled"), status="cancelled")
+    effects = announce_alert(node, cancellation, Instant(60.0, NOW + 60), is_expired=True)
+    assert effects.deliveries == []
+    assert [certificate.alert for certificate in effects.undelivered_certificates] == [cancellation]
