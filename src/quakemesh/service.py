@@ -11,6 +11,7 @@ from typing import Any
 import uvloop
 from logfmter.formatter import Logfmter
 
+from quakemesh.background_log import BackgroundLogHandler
 from quakemesh.errors import InputError
 
 
@@ -20,9 +21,10 @@ def configure_logging() -> None:
     formatter = Logfmter(keys=list(mapping), mapping=mapping)
     formatter.converter = time.gmtime
     formatter.default_time_format, formatter.default_msec_format = "%Y-%m-%dT%H:%M:%S", "%s.%03dZ"
-    handler = logging.StreamHandler()
+    handler = BackgroundLogHandler()
     handler.setFormatter(formatter)
     logging.basicConfig(level=logging.INFO, handlers=[handler])
+    logging.captureWarnings(True)
 
 
 @contextlib.asynccontextmanager
