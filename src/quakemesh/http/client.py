@@ -21,7 +21,7 @@ def _build_opener(is_https: bool) -> urllib.request.OpenerDirector:
 def send_request(
     url: str, body: bytes | None = None, response_bytes_max: int = 4096, *, token: str | None = None
 ) -> bytes:
-    """POST `body`, or GET without one, and return the response body cut to `response_bytes_max`.
+    """POST `body`, or GET without one, and return the whole response body, of at most `response_bytes_max`.
 
     Raises OSError. An HTTPError's `reason` is the server's plain-text explanation, if it gave one. Like
     the mesh, requests bypass any configured proxy.
@@ -32,7 +32,12 @@ def send_request(
         if token is not None:
             request.add_unredirected_header("Authorization", f"Bearer {token}")
         with opener.open(request, timeout=_TIMEOUT_S) as response:
-            return bytes(response.read(response_bytes_max))
+            content = bytes(response.read(response_bytes_max + 1))
+            if len(content) > response_bytes_max:
+                raise OSError(f"the response has over {response_bytes_max} bytes")
+            if getattr(response, "length", None):  # A read with a size accepts an early end of the stream.
+                raise http.client.IncompleteRead(content, response.length)
+            return content
     except urllib.error.HTTPError as error:
         with error, contextlib.suppress(http.client.HTTPException):
             if error.headers.get_content_type() == "text/plain":
