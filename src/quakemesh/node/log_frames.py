@@ -25,16 +25,27 @@ def encode_frame(record: Record) -> bytes:
     return _HEADER.pack(_MARKER, len(content), zlib.crc32(content)) + content
 
 
-def decode_frames(data: bytes) -> Iterator[Record]:
-    """Yield the record of every intact frame at any offset of `data`."""
+def find_frames(data: memoryview) -> Iterator[tuple[int, int]]:
+    """Yield the offset and the stated size of everything in `data` that starts like a frame."""
     for match in re.finditer(_MARKER, data):
-        content_offset = match.start() + _HEADER.size
-        if content_offset >= len(data):
-            return
-        _, length, checksum = _HEADER.unpack_from(data, match.start())
-        content = data[content_offset : content_offset + length]
-        if content and content[0] < len(_RECORD_TYPES) and zlib.crc32(content) == checksum:
-            try:
-                yield msgspec.msgpack.decode(content[1:], type=_RECORD_TYPES[content[0]])
-            except msgspec.ValidationError:
-                continue  # A field is out of range: the catalog would refuse every upload containing it.
+        if match.start() + _HEADER.size < len(data):
+            yield match.start(), _HEADER.size + _HEADER.unpack_from(data, match.start())[1]
+
+
+def is_frame_intact(frame: bytes) -> bool:
+    content = frame[_HEADER.size :]
+    return (
+        bool(content)
+        and content[0] < len(_RECORD_TYPES)
+        and _HEADER.unpack_from(frame) == (_MARKER, len(content), zlib.crc32(content))
+    )
+
+
+def decode_frame(frame: bytes) -> Record | None:
+    """Return None if `frame` is damaged."""
+    if not is_frame_intact(frame):
+        return None
+    try:
+        return msgspec.msgpack.decode(frame[_HEADER.size + 1 :], type=_RECORD_TYPES[frame[_HEADER.size]])
+    except msgspec.ValidationError:
+        return None  # A field is out of range: the catalog would refuse every upload containing it.

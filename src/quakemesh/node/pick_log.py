@@ -1,6 +1,7 @@
 """The node's durable log of picks, certificates, liveness snapshots and epoch changes. All calls block."""
 
 import contextlib
+import hashlib
 import logging
 import secrets
 import sqlite3
@@ -11,8 +12,11 @@ from pathlib import Path
 import msgspec
 
 from quakemesh.errors import VerificationError
-from quakemesh.node.log_frames import decode_frames, encode_frame
+from quakemesh.formats.atomic_file import replace_file
+from quakemesh.node.log_frames import decode_frame, encode_frame
+from quakemesh.node.log_salvage import salvage_frames
 from quakemesh.protocol.alerts import Certificate, EpochChange
+from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.upload import (
     INITIAL_RECEIPT,
@@ -27,6 +31,7 @@ from quakemesh.protocol.upload import (
 LOG_FILE_NAME = "picks.sqlite"
 RETENTION_MS = 7 * 86_400_000
 """Delivered entries are kept this long, to refill a catalog that was restored from a backup."""
+BATCH_BYTES_MAX = UPLOAD_BYTES_MAX // 2
 
 LOG_ERRORS = (sqlite3.Error, OSError, UnicodeDecodeError)
 """UnicodeDecodeError occurs when SQLite's error message quotes a damaged schema."""
@@ -38,7 +43,11 @@ _ENVIRONMENT_ERROR_CODES = (
     sqlite3.SQLITE_IOERR,
     sqlite3.SQLITE_PROTOCOL,
 )
+_READ_ERROR_CODES = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS)
 _WAL_FILE_NAME = f"{LOG_FILE_NAME}-wal"
+_COPY_FILE_NAME = f"{LOG_FILE_NAME}-frames"
+_FILE_NAMES = (_COPY_FILE_NAME, LOG_FILE_NAME, _WAL_FILE_NAME)
+"""In the order of their records' age."""
 _LATEST_ENTRY_COUNT = 4096
 # SQLite would fill 2 MiB with pages that are read at most once.
 _CACHE_KIB = 128
@@ -86,30 +95,42 @@ class Batch:
     certificates: tuple[Certificate, ...] = ()
     remaining_count: int = 0
     snapshots: tuple[LivenessSnapshot, ...] = ()
+    byte_count: int = 0
 
 
 def is_corruption(error: Exception) -> bool:
     """Return whether the file's content caused `error`. A damaged header or schema gives many error codes."""
-    primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-    return not isinstance(error, OSError) and primary_code not in _ENVIRONMENT_ERROR_CODES
+    code = getattr(error, "sqlite_errorcode", 0)
+    is_environment_error = code & 0xFF in _ENVIRONMENT_ERROR_CODES and code not in _READ_ERROR_CODES
+    return not (isinstance(error, OSError) or is_environment_error)
 
 
 class PickLog:
-    """Raises one of `LOG_ERRORS` when the disk fails. Use an instance from one thread only."""
+    """Raises one of `LOG_ERRORS` when the disk fails. Use an instance from one thread only.
+
+    A corrupt log is rebuilt. If the disk allows neither that nor opening it, `write_error` is the cause, and
+    the instance serves the files' intact records from memory and refuses new ones.
+    """
 
     def __init__(self, data_directory: Path) -> None:
         self.allocate_sequence = SequenceAllocator().allocate_sequence
-        data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        wal_records = _read_records(data_directory / _WAL_FILE_NAME)
-        self._connection = sqlite3.connect(data_directory / LOG_FILE_NAME)
+        self.write_error: str | None = None
+        self.has_unreadable_sectors = False
+        """Whether a later instance may salvage more records."""
         try:
-            self._initialize_schema()
-            self._salvage_records(data_directory)
-            if wal_records:
-                self._append_missing_records(wal_records)
-        except BaseException:
-            self.close()
-            raise
+            try:
+                self._open_files(data_directory)
+            except LOG_ERRORS as error:
+                if not is_corruption(error):
+                    raise
+                quarantine_log(data_directory, error)
+                self._open_files(data_directory)
+        except LOG_ERRORS as error:
+            paths = [*_list_quarantined_files(data_directory), *_list_files(data_directory)]
+            if not (frames := salvage_frames(paths).frames):
+                raise
+            self._load_into_memory(frames)
+            self.write_error = str(error)
 
     def close(self) -> None:
         self._connection.close()
@@ -119,14 +140,11 @@ class PickLog:
 
     def append_records(self, records: Iterable[Record]) -> None:
         """Append `records` in one transaction, which is durable on return."""
+        if self.write_error is not None:
+            raise OSError(self.write_error)
         with self._connection:
             for record in records:
-                if isinstance(record, EpochChange):
-                    row = (record.successor.number, encode_frame(record))
-                    self._connection.execute("INSERT OR REPLACE INTO epoch_changes VALUES (?, ?)", row)
-                else:
-                    row = (secrets.randbits(53), encode_frame(record))
-                    self._connection.execute("INSERT INTO entries (entry_id, frame) VALUES (?, ?)", row)
+                self._insert_record(record, secrets.randbits(53))
 
     def read_epoch_changes(self) -> list[EpochChange]:
         rows = self._connection.execute("SELECT CAST(frame AS BLOB) FROM epoch_changes ORDER BY number")
@@ -143,17 +161,24 @@ class PickLog:
                     certificates.setdefault(record.alert.event_id, record)
         return list(certificates.values())
 
-    def read_batch(self, after_entry_id: int | None) -> Batch:
-        """Return the entries that follow `after_entry_id`, or the first ones if it is not in the log."""
+    def read_batch(self, after_entry_id: int | None, byte_count_max: int = BATCH_BYTES_MAX) -> Batch:
+        """Return the entries that follow `after_entry_id`, or the first ones if it is not in the log.
+
+        Only a batch of one entry exceeds `byte_count_max`.
+        """
         position, entry_id = self._find_position(after_entry_id), after_entry_id
         query = (
             "SELECT position, entry_id, CAST(frame AS BLOB) FROM entries WHERE position > ? ORDER BY position"
         )
-        records, snapshots = [], []
+        records: list[Record] = []
+        snapshots, byte_count = [], 0
         with contextlib.closing(self._connection.execute(query, (position,))) as rows:
             for row in rows:
-                position, entry_id, frame = row
-                records.append(record := _decode_stored_frame(frame))
+                record = _decode_stored_frame(frame := row[2])
+                if records and byte_count + len(frame) > byte_count_max:
+                    break
+                position, entry_id, byte_count = row[0], row[1], byte_count + len(frame)
+                records.append(record)
                 if isinstance(record, LivenessSnapshot):
                     snapshots.append(record)
                 if len(records) == RECORD_COUNT_MAX or len(snapshots) == SNAPSHOT_COUNT_MAX:
@@ -164,6 +189,7 @@ class PickLog:
             tuple(record for record in records if isinstance(record, Certificate)),
             self._select_integer("SELECT count(*) FROM entries WHERE position > ?", position),
             tuple(snapshots),
+            byte_count,
         )
 
     def count_backlog(self) -> int:
@@ -205,10 +231,44 @@ class PickLog:
     def _select_integer(self, query: str, *parameters: object) -> int:
         return int(self._connection.execute(query, parameters).fetchone()[0])
 
+    def _open_files(self, data_directory: Path) -> None:
+        data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        copied_frames = _copy_frames_after_crash(data_directory)
+        self._connection = sqlite3.connect(data_directory / LOG_FILE_NAME)
+        try:
+            self._initialize_schema()
+            self._salvage_records(data_directory)
+            self._append_missing_records(copied_frames)
+            (data_directory / _COPY_FILE_NAME).unlink(missing_ok=True)
+        except BaseException:
+            self.close()
+            raise
+
+    def _load_into_memory(self, frames: list[bytes]) -> None:
+        """An entry's ID is a hash of all frames up to it, so a cursor stays valid for the same content."""
+        self._connection = sqlite3.connect(":memory:")
+        self._connection.executescript(_SCHEMA)
+        digest = hashlib.blake2b(digest_size=8)
+        with self._connection:
+            for frame in frames:
+                digest.update(frame)
+                if (record := decode_frame(frame)) is not None:
+                    self._insert_record(record, int.from_bytes(digest.digest()) % 2**53)
+
+    def _insert_record(self, record: Record, entry_id: int) -> None:
+        if isinstance(record, EpochChange):
+            row = (record.successor.number, encode_frame(record))
+            self._connection.execute("INSERT OR REPLACE INTO epoch_changes VALUES (?, ?)", row)
+        else:
+            row = (entry_id, encode_frame(record))
+            self._connection.execute("INSERT INTO entries (entry_id, frame) VALUES (?, ?)", row)
+
     def _initialize_schema(self) -> None:
         self._connection.execute("PRAGMA journal_mode = WAL")
         self._connection.execute("PRAGMA synchronous = FULL")
         self._connection.execute(f"PRAGMA cache_size = -{_CACHE_KIB}")
+        # Otherwise a scan of the raw file would find the expired entries again.
+        self._connection.execute("PRAGMA secure_delete = ON")
         version = self._select_integer("PRAGMA user_version")
         if version == 0:
             self._connection.executescript(_SCHEMA)
@@ -220,42 +280,74 @@ class PickLog:
             raise sqlite3.DatabaseError(f"integrity check failed: {result}")
 
     def _salvage_records(self, data_directory: Path) -> None:
-        """Append the intact records of quarantined files. The catalog drops any duplicates."""
-        for path in sorted(data_directory.glob(f"{LOG_FILE_NAME}*.corrupt-*")):
-            records = _read_records(path)
-            self.append_records(records)
-            logger.warning("salvaged record_count=%d from path=%s", len(records), path)
-            path.replace(path.with_suffix(".salvaged"))
+        """Append the intact records of quarantined files. The catalog drops any duplicates.
 
-    def _append_missing_records(self, wal_records: list[Record]) -> None:
-        """After a damaged page of its write-ahead log, SQLite silently discards all later transactions."""
-        rows = self._connection.execute("SELECT frame FROM entries UNION ALL SELECT frame FROM epoch_changes")
-        missing = {encode_frame(record): record for record in wal_records}
-        for (frame,) in rows:
-            missing.pop(frame, None)
-        # On a full disk the log must still open, so that its entries can be uploaded.
-        with contextlib.suppress(sqlite3.OperationalError):
-            self.append_records(missing.values())
+        A read error can be transient, so a file with one stays quarantined. Its name then ends with the
+        number of records that it has supplied, so that they are not appended again after their expiry.
+        """
+        for path in _list_quarantined_files(data_directory):
+            frames, is_complete = salvage_frames([path])
+            self.has_unreadable_sectors |= not is_complete
+            partial_path = path.with_name(f"{path.name.partition('+')[0]}+{len(frames)}")
+            if is_complete or (frames and path != partial_path):
+                self._append_missing_records(frames)
+                logger.warning("salvaged record_count=%d from path=%s", len(frames), path)
+                path.replace(path.with_suffix(".salvaged") if is_complete else partial_path)
+
+    def _append_missing_records(self, frames: list[bytes]) -> None:
+        """Append the records of `frames` that the log lacks. This also verifies every stored frame."""
+        missing = dict.fromkeys(filter(None, map(decode_frame, frames)))
+        query = "SELECT CAST(frame AS BLOB) FROM entries"
+        with contextlib.closing(self._connection.execute(query)) as rows:
+            for (frame,) in rows:
+                missing.pop(_decode_stored_frame(frame), None)
+        epoch_numbers = {change.successor.number for change in self.read_epoch_changes()}
+        self.append_records(
+            record
+            for record in missing
+            if not (isinstance(record, EpochChange) and record.successor.number in epoch_numbers)
+        )
 
 
-def quarantine_log(data_directory: Path) -> None:
-    """Rename a closed, corrupt log. The next `PickLog` creates a new one and salvages the intact records."""
+def quarantine_log(data_directory: Path, cause: Exception) -> None:
+    """Rename a corrupt log. The next `PickLog` creates a new one and salvages the intact records.
+
+    Call it before closing the log: SQLite then leaves the renamed files as they are.
+    """
     # The write-ahead log goes first: SQLite deletes one that it finds without a database.
-    for name in (_WAL_FILE_NAME, LOG_FILE_NAME):
-        if (path := data_directory / name).exists():
-            path.rename(data_directory / f"{name}.corrupt-{secrets.token_hex(4)}")
+    for path in reversed(_list_files(data_directory)):
+        with contextlib.suppress(FileNotFoundError):
+            path.rename(f"{path}.corrupt-{secrets.token_hex(4)}")
+    logger.error("rebuilding the pick log in %s: %s", data_directory, cause)
 
 
-def _read_records(path: Path) -> list[Record]:
-    """Return the distinct intact records in the raw content of `path`, which may be absent."""
-    try:
-        return list(dict.fromkeys(decode_frames(path.read_bytes())))
-    except FileNotFoundError:
+def _list_files(data_directory: Path) -> list[Path]:
+    return [data_directory / name for name in _FILE_NAMES]
+
+
+def _list_quarantined_files(data_directory: Path) -> list[Path]:
+    return [path for name in _FILE_NAMES for path in sorted(data_directory.glob(f"{name}.corrupt-*"))]
+
+
+def _copy_frames_after_crash(data_directory: Path) -> list[bytes]:
+    """Return the intact frames of a log that was not closed, after saving them where SQLite does not write.
+
+    SQLite silently discards all transactions after a damaged page of its write-ahead log. It then overwrites
+    them with the next one, and copies the earlier pages over the database, even if that is newer.
+    """
+    copy_path, _, wal_path = paths = _list_files(data_directory)
+    if not (wal_path.exists() or copy_path.exists()):
         return []
+    frames, is_complete = salvage_frames(paths)
+    if not is_complete:
+        raise sqlite3.DatabaseError("a sector is unreadable")
+    if frames:
+        replace_file(copy_path, b"".join(frames), 0o600)
+    return frames
 
 
 def _decode_stored_frame(frame: bytes | None) -> Record:
-    record = next(decode_frames(frame or b""), None)
+    record = decode_frame(frame or b"")
     if record is None:
         raise sqlite3.DatabaseError("a stored frame is invalid")
     return record

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,7 @@ from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
 from quakemesh.node.pick_log import (
+    BATCH_BYTES_MAX,
     LOG_ERRORS,
     Batch,
     PickLog,
@@ -24,7 +26,11 @@ from quakemesh.waiting import wait_for_event
 
 UNSAVED_RECORD_COUNT_MAX = 4096
 _WRITE_RETRY_INTERVAL_S = 2.0
-_OPEN_TIMEOUT_S = 5.0
+_RESPONSE_TIMEOUT_S = 5.0
+_SALVAGE_RETRY_INTERVAL_S = 600.0
+# Opening an unwritable log scans all its files, so the retries are limited to this share of the time.
+_REOPEN_TIME_SHARE_MAX, _REOPEN_DELAY_S_MAX = 0.05, 60.0
+_OPEN_TIMEOUT_S = 4.5
 _CLOSE_TIMEOUT_S = 5.0
 
 _ResultT = TypeVar("_ResultT")
@@ -43,7 +49,6 @@ class Recorder:
         open_pick_log: Callable[[Path], PickLog] = PickLog,
     ) -> None:
         self.allocate_sequence = SequenceAllocator().allocate_sequence
-        self.is_disk_ok = True
         self.dropped_record_count = 0
         self.entry_saved = asyncio.Event()
         """Set when a pick, certificate or snapshot becomes durable. The forwarder clears it."""
@@ -57,7 +62,19 @@ class Recorder:
         self._writer: asyncio.Task[None] | None = None
         self._closing = asyncio.Event()
         self._executor = ThreadPoolExecutor(1, "pick-log")
+        self._has_failed = False
+        # Only the executor's thread assigns these.
         self._log: PickLog | None = None
+        self._call_start_time = self._reopen_time = math.inf
+
+    @property
+    def is_disk_ok(self) -> bool:
+        return not (self._has_failed or self.is_unresponsive)
+
+    @property
+    def is_unresponsive(self) -> bool:
+        """Whether a call to the disk is overdue. Every later call waits for it."""
+        return time.monotonic() - self._call_start_time > _RESPONSE_TIMEOUT_S
 
     @property
     def epoch_changes(self) -> list[EpochChange]:
@@ -77,15 +94,22 @@ class Recorder:
         self._epoch_changes[change.successor.number] = change
         self._queue_record(change)
 
-    async def read_batch(self, after_entry_id: int | None) -> Batch:
+    async def read_batch(self, after_entry_id: int | None, byte_count_max: int = BATCH_BYTES_MAX) -> Batch:
         with contextlib.suppress(*LOG_ERRORS):
-            return await self._call_log(PickLog.read_batch, after_entry_id)
+            return await self._call_log(PickLog.read_batch, after_entry_id, byte_count_max)
         return Batch(after_entry_id)
 
     async def count_backlog(self) -> int | None:
         """Return the number of entries that the catalog has not acknowledged, or None if the disk failed."""
         with contextlib.suppress(*LOG_ERRORS):
             return await self._call_log(PickLog.count_backlog)
+        return None
+
+    async def poll_backlog(self) -> int | None:
+        """Like `count_backlog`, but also return None instead of waiting for an unresponsive disk."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_RESPONSE_TIMEOUT_S):
+                return None if self.is_unresponsive else await self.count_backlog()
         return None
 
     async def read_receipt(self) -> Receipt:
@@ -96,7 +120,8 @@ class Recorder:
     async def save_receipt(self, receipt: Receipt) -> None:
         with contextlib.suppress(*LOG_ERRORS):
             await self._call_log(PickLog.save_receipt, receipt, round(time.time() * 1000))
-            self.is_disk_ok |= not self._unsaved
+            if not self._unsaved and self._get_write_error() is None:
+                self._has_failed = False
 
     async def open(self) -> None:
         """Load the stored epoch changes and certificates. If the disk is too slow, the mesh supplies them."""
@@ -118,7 +143,7 @@ class Recorder:
     def _queue_record(self, record: Record) -> None:
         if len(self._unsaved) >= UNSAVED_RECORD_COUNT_MAX:
             self.dropped_record_count += 1
-            self.is_disk_ok = False
+            self._has_failed = True
             return
         self._unsaved.append(record)
         if self._writer is None or self._writer.done():
@@ -133,7 +158,7 @@ class Recorder:
                     return
                 await wait_for_event(self._closing, _WRITE_RETRY_INTERVAL_S)
                 continue
-            self.is_disk_ok = True
+            self._has_failed = False
             del self._unsaved[: len(records)]
             for record in records:
                 if not isinstance(record, EpochChange):
@@ -145,28 +170,52 @@ class Recorder:
         self, method: Callable[[PickLog, *_ArgumentsT], _ResultT], *arguments: *_ArgumentsT
     ) -> _ResultT:
         def call_with_recovery() -> _ResultT:
+            self._call_start_time = time.monotonic()
             try:
                 return method(self._open_log(), *arguments)
             except LOG_ERRORS as error:
                 if not is_corruption(error):
                     raise
-                self._close_log()
-                logger.error("rebuilding the pick log in %s: %s", self._data_directory, error)
-                quarantine_log(self._data_directory)
+                try:
+                    quarantine_log(self._data_directory, error)
+                finally:
+                    self._close_log()
                 return method(self._open_log(), *arguments)
+            finally:
+                self._call_start_time = math.inf
 
         try:
-            return await asyncio.get_running_loop().run_in_executor(self._executor, call_with_recovery)
+            result = await asyncio.get_running_loop().run_in_executor(self._executor, call_with_recovery)
         except LOG_ERRORS as error:
-            if self.is_disk_ok:
-                logger.error("the pick log in %s failed: %s", self._data_directory, error)
-            self.is_disk_ok = False
+            self._record_failure(error)
             raise
+        if (write_error := self._get_write_error()) is not None:
+            self._record_failure(write_error)
+        return result
+
+    def _get_write_error(self) -> str | None:
+        return None if (log := self._log) is None else log.write_error
+
+    def _record_failure(self, cause: object) -> None:
+        if not self._has_failed:
+            logger.error("the pick log in %s failed: %s", self._data_directory, cause)
+        self._has_failed = True
 
     def _open_log(self) -> PickLog:
-        if self._log is None:
-            self._log = self._open_pick_log(self._data_directory)
-        return self._log
+        """Return the log, which is opened again from time to time while it is unwritable or incomplete."""
+        start_time = time.monotonic()
+        if self._log is not None and start_time < self._reopen_time:
+            return self._log
+        receipt = None if self._log is None else self._log.read_receipt()
+        self._close_log()
+        self._log = log = self._open_pick_log(self._data_directory)
+        delay_s = _SALVAGE_RETRY_INTERVAL_S if log.has_unreadable_sectors else math.inf
+        if log.write_error is not None:
+            delay_s = min(_REOPEN_DELAY_S_MAX, (time.monotonic() - start_time) / _REOPEN_TIME_SHARE_MAX)
+            if receipt is not None:
+                log.save_receipt(receipt, receipt.time_ms)
+        self._reopen_time = time.monotonic() + delay_s
+        return log
 
     def _close_log(self) -> None:
         log, self._log = self._log, None
