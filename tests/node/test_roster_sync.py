@@ -1,5 +1,7 @@
 import asyncio
 import contextlib
+import os
+import threading
 import urllib.error
 from unittest.mock import Mock
 
@@ -14,8 +16,8 @@ from quakemesh.formats.atomic_file import replace_file
 from quakemesh.member import roster_sync
 from quakemesh.member.endpoint import MeshConfig, open_endpoint
 from quakemesh.member.environment import Environment
-from quakemesh.member.roster_sync import download_roster, ensure_roster, run_roster_sync
-from quakemesh.protocol.keys import write_signing_key
+from quakemesh.member.roster_sync import ensure_roster, run_roster_sync, supply_roster
+from quakemesh.protocol.keys import read_signing_key, write_signing_key
 from quakemesh.protocol.roster import Roster, build_roster
 from quakemesh.protocol.roster_transfer import (
     ROSTER_PATH,
@@ -43,12 +45,19 @@ def config(network, tmp_path):
     return MeshConfig(network.config.network_key, directory / "roster.bin", directory / "member.key")
 
 
+def download_roster(config, catalog_url, current):
+    blocks = roster_sync._fetch_blocks(read_signing_key(config.key_file), catalog_url, current)
+    return roster_sync._store_roster(config, blocks, current)
+
+
 @contextlib.asynccontextmanager
-async def follow_rosters(config, catalog_url):
+async def follow_rosters(config, catalog_url, unsaved_roster=None):
     config = replace(config, host="127.0.0.1", port=0, roster_poll_interval_s=0.05)
-    environment = Environment(wrap_send=lambda _send: lambda _datagram: None)
+    environment = supply_roster(Environment(wrap_send=lambda _send: lambda _datagram: None), unsaved_roster)
     async with open_endpoint(config, environment, lambda _effects: None) as endpoint:
-        task = asyncio.create_task(run_roster_sync(config, catalog_url, endpoint))
+        task = asyncio.create_task(
+            run_roster_sync(config, catalog_url, endpoint, is_roster_saved=unsaved_roster is None)
+        )
         yield endpoint
         await cancel_task(task)
 
@@ -79,6 +88,49 @@ async def test_member_follows_a_peer_without_the_catalog(network, config, monkey
         await endpoint.received_rosters.put([bytes(network.roster.data)])
         await wait_until(lambda: endpoint.node.roster.version == 2)
     assert config.roster_file.read_bytes() == (bytes(network.roster.data) if is_disk_ok else first_content)
+
+
+@pytest.mark.parametrize("fault", ["hung", "failed"])
+async def test_rosters_apply_during_a_disk_fault_and_the_latest_is_saved_after_it(
+    network, config, monkeypatch, fault
+):
+    config.roster_file.write_bytes(network.roster.data)
+    is_recovered = threading.Event()
+
+    def sync_file(_descriptor):
+        if not is_recovered.wait(600 if fault == "hung" else 0):
+            raise OSError("I/O error")
+
+    rosters = [build_roster(network.signing_key, network.members, version) for version in (2, 3)]
+    monkeypatch.setattr(os, "fsync", sync_file)
+    monkeypatch.setattr(roster_sync, "_SAVE_RETRY_INTERVAL_S", 0.01)
+    async with follow_rosters(config, None) as endpoint:
+        for data in rosters:
+            await endpoint.received_rosters.put([data])
+        await wait_until(lambda: endpoint.node.roster.version == 3)
+        is_recovered.set()
+        await wait_until(lambda: config.roster_file.read_bytes() == rosters[-1])
+
+
+async def test_damaged_file_on_an_unwritable_disk_is_replaced_in_memory(network, config, monkeypatch):
+    config.roster_file.write_bytes(b"damaged")
+    monkeypatch.setattr(roster_sync, "_SAVE_RETRY_INTERVAL_S", 0.01)
+    async with network.serve_catalog():
+        with monkeypatch.context() as patch:
+            patch.setattr(roster_sync, "stage_replacement", Mock(side_effect=OSError("read-only")))
+            roster = await ensure_roster(config, network.url)
+    async with follow_rosters(config, None, roster) as endpoint:
+        assert endpoint.node.roster.version == 1
+        await wait_until(lambda: config.roster_file.read_bytes() == network.roster.data[:])
+
+
+async def test_periodic_job_of_the_endpoint_restarts_after_an_exception(network, config, monkeypatch):
+    config.roster_file.write_bytes(network.roster.data)
+    monkeypatch.setattr("quakemesh.member.endpoint._JOB_RESTART_DELAY_S", 0.01)
+    find_address = Mock(side_effect=[ValueError, None])
+    monkeypatch.setattr("quakemesh.member.address_store._find_local_address", find_address)
+    async with follow_rosters(config, None):
+        await wait_until(lambda: find_address.call_count == 2)
 
 
 async def test_damaged_file_is_an_error_offline_and_is_repaired_online(network, config):

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import logging
 import secrets
 import select
 import socket
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Any, cast
 
@@ -27,6 +29,9 @@ from quakemesh.protocol.roster_transfer import Block
 
 _RECEIVE_BUFFER_BYTES = 2 * 1024 * 1024
 _TIMER_RESOLUTION_S = 0.001
+_JOB_RESTART_DELAY_S = 10.0
+
+_logger = logging.getLogger(__name__)
 
 
 class MeshConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -141,6 +146,16 @@ class MeshEndpoint(asyncio.DatagramProtocol):
             self._schedule_timer()
 
 
+async def _run_with_restart(run_job: Callable[[], Awaitable[None]]) -> None:
+    """Run a periodic job until cancelled. Its failure must neither end it nor stop the alerts."""
+    while True:
+        try:
+            await run_job()
+        except Exception:
+            _logger.exception("restarting a failed periodic job")
+        await asyncio.sleep(_JOB_RESTART_DELAY_S)
+
+
 def _bind_socket(address: Address) -> socket.socket:
     udp_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES)
@@ -175,10 +190,10 @@ async def open_endpoint(
         lambda: MeshEndpoint(node, udp_socket, environment, handle_effects), sock=udp_socket
     )
     bound_address = transport.get_extra_info("sockname")
-    coroutines = [maintain_addresses(node, config.peers_file, bound_address)]
+    jobs = [partial(maintain_addresses, node, config.peers_file, bound_address)]
     if config.registrar_url is not None:
-        coroutines.append(endpoint.reachability_monitor.run_checks(config.registrar_url, bound_address[1]))
-    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+        jobs.append(partial(endpoint.reachability_monitor.run_checks, config.registrar_url, bound_address[1]))
+    tasks = [asyncio.create_task(_run_with_restart(job)) for job in jobs]
     try:
         endpoint.start_node()
         yield endpoint

@@ -1,18 +1,23 @@
 """Keeps a member's roster and its file current, with the versions that peers and the catalog supply."""
 
 import asyncio
+import contextlib
+import dataclasses
 import logging
 import random
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
+from typing import TypeVar
 
 import msgspec
+from nacl.signing import SigningKey
 
 from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.errors import InputError, VerificationError
-from quakemesh.formats.atomic_file import stage_replacement
+from quakemesh.formats.atomic_file import replace_file, stage_replacement
 from quakemesh.http.client import send_request
 from quakemesh.member.endpoint import MeshConfig, MeshEndpoint
+from quakemesh.member.environment import Environment
 from quakemesh.member.memory import release_free_memory
 from quakemesh.protocol.keys import read_signing_key
 from quakemesh.protocol.roster import Roster, read_roster
@@ -32,32 +37,38 @@ RecordPoll = Callable[[Exception | None], None]
 _GATEWAY_POLL_INTERVAL_S_MAX = 5.0
 _RETRY_DELAY_S_MIN = 1.0
 _RETRY_DELAY_S_MAX = 30.0
+_STORE_TIMEOUT_S = 1.0
+_SAVE_RETRY_INTERVAL_S = 5.0
 _DOWNLOAD_ERRORS = (OSError, InputError, VerificationError, msgspec.DecodeError)
+
+_ResultT = TypeVar("_ResultT")
 
 logger = logging.getLogger(__name__)
 
 
 async def ensure_roster(
     config: MeshConfig, catalog_url: str, record_poll: RecordPoll = lambda _error: None
-) -> None:
-    """Return once `config.roster_file` is valid. A new member waits here until a roster includes it."""
-    download = partial(download_roster, config, catalog_url, None)
+) -> Roster | None:
+    """Return None once `config.roster_file` is valid, or the downloaded roster if the disk cannot store it.
+
+    A new member waits here until a roster includes it.
+    """
     if config.roster_file.exists():
         try:
             read_roster(config.roster_file, config.network_key)
         except InputError as file_error:
             # A download repairs a damaged file, but no number of retries repairs a wrong network_key.
             try:
-                await run_in_daemon_thread(download)
+                return await _download_first_roster(config, catalog_url)
             except _DOWNLOAD_ERRORS as error:
                 raise file_error from error
-        return
+        return None
     delay_s = _RETRY_DELAY_S_MIN
     while True:
         try:
-            await run_in_daemon_thread(download)
+            unsaved_roster = await _download_first_roster(config, catalog_url)
             record_poll(None)
-            return
+            return unsaved_roster
         except _DOWNLOAD_ERRORS as error:
             record_poll(error)
             logger.info(
@@ -67,27 +78,41 @@ async def ensure_roster(
         delay_s = min(2 * delay_s, _RETRY_DELAY_S_MAX)
 
 
+def supply_roster(environment: Environment, unsaved_roster: Roster | None) -> Environment:
+    """Return an environment in which `open_endpoint` uses the result of `ensure_roster`."""
+    if unsaved_roster is None:
+        return environment
+    return dataclasses.replace(environment, read_roster=lambda _path, _network_key: unsaved_roster)
+
+
 async def run_roster_sync(
     config: MeshConfig,
     catalog_url: str | None,
     endpoint: MeshEndpoint,
     record_poll: RecordPoll = lambda _error: None,
+    is_roster_saved: bool = True,
 ) -> None:
     """Switch `endpoint` to each later roster from a peer or the catalog, until cancelled."""
-    updater = _RosterUpdater(config, endpoint)
+    updater = _RosterUpdater(config, endpoint, is_roster_saved)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(updater.follow_peers())
+        tasks.create_task(updater.save_rosters())
         tasks.create_task(updater.release_replaced_rosters())
         if catalog_url is not None:
             tasks.create_task(updater.follow_catalog(catalog_url, record_poll))
 
 
 class _RosterUpdater:
-    def __init__(self, config: MeshConfig, endpoint: MeshEndpoint) -> None:
+    def __init__(self, config: MeshConfig, endpoint: MeshEndpoint, is_roster_saved: bool) -> None:
         self._config = config
         self._endpoint = endpoint
         self._lock = asyncio.Lock()
         self._is_replaced = asyncio.Event()
+        self._is_unsaved = asyncio.Event()
+        if not is_roster_saved:
+            self._is_unsaved.set()
+        self._write: asyncio.Task[object] | None = None
+        """There is one write at a time, so that a delayed one cannot replace a later roster."""
 
     async def follow_peers(self) -> None:
         while True:
@@ -119,14 +144,42 @@ class _RosterUpdater:
             self._is_replaced.clear()
             release_free_memory()
 
+    async def save_rosters(self) -> None:
+        """Write a roster that is only in memory as soon as the disk allows it."""
+        while await self._is_unsaved.wait():
+            await asyncio.sleep(_SAVE_RETRY_INTERVAL_S)
+            roster = self._endpoint.node.roster
+            write = self._start_write(
+                partial(replace_file, self._config.roster_file, bytes(roster.data), 0o600)
+            )
+            with contextlib.suppress(OSError):
+                if write is not None:
+                    await write
+                    if roster is self._endpoint.node.roster:
+                        self._is_unsaved.clear()
+            del roster  # This frame would keep it in memory after its replacement.
+
+    def _start_write(self, function: Callable[[], _ResultT]) -> asyncio.Task[_ResultT] | None:
+        """Return None while an earlier write is blocked."""
+        if self._write is not None:
+            return None
+        self._write = write = asyncio.create_task(run_in_daemon_thread(function))
+        write.add_done_callback(self._finish_write)
+        return write
+
+    def _finish_write(self, write: asyncio.Task[_ResultT]) -> None:
+        self._write = None
+        if not write.cancelled():
+            write.exception()  # Nobody awaits a write that has timed out.
+
     async def _poll_catalog(self, catalog_url: str) -> None:
         response = await run_in_daemon_thread(
             partial(send_request, catalog_url.rstrip("/") + ROSTER_VERSION_PATH)
         )
-        current = self._endpoint.node.roster
+        current, key = self._endpoint.node.roster, self._endpoint.node.key
         if msgspec.json.decode(response, type=int) > current.version:
             await self._install_roster(
-                await run_in_daemon_thread(lambda: list(_fetch_blocks(self._config, catalog_url, current)))
+                await run_in_daemon_thread(lambda: list(_fetch_blocks(key, catalog_url, current)))
             )
 
     async def _install_roster(self, blocks: list[Block]) -> None:
@@ -134,32 +187,56 @@ class _RosterUpdater:
             previous = self._endpoint.node.roster
             if b"".join(blocks[-2:]).endswith(previous.signature):
                 return  # A peer and the catalog have supplied the same version.
-            roster = await run_in_daemon_thread(partial(self._load_roster, blocks, previous))
+            roster, is_saved = await self._load_roster(blocks, previous)
             # Computed in advance, because it would stall the event loop.
             await run_in_daemon_thread(lambda: roster.topology)
             roster.release_pages()
             self._endpoint.replace_roster(roster)
+            if not is_saved:
+                self._is_unsaved.set()
         previous.release_pages()
         self._is_replaced.set()
         logger.info("updated the roster", extra={"roster_version": roster.version})
 
-    def _load_roster(self, blocks: list[Block], current: Roster) -> Roster:
-        try:
-            return _store_roster(self._config, blocks, current)
-        except OSError as error:
-            # A node with a failed disk must still follow its peers, or it would stop sounding alerts.
-            logger.error("keeping the roster in memory", extra={"error": error})
-        roster = Roster(b"".join(blocks), current.current_key)
-        current.verify_successor(roster)
-        return roster
+    async def _load_roster(self, blocks: list[Block], current: Roster) -> tuple[Roster, bool]:
+        """Return the verified roster, and whether it is saved.
+
+        A member whose disk fails or hangs must still follow its peers, or it would stop sounding alerts.
+        """
+        cause: object = "an earlier write has not ended"
+        if (write := self._start_write(partial(_store_roster, self._config, blocks, current))) is not None:
+            try:
+                return await asyncio.wait_for(asyncio.shield(write), _STORE_TIMEOUT_S), True
+            except (OSError, InputError) as error:
+                cause = repr(error)
+        roster = await run_in_daemon_thread(partial(_verify_blocks, self._config, blocks, current))
+        logger.warning("keeping the roster in memory until it is saved", extra={"error": cause})
+        return roster, False
 
 
-def download_roster(config: MeshConfig, catalog_url: str, current: Roster | None) -> Roster:
-    return _store_roster(config, _fetch_blocks(config, catalog_url, current), current)
-
-
-def _fetch_blocks(config: MeshConfig, catalog_url: str, current: Roster | None) -> Iterator[Block]:
+async def _download_first_roster(config: MeshConfig, catalog_url: str) -> Roster | None:
+    """Return the roster only if it could not be saved."""
     key = read_signing_key(config.key_file)
+    blocks = await run_in_daemon_thread(lambda: list(_fetch_blocks(key, catalog_url, None)))
+    try:
+        await run_in_daemon_thread(partial(_store_roster, config, blocks, None))
+    except OSError as error:
+        logger.warning("keeping the roster in memory until it is saved", extra={"error": error})
+        return await run_in_daemon_thread(partial(_verify_blocks, config, blocks, None))
+    return None
+
+
+def _verify_blocks(config: MeshConfig, blocks: list[Block], current: Roster | None) -> Roster:
+    try:
+        roster = Roster(b"".join(blocks), bytes.fromhex(config.network_key))
+    except ValueError as error:
+        raise VerificationError(str(error)) from error
+    if current is not None:
+        current.verify_successor(roster)
+    return roster
+
+
+def _fetch_blocks(key: SigningKey, catalog_url: str, current: Roster | None) -> Iterator[Block]:
     url = catalog_url.rstrip("/") + ROSTER_PATH
     return decode_delta(
         key, current, send_request(url, encode_roster_request(key, current), ROSTER_BYTES_MAX)

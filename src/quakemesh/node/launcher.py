@@ -7,7 +7,7 @@ from pathlib import Path
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.member.environment import Environment
 from quakemesh.member.memory import configure_allocator
-from quakemesh.member.roster_sync import ensure_roster, run_roster_sync
+from quakemesh.member.roster_sync import ensure_roster, run_roster_sync, supply_roster
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.runtime import NodeRuntime, NodeService, run_node
 from quakemesh.node.sensors.factory import open_sensor
@@ -31,12 +31,18 @@ async def run_configured_node(config: NodeConfig) -> None:
             from quakemesh.node.monitoring import serve_monitoring
 
             await stack.enter_async_context(serve_monitoring(config.monitoring, collector))
+        unsaved_roster = None
         if config.catalog_url is not None:
-            await ensure_roster(config.mesh, config.catalog_url, collector.record_roster_poll)
-        services: list[NodeService] = [collector.attach_runtime, partial(_sync_roster, collector)]
-        await run_node(config, blocks, Environment(observer=collector), services)
+            unsaved_roster = await ensure_roster(
+                config.mesh, config.catalog_url, collector.record_roster_poll
+            )
+        sync_roster = partial(_sync_roster, collector, unsaved_roster is None)
+        services: list[NodeService] = [collector.attach_runtime, sync_roster]
+        await run_node(
+            config, blocks, supply_roster(Environment(observer=collector), unsaved_roster), services
+        )
 
 
-async def _sync_roster(collector: StatusCollector, runtime: NodeRuntime) -> None:
-    config = runtime.config
-    await run_roster_sync(config.mesh, config.catalog_url, runtime.endpoint, collector.record_roster_poll)
+async def _sync_roster(collector: StatusCollector, is_roster_saved: bool, runtime: NodeRuntime) -> None:
+    config, record_poll = runtime.config, collector.record_roster_poll
+    await run_roster_sync(config.mesh, config.catalog_url, runtime.endpoint, record_poll, is_roster_saved)
