@@ -48,6 +48,7 @@ class MemoryRecorder:
 
     epoch_changes = ()
     is_disk_ok = True
+    is_unresponsive = False
 
     def __init__(self, picks):
         self.entry_saved = asyncio.Event()
@@ -56,7 +57,7 @@ class MemoryRecorder:
     async def count_backlog(self):
         return len(self._picks)
 
-    async def read_batch(self, after_entry_id):
+    async def read_batch(self, after_entry_id, _byte_count_max):
         start = after_entry_id or 0
         end = min(start + RECORD_COUNT_MAX, len(self._picks))
         return Batch(end, self._picks[start:end], (), len(self._picks) - end)

@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import itertools
 import tempfile
+import threading
 import time
+import urllib.error
 from pathlib import Path
 from unittest import mock
 
@@ -15,17 +17,20 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from quakemesh.errors import InputError
 from quakemesh.formats.toml_file import write_toml
+from quakemesh.member.uploader import Uploader
 from quakemesh.mesh.effects import Effects
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.mesh.transport.path_maintainer import PathSummary
 from quakemesh.node.config import MonitoringConfig
 from quakemesh.node.launcher import run_configured_node
+from quakemesh.node.pick_log import PickLog
 from quakemesh.node.sensors.config import StdinConfig
 from quakemesh.node.siren import SirenConfig
 from quakemesh.node.siren_history import SirenHistory
 from quakemesh.node.status import NodeStatus, request_siren_test
 from quakemesh.node.status_checks import check_node, check_status
 from quakemesh.protocol.health import Health
+from quakemesh.protocol.upload import Cursor, Receipt
 from quakemesh.seismology.types import SampleBlock
 from support.ports import find_free_port
 from support.seismology.signals import Signal
@@ -164,6 +169,67 @@ async def test_second_node_in_the_same_directory_is_refused(configs):
 def test_failed_disk_is_reported_without_a_status_socket(configs):
     configs[0].data_directory.touch()
     assert list_problems(check_node(configs[0].data_directory)) == ["node", "disk"]
+
+
+def test_hung_disk_is_reported_without_a_status_socket(configs, monkeypatch):
+    monkeypatch.setattr("quakemesh.node.status_checks._PROBE_SCRIPT", "import time; time.sleep(60)")
+    monkeypatch.setattr("quakemesh.node.status_checks._PROBE_TIMEOUT_S", 0.1)
+    assert list_problems(check_node(configs[0].data_directory)) == ["node", "disk"]
+
+
+async def test_node_joins_the_mesh_while_its_data_directory_hangs(configs, monkeypatch, caplog):
+    is_recovered, make_directory = threading.Event(), Path.mkdir
+
+    def make_directory_after_recovery(path, **options):
+        assert threading.current_thread() is not threading.main_thread()
+        is_recovered.wait(TIMEOUT_S)
+        make_directory(path, **options)
+
+    monkeypatch.setattr(Path, "mkdir", make_directory_after_recovery)
+    monkeypatch.setattr("quakemesh.node.recorder._OPEN_TIMEOUT_S", 0.05)
+    caplog.set_level("INFO")
+    async with run_nodes(configs[:1], NOISE_BLOCKS):
+        await wait_until(lambda: "node started" in caplog.text)
+        is_recovered.set()
+        await wait_for_problems(configs[0], ["peers"])
+
+
+async def test_status_reports_a_disk_that_hangs_and_its_recovery(configs, monkeypatch):
+    is_recovered = threading.Event()
+    monkeypatch.setattr("quakemesh.node.recorder._RESPONSE_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(PickLog, "count_backlog", lambda _log: 0 * is_recovered.wait(2 * TIMEOUT_S))
+    async with run_nodes(configs[:1], NOISE_BLOCKS):
+        await wait_for_problems(configs[0], ["peers", "disk"])
+        is_recovered.set()
+        await wait_for_problems(configs[0], ["peers"])
+
+
+async def test_only_an_authenticated_receipt_shows_a_revocation(configs, monkeypatch):
+    config = replace(
+        configs[0],
+        catalog_url="http://127.0.0.1:1",
+        mesh=replace(configs[0].mesh, roster_poll_interval_s=0.1),
+    )
+    refusal = urllib.error.HTTPError(config.catalog_url, 403, "blocked by a web filter", {}, None)
+    monkeypatch.setattr("quakemesh.member.roster_sync.send_request", mock.Mock(side_effect=refusal))
+    monkeypatch.setattr(Uploader, "send_upload", send_upload := mock.AsyncMock(side_effect=refusal))
+    async with run_nodes([config], NOISE_BLOCKS):
+        await wait_for_problems(config, ["peers", "roster"])
+        send_upload.side_effect = lambda _upload: Receipt(Cursor(), 0, 0, is_revoked=True)
+        await wait_for_problems(config, ["node", "peers"])
+
+
+@pytest.mark.parametrize("records_waveforms", [True, False])
+async def test_saved_recordings_are_uploaded_only_with_the_hosts_consent(
+    configs, monkeypatch, records_waveforms
+):
+    monkeypatch.setattr("quakemesh.node.runtime.WaveformService.run_uploads", run_uploads := mock.AsyncMock())
+    monkeypatch.setattr("quakemesh.member.roster_sync.send_request", mock.Mock(return_value=b"1"))
+    monkeypatch.setattr(Uploader, "send_upload", mock.AsyncMock(side_effect=OSError))
+    config = replace(configs[0], catalog_url="http://127.0.0.1:1", records_waveforms=records_waveforms)
+    async with run_nodes([config], NOISE_BLOCKS):
+        await wait_for_problems(config, ["peers"])
+    assert run_uploads.called == records_waveforms
 
 
 async def test_health_and_metrics_follow_the_checks(configs):

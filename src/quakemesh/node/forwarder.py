@@ -5,26 +5,30 @@ import logging
 import random
 import time
 import urllib.error
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, replace
 
 import msgspec
 
 from quakemesh.errors import VerificationError
 from quakemesh.member.uploader import Uploader
-from quakemesh.node.pick_log import Batch
+from quakemesh.node.pick_log import BATCH_BYTES_MAX, Batch
 from quakemesh.node.recorder import Recorder
 from quakemesh.protocol.alerts import EpochChange
 from quakemesh.protocol.health import Health
 from quakemesh.protocol.upload import (
     EPOCH_CHANGE_COUNT_MAX,
     HEALTH_INTERVAL_S,
+    INITIAL_RECEIPT,
     Receipt,
     Upload,
 )
 from quakemesh.waiting import wait_for_event
 
 _HEALTH_CHECKS_PER_REPORT = 5
+_BATCH_BYTES_MIN = 2048
+# A request must arrive within 15 s, so a batch twice the size of one this fast has a margin of two.
+_FAST_UPLOAD_S = 3.75
 
 logger = logging.getLogger(__name__)
 
@@ -61,60 +65,164 @@ async def run_forwarder(
     schedule: UploadSchedule = _DEFAULT_SCHEDULE,
     get_slot_delay_s: Callable[[], float] = lambda: 0.0,
     on_foreign_upload: Callable[[], None] = lambda: None,
-    on_catalog_restored: Callable[[], None] = lambda: None,
+    on_catalog_restored: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0),
+    on_receipt: Callable[[Receipt], None] = lambda _receipt: None,
 ) -> None:
     """Upload new entries, backlog and health reports until cancelled. Backlog does not wait for a slot.
 
     `on_foreign_upload` is called when a receipt proves that another process uploads with the same key.
+    `on_catalog_restored` returns before the receipt that shows the restore is saved, so a node that stops
+    in between notices the restore again.
     """
-    receipt = await recorder.read_receipt()
-    if await recorder.count_backlog():
-        recorder.entry_saved.set()
-    await wait_for_event(recorder.entry_saved, random.uniform(0, schedule.health_interval_s / 10))
-    outage_start: float | None = None
-    was_idle = was_answered = False
-    while True:
-        if recorder.entry_saved.is_set():
-            await asyncio.sleep(schedule.draw_pick_delay())
-        if was_idle:
-            await asyncio.sleep(get_slot_delay_s())
+    session = _Session(recorder, uploader, get_health, schedule, on_foreign_upload, on_receipt)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(session.report_unresponsive_disk())
+        await session.forward_log(get_slot_delay_s, on_catalog_restored)
+
+
+@dataclass
+class _Session:
+    recorder: Recorder
+    uploader: Uploader
+    get_health: Callable[[], Health]
+    schedule: UploadSchedule
+    on_foreign_upload: Callable[[], None]
+    on_receipt: Callable[[Receipt], None]
+
+    def __post_init__(self) -> None:
+        self._receipt = INITIAL_RECEIPT
+        self._upload_lock = asyncio.Lock()
+        self._reported_health = Health()
+        self._outage_start: float | None = None
+        self._was_answered = self._is_catalog_restored = False
+
+    async def forward_log(
+        self, get_slot_delay_s: Callable[[], float], on_catalog_restored: Callable[[], Awaitable[None]]
+    ) -> None:
+        recorder, schedule, reader = self.recorder, self.schedule, _BatchReader(self.recorder)
+        stored_receipt = await recorder.read_receipt()
+        async with self._upload_lock:
+            if self._receipt is INITIAL_RECEIPT:
+                self._receipt = stored_receipt
+            else:
+                self._is_catalog_restored = True  # The reports sent meanwhile may have hidden a restore.
+        if await recorder.count_backlog():
+            recorder.entry_saved.set()
+        await wait_for_event(recorder.entry_saved, random.uniform(0, schedule.health_interval_s / 10))
         was_idle = False
-        recorder.entry_saved.clear()
-        batch = await recorder.read_batch(receipt.cursor.entry_id)
-        upload = _build_upload(recorder, receipt, batch, health := get_health())
-        try:
-            receipt = _require_progress(await uploader.send_upload(upload), receipt)
-        except (OSError, VerificationError) as error:
-            was_answered = False
-            if outage_start is None:
-                outage_start = time.monotonic()
-                logger.warning("upload to %s failed and will be retried: %s", uploader.catalog_url, error)
-            outage_s = time.monotonic() - outage_start
-            await asyncio.sleep(schedule.draw_retry_delay(outage_s, _get_retry_after(error)))
-            continue
+        while True:
+            if recorder.entry_saved.is_set():
+                await asyncio.sleep(schedule.draw_pick_delay())
+            if was_idle:
+                await asyncio.sleep(get_slot_delay_s())
+            was_idle = False
+            recorder.entry_saved.clear()
+            batch = await reader.read_batch(entry_id := self._receipt.cursor.entry_id)
+            try:
+                async with self._upload_lock:
+                    if entry_id != self._receipt.cursor.entry_id:
+                        continue
+                    start_time = time.monotonic()
+                    upload, receipt = await self._send_batch(batch)
+            except (OSError, VerificationError) as error:
+                reader.record_failure(batch, error)
+                await asyncio.sleep(self._draw_retry_delay(error))
+                continue
+            reader.record_receipt(batch, receipt, time.monotonic() - start_time)
+            if self._is_catalog_restored:
+                self._is_catalog_restored = False
+                await on_catalog_restored()
+            await recorder.save_receipt(receipt)
+            changes = _select_missing_changes(recorder, receipt)
+            has_further_changes = changes and changes[0] not in upload.epoch_changes
+            if not (receipt.is_stale or batch.remaining_count or has_further_changes):
+                await _wait_for_next_report(recorder, schedule, self._reported_health, self._build_health)
+                was_idle = True
+
+    async def report_unresponsive_disk(self) -> None:
+        """Continue the health reports while `forward_log` waits for the disk."""
+        delay_s = 0.0
+        while True:
+            await asyncio.sleep(delay_s)
+            delay_s = self.schedule.draw_idle_delay() / _HEALTH_CHECKS_PER_REPORT
+            if self.recorder.is_unresponsive:
+                try:
+                    async with self._upload_lock:
+                        _, receipt = await self._send_batch(Batch(self._receipt.cursor.entry_id))
+                except (OSError, VerificationError) as error:
+                    delay_s = self._draw_retry_delay(error)
+                else:
+                    delay_s = 0.0 if receipt.is_stale else self.schedule.draw_idle_delay()
+
+    async def _send_batch(self, batch: Batch) -> tuple[Upload, Receipt]:
+        previous, health = self._receipt, self._build_health()
+        is_backlog_known = health.is_disk_ok or batch.byte_count
+        upload = Upload(
+            previous.cursor,
+            batch.last_entry_id,
+            batch.picks,
+            batch.certificates,
+            _select_missing_changes(self.recorder, previous)[:EPOCH_CHANGE_COUNT_MAX],
+            msgspec.structs.replace(
+                health, backlog_count=batch.remaining_count if is_backlog_known else None
+            ),
+            batch.snapshots,
+        )
+        was_answered, self._was_answered = self._was_answered, False
+        self.on_receipt(receipt := await self.uploader.send_upload(upload))
+        self._receipt = _require_progress(receipt, previous)
         if was_answered and receipt.is_stale and receipt.cursor.upload_count > upload.cursor.upload_count:
-            on_foreign_upload()
-        if receipt.cursor.upload_count < upload.cursor.upload_count:
-            on_catalog_restored()
-        outage_start, was_answered = None, True
-        await recorder.save_receipt(receipt)
-        changes = _select_missing_changes(recorder, receipt)
-        has_further_changes = changes and changes[0] not in upload.epoch_changes
-        if not (receipt.is_stale or batch.remaining_count or has_further_changes):
-            await _wait_for_next_report(recorder, schedule, health, get_health)
-            was_idle = True
+            self.on_foreign_upload()
+        self._is_catalog_restored |= receipt.cursor.upload_count < upload.cursor.upload_count
+        self._outage_start, self._was_answered, self._reported_health = None, True, health
+        return upload, receipt
+
+    def _build_health(self) -> Health:
+        return msgspec.structs.replace(self.get_health(), is_disk_ok=self.recorder.is_disk_ok)
+
+    def _draw_retry_delay(self, error: Exception) -> float:
+        if self._outage_start is None:
+            self._outage_start = time.monotonic()
+            logger.warning("upload to %s failed and will be retried: %s", self.uploader.catalog_url, error)
+        return self.schedule.draw_retry_delay(time.monotonic() - self._outage_start, _get_retry_after(error))
 
 
-def _build_upload(recorder: Recorder, receipt: Receipt, batch: Batch, health: Health) -> Upload:
-    return Upload(
-        receipt.cursor,
-        batch.last_entry_id,
-        batch.picks,
-        batch.certificates,
-        _select_missing_changes(recorder, receipt)[:EPOCH_CHANGE_COUNT_MAX],
-        msgspec.structs.replace(health, is_disk_ok=recorder.is_disk_ok, backlog_count=batch.remaining_count),
-        batch.snapshots,
-    )
+class _BatchReader:
+    """Reads batches that the uplink can carry before the request times out.
+
+    A snapshot cannot be divided. After one fails by itself, the entries behind it are sent ahead, in batches
+    that leave the cursor where it is. The catalog drops them as duplicates when the cursor gets there.
+    """
+
+    def __init__(self, recorder: Recorder) -> None:
+        self._recorder = recorder
+        self._byte_count_max = BATCH_BYTES_MAX
+        self._is_reading_ahead = False
+        self._read_entry_id: int | None = None
+        self._sent_ahead_entry_id: int | None = None
+
+    async def read_batch(self, cursor_entry_id: int | None) -> Batch:
+        after_entry_id = self._sent_ahead_entry_id if self._is_reading_ahead else cursor_entry_id
+        batch = await self._recorder.read_batch(after_entry_id, self._byte_count_max)
+        self._read_entry_id = batch.last_entry_id
+        return (
+            replace(batch, last_entry_id=cursor_entry_id, snapshots=()) if self._is_reading_ahead else batch
+        )
+
+    def record_failure(self, batch: Batch, error: Exception) -> None:
+        if _get_retry_after(error) or isinstance(getattr(error, "reason", None), ConnectionRefusedError):
+            return  # The size was not the cause.
+        self._byte_count_max = max(_BATCH_BYTES_MIN, batch.byte_count // 2)
+        if len(batch.snapshots) == 1 and not (batch.picks or batch.certificates):
+            self._is_reading_ahead = True
+            self._sent_ahead_entry_id = self._sent_ahead_entry_id or batch.last_entry_id
+
+    def record_receipt(self, batch: Batch, receipt: Receipt, duration_s: float) -> None:
+        if duration_s < _FAST_UPLOAD_S:
+            self._byte_count_max = min(BATCH_BYTES_MAX, 2 * self._byte_count_max)
+        was_sent_ahead = self._is_reading_ahead and not receipt.is_stale
+        self._sent_ahead_entry_id = self._read_entry_id if was_sent_ahead else None
+        self._is_reading_ahead = was_sent_ahead and batch.remaining_count > 0
 
 
 def _select_missing_changes(recorder: Recorder, receipt: Receipt) -> tuple[EpochChange, ...]:

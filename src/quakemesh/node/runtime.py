@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any
@@ -28,6 +29,7 @@ from quakemesh.node.upload_slot import UploadSlot
 from quakemesh.node.waveform_service import WaveformService
 from quakemesh.protocol.delivery import REMEMBERED_EVENT_COUNT_MAX
 from quakemesh.protocol.health import NOISE_M_S2_LIMIT, UPSTREAM_PEER_COUNT_MAX, Health
+from quakemesh.protocol.upload import Receipt
 from quakemesh.seismology.types import SampleBlock
 from quakemesh.service import open_task_group
 
@@ -45,8 +47,11 @@ class NodeRuntime:
         self.recorder = recorder
         self._observer = environment.observer
         self.siren: Siren | None = None
+        self.is_revoked = False
+        """From the catalog's receipts, because a revoked node cannot download the roster that says so."""
         self._is_warning_withheld: FIFOCache[str, bool] = FIFOCache(REMEMBERED_EVENT_COUNT_MAX)
         """The mode at a warning's first version applies to all its versions, as it does for gateways."""
+        self._start_time = time.monotonic()
         self._upload_slot = UploadSlot()
         self.waveforms = WaveformService(config.data_directory)
 
@@ -79,7 +84,11 @@ class NodeRuntime:
             noise_m_s2=None if rest_state is None else min(NOISE_M_S2_LIMIT, max(rest_state.noise)),
             siren_failure=None if self.siren is None else self.siren.failure,
             is_cloned=self.sensing.is_cloned(),
+            uptime_s=int(time.monotonic() - self._start_time),
         )
+
+    def handle_receipt(self, receipt: Receipt) -> None:
+        self.is_revoked = receipt.is_revoked
 
     def get_slot_delay_s(self) -> float:
         return self._upload_slot.get_delay_s(len(self.endpoint.node.roster))
@@ -178,5 +187,8 @@ def _create_upload_coroutines(
         runtime.get_slot_delay_s,
         runtime.sensing.record_foreign_upload,
         runtime.waveforms.request_refill,
+        runtime.handle_receipt,
     )
+    if not runtime.config.records_waveforms:
+        return [forwarder]
     return [forwarder, runtime.waveforms.run_uploads(uploader, lambda: len(node.roster))]

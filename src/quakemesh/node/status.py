@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import socket
 import urllib.error
@@ -12,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.errors import InputError
 from quakemesh.member.environment import Observer
 from quakemesh.mesh.effects import Delivery
@@ -24,6 +26,7 @@ from quakemesh.protocol.picks import Pick
 _STATUS_SOCKET_NAME = "status.sock"
 _SIREN_SOCKET_NAME = "siren.sock"
 _TIMEOUT_S = 10.0
+_BIND_TIMEOUT_S = 0.5
 
 _logger = logging.getLogger(__name__)
 
@@ -52,7 +55,6 @@ class StatusCollector(Observer):
     def __init__(self, has_sensor: bool) -> None:
         self._status = NodeStatus(has_sensor=has_sensor)
         self._runtime: NodeRuntime | None = None
-        self._is_roster_refused = False
 
     async def attach_runtime(self, runtime: NodeRuntime) -> None:
         self._runtime = runtime
@@ -65,9 +67,10 @@ class StatusCollector(Observer):
 
     def record_roster_poll(self, error: Exception | None) -> None:
         self._status.roster_error = None if error is None else str(error)
-        self._is_roster_refused = (
-            isinstance(error, urllib.error.HTTPError) and error.code == HTTPStatus.FORBIDDEN
-        )
+        is_refused = isinstance(error, urllib.error.HTTPError) and error.code == HTTPStatus.FORBIDDEN
+        if is_refused and self._runtime is not None and not self._runtime.is_revoked:
+            # Any web filter can send a 403. The receipt of an upload shows whether the node is revoked.
+            self._runtime.recorder.entry_saved.set()
 
     async def test_siren(self) -> NodeStatus:
         if self._runtime is not None and self._runtime.siren is not None:
@@ -77,17 +80,17 @@ class StatusCollector(Observer):
     async def collect_status(self) -> NodeStatus:
         if (runtime := self._runtime) is None:
             return self._status
-        node, backlog_count = runtime.endpoint.node, await runtime.recorder.count_backlog()
+        node, backlog_count = runtime.endpoint.node, await runtime.recorder.poll_backlog()
+        is_disk_ok = runtime.recorder.is_disk_ok and backlog_count is not None
         health = msgspec.structs.replace(
-            runtime.get_health(), is_disk_ok=runtime.recorder.is_disk_ok, backlog_count=backlog_count
+            runtime.get_health(), is_disk_ok=is_disk_ok, backlog_count=backlog_count
         )
         return msgspec.structs.replace(
             self._status,
             node_id=node.roster.get_node_id(node.node_index),
             health=health,
             is_quarantined=node.roster.is_quarantined(node.node_index),
-            # A revoked node cannot download the roster that says so.
-            is_revoked=self._is_roster_refused,
+            is_revoked=runtime.is_revoked or node.roster.is_revoked(node.node_index),
             is_shadow_mode=node.roster.is_shadow_mode,
             has_siren=runtime.siren is not None,
             sensor_faults=runtime.sensing.list_faults(),
@@ -100,22 +103,51 @@ class StatusCollector(Observer):
 
 @contextlib.asynccontextmanager
 async def serve_status(data_directory: Path, collector: StatusCollector) -> AsyncIterator[None]:
+    """A node whose disk fails or hangs must still relay and sound alerts. Its sockets follow the recovery."""
+    binding = asyncio.create_task(run_in_daemon_thread(partial(_bind_sockets, data_directory)))
+    with contextlib.ExitStack() as stack:
+        stack.callback(binding.cancel)
+        await asyncio.wait([binding], timeout=_BIND_TIMEOUT_S)
+        if binding.done() and isinstance(error := binding.exception(), InputError):
+            raise error
+        stack.callback(asyncio.create_task(_serve_sockets(binding, data_directory, collector)).cancel)
+        yield
+
+
+async def _serve_sockets(
+    binding: Awaitable[list[socket.socket]], data_directory: Path, collector: StatusCollector
+) -> None:
+    for attempt_index in itertools.count():
+        try:
+            sockets = await binding
+            break
+        except (OSError, InputError) as error:
+            if attempt_index == 0:
+                _logger.warning("cannot create the status socket", extra={"error": error})
+        await asyncio.sleep(_TIMEOUT_S)
+        binding = run_in_daemon_thread(partial(_bind_sockets, data_directory))
+    with contextlib.ExitStack() as stack:
+        for listener, handler in zip(sockets, (collector.collect_status, collector.test_siren), strict=True):
+            server = await asyncio.start_unix_server(partial(_write_status, handler), sock=listener)
+            stack.callback(server.close)
+        await asyncio.Future()
+
+
+def _bind_sockets(data_directory: Path) -> list[socket.socket]:
+    """Return the listening status and siren sockets. Blocks."""
     # Binding would unlink the socket of a running node.
     with contextlib.suppress(OSError), _connect_socket(data_directory / _STATUS_SOCKET_NAME, _TIMEOUT_S):
         raise InputError(f"a node is already running in {data_directory}")
-    handlers = {_STATUS_SOCKET_NAME: collector.collect_status, _SIREN_SOCKET_NAME: collector.test_siren}
+    data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    sockets = []
     with contextlib.ExitStack() as stack:
-        try:
-            data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-            for name, handler in handlers.items():
-                server = await asyncio.start_unix_server(
-                    partial(_write_status, handler), data_directory / name
-                )
-                stack.callback(server.close)
-        except OSError as error:
-            # A node whose disk has failed must still relay and sound alerts.
-            _logger.warning("cannot create the status socket", extra={"error": error})
-        yield
+        for path in (data_directory / _STATUS_SOCKET_NAME, data_directory / _SIREN_SOCKET_NAME):
+            path.unlink(missing_ok=True)
+            sockets.append(stack.enter_context(listener := socket.socket(socket.AF_UNIX)))
+            listener.bind(str(path))
+            listener.listen()
+        stack.pop_all()
+    return sockets
 
 
 def fetch_status(data_directory: Path) -> NodeStatus:

@@ -1,6 +1,9 @@
 """What is wrong with a node, and what its host should do about it."""
 
-import tempfile
+import errno
+import os
+import subprocess
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
@@ -14,6 +17,17 @@ from quakemesh.protocol.health import Health
 _BACKLOG_COUNT_MAX = 10
 _DISK_ADVICE = "Free some space or replace the storage card. Alerts still work, but picks are not saved."
 _CATALOG_ADVICE = "Check the internet connection and `catalog_url`. If both are right, tell the organizer."
+_REENROLL_ADVICE = "Once `backlog` shows 0 entries, stop it, move its directory aside and enroll it"
+_PROBE_TIMEOUT_S = 5.0
+_PROBE_SCRIPT = """
+import os, sys, tempfile
+try:
+    with tempfile.TemporaryFile(dir=sys.argv[1], buffering=0) as file:
+        file.write(b"0")
+        os.fsync(file.fileno())
+except OSError as error:
+    sys.exit(error.errno)
+"""
 
 
 class Check(NamedTuple):
@@ -70,7 +84,12 @@ def _check_health(health: Health) -> list[Check]:
             bool(health.reachable_peer_count),
             "Check the Wi-Fi, and that the router and firewall allow outgoing UDP.",
         ),
-        ("disk", "writable" if health.is_disk_ok else "writes fail", bool(health.is_disk_ok), _DISK_ADVICE),
+        (
+            "disk",
+            "writable" if health.is_disk_ok else "writes fail or hang",
+            bool(health.is_disk_ok),
+            _DISK_ADVICE,
+        ),
         (
             "backlog",
             "unknown" if health.backlog_count is None else f"{health.backlog_count} entries to upload",
@@ -83,10 +102,10 @@ def _check_health(health: Health) -> list[Check]:
 
 def _check_membership(status: NodeStatus, health: Health) -> Check:
     if status.is_revoked:
-        advice = "Ask the organizer for a new code. Stop the node, empty its directory and enroll again."
+        advice = f"Ask the organizer for a new code for this node. {_REENROLL_ADVICE} again."
         return Check("node", f"{status.node_id} was removed from the network and gets no alerts", advice)
     if health.is_cloned:
-        advice = "Stop the one with the copied card, empty its directory and enroll it with its own code."
+        advice = f"Find the one with the copied card. {_REENROLL_ADVICE} with its own code."
         return Check("node", f"another machine also runs as {status.node_id}", advice)
     if status.is_quarantined:
         advice = "Alerts still work here. Check the sensor's mounting, then ask the organizer for a release."
@@ -136,12 +155,17 @@ def _check_router(status: NodeStatus) -> Check:
 
 
 def _probe_disk(data_directory: Path) -> list[Check]:
-    """A node that started on a full or read-only disk runs without a status socket."""
+    """A node that started on a full, read-only or unresponsive disk runs without a status socket.
+
+    The probe is a process, because a thread that is blocked in the kernel would prevent this one's exit.
+    """
+    command = [sys.executable, "-ISc", _PROBE_SCRIPT, str(data_directory)]
+    probe = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     try:
-        with tempfile.TemporaryFile(dir=data_directory, buffering=0) as probe_file:
-            probe_file.write(b"\0")
-    except FileNotFoundError:
-        pass  # The node has never run.
-    except OSError as error:
-        return [Check("disk", f"writes fail: {error.strerror}", _DISK_ADVICE)]
-    return []
+        error_number = probe.wait(_PROBE_TIMEOUT_S)
+    except subprocess.TimeoutExpired:
+        probe.kill()
+        return [Check("disk", f"a write took over {_PROBE_TIMEOUT_S:g} s", _DISK_ADVICE)]
+    if error_number in (0, errno.ENOENT):  # Without the directory, the node has never run.
+        return []
+    return [Check("disk", f"writes fail: {os.strerror(error_number)}", _DISK_ADVICE)]

@@ -47,7 +47,7 @@ class WaveformService:
             self._recent_warning_ids.append(delivery.warning_id)
             self._origin_times[alert.event_id] = alert.solution.origin_time
 
-    def request_refill(self) -> None:
+    async def request_refill(self) -> None:
         self._needs_refill = True
 
     async def run_capture(self, get_time: Callable[[], float], get_correction_s: Callable[[], float]) -> None:

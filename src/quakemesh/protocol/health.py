@@ -45,6 +45,8 @@ class Health(msgspec.Struct, frozen=True, omit_defaults=True):
     """Why the siren command failed when it last ran."""
     is_cloned: bool = False
     """Whether another process has recently uploaded with this node's key."""
+    uptime_s: SafeInteger | None = None
+    """The time since the node's process started."""
 
     @property
     def is_sensing(self) -> bool:
@@ -55,5 +57,5 @@ class Health(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def summarize_state(self) -> object:
         """Return the fields whose change is reported before the next regular report."""
-        faults = (set(self.sensor_faults), self.siren_failure, self.is_cloned)
+        faults = (set(self.sensor_faults), self.siren_failure, self.is_cloned, self.is_disk_ok)
         return self.sensor_state, self.upstream_peers, self.is_committee_reachable, faults

@@ -105,6 +105,8 @@ class Receipt(msgspec.Struct, frozen=True):
     """The upload did not continue the catalog's cursor, and was not applied."""
     earlier_epoch_numbers: tuple[SafeInteger, ...] = ()
     """The other epochs whose successor the catalog lacks: at a gap, or the last before a reset."""
+    is_revoked: bool = False
+    """The catalog's roster has revoked the node, which cannot download that roster."""
 
     @property
     def chain_ends(self) -> tuple[int, ...]:
