@@ -111,6 +111,7 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         if (
             effects.deliveries
             or effects.certificates_to_upload
+            or effects.undelivered_certificates
             or effects.epoch_changes
             or effects.liveness_snapshots
         ):

@@ -109,6 +109,9 @@ class NodeRuntime:
                     "drill": alert.drill,
                 },
             )
+        if self.siren is not None:
+            for certificate in effects.undelivered_certificates:
+                self.siren.handle_undelivered_certificate(certificate)
         for change in effects.epoch_changes:
             self.recorder.save_epoch_change(change)
         for certificate in effects.certificates_to_upload:
