@@ -95,3 +95,19 @@ def test_ten_chattering_nodes_at_the_epicenter_neither_raise_nor_hide_a_detectio
     assert stream_observations(Detector(stations, np.arange(80)), chatter) == []
     (detection,) = stream_observations(Detector(stations, np.arange(80)), chatter + wave[10:])
     assert set(detection.observations) == set(wave[10:])
+
+
+@pytest.mark.parametrize("quiet_s", [MUTE_DURATION_S + 1, 90, 3600, 86_400, -3600])
+def test_first_pick_after_a_mute_counts_although_nothing_was_evaluated_since(sites, quiet_s):
+    picks = PickBuffer(sites)
+    add_picks(picks, 0, [0, 0.2, 0.4])
+    picks.add_observation(pick := build_pick(0, 1 + quiet_s))
+    rows = picks.admit_rows(pick.arrival_time + 0.1)
+    assert picks.get_all_observations(np.array(rows)) == [pick]
+    assert sites.is_live.all()
+
+
+def test_pick_from_before_a_quiet_period_is_no_repeat(sites):
+    picks = PickBuffer(sites)
+    add_picks(picks, 0, [0, 3600])
+    assert picks.chatter.count_suspects(ORIGIN_TIME + 3600.5, includes_any_repeat=True) == 0

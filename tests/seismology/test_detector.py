@@ -324,3 +324,23 @@ def test_only_a_large_change_is_significant(solution):
     )
     assert is_significant_change(solution, replace(solution, magnitude=solution.magnitude + 0.3))
     assert is_significant_change(solution, replace(solution, latitude=solution.latitude + 0.02))
+
+
+@pytest.mark.parametrize("sites", [[0, 1, 2, 2], [0, 1, 2, 3]], ids=["shared site", "own site"])
+@pytest.mark.parametrize("delay_s", [5, 20, 27])
+def test_late_pick_completes_the_quorum_and_the_decayed_quake_is_not_refuted(sites, delay_s):
+    stations = build_stations(np.array([(0, 0), (5, 0), (0, 5), (5, 5)])[sites], sites)
+    detector, observations = Detector(stations, np.arange(4)), observe_wave(stations)
+    amplitudes = {0.5: (0.3, 0.3), 1.0: (0.5, 0.5), 3.0: (0.5, 0.2), 6.0: (0.5, 0.02)}
+    observations += [
+        replace(item, duration_s=duration_s, peak_amplitude=peak, recent_amplitude=recent)
+        for duration_s, (peak, recent) in amplitudes.items()
+        for item in observations
+        if duration_s < delay_s - 4
+    ]
+    assert stream_observations(detector, [item for item in observations if item.node_index != 3]) == []
+    for item in observations:
+        detector.add_observation(item)
+    for elapsed_s in np.arange(0, 4.4, 0.1).tolist():
+        (detection,) = detector.evaluate(ORIGIN_TIME + delay_s + elapsed_s).detections
+        assert not detection.solution.is_refuted

@@ -116,9 +116,12 @@ class Detector:
     def set_live(self, node_indexes: IndexArray, is_live: BoolArray) -> None:
         self._has_liveness_changed |= self._sites.set_live(node_indexes, is_live)
 
-    def set_known_events(self, solutions: Sequence[Solution]) -> None:
-        """Replace the certified events, whose S waves and coda must not be taken for new quakes."""
-        self._tracker.known_events = solutions
+    def set_known_events(self, solutions: Sequence[Solution], cancelled: Sequence[Solution] = ()) -> None:
+        """Replace the certified events, whose S waves and coda must not be taken for new quakes.
+
+        `cancelled` are those of `solutions` that no longer warn, and so must absorb no later P wave.
+        """
+        self._tracker.known_events, self._tracker.cancelled_events = solutions, cancelled
 
     def evaluate(self, now: float) -> Evaluation:
         """Process the input since the last call, and return every quake of the last 30 s."""
@@ -177,6 +180,11 @@ class Detector:
         for time in _iterate_group_centers(np.sort(times)):
             self._foci = [focus for focus in self._foci if abs(focus.time - time) > _FOCUS_SPACING_S]
             insort(self._foci, _Focus(time, now + _RETRY_DURATION_S))
+        # The second node of a site adds no row, but can complete a quorum after the search has ended.
+        if extended_times := list(picks.pop_extended_times()):
+            for time in np.intersect1d(extended_times, picks.times[picks.claims == UNCLAIMED]).tolist():
+                if all(abs(focus.time - time) > _FOCUS_SPACING_S for focus in self._foci):
+                    insort(self._foci, _Focus(time, now + _RETRY_DURATION_S))
 
     def _search_foci(self, now: float) -> Refusal | None:
         """Search in order of time, keep the foci that deserve a retry, and return the latest refusal."""

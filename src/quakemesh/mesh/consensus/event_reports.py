@@ -3,11 +3,11 @@
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
-from quakemesh.mesh.consensus.event_merging import KnownEvent, match_event
+from quakemesh.mesh.consensus.event_merging import KnownEvent, find_survivor, match_event
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.picks import Pick
-from quakemesh.seismology.tracking.events import find_same_quake
-from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection
+from quakemesh.seismology.tracking.events import find_same_quake, is_same_p_wave
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution
 
 _RETENTION_S = 2 * PICK_AGE_S_MAX
 _REFINEMENT_AGE_S_MAX = 4.0
@@ -18,7 +18,7 @@ _DELIVERY_MARGIN_S = 0.3
 
 @dataclass(slots=True)
 class Report:
-    """The latest detection of one quake by one district. `event_id` is set once, to a certified event."""
+    """The latest detection of one quake by one district. Only a cancellation can change `event_id`."""
 
     district: int
     detection: Detection
@@ -90,6 +90,8 @@ class ReportTable:
 
 def _assign_event(report: Report, events: Mapping[str, KnownEvent]) -> None:
     solution = report.detection.solution
+    if report.event_id is not None and _would_hide_quake(events, report.event_id, solution):
+        report.event_id = None
     for is_delivered in (True, False):
         candidates = (
             event
@@ -97,6 +99,15 @@ def _assign_event(report: Report, events: Mapping[str, KnownEvent]) -> None:
             if event.is_delivered == is_delivered
             and (event.is_trusted or event.alert.status == "active")
             and (is_delivered or event.alert.expiry_time > solution.origin_time)
+            and not _would_hide_quake(events, event.alert.event_id, solution)
         )
         if report.event_id is None and (event := match_event(solution, candidates)):
             report.event_id = event.alert.event_id
+
+
+def _would_hide_quake(events: Mapping[str, KnownEvent], event_id: str, solution: Solution) -> bool:
+    """Return whether `event_id` leads to a cancelled event, and `solution` began with another P wave."""
+    survivor = events.get(find_survivor(events, event_id))
+    if survivor is None or not survivor.is_trusted or survivor.alert.status != "cancelled":
+        return False
+    return not any(is_same_p_wave(event.alert.solution, solution) for event in (events[event_id], survivor))

@@ -115,7 +115,14 @@ class Associator(RoleMachine):
         known_events = [KnownEvent(alert) for alert in alerts.values() if alert.status != "merged"]
         if known_events != self._known_events:
             self._known_events = known_events
-            self._view.set_known_events([event.alert.solution for event in known_events])
+            cancelled = {key: alert.solution for key, alert in alerts.items() if alert.status == "cancelled"}
+            self._view.set_known_events(
+                [event.alert.solution for event in known_events], [*cancelled.values()]
+            )
+            for track in self._tracks:
+                if track.event_id in cancelled:
+                    # It matches again only if it has the P wave of that event.
+                    track.event_id = None
             self._pacer.handle_input()
 
     def discard_picks(self, cutoff_time: float) -> None:
@@ -140,10 +147,14 @@ class Associator(RoleMachine):
     def _evaluate(self) -> None:
         clock = self._clock
         self._member.counters["computed.evaluation"] += 1
-        evaluation = self._view.evaluate(is_tracking=bool(self._tracks))
         self._tracks = [
             track for track in self._tracks if clock.monotonic - track.detected_time < PICK_AGE_S_MAX
         ]
+        try:
+            evaluation = self._view.evaluate(is_tracking=bool(self._tracks))
+        finally:
+            if self._view.needs_retry:
+                self._pacer.schedule_evaluation(0.0)
         unmatched_tracks = list(self._tracks)
         for detection in evaluation.detections:
             self._propose_track(self._update_track(detection, unmatched_tracks))

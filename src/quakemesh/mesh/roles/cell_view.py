@@ -22,6 +22,8 @@ _SIGNED_PICK_COUNT_AFTER_WARNING = 4
 _REORDERING_MS_MAX = 1000
 _CLEANUP_INTERVAL_S = 5.0
 _FAILURE_AGE_S_MAX = 1.0
+# The records of a later summary can be so old that their times wrap around before the next cleanup.
+_SUMMARY_DELAY_S_MAX = 2.0
 
 
 @dataclass(slots=True)
@@ -67,8 +69,13 @@ class CellView:
         self._overdue_members: frozenset[int] = frozenset()
         self._changed_items: dict[bytes, bytes] = {}
         self._agreed_records = RecordTable()
-        self._cleanup_time = clock.monotonic
+        self._cleanup_time = clock.wall
         self.offline_nodes: frozenset[int] = frozenset()
+
+    @property
+    def is_idle(self) -> bool:
+        now = self._clock.monotonic
+        return all(now - reports.received_time > IDLE_TIMEOUT_S for reports in self._reports.values())
 
     def add_summary(self, sender: int, summary: Summary) -> None:
         clock = self._clock
@@ -144,12 +151,16 @@ class CellView:
         return [
             (key, value)
             for pick in dict.fromkeys(picks)
+            if self._clock.is_fresh(pick.arrival_time)
             for key, value in iterate_items(pack_observation(pick.to_observation()))
             if key not in agreed and self._member.is_pick_valid(pick)
         ]
 
     def _add_picks(self, reports: _Reports, summary: Summary) -> None:
-        self._changed_items |= reports.records.add_items(iterate_items(summary.observations))
+        items = iterate_items(summary.observations)
+        if self._clock.wall - summary.reference_time_ms / 1000 > _SUMMARY_DELAY_S_MAX:
+            items = [item for item in items if self._is_fresh(b"".join(item), summary.reference_time_ms)]
+        self._changed_items |= reports.records.add_items(items)
         signed_picks = tuple(map(_intern_pick, summary.signed_picks))
         new_picks = [
             pick
@@ -172,20 +183,20 @@ class CellView:
     def _remove_expired(self) -> None:
         """A record's time wraps around after a minute, so it must be gone before it looks fresh again."""
         clock = self._clock
-        elapsed_s = clock.monotonic - self._cleanup_time
+        elapsed_s = abs(clock.wall - self._cleanup_time)
         if elapsed_s < _CLEANUP_INTERVAL_S:
             return
-        self._cleanup_time = clock.monotonic
+        self._cleanup_time = clock.wall
         for peer, reports in list(self._reports.items()):
             if clock.monotonic - reports.received_time > IDLE_TIMEOUT_S:
                 del self._reports[peer]
         for records in (self._agreed_records, *(reports.records for reports in self._reports.values())):
             records.retain_records(
-                lambda record: (
-                    elapsed_s <= PICK_AGE_S_MAX
-                    and clock.is_fresh(unpack_observation(record, clock.wall_ms).arrival_time)
-                )
+                lambda record: elapsed_s <= PICK_AGE_S_MAX and self._is_fresh(record, clock.wall_ms)
             )
+
+    def _is_fresh(self, record: bytes, reference_time_ms: int) -> bool:
+        return self._clock.is_fresh(unpack_observation(record, reference_time_ms).arrival_time)
 
     def _update_liveness(self) -> BoolArray | None:
         """A member is offline if all reachable replicas say so, or if it has just failed a probe from here.

@@ -20,6 +20,7 @@ from quakemesh.seismology.types import Observation, Solution
 
 _FRAGMENT_NODE_COUNT_MAX = 16
 _OUTSIDE_CELL_COUNT_MAX = 32
+_REBUILD_COUNT_MAX = 2
 
 
 class DistrictView:
@@ -44,6 +45,8 @@ class DistrictView:
         self._views: dict[int, CellView] = {}
         self._changed_cells: set[int] = set()
         self._known_events: Sequence[Solution] = ()
+        self._cancelled_events: Sequence[Solution] = ()
+        self._failure_count = 0
         # Built at the first evaluation, which an outranked candidate never reaches.
         self._quake_detector: Detector | None = None
         self._detector_cells: list[int] = []
@@ -54,8 +57,15 @@ class DistrictView:
     def cell_count(self) -> int:
         return len(self._detector_cells)
 
+    @property
+    def needs_retry(self) -> bool:
+        """Whether `evaluate` has raised an exception, and can succeed without further input."""
+        return 0 < self._failure_count <= _REBUILD_COUNT_MAX
+
     def add_summary(self, sender: int, summary: Summary) -> None:
         cell = self._member.roster.topology.get_cell(sender)
+        if cell not in self._views:
+            self._remove_idle_views()
         is_full = len(self._views) >= len(self._covered_cells) + _OUTSIDE_CELL_COUNT_MAX
         if cell is not None and (not is_full or cell in self._views or cell in self._covered_cells):
             self._get_view(cell).add_summary(sender, summary)
@@ -64,17 +74,31 @@ class DistrictView:
     def handle_suspects_changed(self) -> None:
         self._changed_cells.update(self._views)
 
-    def set_known_events(self, solutions: Sequence[Solution]) -> None:
-        self._known_events = solutions
+    def set_known_events(self, solutions: Sequence[Solution], cancelled: Sequence[Solution]) -> None:
+        self._known_events, self._cancelled_events = solutions, cancelled
 
     def evaluate(self, is_tracking: bool) -> Evaluation:
-        """Run the detector. While `is_tracking` a quake, its set of cells does not change."""
+        """Run the detector. While `is_tracking` a quake, its set of cells does not change.
+
+        An exception propagates and discards the detector. The next call gives a new one all current picks.
+        If that fails too, those picks may be the cause, so the one after it gets only later input.
+        """
+        try:
+            evaluation = self._run_detector(is_tracking)
+        except Exception:
+            self._quake_detector = None
+            self._failure_count += 1
+            raise
+        self._failure_count = 0
+        return evaluation
+
+    def _run_detector(self, is_tracking: bool) -> Evaluation:
         cells = [*self._covered_cells]
         if self.is_fragment:
             cells += sorted(self._views.keys() - set(cells))
         if self._quake_detector is None or (cells != self._detector_cells and not is_tracking):
             self._quake_detector = self._build_detector(cells)
-        self._quake_detector.set_known_events(self._known_events)
+        self._quake_detector.set_known_events(self._known_events, self._cancelled_events)
         self._update_overdue_peers()
         has_liveness_changed = False
         for cell in sorted(self._changed_cells.intersection(self._detector_cells)):
@@ -82,7 +106,7 @@ class DistrictView:
             if is_live is not None:
                 self._quake_detector.set_live(self._views[cell].members, is_live)
                 has_liveness_changed = True
-            for observation in observations.values():
+            for observation in observations.values() if self._failure_count < _REBUILD_COUNT_MAX else ():
                 self._quake_detector.add_observation(observation)
             self._detector_log.add_records(observations)
         self._changed_cells.clear()
@@ -123,6 +147,12 @@ class DistrictView:
         self._changed_cells.update(
             cell for cell, view in self._views.items() if view.set_overdue_peers(overdue)
         )
+
+    def _remove_idle_views(self) -> None:
+        """The outside cells of an earlier fragment must not exclude those of the present one."""
+        for cell in self._views.keys() - {*self._covered_cells, *self._detector_cells}:
+            if self._views[cell].is_idle:
+                del self._views[cell]
 
     def _get_view(self, cell: int) -> CellView:
         if cell not in self._views:

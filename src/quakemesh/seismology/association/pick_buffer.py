@@ -65,6 +65,8 @@ class PickBuffer:
         self._counts = TriggerCounts(sites)
         self._rated_count = 0
         self._repeating_node_sites: dict[int, int] = {}
+        self._muted_observations: dict[int, Observation] = {}
+        self._extended_times: set[float] = set()
         self.chatter = ChatterFilter(sites)
         self.revision = 0
         self.has_amplitude_updates = False
@@ -138,9 +140,11 @@ class PickBuffer:
 
     def add_observation(self, observation: Observation) -> None:
         site = self._site_map.get_site(observation.node_index)
-        if site is None or not self._expired_time < observation.arrival_time < math.inf:
+        if site is None or not math.isfinite(observation.arrival_time):
             return
         if observation.node_index in self._site_map.muted_nodes:
+            # Only `admit_rows` has the time, and so can tell whether the mute has expired.
+            self._muted_observations[observation.node_index] = observation
             self._repeating_node_sites[observation.node_index] = site
             return
         if observation.duration_s or observation.frequency_hz:
@@ -164,19 +168,9 @@ class PickBuffer:
     def admit_rows(self, now: float) -> range:
         """Drop expired rows, create the rows of the picks added since the last call, and return those."""
         self._counts.start_time = min(self._counts.start_time, now)
+        self._remove_expired_mutes(now)
+        self._remove_expired_picks(now)
         self._mute_chattering_nodes(now)
-        is_busy = len(self._picks) > self._site_map.site_count
-        interval_s = _BUSY_EXPIRY_INTERVAL_S if is_busy else _QUIET_EXPIRY_INTERVAL_S
-        # A pick from the future proves that its node's clock is wrong.
-        latest_time = now + _CLOCK_LEAD_S_MAX
-        if abs(now - RETENTION_S - self._expired_time) > interval_s or any(
-            pick.first.arrival_time > latest_time for pick in self._picks[self._admitted_count :]
-        ):
-            self._expired_time = now - RETENTION_S
-            self.chatter.remove_expired(now)
-            self._keep_picks(
-                [pick for pick in self._picks if self._expired_time < pick.first.arrival_time <= latest_time]
-            )
         start, stop = self._admitted_count, len(self._picks)
         for pick in self._picks[start:]:
             row, time = pick.row, pick.first.arrival_time
@@ -185,11 +179,35 @@ class PickBuffer:
         self._admitted_count = stop
         return range(start, stop)
 
+    def pop_extended_times(self) -> set[float]:
+        """Return the times of the rows that a further node of their site has joined since the last call."""
+        times, self._extended_times = self._extended_times, set()
+        return times
+
     def claim_rows(self, rows: IndexArray, track_number: int) -> None:
         """Attribute `rows` to a quake, which also removes them from the long-term false-trigger counts."""
         self.claims[rows] = track_number
         self._count_triggers()
         self._counts.remove_triggers(self.sites[rows])
+
+    def _remove_expired_mutes(self, now: float) -> None:
+        self.chatter.remove_expired(now)
+        observations, self._muted_observations = self._muted_observations, {}
+        for node in observations.keys() - self._site_map.muted_nodes:
+            self.add_observation(observations[node])
+
+    def _remove_expired_picks(self, now: float) -> None:
+        is_busy = len(self._picks) > self._site_map.site_count
+        interval_s = _BUSY_EXPIRY_INTERVAL_S if is_busy else _QUIET_EXPIRY_INTERVAL_S
+
+        def is_current(pick: _SitePick) -> bool:
+            # A pick from the future proves that its node's clock is wrong.
+            return self._expired_time < pick.first.arrival_time <= now + _CLOCK_LEAD_S_MAX
+
+        is_due = abs(now - RETENTION_S - self._expired_time) > interval_s
+        if is_due or not all(map(is_current, self._picks[self._admitted_count :])):
+            self._expired_time = now - RETENTION_S
+            self._keep_picks(list(filter(is_current, self._picks)))
 
     def _mute_chattering_nodes(self, now: float) -> None:
         repeating_node_sites, self._repeating_node_sites = self._repeating_node_sites, {}
@@ -240,10 +258,10 @@ class PickBuffer:
             pick.first = observation
         else:
             pick.first, second = sorted((first, observation), key=lambda item: item.arrival_time)
-            pick.others = (
-                *(item for item in pick.others if item.node_index != observation.node_index),
-                second,
-            )
+            others = [item for item in pick.others if item.node_index != observation.node_index]
+            if len(others) == len(pick.others):
+                self._extended_times.add(pick.first.arrival_time)
+            pick.others = (*others, second)
 
     def _count_triggers(self) -> None:
         """Compute the missing noise rates. That is deferred, because a batch costs as much as one row."""

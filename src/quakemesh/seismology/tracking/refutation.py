@@ -61,6 +61,8 @@ class Refutation:
         self._has_lasted = False
         # A backlog may be incomplete, so its missing picks are not silence.
         is_backlog = track.clock_error_s < -_BACKLOG_DELAY_S
+        # One late pick can complete a quorum after the shaking has decayed, which then resembles an impulse.
+        is_backlog |= now - track.site_times[track.site_has_pick].max() > _FIRST_CHECK_DELAY_S
         self.next_check_time = math.inf if is_backlog else now + _FIRST_CHECK_DELAY_S
 
     @property

@@ -7,7 +7,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from quakemesh.seismology.geometry import compute_distance_km, compute_median
-from quakemesh.seismology.tracking.events import can_share_p_wave, compute_s_delay_s_max, is_same_quake
+from quakemesh.seismology.tracking.events import (
+    can_share_p_wave,
+    compute_s_delay_s_max,
+    is_same_p_wave,
+    is_same_quake,
+)
 from quakemesh.seismology.tracking.solutions import get_onset, mark_separation
 from quakemesh.seismology.tracking.track import ShakingState, Track
 from quakemesh.seismology.types import FloatArray, PhaseHint, Solution
@@ -48,14 +53,31 @@ def explains_track(quake: KnownQuake, track: Track, live_site_count: int) -> boo
     """Return whether `quake` can have caused the picks of `track`."""
     solution, rupture_s = quake.solution, _compute_rupture_s_max(quake, track.onset.time)
     return (
-        # Two tracks that the committee takes for one quake would overwrite each other there.
-        is_same_quake(solution, mark_separation(track.solution, get_onset(solution).time))
+        _is_inseparable(solution, track)
         or (quake.track is not None and _may_continue_p_wave(quake.track, track))
         or (quake.track is not None and _may_continue_rupture(quake.track, rupture_s, track))
         or _was_shaken_before_confirmation(quake, track)
         or _may_be_coda(quake.wider_solution or solution, rupture_s, track, live_site_count)
         or any(_fits_phase(quake, rupture_s, track, error_s) for error_s in {0.0, track.clock_error_s})
     )
+
+
+def is_phase_or_coda(quake: KnownQuake, track: Track, live_site_count: int) -> bool:
+    """Like `explains_track`, but a later P wave is never taken for a further part of the rupture.
+
+    That doubt is harmless only while the shaking of the absorbed wave can raise the alert of `quake`.
+    """
+    if _is_inseparable(quake.solution, track) or is_same_p_wave(quake.solution, track.solution):
+        return True
+    return track.phase_hint is not PhaseHint.P and (
+        _may_be_coda(quake.wider_solution or quake.solution, 0.0, track, live_site_count)
+        or _fits_phase(quake, 0.0, track, 0.0)
+    )
+
+
+def _is_inseparable(solution: Solution, track: Track) -> bool:
+    """Two tracks that the committee takes for one quake would overwrite each other there."""
+    return is_same_quake(solution, mark_separation(track.solution, get_onset(solution).time))
 
 
 def is_in_shaking(known: Solution, other: Solution, duration_s: float) -> bool:

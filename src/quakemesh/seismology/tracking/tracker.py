@@ -16,7 +16,7 @@ from quakemesh.seismology.settings import DetectorSettings
 from quakemesh.seismology.tracking.claims import build_phase_windows
 from quakemesh.seismology.tracking.events import can_share_p_wave, find_same_quake, is_same_p_wave
 from quakemesh.seismology.tracking.refutation import Refutation
-from quakemesh.seismology.tracking.separation import KnownQuake, explains_track
+from quakemesh.seismology.tracking.separation import KnownQuake, explains_track, is_phase_or_coda
 from quakemesh.seismology.tracking.solutions import build_p_wave, get_onset, mark_separation
 from quakemesh.seismology.tracking.track import Track
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, PhaseHint, Solution
@@ -39,6 +39,7 @@ class Tracker:
         self._refutations: dict[Track, Refutation] = {}
         self._track_count = 0
         self.known_events: Sequence[Solution] = ()
+        self.cancelled_events: Sequence[Solution] = ()
 
     @property
     def has_tracks(self) -> bool:
@@ -144,6 +145,12 @@ class Tracker:
         rows = windows.find_unclaimed_rows(picks, includes_p=True)
         picks.claim_rows(rows[picks.times[rows] + picks.delays_s[rows] < now - _SEARCH_S], _UNTRACKED_CLAIM)
 
+    def _absorbs_track(self, quake: KnownQuake, track: Track) -> bool:
+        is_cancelled = any(is_same_p_wave(event, quake.solution) for event in self.cancelled_events)
+        return (is_phase_or_coda if is_cancelled else explains_track)(
+            quake, track, self._sites.live_site_count
+        )
+
     def _review_identity(self, track: Track, now: float) -> None:
         """Report `track` from now on if it is the first wave, or a P wave that no known quake explains."""
         if track.is_reported:
@@ -161,10 +168,7 @@ class Tracker:
             for event in events
             if not can_share_p_wave(event, track.solution) or (quakes and same_event is None)
         ]
-        if any(
-            track.phase_hint is PhaseHint.S or explains_track(quake, track, sites.live_site_count)
-            for quake in quakes
-        ):
+        if any(track.phase_hint is PhaseHint.S or self._absorbs_track(quake, track) for quake in quakes):
             return
         if quakes and same_event:
             # A mark is only an interval, so one of its own could separate the wave from this event too.
