@@ -63,3 +63,11 @@ async def test_node_follows_a_key_rotation_and_refuses_earlier_releases(reposito
     shutil.copytree(tmp_path / "earlier", repository.directory, dirs_exist_ok=True)
     with pytest.raises(VerificationError, match="signed by 0"):
         await repository.download_wheel("1.0")
+
+
+async def test_new_repository_works_when_copied_over_one_with_a_rotated_key(repository, tmp_path):
+    repository.sign_release("2.0", *KEYS)
+    sign_release(tmp_path / "new", [SigningKey.generate()], *build_wheel(tmp_path, "3.0"))
+    shutil.copytree(tmp_path / "new", repository.directory, dirs_exist_ok=True)
+    shutil.copy(tmp_path / "new/root.json", tmp_path / "node")
+    assert (await repository.download_wheel("3.0")).exists()

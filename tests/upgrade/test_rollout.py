@@ -1,8 +1,10 @@
 import asyncio
 import random
 import sys
+import time
 
 import pytest
+from msgspec.structs import replace
 
 from quakemesh import __version__
 from quakemesh.catalog import rollout
@@ -146,3 +148,46 @@ async def test_trial_that_a_power_cut_interrupts_is_rolled_back_and_reported(net
         await asyncio.to_thread(UpgradeAgent(installation, service).apply_rollout)
     assert (installation.get_release(), service.restart_count) == (__version__, 2)
     assert "node-0 failed: rolled back" in run_catalog_command(network.config, "rollout-status")
+
+
+@pytest.mark.parametrize("is_successor_withdrawn", [False, True])
+def test_withdrawal_outlasts_the_next_rollout(connection, network, is_successor_withdrawn):
+    rollout.record_result(connection, 0, LeaseResult(request_lease(connection, network, 0).lease_id, None))
+    rollout.start_rollback(connection)
+    rollout.start_rollout(connection, "2.1", 0)
+    if is_successor_withdrawn:
+        rollout.start_rollback(connection)
+    lease = request_lease(connection, network, 0, release="2.0")
+    assert lease.release is None
+    rollout.record_result(connection, 0, LeaseResult(lease.lease_id, None), "1.0")
+    lease = request_lease(connection, network, 0)
+    assert lease is None if is_successor_withdrawn else lease.release == "2.1"
+
+
+def test_node_that_cannot_leave_a_withdrawn_release_is_named_and_gets_the_next(connection, network):
+    rollout.start_rollback(connection)
+    rollout.start_rollout(connection, "2.1", 0)
+    lease = request_lease(connection, network, 0, release="2.0")
+    rollout.record_result(connection, 0, LeaseResult(lease.lease_id, None), "2.0")
+    assert "no earlier release" in rollout.select_failures(connection)[0]
+    assert request_lease(connection, network, 0, release="2.0").release == "2.1"
+
+
+def test_node_that_renews_its_lease_without_a_result_is_named(connection, network):
+    for expected_indexes in (set(), {0}):
+        request_lease(connection, network, 0, now=time.time())
+        assert rollout.select_failures(connection).keys() == expected_indexes
+
+
+def test_restore_pauses_the_rollout_and_a_rollback_reaches_nodes_that_the_backup_lacks(network, tmp_path):
+    with open_database(network.config) as database:
+        database.write(rollout.start_rollout, "2.0", 0)
+    run_catalog_command(network.config, "backup", tmp_path / "backup")
+    config = replace(network.config, data_directory=tmp_path / "restored")
+    assert "2.0 is paused" in run_catalog_command(config, "restore", tmp_path / "backup")
+    with open_database(config) as database:
+        assert database.write(request_lease, network, 0) is None
+        for release, arguments in (("3.0", ["3.0"]), ("2.0", [])):
+            assert database.write(request_lease, network, 0, release) is None
+            run_catalog_command(config, "roll-back", *arguments)
+            assert database.write(request_lease, network, 0, release).release is None

@@ -3,6 +3,8 @@
 The first lease goes to one healthy node. After that, at most as many nodes are on trial as have passed, so
 the stages double. A node that never reports stays on trial, because the release may have taken it offline.
 Two nodes that can stand in for each other never hold a lease together.
+
+A node that reports a withdrawn release leaves it before any upgrade, so that no later rollback returns to it.
 """
 
 import secrets
@@ -17,7 +19,7 @@ from packaging.version import Version
 from quakemesh.catalog import schema
 from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.event_store import select_epoch_changes
-from quakemesh.catalog.schema import rollout_nodes
+from quakemesh.catalog.schema import rollout_nodes, withdrawn_releases
 from quakemesh.errors import InputError
 from quakemesh.protocol.relay_assignment import RelayAssignment
 from quakemesh.protocol.rollout import LEASE_S, Lease, LeaseResult, RolloutReport
@@ -30,33 +32,55 @@ _PASSES_PER_FAILURE_MIN = 10
 """In a large network some trials fail for other reasons, such as a power cut."""
 _STATES_AFTER_SUCCESS = {"upgrading": "upgraded", "skipped": "upgraded", "reverting": "reverted"}
 _INSTALLED_STATES = ("upgrading", "skipped", "upgraded")
+_UPGRADABLE_STATES = (None, "upgrading", "skipped", "deferred", "reverting", "reverted", "revert_failed")
+_NO_RESULT = "it asked again without reporting its last attempt; its disk may be full"
 _NO_REPORT = "it has not reported its trial; if it is offline for another reason, repeat `start-rollout`"
 
 
 class Rollout(NamedTuple):
     release: str
     is_rolled_back: bool
+    is_paused: bool
 
 
 def start_rollout(connection: sa.Connection, release: str, now: float) -> None:
     """Repeating `release` retries the failed nodes, skips the silent ones, and keeps the upgraded ones."""
     if holders := _select_lease_holders(connection, now):
-        raise InputError(f"{len(holders)} nodes are restarting; run `roll-back`, or wait until they report")
+        raise InputError(f"{len(holders)} nodes are restarting; wait until they report, for at most an hour")
     previous = find_rollout(connection)
     kept_states = _INSTALLED_STATES if previous and previous.release == release else ()
+    connection.execute(withdrawn_releases.delete().filter_by(release=release))
     connection.execute(rollout_nodes.delete().where(rollout_nodes.c.state.not_in(kept_states)))
     connection.execute(rollout_nodes.update().filter_by(state="upgrading").values(state="skipped"))
     connection.execute(schema.rollout.delete())
-    connection.execute(schema.rollout.insert().values(release=release, is_rolled_back=False))
+    connection.execute(schema.rollout.insert().values(release=release, is_paused=False))
 
 
-def start_rollback(connection: sa.Connection) -> None:
-    connection.execute(schema.rollout.update().values(is_rolled_back=True))
+def start_rollback(connection: sa.Connection, release: str | None = None) -> None:
+    """Withdraw `release`, or that of the current rollout. Nodes that failed to return try again."""
+    if release is None:
+        if (rollout := find_rollout(connection)) is None:
+            raise InputError("no rollout has been started; name the release to withdraw")
+        release = rollout.release
+    insert_rows(connection, withdrawn_releases, ("release",), [(release,)])
+    connection.execute(rollout_nodes.delete().filter_by(state="revert_failed"))
+
+
+def pause_rollout(connection: sa.Connection) -> str | None:
+    """Grant no upgrade until the next `start_rollout`. Return the release, unless it is withdrawn."""
+    connection.execute(schema.rollout.update().values(is_paused=True))
+    rollout = find_rollout(connection)
+    return None if rollout is None or rollout.is_rolled_back else rollout.release
 
 
 def find_rollout(connection: sa.Connection) -> Rollout | None:
-    row = connection.execute(sa.select(schema.rollout)).first()
-    return None if row is None else Rollout(row.release, row.is_rolled_back)
+    if (row := connection.execute(sa.select(schema.rollout)).first()) is None:
+        return None
+    return Rollout(row.release, row.release in select_withdrawn_releases(connection), row.is_paused)
+
+
+def select_withdrawn_releases(connection: sa.Connection) -> set[str]:
+    return set(connection.scalars(sa.select(withdrawn_releases.c.release)))
 
 
 def count_states(connection: sa.Connection) -> Counter[str]:
@@ -67,19 +91,28 @@ def count_states(connection: sa.Connection) -> Counter[str]:
 def select_failures(connection: sa.Connection) -> dict[int, str]:
     is_overdue = (rollout_nodes.c.state == "upgrading") & (rollout_nodes.c.lease_time < time.time() - LEASE_S)
     rows = connection.execute(
-        sa.select(rollout_nodes).where((rollout_nodes.c.state == "failed") | is_overdue)
+        sa.select(rollout_nodes).where(rollout_nodes.c.failure.is_not(None) | is_overdue)
     )
     return {row.node_index: row.failure or _NO_REPORT for row in rows}
 
 
-def record_result(connection: sa.Connection, node_index: int, result: LeaseResult) -> None:
+def record_result(
+    connection: sa.Connection, node_index: int, result: LeaseResult, release: str | None = None
+) -> None:
+    """`release` is the one that the node runs after using its lease."""
     statement = sa.select(rollout_nodes.c.state).filter_by(node_index=node_index, lease_id=result.lease_id)
     if (state := _STATES_AFTER_SUCCESS.get(connection.scalar(statement) or "")) is None:
         return
-    values = {"state": state if result.failure is None else "failed", "failure": result.failure}
-    connection.execute(rollout_nodes.update().filter_by(node_index=node_index).values(values))
+    failure = result.failure
+    if state == "reverted" and release in select_withdrawn_releases(connection):
+        failure = failure or "it has no earlier release that is not withdrawn; run `install.sh` there"
+    if failure is not None:
+        state = "revert_failed" if state == "reverted" else "deferred" if result.is_retryable else "failed"
+    connection.execute(
+        rollout_nodes.update().filter_by(node_index=node_index).values(state=state, failure=failure)
+    )
     counts = count_states(connection)
-    if counts["upgraded"] < _PASSES_PER_FAILURE_MIN * counts["failed"]:
+    if state == "failed" and counts["upgraded"] < _PASSES_PER_FAILURE_MIN * counts["failed"]:
         start_rollback(connection)
 
 
@@ -87,24 +120,20 @@ def plan_lease(
     connection: sa.Connection, roster: Roster, node_index: int, report: RolloutReport, now: float
 ) -> Lease | None:
     """Return the lease that the sender of `report` can have now, without granting it."""
-    if (rollout := find_rollout(connection)) is None:
-        return None
-    state = connection.scalar(sa.select(rollout_nodes.c.state).filter_by(node_index=node_index))
-    if rollout.is_rolled_back:
-        needs_restart = report.release == rollout.release and state in (*_INSTALLED_STATES, "reverting")
+    rollout, state = find_rollout(connection), _select_state(connection, node_index)
+    # A node that could not leave a withdrawn release tries the upgrade instead, and that result must stay.
+    has_tried_upgrade = state == "failed" and rollout is not None and report.release != rollout.release
+    is_withdrawn = report.release in select_withdrawn_releases(connection)
+    if is_withdrawn and state != "revert_failed" and not has_tried_upgrade:
+        release = None
+    elif rollout is not None and _may_upgrade(connection, rollout, state, report):
+        release = rollout.release
     else:
-        is_older = Version(report.release) < Version(rollout.release)
-        needs_restart = is_older and state in (None, "upgrading", "skipped")
-    if not needs_restart:
         return None
     holders = _select_lease_holders(connection, now) - {node_index}
-    counts = count_states(connection)
-    stage_size = counts["upgraded"] or int(report.is_healthy)
-    other_trial_count = counts["upgrading"] - (state == "upgrading")
-    is_stage_full = not rollout.is_rolled_back and other_trial_count >= stage_size
-    if is_stage_full or holders & _select_replicas(connection, roster, node_index):
+    if holders & _select_replicas(connection, roster, node_index):
         return None
-    return Lease(secrets.randbits(53), None if rollout.is_rolled_back else rollout.release)
+    return Lease(secrets.randbits(53), release)
 
 
 def grant_lease(
@@ -112,9 +141,27 @@ def grant_lease(
 ) -> Lease | None:
     if (lease := plan_lease(connection, roster, node_index, report, now)) is not None:
         state = "reverting" if lease.release is None else "upgrading"
-        row = (node_index, state, lease.lease_id, now, None)
+        failure = _NO_RESULT if _select_state(connection, node_index) == state else None
+        row = (node_index, state, lease.lease_id, now, failure)
         insert_rows(connection, rollout_nodes, rollout_nodes.c.keys(), [row], replace=True)
     return lease
+
+
+def _select_state(connection: sa.Connection, node_index: int) -> str | None:
+    state: str | None = connection.scalar(sa.select(rollout_nodes.c.state).filter_by(node_index=node_index))
+    return state
+
+
+def _may_upgrade(
+    connection: sa.Connection, rollout: Rollout, state: str | None, report: RolloutReport
+) -> bool:
+    if rollout.is_rolled_back or rollout.is_paused or state not in _UPGRADABLE_STATES:
+        return False
+    if Version(report.release) >= Version(rollout.release):
+        return False
+    counts = count_states(connection)
+    stage_size = counts["upgraded"] or int(report.is_healthy)
+    return counts["upgrading"] - (state == "upgrading") < stage_size
 
 
 def _select_lease_holders(connection: sa.Connection, now: float) -> set[int]:

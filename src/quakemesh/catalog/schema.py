@@ -228,8 +228,11 @@ rollout = sa.Table(
     "rollout",
     metadata,
     sa.Column("release", sa.Text, primary_key=True),
-    sa.Column("is_rolled_back", sa.Boolean, nullable=False),
+    sa.Column("is_paused", sa.Boolean, nullable=False),
 )
+
+# The releases that every node must leave, whatever rollout has followed.
+withdrawn_releases = sa.Table("withdrawn_releases", metadata, sa.Column("release", sa.Text, primary_key=True))
 
 # The nodes that have had a lease in that rollout, each with its last one.
 rollout_nodes = sa.Table(

@@ -3,11 +3,13 @@
 import contextlib
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import sqlalchemy as sa
 import typer
 
@@ -20,12 +22,14 @@ from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.database import DATABASE_ERRORS, Database, open_database
 from quakemesh.catalog.disk_reserve import release_reserve
 from quakemesh.catalog.event_export import select_event_records, write_event_files
+from quakemesh.catalog.node_store import select_node_statuses
 from quakemesh.catalog.server import run_catalog
 from quakemesh.cli.network.options import refuse_existing_file
 from quakemesh.errors import InputError, report_file_errors
 from quakemesh.formats.atomic_file import stage_replacement
 from quakemesh.formats.timestamps import format_time
 from quakemesh.formats.toml_file import read_toml
+from quakemesh.protocol.rollout import Release
 from quakemesh.protocol.roster import read_roster
 from quakemesh.service import run_service
 from quakemesh.upgrade.repository import has_release
@@ -166,6 +170,11 @@ def restore_database(
             notices.append(
                 f"Operator {name!r} needs a new token from `add-operator`: it may have been revoked since."
             )
+        if release := rollout.pause_rollout(connection):
+            notices.append(
+                f"The rollout of release {release} is paused: it may have been rolled back since. "
+                f"Run `start-rollout {release}` or `roll-back`."
+            )
 
     row_counts = restore_backup(config, backup_file, amend_copy)
     for notice in notices:
@@ -206,9 +215,20 @@ def start_rollout(context: typer.Context, release: str, config_file: _ConfigOpti
 
 
 @_commands.command("roll-back")
-def start_rollback(context: typer.Context, config_file: _ConfigOption = None) -> None:
-    """Stop the rollout, and return the upgraded nodes to their previous release."""
-    _commit_command(_read_config(context, config_file), "roll-back", rollout.start_rollback)
+def start_rollback(
+    context: typer.Context,
+    release: Annotated[str | None, typer.Argument(show_default="that of the current rollout")] = None,
+    config_file: _ConfigOption = None,
+) -> None:
+    """Withdraw a release: stop its rollout, and return the nodes that run it to their previous release."""
+    try:
+        msgspec.convert(release, Release | None)
+    except msgspec.ValidationError as error:
+        raise InputError(f"release {release!r} is not a version such as 0.3.0") from error
+    command = "roll-back" if release is None else f"roll-back {release}"
+    _commit_command(
+        _read_config(context, config_file), command, partial(rollout.start_rollback, release=release)
+    )
     print_rollout_status(context, config_file)
 
 
@@ -217,14 +237,36 @@ def print_rollout_status(context: typer.Context, config_file: _ConfigOption = No
     """Print the progress of the rollout, and why it failed on any node."""
     config = _read_config(context, config_file)
     roster = read_roster(config.roster_file, config.network_key)
+    node_count = len(roster.sensor_indexes)
     with _open_for_maintenance(config) as database:
-        if (current := database.read(rollout.find_rollout)) is None:
+        withdrawn_releases = database.read(rollout.select_withdrawn_releases)
+        if (current := database.read(rollout.find_rollout)) is not None:
+            print(f"Release {current.release}: {_describe_rollout(config, current)}")
+        elif not withdrawn_releases:
             raise InputError("no rollout has been started")
-        print(f"Release {current.release}: {'stopped' if current.is_rolled_back else 'rolling out'}")
         for state, count in sorted(database.read(rollout.count_states).items()):
-            print(f"{state}: {count} of {len(roster.sensor_indexes)} nodes")
+            print(f"{state}: {count} of {node_count} nodes")
+        release_counts = Counter(
+            status.health.release
+            for status in database.read(select_node_statuses)
+            if status.health and not roster.is_revoked(status.node_index)
+        )
+        for release in sorted(withdrawn_releases):
+            if (count := release_counts[release]) or current is None:
+                print(f"Withdrawn release {release}: in the latest report of {count} members")
         for node_index, failure in database.read(rollout.select_failures).items():
             print(f"{roster.get_node_id(node_index)} failed: {failure}")
+
+
+def _describe_rollout(config: CatalogConfig, current: rollout.Rollout) -> str:
+    if current.is_rolled_back:
+        return "stopped"
+    if current.is_paused:
+        return "paused by a restore; run `start-rollout` or `roll-back`"
+    directory = config.data_directory / rollout.RELEASES_DIRECTORY_NAME
+    if not has_release(directory, current.release):
+        return f"waiting, because {directory} lacks it or its signature has expired"
+    return "rolling out"
 
 
 @contextlib.contextmanager

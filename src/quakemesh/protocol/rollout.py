@@ -34,6 +34,8 @@ class Lease(msgspec.Struct, frozen=True):
 class LeaseResult(msgspec.Struct, frozen=True):
     lease_id: SafeInteger
     failure: Annotated[str, msgspec.Meta(max_length=FAILURE_LENGTH_MAX, pattern=r"\A[ -~]*\Z")] | None
+    is_retryable: bool = False
+    """The failure says nothing about the release, which the node never tried."""
 
 
 class RolloutReport(msgspec.Struct, frozen=True):

@@ -1,5 +1,6 @@
 """One run of a node's upgrade agent: get a lease, try the release, roll back if it fails, and report."""
 
+import contextlib
 import logging
 import subprocess
 import time
@@ -8,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from quakemesh.errors import InputError, VerificationError
-from quakemesh.formats.atomic_file import replace_file
+from quakemesh.formats.atomic_file import lock_directory, replace_file
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.member.uploader import Uploader
 from quakemesh.protocol.health import FAILURE_LENGTH_MAX
@@ -25,6 +26,8 @@ from quakemesh.upgrade.installation import INSTALL_TIMEOUT_S, Installation
 from quakemesh.upgrade.node_service import NodeService
 
 _INTERRUPTED = "the machine or the agent stopped during the trial"
+_INTERRUPTED_INSTALLATION = "the machine or the agent stopped during the installation"
+_INTERRUPTED_ROLLBACK = "the machine or the agent stopped during the rollback"
 _STEP_ERRORS = (OSError, VerificationError, subprocess.SubprocessError)
 
 logger = logging.getLogger(__name__)
@@ -53,27 +56,35 @@ class UpgradeAgent:
 
     def apply_rollout(self) -> None:
         """Raise OSError or VerificationError if the catalog does not answer. The next run then resumes."""
-        self._report_result()
-        checks = self._service.run_checks()
-        if (lease := self._send_report(is_healthy=bool(checks) and all(checks.values()))) is None:
-            return
-        failure = None
-        try:
-            self._use_lease(lease, {name for name, has_passed in checks.items() if has_passed})
-        except _STEP_ERRORS as error:
-            failure = str(error).encode("unicode_escape").decode()[-FAILURE_LENGTH_MAX:]
-        logger.info("used a lease", extra={"release": self._installation.get_release(), "failure": failure})
-        self._save_result(LeaseResult(lease.lease_id, failure))
-        self._report_result()
+        # Without the lock, a second run would take a running trial for an interrupted one.
+        with lock_directory(self._installation.directory):
+            if not self._installation.has_consent():
+                logger.info("the host has not consented to unattended upgrades")
+                return
+            self._resume_last_lease()
+            checks = self._service.run_checks()
+            if (lease := self._send_report(is_healthy=bool(checks) and all(checks.values()))) is None:
+                return
+            result = LeaseResult(lease.lease_id, None)
+            try:
+                self._use_lease(lease, {name for name, has_passed in checks.items() if has_passed})
+            except _STEP_ERRORS as error:
+                result = _build_failure(lease.lease_id, error)
+            self._report_result(result)
 
     def _use_lease(self, lease: Lease, required_checks: set[str]) -> None:
         if lease.release is None:
+            with contextlib.suppress(OSError):  # A full disk must not keep a withdrawn release running.
+                self._save_result(LeaseResult(lease.lease_id, _INTERRUPTED_ROLLBACK))
             self._roll_back()
             return
+        self._save_result(LeaseResult(lease.lease_id, _INTERRUPTED_INSTALLATION, is_retryable=True))
         deadline = time.monotonic() + INSTALL_TIMEOUT_S
         self._installation.install_release(self._url + RELEASES_PATH, lease.release)
         if time.monotonic() > deadline:
             raise TimeoutError(f"the installation took over {INSTALL_TIMEOUT_S:.0f} s of the lease")
+        if not self._installation.has_consent():
+            raise VerificationError("the host withdrew the consent during the installation")
         self._save_result(LeaseResult(lease.lease_id, _INTERRUPTED))
         try:
             self._installation.select_release(lease.release)
@@ -90,14 +101,31 @@ class UpgradeAgent:
     def _save_result(self, result: LeaseResult) -> None:
         replace_file(self._result_file, msgspec.json.encode(result), mode=0o600)
 
-    def _report_result(self) -> None:
-        if self._result_file.exists():
-            result = msgspec.json.decode(self._result_file.read_bytes(), type=LeaseResult)
-            if result.failure == _INTERRUPTED:
+    def _resume_last_lease(self) -> None:
+        if not self._result_file.exists():
+            return
+        result = msgspec.json.decode(self._result_file.read_bytes(), type=LeaseResult)
+        if result.failure in (_INTERRUPTED, _INTERRUPTED_ROLLBACK):
+            failure = f"rolled back: {_INTERRUPTED}" if result.failure == _INTERRUPTED else None
+            result = LeaseResult(result.lease_id, failure)
+            try:
                 self._roll_back()
-                self._save_result(result := LeaseResult(result.lease_id, f"rolled back: {_INTERRUPTED}"))
-            self._send_report(result=result)
-            self._result_file.unlink()
+            except _STEP_ERRORS as error:
+                result = _build_failure(result.lease_id, error)
+        self._report_result(result)
+
+    def _report_result(self, result: LeaseResult) -> None:
+        """The report does not depend on a writable disk, because that may be what has failed."""
+        logger.info(
+            "used a lease", extra={"release": self._installation.get_release(), "failure": result.failure}
+        )
+        try:
+            self._installation.remove_unused_releases()
+            self._save_result(result)
+        except OSError as error:
+            logger.warning("cannot save the result of the lease: %s", error)
+        self._send_report(result=result)
+        self._result_file.unlink(missing_ok=True)
 
     def _send_report(self, is_healthy: bool = False, result: LeaseResult | None = None) -> Lease | None:
         mesh = self._settings.mesh
@@ -109,3 +137,8 @@ class UpgradeAgent:
         return uploader.send_request(
             ROLLOUT, RolloutReport(self._installation.get_release(), is_healthy, result)
         ).lease
+
+
+def _build_failure(lease_id: int, error: Exception) -> LeaseResult:
+    failure = str(error).encode("unicode_escape").decode()[-FAILURE_LENGTH_MAX:]
+    return LeaseResult(lease_id, failure, is_retryable=isinstance(error, VerificationError))

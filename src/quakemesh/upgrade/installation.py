@@ -17,6 +17,8 @@ from quakemesh.upgrade.repository import ROOT_FILE_NAME, download_release
 
 INSTALL_TIMEOUT_S = 1800.0
 
+_FREE_MIB_MIN = 16
+
 
 class Installation:
     def __init__(self, directory: Path) -> None:
@@ -25,6 +27,9 @@ class Installation:
         self._current, self._previous = self.directory / "current", self.directory / "previous"
         self.program = self._current / "bin" / "quakemesh"
 
+    def has_consent(self) -> bool:
+        return (self.directory / ROOT_FILE_NAME).exists()
+
     def get_release(self) -> str:
         environment = self._current.resolve()
         return environment.name if environment.parent == self._releases else __version__
@@ -32,8 +37,7 @@ class Installation:
     def install_release(self, repository_url: str, release: str) -> None:
         """Install `release` beside the current one, which becomes the previous one. Delete all others."""
         self._replace_link(self._previous, self._current.resolve())
-        for environment in set(self._releases.glob("*")) - {self._current.resolve()}:
-            shutil.rmtree(environment)
+        self.remove_unused_releases()
         with tempfile.TemporaryDirectory() as download_directory:
             wheel_file, requirements_file = download_release(
                 repository_url, self.directory / ROOT_FILE_NAME, release, Path(download_directory)
@@ -42,6 +46,15 @@ class Installation:
             # The hashes extend the signature to every dependency.
             _install_packages(environment, "--require-hashes", "--requirement", requirements_file)
             _install_packages(environment, wheel_file)
+        if shutil.disk_usage(environment).free < _FREE_MIB_MIN * 2**20:
+            raise OSError(f"the release would leave under {_FREE_MIB_MIN} MiB of disk space for the node")
+
+    def remove_unused_releases(self) -> None:
+        for environment in set(self._releases.glob("*")) - {
+            self._current.resolve(),
+            self._previous.resolve(),
+        }:
+            shutil.rmtree(environment)
 
     def select_release(self, release: str) -> None:
         self._replace_link(self._current, self._releases / release)

@@ -4,7 +4,6 @@ One key holds all four roles. It stays on the organizer's own computer, so a bre
 control over the hosts' machines.
 """
 
-import shutil
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -18,6 +17,7 @@ from tuf.api.metadata import Metadata, MetaFile, Root, Snapshot, T, TargetFile, 
 from tuf.ngclient import Updater
 
 from quakemesh.errors import InputError, VerificationError
+from quakemesh.formats.atomic_file import replace_file
 
 ROOT_FILE_NAME = "root.json"
 
@@ -74,12 +74,27 @@ def download_release(url: str, root_file: Path, release: str, output_directory: 
 
 
 def has_release(directory: Path, release: str) -> bool:
-    """Return whether `directory` offers `release`. This verifies no signature."""
-    targets_file = directory / "targets.json"
-    return (
-        targets_file.exists()
-        and _get_requirements_path(release) in Metadata[Targets].from_file(str(targets_file)).signed.targets
-    )
+    """Return whether `directory` offers all of `release`, unexpired. This verifies no signature."""
+    try:
+        targets = Metadata[Targets].from_bytes((directory / "targets.json").read_bytes()).signed
+        return (
+            _get_requirements_path(release) in targets.targets
+            and not targets.is_expired()
+            and all(
+                (directory / path).stat().st_size == item.length for path, item in targets.targets.items()
+            )
+        )
+    except (OSError, RepositoryError):
+        return False
+
+
+def find_root_file(directory: Path, version: int) -> Path | None:
+    """A version above that of `root.json` is left from an earlier repository that was copied over."""
+    try:
+        latest_version = Metadata[Root].from_bytes((directory / ROOT_FILE_NAME).read_bytes()).signed.version
+    except (OSError, RepositoryError):
+        return None
+    return directory / f"{version}.{ROOT_FILE_NAME}" if version <= latest_version else None
 
 
 def _get_requirements_path(release: str) -> str:
@@ -87,7 +102,7 @@ def _get_requirements_path(release: str) -> str:
 
 
 def _copy_target(source_file: Path, directory: Path, target_path: str) -> TargetFile:
-    shutil.copyfile(source_file, directory / target_path)
+    replace_file(directory / target_path, source_file.read_bytes(), mode=0o644)
     return TargetFile.from_file(target_path, str(source_file))
 
 
@@ -111,4 +126,4 @@ def _write_metadata(path: Path, content: T, signers: Sequence[CryptoSigner]) -> 
     metadata = Metadata(content)
     for signer in signers:
         metadata.sign(signer, append=True)
-    path.write_bytes(metadata.to_bytes())
+    replace_file(path, metadata.to_bytes(), mode=0o644)

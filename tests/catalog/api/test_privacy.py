@@ -14,7 +14,14 @@ from quakemesh.catalog.operators import require_operator
 from quakemesh.catalog.server import build_app
 from support.catalog.network import OPERATOR_TOKEN, ORIGIN_TIME, SOLUTION, Network
 
-PATH_VALUES = {"event_id": "e1", "node_index": 0, "magnitude": "all", "period": "day", "name": "catalog"}
+PATH_VALUES = {
+    "event_id": "e1",
+    "node_index": 0,
+    "magnitude": "all",
+    "period": "day",
+    "name": "catalog",
+    "version": 1,
+}
 QUERY_PATHS = [
     f"/fdsnws/event/1/query?eventid=e1&{query}"
     for query in ("format=text", "format=geojson", "includeallorigins=true", "includearrivals=true")

@@ -1,0 +1,147 @@
+"""The upgrade agent and a real catalog under faults. Only the node's process and pip are replaced."""
+
+import asyncio
+import errno
+import shutil
+import sys
+import threading
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from quakemesh import __version__
+from quakemesh.protocol.keys import write_signing_key
+from quakemesh.upgrade import installation
+from quakemesh.upgrade.agent import UpgradeAgent
+from quakemesh.upgrade.repository import sign_release
+from support.catalog.commands import run_catalog_command
+from support.catalog.network import Network
+from support.catalog.small_disk import fill_disk, mount_small_disk
+from support.waiting import TIMEOUT_S, wait_until
+from tests.upgrade.machines import build_wheel
+
+
+class PowerCut(BaseException):
+    pass
+
+
+class Machine:
+    def __init__(self, network, directory):
+        directory.mkdir(exist_ok=True)
+        shutil.copy(network.config.data_directory / "releases/root.json", directory)
+        (directory / "current").symlink_to(sys.prefix)
+        self.directory, self.installation = directory, installation.Installation(directory)
+        self.service = Mock(config_file=network.directory / "node.toml", run_checks=lambda: {"sensor": True})
+
+    async def run_agent(self):
+        """Return the release that the node then has."""
+        await asyncio.to_thread(UpgradeAgent(self.installation, self.service).apply_rollout)
+        return self.installation.get_release()
+
+
+def offer_release(network, release):
+    wheel = build_wheel(network.directory, release)
+    sign_release(network.config.data_directory / "releases", [network.keys[1]], *wheel)
+
+
+def get_status(network):
+    return run_catalog_command(network.config, "rollout-status")
+
+
+@pytest.fixture(autouse=True)
+def install_packages(monkeypatch):
+    mock = Mock(side_effect=lambda environment, *_: (environment / "package").write_bytes(bytes(4 * 2**20)))
+    monkeypatch.setattr(installation, "_install_packages", mock)
+    return mock
+
+
+@pytest.fixture
+async def network(tmp_path):
+    network = Network(tmp_path)
+    offer_release(network, "90.0")
+    run_catalog_command(network.config, "start-rollout", "90.0")
+    write_signing_key(tmp_path / "key", network.keys[0])
+    (tmp_path / "node.toml").write_text(
+        f'catalog_url = "{network.url}"\n'
+        f'mesh = {{network_key = "{network.config.network_key}", roster_file = "roster", key_file = "key"}}'
+    )
+    async with network.serve_catalog():
+        yield network
+
+
+@pytest.fixture
+def machine(network, tmp_path):
+    return Machine(network, tmp_path / "installation")
+
+
+@pytest.mark.parametrize("free_mib", [0, 2, 5])
+async def test_installation_without_enough_space_is_removed_and_reported(network, tmp_path, free_mib):
+    with mount_small_disk(tmp_path / "card", 8) as disk:
+        machine = Machine(network, disk)
+        with fill_disk(disk, free_mib * 2**20):
+            assert await machine.run_agent() == __version__
+            assert shutil.disk_usage(disk).free / 2**20 == pytest.approx(free_mib, abs=0.1)
+    expected_cause = "the release would leave" if free_mib > 4 else f"[Errno {errno.ENOSPC}]"
+    assert f"node-0 failed: {expected_cause}" in get_status(network)
+
+
+async def test_interrupted_installation_is_removed_and_reported(network, machine, install_packages):
+    install_packages.side_effect = PowerCut
+    with pytest.raises(PowerCut):
+        await machine.run_agent()
+    run_catalog_command(network.config, "roll-back")
+    await machine.run_agent()
+    assert not any(machine.directory.glob("releases/*"))
+    assert "stopped during the installation" in get_status(network)
+
+
+async def test_interrupted_rollback_still_restarts_the_node(network, machine):
+    await machine.run_agent()
+    run_catalog_command(network.config, "roll-back")
+    machine.service.restart_node = Mock(side_effect=[PowerCut, None])
+    with pytest.raises(PowerCut):
+        await machine.run_agent()
+    assert (await machine.run_agent(), machine.service.restart_node.call_count) == (__version__, 2)
+    assert "reverted: 1" in get_status(network)
+
+
+@pytest.mark.parametrize("offered_release", [None, "91.0"])
+async def test_rollout_waits_while_the_server_lacks_its_release(network, machine, offered_release):
+    shutil.rmtree(network.config.data_directory / "releases/90.0")
+    if offered_release:
+        offer_release(network, offered_release)
+    assert await machine.run_agent() == __version__
+    assert "waiting" in get_status(network) and "failed" not in get_status(network)
+    offer_release(network, "90.0")
+    assert await machine.run_agent() == "90.0"
+
+
+async def test_failed_download_is_reported_and_retried_but_stops_no_rollout(network, machine):
+    (network.config.data_directory / "releases/snapshot.json").unlink()
+    assert await machine.run_agent() == __version__
+    assert "node-0 failed: cannot download" in get_status(network)
+    offer_release(network, "90.0")
+    assert await machine.run_agent() == "90.0"
+
+
+async def test_agent_without_consent_neither_upgrades_nor_rolls_back(network, machine, tmp_path):
+    root_file = (machine.directory / "root.json").rename(tmp_path / "root.json")
+    assert (await machine.run_agent(), get_status(network)) == (__version__, "Release 90.0: rolling out")
+    shutil.copy(root_file, machine.directory)
+    await machine.run_agent()
+    (machine.directory / "root.json").unlink()
+    run_catalog_command(network.config, "roll-back")
+    assert await machine.run_agent() == "90.0"
+
+
+async def test_second_run_does_not_disturb_a_trial(network, machine):
+    trial_end = threading.Event()
+    machine.service.wait_until_stable.side_effect = lambda _: trial_end.wait(TIMEOUT_S)
+    first_run = asyncio.create_task(machine.run_agent())
+    await wait_until(lambda: machine.service.wait_until_stable.called)
+    second_run, inode = asyncio.create_task(machine.run_agent()), machine.directory.stat().st_ino
+    await wait_until(lambda: second_run.done() or Path("/proc/locks").read_text().count(f":{inode} ") > 1)
+    trial_end.set()
+    assert await asyncio.gather(first_run, second_run) == ["90.0", "90.0"]
+    assert "upgraded: 1" in get_status(network)
