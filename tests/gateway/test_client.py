@@ -120,6 +120,17 @@ async def test_reconnecting_client_gets_the_current_version(network, gateway, co
     assert await client.wait_for_alerts(2) == [first.certificate, cancellation.certificate]
 
 
+async def test_client_that_was_away_for_an_hour_gets_the_cancellation(network, gateway, connect_client):
+    client = await connect_client(gateway.url)
+    gateway.publish(first := network.issue_alert())
+    await client.wait_for_alerts(1)
+    await gateway.stop()
+    gateway.clock_offset_s = 3600
+    await gateway.start()
+    gateway.publish(cancellation := network.issue_alert(status="cancelled"))
+    assert await client.wait_for_alerts(2) == [first.certificate, cancellation.certificate]
+
+
 async def test_keys_and_epochs_are_loaded_before_the_alert(network, gateway, connect_client, monkeypatch):
     network.change_epoch((5, 4, 3, 2, 1))
     gateway.publish(EpochsUpdate(tuple(network.epoch_changes)))

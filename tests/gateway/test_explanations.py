@@ -32,6 +32,12 @@ async def test_foreign_expired_and_oversized_explanations_are_refused(network, g
         assert await post_explanation(gateway, explanation) == 400
 
 
+async def test_texts_of_the_greatest_length_are_accepted_in_any_script(network, gateway):
+    gateway.publish(network.issue_alert())
+    texts = dict.fromkeys(("en", "es", "zh"), "\U00020bb7" * EXPLANATION_LENGTH_MAX)
+    assert await post_explanation(gateway, network.explain_alert(**texts)) == 202
+
+
 async def test_explanation_of_an_unknown_event_is_refused(network, gateway):
     gateway.publish(network.issue_alert("a"))
     assert await post_explanation(gateway, network.explain_alert("b", en="Thunder.")) == 404

@@ -2,18 +2,27 @@
 
 import asyncio
 import contextlib
+import time
 from types import SimpleNamespace
 
 import aiohttp
 import pytest
+from msgspec.structs import replace
 
 from quakemesh.administration.orders import UnconfirmedOrderError, build_cancellation, execute_order
 from quakemesh.gateway.config import GatewayConfig, NtfyConfig, UpstreamConfig
 from quakemesh.gateway.feed import FeedState, StatusUpdate
-from quakemesh.gateway.history import PastDelivery, WithheldAlert
+from quakemesh.gateway.history import (
+    VERSION_COUNT_MAX,
+    History,
+    PastDelivery,
+    RestoredDelivery,
+    WithheldAlert,
+)
 from quakemesh.gateway.history_file import HistoryFile
 from quakemesh.gateway.server import run_gateway
 from quakemesh.member.endpoint import MeshConfig
+from quakemesh.mesh.effects import Delivery
 from support.gateway.network import LATITUDE, LONGITUDE, open_stream
 from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, cancel_task, wait_for_port, wait_until
@@ -21,9 +30,11 @@ from support.waiting import TIMEOUT_S, cancel_task, wait_for_port, wait_until
 
 @pytest.fixture
 def start_chained_gateway(network, exit_stack):
-    async def start(upstream):
+    async def start(upstream, **config_fields):
         config = GatewayConfig(
-            port=find_free_port(), upstream=UpstreamConfig((upstream.url,), network.network_key)
+            port=find_free_port(),
+            upstream=UpstreamConfig((upstream.url,), network.network_key),
+            **config_fields,
         )
         exit_stack.push_async_callback(cancel_task, asyncio.create_task(run_gateway(config)))
         await wait_for_port(config.port)
@@ -158,3 +169,81 @@ async def test_shadow_mode_passes_only_drills_and_the_updates_of_earlier_warning
             assert (await read_alert())[1].items() >= fields.items()
     async with open_stream(gateway.url) as read_alert:
         assert [(await read_alert())[1]["event_id"] for _ in range(2)] == ["earlier", "drill"]
+
+
+@pytest.mark.parametrize("is_shadow_mode", [False, True])
+@pytest.mark.parametrize("is_cancelled_before_start", [False, True])
+async def test_restarted_chained_gateway_cancels_where_only_an_earlier_version_sounded(
+    network, gateway, start_chained_gateway, start_receiver, is_cancelled_before_start, is_shadow_mode
+):
+    ntfy = await start_receiver()
+    for magnitude in (6.0, 2.0):
+        gateway.publish(network.issue_alert(magnitude=magnitude, age_s=40))
+    gateway.is_shadow_mode = is_shadow_mode
+    gateway.publish(StatusUpdate(True, is_shadow_mode=is_shadow_mode))
+    cancellation = network.issue_alert(magnitude=2.0, age_s=40, status="cancelled")
+    if is_cancelled_before_start:
+        gateway.publish(cancellation)
+    url = await start_chained_gateway(gateway, ntfy=(NtfyConfig(ntfy.url, LATITUDE + 0.1, LONGITUDE),))
+    async with open_stream(url) as read_alert:
+        await read_alert()
+    gateway.publish(cancellation)
+    assert [request.headers["Title"] for request in await ntfy.wait_for_requests(1)] == ["Warning cancelled"]
+
+
+async def test_unexpired_versions_are_restored(network, tmp_path):
+    path, state = tmp_path / "history", FeedState()
+    history_file = HistoryFile(path, state, state.apply_update)
+    for delivery in (deliveries := [network.issue_alert(), network.issue_alert(age_s=60)]):
+        state.apply_update(delivery)
+        history_file.publish_update(delivery)
+    writer = asyncio.create_task(history_file.run())
+    await wait_until(path.exists)
+    await cancel_task(writer)
+    reader = asyncio.create_task(HistoryFile(path, FeedState(), (restored := []).append).run())
+    await wait_until(lambda: restored)
+    await cancel_task(reader)
+    assert restored == [RestoredDelivery(delivery.certificate, "a") for delivery in deliveries]
+
+
+@pytest.mark.parametrize("is_disk_slow", [False, True])
+async def test_restored_warning_still_sounds_and_keeps_its_cap_messages(network, gateway, is_disk_slow):
+    first, second = network.issue_alert(), network.issue_alert()
+    restored = [RestoredDelivery(delivery.certificate, "a") for delivery in (first, second)]
+    async with open_stream(gateway.url) as read_alert:
+        for delivery in [second, *restored] if is_disk_slow else [*restored, second]:
+            gateway.publish(delivery)
+            await asyncio.sleep(0.05)
+        event_type, record = await read_alert()
+    assert (event_type, record["version"]) == ("alert", second.certificate.alert.version)
+    async with aiohttp.request("GET", f"{gateway.url}/v1/cap") as response:
+        assert (await response.text()).count("<entry>") == 2
+    async with aiohttp.request("GET", f"{gateway.url}/v1/cap/a-{record['version']}.xml") as response:
+        assert f",a-{first.certificate.alert.version}," in await response.text()
+
+
+def test_lagging_source_does_not_revive_a_restored_cancellation(network):
+    history, active = History(), network.issue_alert()
+    history.add_delivery(RestoredDelivery(network.issue_alert(status="cancelled").certificate, "a"))
+    assert history.admit_delivery(active) is None
+
+
+async def test_history_and_a_new_stream_have_100_events_of_many_versions(network, gateway):
+    history, certificate = History(), network.issue_alert(age_s=60).certificate
+    alerts = [replace(certificate.alert, event_id=f"e{index // 20}", version=index) for index in range(2000)]
+    for alert in alerts:
+        history.add_delivery(Delivery(replace(certificate, alert=alert), alert.event_id))
+    kept_alerts = [delivery.certificate.alert for delivery in history.deliveries]
+    assert kept_alerts[-VERSION_COUNT_MAX:] == alerts[-VERSION_COUNT_MAX:]
+    for delivery in history.deliveries:
+        gateway.publish(delivery)
+    async with open_stream(gateway.url, "?since=0") as read_alert:
+        assert len({(await read_alert())[1]["event_id"] for _ in range(100)}) == 100
+
+
+@pytest.mark.parametrize("step_s", [-3600, 3600])
+def test_step_of_the_hosts_clock_does_not_move_the_time_before_the_next_status(monkeypatch, step_s):
+    get_true_time, state = time.time, FeedState(lambda: time.time())
+    state.apply_update(StatusUpdate(True))
+    monkeypatch.setattr(time, "time", lambda: get_true_time() + step_s)
+    assert state.get_time() == pytest.approx(get_true_time(), abs=10)

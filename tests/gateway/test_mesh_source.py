@@ -179,3 +179,48 @@ async def test_operator_is_told_when_the_silent_test_fails_and_recovers(
     assert len(flags) >= 4 and flags == [index % 2 == 0 for index in range(len(flags))]
     assert client.alerts == residents.requests == []
     assert not any(effects.deliveries for effects in node_effects)
+
+
+async def test_can_warn_follows_the_sensors_with_a_dead_test_url_and_after_a_restart(
+    mesh_configs, start_receiver, exit_stack, monkeypatch
+):
+    async def fetch_health():
+        async with aiohttp.request("GET", f"http://127.0.0.1:{port}/health") as response:
+            return await response.json()
+
+    async def has_status(can_warn):
+        return (await fetch_health())["can_warn"] == can_warn
+
+    async def start_gateway(test_config):
+        webhook = WebhookConfig(operator.url, WEBHOOK_SECRET, notifies_operator=True)
+        config = GatewayConfig(mesh_configs[-1], port=port, silent_test=test_config, webhook=(webhook,))
+        exit_stack.push_async_callback(cancel_task, task := asyncio.create_task(run_gateway(config)))
+        await wait_for_port(port)
+        return task
+
+    def set_sensing(is_sensing):
+        for endpoint in endpoints:
+            endpoint.execute_effects(endpoint.node.set_sensing(is_sensing, endpoint.read_clock()))
+
+    monkeypatch.setattr(silent_test, "STAGE_TIMEOUT_S", 2.0)
+    port, operator = find_free_port(), await start_receiver()
+    endpoints = [
+        await exit_stack.enter_async_context(open_endpoint(mesh, Environment(), lambda _effects: None))
+        for mesh in mesh_configs[:-1]
+    ]
+    gateway = await start_gateway(SilentTestConfig(1, (f"http://127.0.0.1:{find_free_port()}",)))
+    await wait_until(lambda: has_status(can_warn=True))
+    set_sensing(False)
+    await wait_until(lambda: has_status(can_warn=False))
+    await wait_until(mesh_configs[-1].key_file.with_suffix(".conditions.json").exists)
+    await cancel_task(gateway)
+
+    gateway = await start_gateway(SilentTestConfig())
+    for _ in range(20):
+        assert await has_status(can_warn=False)
+        await asyncio.sleep(0.1)
+    await cancel_task(gateway)
+
+    set_sensing(True)
+    await start_gateway(SilentTestConfig(1))
+    await wait_until(lambda: any(b'"failing": false' in request.body for request in operator.requests))

@@ -8,6 +8,7 @@ import aiohttp
 import msgspec
 import pytest
 from msgspec.structs import replace
+from yarl import URL
 
 from quakemesh.errors import InputError
 from quakemesh.gateway.config import PushConfig
@@ -17,6 +18,7 @@ from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionS
 from support.gateway.https_proxy import NGINX, run_https_proxy
 from support.gateway.network import LATITUDE
 from support.gateway.push_devices import Device, create_push_setup
+from support.gateway.tcp_proxy import open_tcp_proxy
 from support.waiting import TIMEOUT_S, cancel_task, wait_until
 
 
@@ -40,10 +42,10 @@ async def save_devices(config, devices):
 def start_sender(exit_stack, tmp_path, caplog, monkeypatch):
     """Start a sender that has one request open per service, so that their order is fixed."""
 
-    async def start(services, devices, history=(), stream_count=1):
+    async def start(services, devices, history=(), stream_count=1, timeout_s=2 * TIMEOUT_S):
         caplog.set_level(logging.INFO)
         monkeypatch.setattr(connection, "STREAM_COUNT", stream_count)
-        monkeypatch.setattr(connection, "REQUEST_TIMEOUT_S", 2 * TIMEOUT_S)
+        monkeypatch.setattr(connection, "REQUEST_TIMEOUT_S", timeout_s)
         catalog, config = create_push_setup(tmp_path, *(service.url for service in services))
         await exit_stack.enter_async_context(catalog.serve_catalog())
         await save_devices(config, devices)
@@ -179,6 +181,26 @@ async def test_alarms_share_one_http2_connection(
     assert all(devices.pop(request.path).receive_request(request)["event_id"] == "a" for request in requests)
     (client_connection,) = {request.headers["Client-Connection"] for request in requests}
     assert client_connection.startswith("HTTP/2.0")
+
+
+@pytest.mark.skipif(NGINX is None, reason="nginx is not installed")
+async def test_alarm_is_retried_on_a_new_connection_if_the_old_one_is_silently_dead(
+    network, start_receiver, start_sender, tmp_path, monkeypatch
+):
+    service = await start_receiver()
+    async with (
+        run_https_proxy(tmp_path, service.server.port) as (url, authority_file),
+        open_tcp_proxy(URL(url).port) as proxy,
+    ):
+        monkeypatch.setattr(connection, "CERTIFICATE_FILE", str(authority_file))
+        device = Device(url := f"https://127.0.0.1:{proxy.port}")
+        push_sender, _ = await start_sender([SimpleNamespace(url=url)], [device], timeout_s=2)
+        for event_id in ("a", "b"):
+            push_sender.publish_update(network.issue_alert(event_id))
+            while device.receive_request((await service.wait_for_requests(1)).pop())["event_id"] != event_id:
+                pass
+            await asyncio.sleep(0.2)
+            proxy.silence_connections()
 
 
 async def test_subscription_is_stored_only_if_its_service_accepts_a_message(

@@ -40,7 +40,7 @@ def add_cap_routes(application: web.Application, state: FeedState) -> None:
 def encode_cap_message(delivery: Delivery, state: FeedState) -> bytes:
     """The message references every earlier one of its warning, so a merge updates the chains of both IDs."""
     alert, sender = delivery.certificate.alert, _format_sender(state)
-    history = itertools.takewhile(lambda known: known is not delivery, state.history.deliveries)
+    history = itertools.takewhile(lambda known: known.certificate.alert != alert, state.history.deliveries)
     earlier = [known.certificate.alert for known in history if known.warning_id == delivery.warning_id]
     references = [
         f"{sender},{_format_identifier(known)},{_format_time(known.issued_time)}" for known in earlier

@@ -13,7 +13,8 @@ import msgspec
 
 from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.errors import VerificationError
-from quakemesh.gateway.feed import PublishUpdate, SilentTestState
+from quakemesh.gateway.conditions import Conditions
+from quakemesh.gateway.feed import SilentTestState
 from quakemesh.gateway.notices import OperatorNotice
 from quakemesh.gateway.sources import MeshSource
 from quakemesh.http.client import send_request
@@ -34,12 +35,11 @@ _logger = logging.getLogger(__name__)
 
 
 class CatalogWatch:
-    def __init__(self, catalog_url: str, source: MeshSource, publish: PublishUpdate) -> None:
+    def __init__(self, catalog_url: str, source: MeshSource, conditions: Conditions) -> None:
         self._url = catalog_url.rstrip("/")
         self._source = source
-        self._publish = publish
+        self._conditions = conditions
         self._cursor = Cursor()
-        self._failing_keys: set[str] = set()
         self._change_counts: Counter[str] = Counter()
 
     async def run(self, test_interval_s: float, get_test_state: Callable[[], SilentTestState | None]) -> None:
@@ -71,15 +71,14 @@ class CatalogWatch:
     def _update_condition(self, notice: OperatorNotice) -> None:
         """Publish `notice` once consecutive checks have confirmed that its condition has changed."""
         key = notice.key
-        has_changed = notice.is_failure != (key in self._failing_keys)
+        has_changed = self._conditions.is_change(notice)
         self._change_counts[key] = self._change_counts[key] + 1 if has_changed else 0
         if self._change_counts[key] == _CONFIRMING_CHECK_COUNT:
-            self._failing_keys ^= {key}
             self._change_counts[key] = 0
             _logger.log(
                 logging.ERROR if notice.is_failure else logging.INFO, "%s: %s", notice.title, notice.body
             )
-            self._publish(notice)
+            self._conditions.publish_notice(notice)
 
 
 def _describe_coverage(coverage: CoverageSummary) -> OperatorNotice:

@@ -7,6 +7,7 @@ import msgspec
 
 from quakemesh.gateway.api import Coverage
 from quakemesh.gateway.history import History, WithheldAlert
+from quakemesh.gateway.network_clock import get_uptime_s
 from quakemesh.gateway.notices import OperatorNotice
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.mesh.effects import Delivery
@@ -17,6 +18,10 @@ from quakemesh.protocol.silent_test import SilentTestProof
 
 STATUS_INTERVAL_S = 1.0
 STATUS_TIMEOUT_S = 10.0
+
+
+def _get_boot_time() -> float:
+    return time.time() - get_uptime_s()
 
 
 class KeysUpdate(msgspec.Struct, frozen=True):
@@ -40,6 +45,8 @@ class StatusUpdate(msgspec.Struct, frozen=True):
     """The network's time minus the host's."""
     is_shadow_mode: bool = False
     coverage: Coverage | None = None
+    boot_time: float = msgspec.field(default_factory=_get_boot_time)
+    """By the host's clock when `clock_offset_s` was measured. It shows any later step of that clock."""
 
 
 class LoadUpdate(msgspec.Struct, frozen=True):
@@ -96,7 +103,7 @@ class FeedState:
 
     def get_time(self) -> float:
         """Return the network's Unix time, which decides expiry even if the host's clock is wrong."""
-        offset_s = self.status.clock_offset_s
+        offset_s = self.status.clock_offset_s + self.status.boot_time - _get_boot_time()
         return self._get_wall_time() + (offset_s if abs(offset_s) > CLOCK_TOLERANCE_S else 0.0)
 
     def apply_update(self, update: Update) -> None:
@@ -117,7 +124,7 @@ class FeedState:
             case WithheldAlert():
                 self.history.withheld[update.certificate.alert.event_id] = update
             case Delivery():
-                self.history.deliveries.append(update)
+                self.history.add_delivery(update)
 
     def build_snapshot(self) -> list[Update]:
         """Return the updates that bring an empty `FeedState` to this state."""

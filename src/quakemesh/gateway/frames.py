@@ -8,7 +8,6 @@ from typing import Any, NamedTuple
 import msgspec
 
 from quakemesh.gateway.api import Heartbeat, StreamFormat
-from quakemesh.gateway.history import PastDelivery
 from quakemesh.member.alarm import predict_upper_intensity
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import build_alert_record
@@ -51,7 +50,7 @@ class AlertFrames:
     def __init__(self, delivery: Delivery) -> None:
         self.delivery = delivery
         self.alert = delivery.certificate.alert
-        self._expiry_time = -math.inf if isinstance(delivery, PastDelivery) else self.alert.expiry_time
+        self._expiry_time = -math.inf if delivery.is_expired else self.alert.expiry_time
         self._cache: dict[tuple[StreamFormat, bytes], bytes] = {}
 
     @cached_property

@@ -1,6 +1,7 @@
 """The recent alert versions and explanations of a gateway."""
 
-from collections import deque
+import itertools
+import math
 
 import msgspec
 from cachetools import FIFOCache
@@ -9,14 +10,21 @@ from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.explanations import SignedExplanation
 
-EVENT_COUNT_MAX = 64
+EVENT_COUNT_MAX = 128
 """A stream can replay the newest version and the explanation of this many events."""
 
-_DELIVERY_COUNT_MAX = 1024
+VERSION_COUNT_MAX = 1024
+"""Of older versions, the history keeps only the newest of each event."""
 
 
 class PastDelivery(Delivery, frozen=True):
     """A version that the gateway restored, or received too late for a warning. It never sounds an alarm."""
+
+    deadline: float = -math.inf
+
+
+class RestoredDelivery(PastDelivery, frozen=True):
+    """A version from the history file. The source may yet prove it live."""
 
 
 class WithheldAlert(msgspec.Struct, frozen=True):
@@ -27,7 +35,9 @@ class WithheldAlert(msgspec.Struct, frozen=True):
 
 class History:
     def __init__(self) -> None:
-        self.deliveries: deque[Delivery] = deque(maxlen=_DELIVERY_COUNT_MAX)
+        self.deliveries: list[Delivery] = []
+        self._versions: dict[str, dict[int, Delivery]] = {}
+        """The same, by event ID and version."""
         self.explanations: FIFOCache[str, SignedExplanation] = FIFOCache(EVENT_COUNT_MAX)
         self.withheld: FIFOCache[str, WithheldAlert] = FIFOCache(EVENT_COUNT_MAX)
         """Both hold the newest of each event ID."""
@@ -39,16 +49,50 @@ class History:
                 return delivery.warning_id
         return None
 
-    def is_new(self, update: PastDelivery | SignedExplanation) -> bool:
-        if isinstance(update, SignedExplanation):
-            return update.replaces(self.explanations.get(update.explanation.event_id))
-        alert = update.certificate.alert
-        known_alerts = (delivery.certificate.alert for delivery in self.deliveries)
-        return all(
-            known.version < alert.version for known in known_alerts if known.event_id == alert.event_id
-        )
+    def is_new(self, update: SignedExplanation) -> bool:
+        return update.replaces(self.explanations.get(update.explanation.event_id))
 
-    def assign_warning_id(self, delivery: PastDelivery) -> PastDelivery:
-        """A restarted source no longer knows under which ID an event was delivered."""
-        warning_id = self.find_warning_id(delivery.certificate.alert.related_event_ids)
-        return msgspec.structs.replace(delivery, warning_id=warning_id or delivery.warning_id)
+    def is_newest(self, delivery: Delivery) -> bool:
+        return self._find_newest(delivery.certificate.alert.event_id) is delivery
+
+    def admit_delivery(self, delivery: Delivery) -> Delivery | None:
+        """Return what to publish for `delivery`, whose source may have restarted or may repeat itself."""
+        alert = delivery.certificate.alert
+        if (newest := self._find_newest(alert.event_id)) is None:
+            warning_id = self.find_warning_id(delivery.event_ids) or delivery.warning_id
+            return msgspec.structs.replace(delivery, warning_id=warning_id)
+        known = newest.certificate.alert
+        if alert.version > known.version or isinstance(delivery, PastDelivery):
+            is_repeated = alert.version in self._versions[alert.event_id]
+            return None if is_repeated else msgspec.structs.replace(delivery, warning_id=newest.warning_id)
+        if isinstance(newest, PastDelivery) and known.status == "active":
+            deadline = delivery.deadline + known.expiry_time - alert.expiry_time
+            return Delivery(newest.certificate, newest.warning_id, deadline)
+        return None
+
+    def add_delivery(self, delivery: Delivery) -> None:
+        """Keep each version once, and those of one event in increasing order."""
+        alert = delivery.certificate.alert
+        versions = self._versions.setdefault(alert.event_id, {})
+        next_version = min((version for version in versions if version >= alert.version), default=None)
+        if next_version is None:
+            self.deliveries.append(delivery)
+        else:
+            successor = versions[next_version]
+            index = next(index for index, known in enumerate(self.deliveries) if known is successor)
+            self.deliveries[index : index + (next_version == alert.version)] = [delivery]
+        versions[alert.version] = delivery
+        if len(self.deliveries) > VERSION_COUNT_MAX + EVENT_COUNT_MAX:
+            self._evict_delivery()
+
+    def _find_newest(self, event_id: str) -> Delivery | None:
+        versions = self._versions.get(event_id)
+        return versions[max(versions)] if versions else None
+
+    def _evict_delivery(self) -> None:
+        oldest = itertools.islice(enumerate(self.deliveries), EVENT_COUNT_MAX + 1)
+        index = next((index for index, delivery in oldest if not self.is_newest(delivery)), 0)
+        alert = self.deliveries.pop(index).certificate.alert
+        del self._versions[alert.event_id][alert.version]
+        if not self._versions[alert.event_id]:
+            del self._versions[alert.event_id]

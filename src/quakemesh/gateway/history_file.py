@@ -10,13 +10,13 @@ import msgspec
 from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.formats.atomic_file import replace_file
 from quakemesh.gateway.feed import FeedState, PublishUpdate, Update
-from quakemesh.gateway.history import PastDelivery, WithheldAlert
+from quakemesh.gateway.history import RestoredDelivery, WithheldAlert
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import SignedExplanation
 
 _logger = logging.getLogger(__name__)
 
-_Content = tuple[list[PastDelivery], list[SignedExplanation], list[WithheldAlert]]
+_Content = tuple[list[Delivery], list[SignedExplanation], list[WithheldAlert]]
 
 
 class HistoryFile:
@@ -55,8 +55,6 @@ class HistoryFile:
         for withheld in withheld_alerts:
             self._publish(withheld)
         for delivery in deliveries:
-            # Only the source can prove a version live, and subscribers would drop its copy as a duplicate.
-            if not delivery.certificate.alert.is_live(self._state.get_time()):
-                self._publish(delivery)
+            self._publish(RestoredDelivery(delivery.certificate, delivery.warning_id))
         for explanation in explanations:
             self._publish(explanation)

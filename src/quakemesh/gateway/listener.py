@@ -73,12 +73,14 @@ class Listener:
         fanout: Fanout,
         encode_heartbeat: EncodeFrame,
         encode_explanations: EncodeFrame,
+        encode_superseded_versions: EncodeFrame,
         stream_count_max: int,
         tls_context: ssl.SSLContext | None,
     ) -> None:
         self.fanout = fanout
         self.encode_heartbeat = encode_heartbeat
         self.encode_explanations = encode_explanations
+        self.encode_superseded_versions = encode_superseded_versions
         self.stream_count_max = stream_count_max
         self.tls_context = tls_context
         self.streams: set[Connection] = set()
@@ -196,6 +198,8 @@ class Connection(asyncio.Protocol):
             self.transport = self.transport.tcp_transport
         alert_frames = listener.fanout.add_subscriber(self._subscriber, since_time)
         start = _STREAM_HEAD + listener.encode_heartbeat() + alert_frames + listener.encode_explanations()
+        if audience.is_relay and audience.stream_format == "signed" and since_time == 0:
+            start += listener.encode_superseded_versions()
         self._write(self._subscriber.encrypt(start))
 
     def _write(self, data: bytes) -> None:

@@ -24,6 +24,7 @@ from quakemesh.protocol.orders import SignedOrder, verify_order
 from quakemesh.protocol.redaction import redact_certificate
 
 _REQUEST_BODY_BYTES_MAX = 4096
+_EXPLANATION_BYTES_MAX = 32 * 1024  # An explanation in 16 languages, at 4 bytes a character.
 _CHUNK_BYTES = 64 * 1024
 _RECENT_ORDER_COUNT = 64
 _MSGPACK_TYPE = "application/vnd.msgpack"
@@ -34,7 +35,7 @@ def build_application(
 ) -> web.Application:
     handlers = _Handlers(state, count_streams, submit_order, is_mesh_member=config.mesh is not None)
     application = web.Application(
-        middlewares=[_close_after_response], client_max_size=_REQUEST_BODY_BYTES_MAX
+        middlewares=[_close_after_response, _allow_long_explanation], client_max_size=_REQUEST_BODY_BYTES_MAX
     )
     application.add_routes(
         [
@@ -63,6 +64,13 @@ async def _close_after_response(request: web.Request, handler: Handler) -> web.S
         response = web.Response(status=error.status, body=error.body, headers=error.headers)
     response.force_close()
     return response
+
+
+@web.middleware
+async def _allow_long_explanation(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if request.path == api.EXPLANATION_PATH:
+        request = request.clone(client_max_size=_EXPLANATION_BYTES_MAX)
+    return await handler(request)
 
 
 class _Handlers:

@@ -7,9 +7,10 @@ import socket
 from collections.abc import Iterator
 
 from quakemesh.gateway.catalog_watch import CatalogWatch
+from quakemesh.gateway.conditions import Conditions
 from quakemesh.gateway.config import GatewayConfig
 from quakemesh.gateway.feed import FeedState, PublishUpdate, SubmitOrder, Update
-from quakemesh.gateway.history import PastDelivery, WithheldAlert
+from quakemesh.gateway.history import WithheldAlert
 from quakemesh.gateway.history_file import HistoryFile
 from quakemesh.gateway.outputs.mqtt import MqttOutput
 from quakemesh.gateway.outputs.ntfy import NtfyOutput
@@ -53,16 +54,18 @@ async def serve_source(
         environment.observer.on_ready()
 
     def publish_update(update: Update) -> None:
-        if isinstance(update, Delivery) and _must_withhold(update, state):
+        if isinstance(update, Delivery) and _must_withhold(update, state, source):
             update = WithheldAlert(update.certificate)
         distribute_update(update)
 
     def distribute_update(update: Update) -> None:
         # Anyone can repeat an explanation, and upstream gateways repeat their history at each reconnection.
-        if isinstance(update, PastDelivery | SignedExplanation) and not state.history.is_new(update):
+        if isinstance(update, SignedExplanation) and not state.history.is_new(update):
             return
-        if isinstance(update, PastDelivery):
-            update = state.history.assign_warning_id(update)
+        if isinstance(update, Delivery):
+            if (admitted := state.history.admit_delivery(update)) is None:
+                return
+            update = admitted
         state.apply_update(update)
         workers.publish_update(update)
         for output in outputs:
@@ -95,21 +98,23 @@ async def serve_source(
                 tasks.create_task(_run_monitoring(config, source, publish_update))
 
 
-def _must_withhold(delivery: Delivery, state: FeedState) -> bool:
+def _must_withhold(delivery: Delivery, state: FeedState, source: Source) -> bool:
     """The mode at a warning's first version applies to all its versions, as it does for sirens."""
     alert, history = delivery.certificate.alert, state.history
-    event_ids = alert.related_event_ids | {delivery.warning_id}
-    if state.status.is_shadow_mode or not event_ids.isdisjoint(history.withheld):
+    event_ids = delivery.event_ids
+    if source.is_from_shadow_mode(alert, state) or not event_ids.isdisjoint(history.withheld):
         return not alert.drill and history.find_warning_id(event_ids) is None
     return False
 
 
 async def _run_monitoring(config: GatewayConfig, source: MeshSource, publish: PublishUpdate) -> None:
-    tester = SilentTester(config, source, publish)
+    conditions = Conditions(source.conditions_file, publish)
+    tester = SilentTester(config, source, publish, conditions)
     async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(conditions.run())
         tasks.create_task(tester.run())
         if config.catalog_url is not None:
-            watch = CatalogWatch(config.catalog_url, source, publish)
+            watch = CatalogWatch(config.catalog_url, source, conditions)
             tasks.create_task(watch.run(config.silent_test.interval_s, lambda: tester.state))
 
 

@@ -6,10 +6,10 @@ import logging
 import secrets
 import ssl
 import time
-from collections.abc import AsyncIterator
 
 from yarl import URL
 
+from quakemesh.gateway.conditions import Conditions
 from quakemesh.gateway.config import GatewayConfig
 from quakemesh.gateway.feed import PublishUpdate, SilentTestState, Update
 from quakemesh.gateway.notices import OperatorNotice
@@ -27,6 +27,7 @@ _logger = logging.getLogger(__name__)
 STAGE_TIMEOUT_S = 20.0
 """Longer than the mesh's heartbeat interval, within which nodes replace role holders that have failed."""
 
+_START_TIMEOUT_S = 60.0
 _POLL_INTERVAL_S = 0.01
 _MESH_FAILURES = {
     None: "no node with a working sensor answered",
@@ -41,20 +42,50 @@ class _StageError(Exception):
     """The message tells the operator where the test stopped."""
 
 
+class _Subscriber:
+    def __init__(self, url: str, ssl_context: ssl.SSLContext | None, trust: TrustStore, test_id: int) -> None:
+        self._url, self._test_id = url, test_id
+        self._is_connected, self._is_received = asyncio.Event(), asyncio.Event()
+        self.subscription = Subscription(
+            [url],
+            trust,
+            lambda _url: self._is_connected.set(),
+            ssl_context=ssl_context,
+            on_update=self._handle_update,
+        )
+
+    async def wait_for_connection(self, timeout_s: float) -> None:
+        if not await wait_for_event(self._is_connected, timeout_s):
+            reason = self.subscription.errors.get(self._url, "no response")
+            raise _StageError(f"a subscriber cannot connect to {self._url}: {reason}")
+
+    async def wait_for_proof(self) -> None:
+        if not await wait_for_event(self._is_received, STAGE_TIMEOUT_S):
+            raise _StageError(f"a subscriber of {self._url} did not receive the test, or cannot verify it")
+
+    def _handle_update(self, update: Update) -> None:
+        if isinstance(update, SilentTestProof) and update.test_id == self._test_id:
+            self._is_received.set()
+
+
 class SilentTester:
     """`state` is None until the first test has ended."""
 
-    def __init__(self, config: GatewayConfig, source: MeshSource, publish: PublishUpdate) -> None:
+    def __init__(
+        self, config: GatewayConfig, source: MeshSource, publish: PublishUpdate, conditions: Conditions
+    ) -> None:
         assert config.mesh is not None
         self._interval_s = config.silent_test.interval_s
         self._source = source
         self._publish = publish
+        self._conditions = conditions
         self._trust = TrustStore(config.mesh.network_key)
         self._tls_contexts = _list_targets(config)
         self.state: SilentTestState | None = None
 
     async def run(self) -> None:
-        success_time, was_failing = None, False
+        success_time = None
+        await self._wait_for_mesh()
         while True:
             # Subscribers are told that the network cannot warn until the next test finds otherwise.
             await asyncio.sleep(self._interval_s if self._source.can_detect else RESEND_INTERVAL_S)
@@ -67,47 +98,39 @@ class SilentTester:
                 _logger.error("the silent test failed: %s", failure)
             self.state = SilentTestState(self._interval_s, attempt_time, success_time, latency_s, failure)
             self._publish(self.state)
-            if (failure is not None) != was_failing:
-                was_failing = not was_failing
-                self._publish(_describe_change(failure))
+            if self._conditions.is_change(notice := _describe_change(failure)):
+                self._conditions.publish_notice(notice)
+
+    async def _wait_for_mesh(self) -> None:
+        """Find out whether the network can warn. Nodes that are still starting are not reported yet."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(min(self._interval_s, _START_TIMEOUT_S)):
+                while not self._source.can_detect:
+                    await asyncio.sleep(_POLL_INTERVAL_S)
+                    with contextlib.suppress(_StageError):
+                        await self._cross_mesh(secrets.randbits(53))
 
     async def _run_test(self) -> float:
-        """Return the time from the first datagram to the last subscriber's verification."""
+        """Return the time through the mesh, and from there to the last subscriber's verification."""
         test_id = secrets.randbits(53)
+        # New connections each time, so that a full gateway or an expired certificate is noticed.
+        subscribers = [
+            _Subscriber(url, context, self._trust, test_id) for url, context in self._tls_contexts.items()
+        ]
         async with contextlib.AsyncExitStack() as stack:
-            # New connections each time, so that a full gateway or an expired certificate is noticed.
-            receipts = {
-                url: await stack.enter_async_context(self._connect_subscriber(url, test_id))
-                for url in self._tls_contexts
-            }
+            for subscriber in subscribers:
+                await stack.enter_async_context(subscriber.subscription)
             start_time = time.monotonic()
-            self._publish(await self._cross_mesh(test_id))
-            for url, is_received in receipts.items():
-                if not await wait_for_event(is_received, STAGE_TIMEOUT_S):
-                    raise _StageError(f"a subscriber of {url} did not receive the test, or cannot verify it")
-            return time.monotonic() - start_time
-
-    @contextlib.asynccontextmanager
-    async def _connect_subscriber(self, url: str, test_id: int) -> AsyncIterator[asyncio.Event]:
-        """Yield an event that is set when the subscriber has verified the test."""
-
-        def handle_update(update: Update) -> None:
-            if isinstance(update, SilentTestProof) and update.test_id == test_id:
-                is_received.set()
-
-        is_connected, is_received = asyncio.Event(), asyncio.Event()
-        subscription = Subscription(
-            [url],
-            self._trust,
-            lambda _url: is_connected.set(),
-            ssl_context=self._tls_contexts[url],
-            on_update=handle_update,
-        )
-        async with subscription:
-            if not await wait_for_event(is_connected, STAGE_TIMEOUT_S):
-                reason = subscription.errors.get(url, "no response")
-                raise _StageError(f"a subscriber cannot connect to {url}: {reason}")
-            yield is_received
+            # First, because `can_detect` must not depend on any subscriber.
+            proof = await self._cross_mesh(test_id)
+            mesh_latency_s = time.monotonic() - start_time
+            for subscriber in subscribers:
+                await subscriber.wait_for_connection(start_time + STAGE_TIMEOUT_S - time.monotonic())
+            start_time = time.monotonic()
+            self._publish(proof)
+            for subscriber in subscribers:
+                await subscriber.wait_for_proof()
+            return mesh_latency_s + time.monotonic() - start_time
 
     async def _cross_mesh(self, test_id: int) -> SilentTestProof:
         if (endpoint := self._source.endpoint) is None:

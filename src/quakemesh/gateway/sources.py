@@ -8,15 +8,23 @@ from abc import ABC, abstractmethod
 from quakemesh.errors import VerificationError
 from quakemesh.gateway.config import UpstreamConfig
 from quakemesh.gateway.coverage import compute_coverage
-from quakemesh.gateway.feed import STATUS_INTERVAL_S, EpochsUpdate, KeysUpdate, PublishUpdate, StatusUpdate
+from quakemesh.gateway.feed import (
+    STATUS_INTERVAL_S,
+    EpochsUpdate,
+    FeedState,
+    KeysUpdate,
+    PublishUpdate,
+    StatusUpdate,
+)
 from quakemesh.gateway.history import PastDelivery
 from quakemesh.gateway.subscription import Subscription
 from quakemesh.gateway.trust import TrustStore
 from quakemesh.member.endpoint import MeshConfig, MeshEndpoint, open_endpoint
 from quakemesh.member.environment import Environment
-from quakemesh.member.roster_sync import ensure_roster, run_roster_sync
+from quakemesh.member.roster_sync import ensure_roster, run_roster_sync, supply_roster
 from quakemesh.mesh.effects import Delivery, Effects
-from quakemesh.protocol.alerts import Certificate
+from quakemesh.protocol.alerts import Alert, Certificate
+from quakemesh.protocol.delivery import began_in_shadow_mode
 from quakemesh.protocol.orders import SignedOrder
 from quakemesh.protocol.roster import Roster
 from quakemesh.waiting import wait_for_event
@@ -42,6 +50,9 @@ class Source(ABC):
     def submit_order(self, order: SignedOrder) -> None:
         _logger.error("dropped an order for event %s: not connected to the mesh", order.order.event_id)
 
+    def is_from_shadow_mode(self, alert: Alert, state: FeedState) -> bool:
+        return state.status.is_shadow_mode
+
 
 class MeshSource(Source):
     def __init__(self, config: MeshConfig, catalog_url: str | None, environment: Environment) -> None:
@@ -50,8 +61,9 @@ class MeshSource(Source):
         self._environment = environment
         self.endpoint: MeshEndpoint | None = None
         self.history_file = config.key_file.with_suffix(".history.msgpack")
-        self.can_detect = True
-        """False while the silent test finds too few working sensors, or no associator."""
+        self.conditions_file = config.key_file.with_suffix(".conditions.json")
+        self.can_detect = False
+        """Whether the latest silent test found enough working sensors and an associator."""
         self._deliveries: list[Delivery] = []
         self._past_certificates: set[Certificate] = set()
         self._is_chain_published = False
@@ -59,14 +71,17 @@ class MeshSource(Source):
 
     async def run(self, publish: PublishUpdate) -> None:
         config, catalog_url = self._config, self._catalog_url
-        if catalog_url is not None:
-            await ensure_roster(config, catalog_url)
+        unsaved_roster = None if catalog_url is None else await ensure_roster(config, catalog_url)
         async with (
-            open_endpoint(config, self._environment, self._handle_effects) as endpoint,
+            open_endpoint(
+                config, supply_roster(self._environment, unsaved_roster), self._handle_effects
+            ) as endpoint,
             asyncio.TaskGroup() as tasks,
         ):
             self.endpoint = endpoint
-            tasks.create_task(run_roster_sync(config, catalog_url, endpoint))
+            tasks.create_task(
+                run_roster_sync(config, catalog_url, endpoint, is_roster_saved=unsaved_roster is None)
+            )
             await self._publish_updates(endpoint, publish)
 
     def submit_order(self, order: SignedOrder) -> None:
@@ -78,6 +93,10 @@ class MeshSource(Source):
             _logger.error("dropped an order for event %s: %s", order.order.event_id, error)
         else:
             _logger.info("submitted operator order %s", order.order)
+
+    def is_from_shadow_mode(self, alert: Alert, state: FeedState) -> bool:
+        assert self.endpoint is not None
+        return began_in_shadow_mode(self.endpoint.node.roster, alert, state.get_time())
 
     def _handle_effects(self, effects: Effects) -> None:
         # Effects can arrive before `open_endpoint` returns, so a task publishes them.
@@ -122,6 +141,10 @@ class UpstreamSource(Source):
     def __init__(self, config: UpstreamConfig) -> None:
         self._config = config
 
+    def is_from_shadow_mode(self, alert: Alert, state: FeedState) -> bool:
+        """The upstream gateways have withheld those already."""
+        return False
+
     async def run(self, publish: PublishUpdate) -> None:
         def publish_status(_url: str = "") -> None:
             publish(subscription.build_status())
@@ -135,5 +158,6 @@ class UpstreamSource(Source):
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(STATUS_INTERVAL_S):
                         delivery, _ = await subscription.receive_delivery()
+                    publish_status()  # The clock may have been corrected for this alert.
                     publish(delivery)
                 publish_status()

@@ -18,6 +18,7 @@ from yarl import URL
 
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway import api
+from quakemesh.gateway.connector import create_connector
 from quakemesh.gateway.feed import PublishUpdate, StatusUpdate
 from quakemesh.gateway.history import History, PastDelivery
 from quakemesh.gateway.network_clock import NetworkClock, get_uptime_s
@@ -108,7 +109,7 @@ class Subscription:
 
     async def __aenter__(self) -> None:
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=self._ssl_context or True),
+            connector=create_connector(self._ssl_context),
             timeout=aiohttp.ClientTimeout(
                 connect=_CONNECT_TIMEOUT_S, sock_read=2.5 * api.HEARTBEAT_INTERVAL_S
             ),
@@ -136,9 +137,11 @@ class Subscription:
             # Filtered here and not on arrival, because an alert can expire while a slow consumer is busy.
             alert, monotonic_time, now = certificate.alert, time.monotonic(), self.clock.get_time()
             if (warning_id := self._filter.admit(alert, now)) is not None:
+                # However long this subscriber is away, the next stream then has its warnings' last versions.
+                self._query.setdefault("since", str(int(alert.issued_time)))
                 deadline = monotonic_time + alert.expiry_time - max(now, alert.issued_time)
                 return Delivery(certificate, warning_id, deadline), received_time
-            if self._is_relay and not alert.is_live(now):
+            if self._is_relay:
                 return PastDelivery(certificate, alert.event_id), received_time
 
     async def _forward_exception(self, job: Callable[[str], Awaitable[None]], url: str) -> None:

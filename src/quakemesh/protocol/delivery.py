@@ -3,11 +3,19 @@
 from typing import NamedTuple
 
 from quakemesh.protocol.alerts import Alert
+from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.tracking.events import find_same_quake, is_same_p_wave
 
 REMEMBERED_EVENT_COUNT_MAX = 4096
 # Each new ID is compared with all of these.
 _COMPARED_EVENT_COUNT_MAX = 128
+
+
+def began_in_shadow_mode(roster: Roster, alert: Alert, now: float) -> bool:
+    # A roster from a host with a fast clock must not prolong shadow mode after the network has gone live.
+    if roster.publication_time > now:
+        return roster.is_shadow_mode
+    return roster.was_shadow_mode(alert.solution.origin_time)
 
 
 class _Entry(NamedTuple):

@@ -12,6 +12,7 @@ import aiohttp
 
 from quakemesh.gateway.api import REPLAY_DURATION_S
 from quakemesh.gateway.config import OutputConfig
+from quakemesh.gateway.connector import create_connector
 from quakemesh.gateway.feed import FeedState, Update
 from quakemesh.gateway.frames import build_delivery_record
 from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery
@@ -46,7 +47,7 @@ class Message:
     @property
     def event_ids(self) -> set[str]:
         """The IDs under which another gateway may know the same warning."""
-        return self.delivery.certificate.alert.related_event_ids | {self.delivery.warning_id}
+        return self.delivery.event_ids
 
     def is_obsolete(self, now: float) -> bool:
         """A past version is sent only if it has recently ended a warning."""
@@ -76,9 +77,12 @@ class Output(ABC):
     def publish_update(self, update: Update) -> None:
         self._state.apply_update(update)
         if isinstance(update, Delivery):
-            if self._alarm is not None and (action := self._alarm.select_action(update)):
-                self._queue_message(("alarm", update.warning_id), Message(update, action))
-            if self._sends_versions:
+            for cause, action in self._alarm.list_actions(update) if self._alarm else ():
+                if action == "cancel":
+                    for event_id in cause.event_ids:
+                        self._queue.pop(("sound", event_id), None)
+                self._queue_message((action, cause.warning_id), Message(cause, action))
+            if self._sends_versions and self._state.history.is_newest(update):
                 self._queue_message(("version", update.certificate.alert.event_id), Message(update))
         elif isinstance(update, SignedExplanation):
             self._queue_notice(build_explanation_notice(update.explanation))
@@ -125,7 +129,7 @@ class Output(ABC):
                 del self._queue[key]
 
     def _build_record(self, delivery: Delivery) -> dict[str, Any]:
-        is_live = delivery.certificate.alert.is_live(self._state.get_time())
+        is_live = delivery.certificate.alert.is_live(self._state.get_time()) and not delivery.is_expired
         return build_delivery_record(delivery) | {"live": is_live}
 
 
@@ -137,7 +141,8 @@ class HttpOutput(Output):
     async def _send_notice(self, notice: Notice) -> None: ...
 
     async def run(self) -> None:
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_S)) as self._session:
+        timeout = aiohttp.ClientTimeout(REQUEST_TIMEOUT_S)
+        async with aiohttp.ClientSession(connector=create_connector(), timeout=timeout) as self._session:
             await super().run()
 
     async def _run_connection(self) -> None:

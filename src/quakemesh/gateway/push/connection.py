@@ -1,7 +1,10 @@
 """Requests to a push service. libcurl multiplexes them over HTTP/2, or else uses a few connections."""
 
 import asyncio
+import math
 import ssl
+import threading
+import time
 from typing import Generic, TypeVar
 
 import pycurl
@@ -23,9 +26,11 @@ Context = TypeVar("Context")
 
 class Connection(Generic[Context]):
     def __init__(self, origin: str) -> None:
-        self._multi = pycurl.CurlMulti()
-        self._multi.setopt(pycurl.M_MAX_HOST_CONNECTIONS, _HTTP1_CONNECTION_COUNT)
-        self._multi.setopt(pycurl.M_MAXCONNECTS, _HTTP1_CONNECTION_COUNT)
+        self.stall_time = -math.inf
+        """The monotonic start time of the latest request to time out with no response to any other."""
+        self._response_time = time.monotonic()
+        """That of the latest response, or of the opening."""
+        self._multi = _create_multi()
         self._free_handles = [_create_handle() for _ in range(STREAM_COUNT)]
         self._contexts: dict[pycurl.Curl, Context | None] = {}
         self._keepalive_handle = _create_handle()
@@ -62,6 +67,11 @@ class Connection(Generic[Context]):
         await asyncio.sleep(_POLL_INTERVAL_S)
         self._multi.perform()
         _, handles, failures = self._multi.info_read()
+        if handles:
+            self._response_time = time.monotonic()
+        elif any(failure[1] == pycurl.E_OPERATION_TIMEDOUT for failure in failures):
+            start_time = time.monotonic() - REQUEST_TIMEOUT_S
+            self.stall_time = start_time if self.is_silent_since(start_time) else self.stall_time
         results = []
         for handle in handles + [failure[0] for failure in failures]:
             self._multi.remove_handle(handle)
@@ -71,8 +81,36 @@ class Connection(Generic[Context]):
                 results.append((context, status, retry_after_s))
         return results
 
+    def is_silent_since(self, monotonic_time: float) -> bool:
+        return self._response_time < monotonic_time
+
+    def reconnect(self) -> list[Context]:
+        """Close the sockets, and return the contexts of the requests that were open.
+
+        A timeout resets only its HTTP/2 stream, so libcurl would keep using a connection that is dead.
+        """
+        contexts = []
+        for handle, context in self._contexts.items():
+            self._multi.remove_handle(handle)
+            if context is not None:
+                self._free_handles.append(handle)
+                contexts.append(context)
+        self._contexts.clear()
+        # In a thread, because libcurl waits for any name lookup that is still running.
+        threading.Thread(target=self._multi.close, daemon=True).start()
+        self._multi, self._response_time = _create_multi(), time.monotonic()
+        self.add_keepalive_request()
+        return contexts
+
     def close(self) -> None:
         self._multi.close()
+
+
+def _create_multi() -> pycurl.CurlMulti:
+    multi = pycurl.CurlMulti()
+    multi.setopt(pycurl.M_MAX_HOST_CONNECTIONS, _HTTP1_CONNECTION_COUNT)
+    multi.setopt(pycurl.M_MAXCONNECTS, _HTTP1_CONNECTION_COUNT)
+    return multi
 
 
 def _create_handle() -> pycurl.Curl:

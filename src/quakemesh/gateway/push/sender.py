@@ -53,7 +53,7 @@ class PushSender:
         """By area, and then by origin."""
         self._alarms: dict[_Position, Alarm] = {}
         self._notifications: LRUCache[str, dict[_Position, Notification]] = LRUCache(EVENT_COUNT_MAX)
-        """The latest of each warning and area."""
+        """The alarm of each warning and area."""
 
     def publish_update(self, update: Update) -> None:
         self._state.apply_update(update)
@@ -74,13 +74,20 @@ class PushSender:
 
     def _queue_alert(self, delivery: Delivery, areas: Iterable[_Position]) -> None:
         for area in areas:
-            message = Message(delivery, self._alarms[area].select_action(delivery))
-            if message.action is not None and not message.is_obsolete(self._state.get_time()):
-                notifications = self._notifications.setdefault(delivery.warning_id, {})
-                if area in notifications:
-                    notifications[area].deadline = 0.0  # A cancellation withdraws the unsent alarms.
-                notifications[area] = build_alert_notification(message, area)
-                self._queue_notification(notifications[area], area)
+            for cause, action in self._alarms[area].list_actions(delivery):
+                self._queue_message(Message(cause, action), area)
+
+    def _queue_message(self, message: Message, area: _Position) -> None:
+        if message.is_obsolete(self._state.get_time()):
+            return
+        if message.action == "cancel":
+            for event_id in message.event_ids:
+                if (alarm := self._notifications.get(event_id, {}).get(area)) is not None:
+                    alarm.deadline = 0.0  # A cancellation withdraws the unsent alarms.
+        notification = build_alert_notification(message, area)
+        if message.action == "sound":
+            self._notifications.setdefault(message.delivery.warning_id, {})[area] = notification
+        self._queue_notification(notification, area)
 
     def _queue_explanation(self, explanation: Explanation) -> None:
         """Send it to the areas in which the event sounded."""

@@ -47,6 +47,7 @@ class PushService:
         self.gone_endpoints: set[str] = set()
         self.send_time = -math.inf
         """The monotonic time of the latest request."""
+        self._stall_time = -math.inf
         self._origin = origin
         self._signer = signer
         self._get_time = get_time
@@ -75,6 +76,11 @@ class PushService:
         with contextlib.closing(_Connection(self._origin)) as connection:
             connection.add_keepalive_request()
             while True:
+                # What has cut one connection has probably cut the idle ones, which a retry would try in turn.
+                self._stall_time = max(self._stall_time, connection.stall_time)
+                if connection.is_silent_since(self._stall_time):
+                    for job, recipient in connection.reconnect():
+                        self._handle_response(job, recipient, status=0, retry_after_s=0)
                 self._fill_streams(connection)
                 if connection.has_open_request:
                     for (job, recipient), status, retry_after_s in await connection.exchange_data():
