@@ -2,19 +2,32 @@
 
 import contextlib
 import fcntl
+import glob
 import os
+import shutil
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
+
+_STAGING_SUFFIX = ".staged"
 
 
 @contextlib.contextmanager
 def stage_replacement(path: Path, mode: int) -> Iterator[Path]:
     """Yield a temporary path to write, which is renamed to `path` unless the block raises.
 
-    Existing memory maps of `path` keep the old content.
+    What a killed process had staged for `path` is deleted first.
     """
-    with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as temporary_directory:
+    prefix = f".{path.name}."
+    for abandoned_directory in path.parent.glob(f"{glob.escape(prefix)}*{_STAGING_SUFFIX}"):
+        # An empty directory may be a new one that its owner is about to lock.
+        with contextlib.suppress(OSError), lock_directory(abandoned_directory, is_blocking=False):
+            if any(abandoned_directory.iterdir()):
+                shutil.rmtree(abandoned_directory)
+    with (
+        tempfile.TemporaryDirectory(_STAGING_SUFFIX, prefix, path.parent) as temporary_directory,
+        lock_directory(Path(temporary_directory)),
+    ):
         temporary_path = Path(temporary_directory, path.name)
         yield temporary_path
         temporary_path.chmod(mode)
@@ -29,11 +42,11 @@ def move_file(source: Path, destination: Path) -> None:
 
 
 @contextlib.contextmanager
-def lock_directory(directory: Path) -> Iterator[None]:
+def lock_directory(directory: Path, is_blocking: bool = True) -> Iterator[None]:
     """Exclude other holders of this lock, for example between the check for a file and its creation."""
     descriptor = os.open(directory, os.O_RDONLY)
     try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        fcntl.flock(descriptor, fcntl.LOCK_EX if is_blocking else fcntl.LOCK_EX | fcntl.LOCK_NB)
         yield
     finally:
         os.close(descriptor)
