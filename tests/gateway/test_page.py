@@ -7,6 +7,7 @@ import re
 import shutil
 import time
 
+import aiohttp
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
@@ -51,7 +52,7 @@ CHANGE_SUBSCRIPTION = """
 new Promise((waitUntil) => dispatchEvent(Object.assign(new Event("pushsubscriptionchange"), { waitUntil })))
 """
 LIST_NOTIFICATIONS = """
-navigator.locks.request("push-history", () => registration.getNotifications())
+navigator.locks.request("push-warnings", () => registration.getNotifications())
   .then((notifications) => notifications.map(({ title, silent }) => [title, Boolean(silent)]))
 """
 
@@ -306,6 +307,70 @@ async def test_quake_just_after_a_cancelled_alert_sounds(page, network, gateway)
     assert await take_outputs(page) == 2 * ALARM_OUTPUTS
 
 
+async def test_separate_quake_at_the_same_place_sounds_and_is_not_cancelled(page, network, gateway):
+    await set_up_page(page, gateway.url)
+    gateway.publish(network.issue_alert("a", magnitude=6.5))
+    await page.get_by_role("button", name="Dismiss").click()
+    gateway.publish(network.issue_alert("b", magnitude=7.0))
+    gateway.publish(network.issue_alert("a", status="cancelled"))
+    await expect(page.locator("#history")).to_contain_text("Warning cancelled")
+    await expect(page.get_by_role("alertdialog")).to_contain_text("Magnitude 7.0")
+    assert await take_outputs(page) == 2 * ALARM_OUTPUTS
+
+
+async def test_double_tap_dismisses_only_one_of_two_approaching_quakes(page, network, gateway):
+    await set_up_page(page, gateway.url)
+    for event_id, magnitude, delay_s in [("a", 7.0, 100), ("b", 7.2, 120)]:
+        gateway.publish(network.issue_alert(event_id, magnitude=magnitude, origin_time=time.time() + delay_s))
+    await expect(page.locator("#history")).to_contain_text("Magnitude 7.0")
+    await page.get_by_role("button", name="Dismiss").dblclick()
+    await expect(page.get_by_role("alertdialog")).to_contain_text("Magnitude 7.2")
+
+
+async def test_live_alert_sounds_after_a_forward_step_of_the_clock(page, network, gateway):
+    await set_up_page(page, gateway.url)
+    await page.evaluate("() => { const { now } = Date; Date.now = () => now() + 32_000; }")
+    gateway.publish(network.issue_alert(magnitude=7.0))
+    await expect(page.get_by_role("alertdialog")).to_be_visible()
+
+
+async def test_finished_alarm_does_not_return_with_a_slow_gateway_clock(page, network, gateway):
+    await set_up_page(page, gateway.url)
+    gateway.publish(network.issue_alert(magnitude=7.0))
+    await expect(page.get_by_role("alertdialog")).to_be_visible()
+    gateway.clock_offset_s, gateway.is_shadow_mode = 600, True
+    await expect(page.get_by_role("alertdialog")).to_be_hidden()
+    await gateway.stop()
+    gateway.clock_offset_s, gateway.is_shadow_mode, gateway.can_warn = -600, False, False
+    await gateway.start()
+    await expect(page.locator("#status")).to_contain_text("cannot warn now")
+    assert await page.get_by_role("alertdialog").is_hidden()
+    assert await take_outputs(page) == ALARM_OUTPUTS
+
+
+async def test_page_reloads_from_its_cache_while_a_response_body_stalls(page, gateway):
+    async def forward_request(request):
+        async with aiohttp.request("GET", gateway.url + request.path_qs) as upstream:
+            response = web.StreamResponse(headers={"Content-Type": upstream.content_type})
+            await response.prepare(request)
+            async for chunk in upstream.content.iter_any():
+                await response.write(chunk)
+        if request.path == "/view.js":
+            await is_responsive.wait()
+        return response
+
+    is_responsive = asyncio.Event()
+    is_responsive.set()
+    async with RawTestServer(forward_request) as proxy:
+        await set_up_page(page, str(proxy.make_url("/")))
+        await page.evaluate("navigator.serviceWorker.ready")
+        is_responsive.clear()
+        await page.reload()
+        await expect(page.locator("#settings")).to_be_visible()
+        is_responsive.set()
+        await page.close()
+
+
 async def test_explanation_is_shown_silently_as_text_in_the_chosen_language(page, network, gateway):
     await set_up_page(page, gateway.url)
     section = page.locator("#notice")
@@ -359,6 +424,7 @@ async def test_push_message_from_two_gateways_sounds_once(
     alarm, cancellation, explanation = (
         device.receive_request(request) for request in await service.wait_for_requests(3)
     )
+    alarm["expiry_time"] += 3600  # The deliveries below can be slow.
 
     session = await page.context.new_cdp_session(page)
     registrations = []
@@ -374,7 +440,12 @@ async def test_push_message_from_two_gateways_sounds_once(
         (alarm, [["Earthquake", True]]),
         (cancellation, [cancelled := ["Warning cancelled", True]]),
         (explanation, [explained := ["About an earlier warning", True], cancelled]),
-        (alarm | {"event_id": "b"}, [explained, ["Earthquake", False], cancelled]),
+        (alarm | {"event_id": "b"}, [explained, sounding := ["Earthquake", False], cancelled]),
+        (alarm | {"event_id": "c"}, [explained, sounding, sounding, cancelled]),
+        (
+            alarm | {"event_id": "d", "expiry_time": time.time() - 600},
+            [explained, ["Earlier warning", True], sounding, sounding, cancelled],
+        ),
     ]:
         await session.send("ServiceWorker.deliverPushMessage", target | {"data": json.dumps(message)})
         async with asyncio.timeout(TIMEOUT_S):

@@ -14,28 +14,53 @@ ARRIVAL_DELAY_S = 15
 
 RUN_SEQUENCES = """async (sequences) => {
   const { recordAlert, recordExplanation, getCurrentAlert } = await import("./warnings.js");
-  const { selectAlarm, selectCards } = await import("./selectors.js");
+  const { selectAlarm, selectCards, selectDismissedAlarms } = await import("./selectors.js");
   const describe = (warning) => {
     const { event_id, status } = getCurrentAlert(warning);
     return { index: parseInt(event_id), status, explanation: warning.explanation?.texts.en ?? null };
   };
+  const describeDelivery = ({ event_id, expiry_time }, now) =>
+    ({ isExpired: now > expiry_time, source: event_id.endsWith("a") ? "primary" : event_id });
   const settings = { alarm_intensity: 4, notice_intensity: 2 };
   return JSON.stringify(JSON.parse(sequences).map((steps) => {
     let warnings = [];
     return steps.map(({ now, action, alerts, explanation }) => {
       const context = { now, position: null, settings };
-      const raisedCount = alerts.filter((alert) => recordAlert(warnings, alert, context)).length;
+      const raisedCount = alerts.filter(
+        (alert) => recordAlert(warnings, alert, { ...context, ...describeDelivery(alert, now) }),
+      ).length;
       if (explanation) recordExplanation(warnings, explanation);
       if (action === "reload") warnings = JSON.parse(JSON.stringify(warnings));
-      const dismissed = action === "dismiss" ? selectAlarm(warnings, context).warning : undefined;
-      if (dismissed) dismissed.isDismissed = true;
+      const dismissed = action === "dismiss" ? selectDismissedAlarms(warnings, context) : [];
+      for (const warning of dismissed) warning.isDismissed = true;
       const { warning, soundEndTime } = selectAlarm(warnings, context);
       const { notice, history } = selectCards(warnings, context);
-      const [alarm, closed] = [warning, dismissed].map((item) => (item ? describe(item) : null));
+      const [alarm, closed] = [warning ? describe(warning) : null, dismissed.map(describe)];
       const cards = { notice: notice.map(describe), history: history.map(describe) };
       return { raisedCount, alarm, closed, soundEndTime, ...cards };
     });
   }));
+}"""
+RUN_STREAM = """async (steps) => {
+  const { GatewayStream } = await import("./stream.js");
+  let [source, timeMs] = [null, 0];
+  const [originals, errorsS] = [[window.EventSource, Date.now, performance.now], []];
+  window.EventSource = class extends EventTarget {
+    constructor() { super(); source = this; }
+    close() { this.dispatchEvent = () => {}; }
+  };
+  Date.now = performance.now = () => timeMs;
+  const onAlert = () => errorsS.push(stream.clock.getOffsetS());
+  const stream = new GatewayStream(["."], false, { getPosition() {}, onStatus() {}, onAlert });
+  stream.connect();
+  for (const [type, sentS, receivedS] of steps) {
+    timeMs = 1000 * receivedS;
+    const data = JSON.stringify({ time: sentS, expiry_time: sentS + 30 });
+    if (type === "connect") stream.connect();
+    else source.dispatchEvent(new MessageEvent(type, { data }));
+  }
+  [window.EventSource, Date.now, performance.now] = originals;
+  return errorsS;
 }"""
 PARSE_POSITIONS = """async (pairs) => {
   const { parsePosition } = await import("./coordinates.js");
@@ -63,7 +88,7 @@ class Quake:
             "related_ids": [f"{self.index}{other}" for other in related_suffixes],
             "origin_time": self.origin_time,
             "expiry_time": self.origin_time + 30,
-            "latitude": self.index,
+            "latitude": 0,
             "longitude": 0,
             "profile": [[0, ARRIVAL_DELAY_S, intensity, intensity], [1000, 300, 1, 1]],
         }
@@ -108,11 +133,20 @@ def generate_steps(rng):
 def check_alarm(now, quakes, dismissed_indexes, output):
     assert output["raisedCount"] == sum(quake.alarm_time == now for quake in quakes)
     alarming = [quake for quake in quakes if quake.is_alarming(now)]
-    foremost = [quake for quake in alarming if not quake.is_drill] or alarming
+    real_times = [quake.alarm_time for quake in quakes if quake.alarm_time and not quake.is_drill]
+    foremost = [
+        quake
+        for quake in alarming
+        if not (quake.is_drill and quake.alarm_time < max(real_times, default=0) + 180)
+    ]
     expected = {quake.index: quake for quake in foremost if quake.index not in dismissed_indexes}
     if expected:
         assert output["alarm"]["index"] in expected and output["alarm"]["status"] == "active"
-    elif alarming:
+        approaching = [
+            index for index, quake in expected.items() if now < quake.origin_time + ARRIVAL_DELAY_S
+        ]
+        assert approaching[:1] in ([], [output["alarm"]["index"]])
+    elif any(not quake.is_drill for quake in alarming):
         assert output["alarm"] is None
     elif output["alarm"]:
         quake = quakes[output["alarm"]["index"]]
@@ -142,12 +176,27 @@ async def test_any_sequence_of_events_shows_only_what_is_true(page, gateway):  #
     ):
         dismissed_indexes = set()
         for (step, quakes), output in zip(sequence, outputs, strict=True):
-            if output["closed"]:
-                dismissed_indexes.add(output["closed"]["index"])
+            for unseen in output["closed"][1:]:
+                assert quakes[unseen["index"]].origin_time + ARRIVAL_DELAY_S <= step["now"]
+            dismissed_indexes.update(card["index"] for card in output["closed"])
             check_alarm(step["now"], quakes, dismissed_indexes, output)
             check_cards(step["now"], quakes, output)
             shown_statuses.add(output["alarm"] and output["alarm"]["status"])
     assert shown_statuses == {None, "active", "cancelled"}
+
+
+@pytest.mark.parametrize(
+    ("steps", "expected_errors_s"),
+    [
+        ([("connect", 5, 5), ("status", 5, 11), ("alert", 12, 12)], [0]),
+        ([("status", 15, 30), ("status", 16, 30), ("status", 17, 30), ("alert", 30, 30)], [0]),
+        ([("status", 15, 110), ("status", 30, 110), ("status", 45, 110), ("alert", 50, 110)], []),
+    ],
+    ids=["late first reply", "short pause", "long pause"],
+)
+async def test_delayed_heartbeats_do_not_set_the_clock_back(page, gateway, steps, expected_errors_s):  # noqa: F811
+    await page.goto(gateway.url)
+    assert await page.evaluate(RUN_STREAM, [["status", 0, 0], *map(list, steps)]) == expected_errors_s
 
 
 async def test_coordinates_are_read_as_typed_or_refused(page, gateway):  # noqa: F811

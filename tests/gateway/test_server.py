@@ -13,6 +13,7 @@ import aiohttp
 import msgspec
 import pytest
 import trustme
+from msgspec.structs import replace
 
 from quakemesh.errors import InputError
 from quakemesh.gateway import fanout, feed, listener, worker
@@ -25,6 +26,7 @@ from quakemesh.member.endpoint import MeshConfig
 from quakemesh.protocol.orders import Cancellation, sign_order
 from quakemesh.protocol.roster import Roster, build_roster
 from support.gateway.network import LATITUDE, LONGITUDE, Network, open_stream
+from support.protocol.signing import build_member, sign_roster
 from support.waiting import TIMEOUT_S, wait_until
 from tests.http.test_malformed_bodies import assert_bodies_are_refused
 
@@ -176,7 +178,14 @@ def test_coverage_is_coarse_and_ignores_an_outlying_sensor(network):
     outlier = msgspec.structs.replace(network.members[0].station, longitude=122.23456)
     members = [msgspec.structs.replace(network.members[0], station=outlier), *network.members[1:]]
     roster = Roster(build_roster(network.signing_key, members), bytes.fromhex(network.network_key))
-    assert compute_coverage(roster) == compute_coverage(network.roster) == Coverage(37.8, -122.2, 20)
+    assert compute_coverage(roster) == compute_coverage(network.roster)
+    assert replace(compute_coverage(roster), rows=None) == Coverage(37.8, -122.2, 20)
+
+
+def test_coverage_excludes_the_gap_between_two_towns():
+    members = [build_member(index, 37.8 + 0.01 * index, -122.2 + 0.8 * (index % 2)) for index in range(8)]
+    coverage = compute_coverage(sign_roster(members))
+    assert [row for row in coverage.rows if row[0] == 0] == [(0, -3, 3), (0, 13, 19)]
 
 
 async def test_malformed_bodies_are_refused(network, start_gateway):

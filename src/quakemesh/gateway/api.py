@@ -29,6 +29,8 @@ class Coverage(msgspec.Struct, frozen=True):
     latitude: float
     longitude: float
     radius_km: int
+    rows: tuple[tuple[int, int, int], ...] | None = None
+    """The covered areas: a latitude index, and a first and last longitude index, relative to the center."""
 
 
 class Heartbeat(msgspec.Struct, frozen=True):

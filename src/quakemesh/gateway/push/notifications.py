@@ -1,5 +1,6 @@
 """The content of push messages, which the page's service worker shows."""
 
+import secrets
 from dataclasses import dataclass
 from enum import IntEnum, auto
 
@@ -10,6 +11,9 @@ from quakemesh.gateway.outputs.output import Message
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.gateway.texts import Wording, describe_alert, load_locales
 from quakemesh.seismology.ground_motion import predict_shaking
+
+_SENDER_ID = secrets.token_hex(4)
+"""Tells the service worker that two unlinked alerts come from one gateway, and so are two quakes."""
 
 
 class Rank(IntEnum):
@@ -48,7 +52,7 @@ def build_alert_notification(message: Message, area: tuple[float, float]) -> Not
         Rank.CANCELLATION if message.action == "cancel" else Rank.DRILL if alert.drill else Rank.ALARM,
         predict_shaking(alert.solution, *area).s_arrival_time,
         message.deadline,
-        _encode_payloads(record, wordings),
+        _encode_payloads(record | {"sender_id": _SENDER_ID}, wordings),
         message.delivery.warning_id.ljust(16, "_"),
     )
 
@@ -61,6 +65,13 @@ def build_quiet_notification(
 
 def _encode_payloads(fields: dict[str, object], wordings: dict[str, Wording]) -> dict[str, bytes]:
     return {
-        language: msgspec.json.encode(fields | {"title": wording.title, "body": wording.body})
+        language: msgspec.json.encode(
+            fields
+            | {
+                "title": wording.title,
+                "body": wording.body,
+                "expired_title": load_locales()[language]["earlier_warning_title"],
+            }
+        )
         for language, wording in wordings.items()
     }

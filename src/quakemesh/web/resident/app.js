@@ -1,6 +1,6 @@
 import { parsePosition } from "./coordinates.js";
 import { subscribeToPush, unsubscribeFromPush } from "./push.js";
-import { selectAlarm, selectCards, selectStatus } from "./selectors.js";
+import { getDisplayEndTime, selectAlarm, selectCards, selectDismissedAlarms, selectStatus } from "./selectors.js";
 import { audioContext, enableSound, startSiren, stopSiren } from "./siren.js";
 import { loadValue, saveValue } from "./storage.js";
 import { GatewayStream } from "./stream.js";
@@ -21,6 +21,7 @@ const state = {
   locationError: null,
   push: loadValue("push") ?? "off",
   warnings: loadValue("warnings") ?? [],
+  clock: null,
   clockOffsetS: loadValue("clockOffsetS") ?? 0,
   // An alarm that is restored by a reload stays silent until a tap or another alarm.
   isMuted: true,
@@ -50,12 +51,25 @@ async function fetchSettings() {
 }
 
 function getContext() {
+  // A gateway that cannot warn may not have corrected its clock yet.
+  const stream = streams.find(({ heartbeat }) => heartbeat?.can_warn) ?? streams.find(({ heartbeat }) => heartbeat);
+  state.clock = stream?.clock ?? state.clock;
+  state.clockOffsetS = state.clock?.getOffsetS() ?? state.clockOffsetS;
   return { now: Date.now() / 1000 + state.clockOffsetS, position: state.position, settings };
+}
+
+/** An end is recorded, so that a clock that goes back cannot repeat an alarm. */
+function finishAlarms(now) {
+  for (const warning of state.warnings) {
+    if (now >= warning.soundEndTime) warning.soundEndTime = 0;
+    if (now >= getDisplayEndTime(warning)) warning.isFinished = true;
+  }
 }
 
 /** The only function that decides what the resident sees and hears. */
 function renderPage() {
   const context = getContext();
+  finishAlarms(context.now);
   const { warning, soundEndTime } = selectAlarm(state.warnings, context);
   updateSiren(state.isMuted ? null : soundEndTime, context.now);
   view.renderAlarm(warning, state.position, context.now);
@@ -82,13 +96,12 @@ function commitWarnings() {
 }
 
 function handleStatus() {
-  state.clockOffsetS = streams.find(({ heartbeat }) => heartbeat)?.getClockOffsetS() ?? state.clockOffsetS;
-  renderPage();
+  commitWarnings();
   saveValue("clockOffsetS", state.clockOffsetS);
 }
 
-function handleAlert(alert, isExpired) {
-  if (recordAlert(state.warnings, alert, { isExpired, ...getContext() })) state.isMuted = false;
+function handleAlert(alert, delivery) {
+  if (recordAlert(state.warnings, alert, { ...delivery, ...getContext() })) state.isMuted = false;
   commitWarnings();
 }
 
@@ -97,9 +110,10 @@ function handleExplanation(explanation) {
   commitWarnings();
 }
 
-function dismissAlarm() {
-  const { warning } = selectAlarm(state.warnings, getContext());
-  if (warning) warning.isDismissed = true;
+function dismissAlarm(event) {
+  // The second tap of a double tap would close an alarm that the resident has not seen.
+  if (event.detail > 1) return;
+  for (const warning of selectDismissedAlarms(state.warnings, getContext())) warning.isDismissed = true;
   commitWarnings();
 }
 

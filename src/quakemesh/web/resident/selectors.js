@@ -1,7 +1,7 @@
 // What the page shows, as pure functions of all its warnings and the time.
 
-import { computeDistanceKm, predictShaking, reachesIntensity } from "./shaking.js";
-import { getCurrentAlert, getOriginTime, isCancelled, isDrill } from "./warnings.js";
+import { isCovered, predictShaking, reachesIntensity } from "./shaking.js";
+import { getCurrentAlert, getOriginTime, isCancelled, isDrill, mayBeDuplicates } from "./warnings.js";
 
 const ALARM_DISPLAY_S = 180;
 const SHAKING_DURATION_S = 20;
@@ -15,30 +15,53 @@ export function selectStatus(streams, position, hasSound) {
   const heartbeat = heartbeats.find(({ can_warn, shadow_mode }) => can_warn && !shadow_mode);
   if (!heartbeat) return "cannot_warn";
   const { coverage } = heartbeat;
-  if (position && coverage && computeDistanceKm(coverage, position) > coverage.radius_km) return "outside_coverage";
+  if (position && coverage && !isCovered(coverage, position)) return "outside_coverage";
   if (!hasSound) return "no_sound";
   return position ? "ready" : "no_location";
 }
 
-/** Active warnings exclude cancellations, and then quakes exclude drills, even once they are dismissed. */
-function listAlarms(warnings, now) {
-  const active = warnings.filter((warning) => !isCancelled(warning) && now < warning.alarmTime + ALARM_DISPLAY_S);
-  const cancellations = warnings.filter(
-    ({ alarmTime, cancelTime }) => now < Math.min(cancelTime + ALARM_DISPLAY_S, alarmTime + NOTICE_DISPLAY_S),
+export function getDisplayEndTime({ alarmTime, cancelTime }) {
+  return Math.min((cancelTime ?? alarmTime) + ALARM_DISPLAY_S, alarmTime + NOTICE_DISPLAY_S);
+}
+
+/** A drill or a cancellation that begins before a real alarm has ended is only listed, even afterwards. */
+function isSuppressed(warning, warnings) {
+  if (!isDrill(warning) && !isCancelled(warning)) return false;
+  const startTime = warning.cancelTime ?? warning.alarmTime;
+  const quakes = warnings.filter((other) => !isDrill(other) && (isDrill(warning) || !isCancelled(other)));
+  return quakes.some(({ alarmTime }) => startTime < alarmTime + ALARM_DISPLAY_S);
+}
+
+/** Return the open alarms: the next shaking first, then the strongest current one, then the latest past one. */
+function listAlarms(warnings, { now, position }) {
+  const open = warnings.filter(
+    (warning) =>
+      now < getDisplayEndTime(warning) && !warning.isFinished && !warning.isDismissed && !isSuppressed(warning, warnings),
   );
-  const candidates = active.length > 0 ? active : cancellations;
-  const quakes = candidates.filter((warning) => !isDrill(warning));
-  return quakes.length > 0 ? quakes : candidates;
+  const alarms = open.map((warning) => {
+    const { arrivalTime, intensity } = predictShaking(getCurrentAlert(warning), position);
+    const isSuperseded = open.some((other) => other.updateTime > warning.updateTime && mayBeDuplicates(other, warning));
+    const isApproaching = now < arrivalTime;
+    if (isCancelled(warning) || isSuperseded) return { warning, isApproaching, rank: 3, order: -arrivalTime };
+    if (isApproaching) return { warning, isApproaching, rank: 0, order: arrivalTime };
+    const isShaking = now < arrivalTime + SHAKING_DURATION_S;
+    return { warning, isApproaching, rank: isShaking ? 1 : 2, order: isShaking ? -intensity : -arrivalTime };
+  });
+  return alarms.sort((a, b) => a.rank - b.rank || a.order - b.order);
 }
 
 /** Return the `warning` that fills the screen, if any, and the `soundEndTime` of the siren, or null for silence. */
-export function selectAlarm(warnings, { now, position }) {
-  const getArrivalTime = (warning) => predictShaking(getCurrentAlert(warning), position).arrivalTime;
-  const alarms = listAlarms(warnings, now).filter(({ isDismissed }) => !isDismissed);
-  alarms.sort((a, b) => getArrivalTime(a) - getArrivalTime(b));
-  const warning = alarms.find((alarm) => now < getArrivalTime(alarm) + SHAKING_DURATION_S) ?? alarms.at(-1);
+export function selectAlarm(warnings, context) {
+  const alarms = listAlarms(warnings, context).map(({ warning }) => warning);
   const soundEndTime = Math.max(...alarms.map((alarm) => alarm.soundEndTime));
-  return { warning, soundEndTime: now < soundEndTime ? soundEndTime : null };
+  return { warning: alarms[0], soundEndTime: context.now < soundEndTime ? soundEndTime : null };
+}
+
+/** Dismiss closes the alarm on the screen, its duplicates, and those whose shaking has arrived. */
+export function selectDismissedAlarms(warnings, context) {
+  const [shown, ...others] = listAlarms(warnings, context);
+  const closed = others.filter(({ warning, isApproaching }) => !isApproaching || mayBeDuplicates(warning, shown.warning));
+  return shown ? [shown, ...closed].map(({ warning }) => warning) : [];
 }
 
 /** Return the warnings of the `notice` at the top of the page (at most one), and those of the `history`. */

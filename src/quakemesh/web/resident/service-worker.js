@@ -1,26 +1,34 @@
 // Shows push messages, and serves the page from a cache while its gateway is unreachable.
 
 import { renewSubscription } from "./push.js";
-import { isSameQuake } from "./warnings.js";
+import { getCurrentAlert, mergeAlert, raiseAlarm } from "./warnings.js";
 
 const CACHE_NAME = "resident";
 const NETWORK_TIMEOUT_MS = 3000;
-const HISTORY_KEY = "push-history";
-const HISTORY_LENGTH = 32;
+const HISTORY_KEY = "push-warnings";
+const CLOCK_TIMEOUT_MS = 1000;
 
 async function cachePage() {
   const settings = await (await fetch("settings.json")).json();
   await (await caches.open(CACHE_NAME)).addAll(["./", "settings.json", ...settings.files]);
 }
 
-async function fetchWithFallback(request) {
-  const cache = await caches.open(CACHE_NAME);
-  const cached = await cache.match(request, { ignoreSearch: true });
-  if (!cached) return fetch(request);
-  const response = await fetch(cached.url, { signal: AbortSignal.timeout(NETWORK_TIMEOUT_MS) }).catch(() => null);
-  if (!response?.ok) return cached;
-  await cache.put(cached.url, response.clone());
-  return response;
+/** A navigation replaces the whole cache or none of it, because the modules of two releases do not work together. */
+async function fetchWithFallback(event) {
+  if (event.request.mode === "navigate") {
+    const update = cachePage().catch(console.warn);
+    event.waitUntil(update);
+    await Promise.race([update, new Promise((resolve) => setTimeout(resolve, NETWORK_TIMEOUT_MS))]);
+  }
+  return (await caches.match(event.request, { ignoreSearch: true })) ?? fetch(event.request);
+}
+
+/** The phone's clock may be wrong, so only the gateway's can silence an alarm. */
+async function hasExpired({ expiry_time: expiryTime }) {
+  if (Date.now() <= expiryTime * 1000) return false;
+  const options = { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(CLOCK_TIMEOUT_MS) };
+  const response = await fetch("settings.json", options).catch(() => null);
+  return Date.parse(response?.headers.get("Date")) > expiryTime * 1000;
 }
 
 /** Two gateways send every message. Browsers require a notification for each, so the second is silent. */
@@ -30,26 +38,31 @@ async function showMessage(message) {
     return self.registration.showNotification(message.title, options);
   }
   const cache = await caches.open(CACHE_NAME);
-  const history = (await (await cache.match(HISTORY_KEY))?.json()) ?? [];
-  const previous = history.find((known) => isSameQuake(known, message));
-  const current = previous?.status === "cancelled" ? previous : { ...message, tag: previous?.tag ?? message.event_id };
-  const isAlarm = !previous && current.status === "active";
-  await self.registration.showNotification(current.title, {
-    body: current.body,
-    tag: current.tag,
+  const warnings = (await (await cache.match(HISTORY_KEY))?.json()) ?? [];
+  const warning = mergeAlert(warnings, message, message.sender_id);
+  const eventIds = warning.alerts.map(({ event_id }) => event_id);
+  // Merges are not pushed, so a cancellation also ends the other IDs of its warning.
+  const current = warning.alerts.find(({ status }) => status === "cancelled") ?? getCurrentAlert(warning);
+  const isExpired = current.status === "active" && (await hasExpired(current));
+  const isAlarm = current.status === "active" && !isExpired && raiseAlarm(warnings, warning, Date.now() / 1000);
+  warning.tag ??= message.event_id;
+  await self.registration.showNotification((isExpired && current.expired_title) || current.title, {
+    body: isExpired ? "" : current.body,
+    tag: warning.tag,
     icon: "icon.png",
     timestamp: current.origin_time * 1000,
-    ...(isAlarm ? { requireInteraction: true, vibrate: [400, 100, 400, 100, 400] } : { silent: true }),
+    ...(isAlarm ? { renotify: true, requireInteraction: true, vibrate: [400, 100, 400, 100, 400] } : { silent: true }),
   });
-  // A cancelled alert's active version is dropped, or it would silence a real quake that follows it.
-  const others = history.filter((known) => current.status !== "cancelled" || known.tag !== current.tag);
-  await cache.put(HISTORY_KEY, new Response(JSON.stringify([current, ...others].slice(0, HISTORY_LENGTH))));
+  for (const notification of await self.registration.getNotifications()) {
+    if (notification.tag !== warning.tag && eventIds.includes(notification.tag)) notification.close();
+  }
+  await cache.put(HISTORY_KEY, new Response(JSON.stringify(warnings)));
 }
 
 self.addEventListener("install", (event) => event.waitUntil(cachePage().then(() => self.skipWaiting())));
 
 self.addEventListener("fetch", (event) => {
-  if (!new URL(event.request.url).pathname.includes("/v1/")) event.respondWith(fetchWithFallback(event.request));
+  if (!new URL(event.request.url).pathname.includes("/v1/")) event.respondWith(fetchWithFallback(event));
 });
 
 self.addEventListener("push", (event) => {

@@ -15,6 +15,15 @@ export function roundToArea(position) {
   return [position.latitude, position.longitude].map((degrees) => Number(roundDegrees(degrees).toFixed(2)));
 }
 
+/** Each of `rows` is a latitude and a range of longitudes, in grid cells from the center of the circle. */
+export function isCovered(coverage, position) {
+  if (!coverage.rows) return computeDistanceKm(coverage, position) <= coverage.radius_km;
+  const [row, column] = ["latitude", "longitude"].map((axis) =>
+    Math.round((position[axis] - coverage[axis]) / AREA_SIZE_DEGREES),
+  );
+  return coverage.rows.some(([index, first, last]) => index === row && first <= column && column <= last);
+}
+
 /** Interpolate the alert's profile at `position`. Without a position, assume the worst: the epicenter. */
 export function predictShaking(alert, position) {
   const distanceKm = position ? computeDistanceKm(alert, position) : 0;

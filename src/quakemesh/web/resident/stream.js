@@ -1,17 +1,18 @@
 // One gateway's event stream, with reconnection and an estimate of the gateway's clock.
 
+import { GatewayClock } from "./clock.js";
 import { roundToArea } from "./shaking.js";
 
 const CONNECT_TIMEOUT_MS = 15_000;
 const SILENCE_TIMEOUT_MS = 37_500;
 const RETRY_DELAY_MS_MIN = 500;
 const RETRY_DELAY_MS_MAX = 8000;
-const CLOCK_SAMPLE_COUNT = 3;
 
 export class GatewayStream {
   /** The latest `status` event of the current connection, or null. */
   heartbeat = null;
   hasFailed = false;
+  clock = new GatewayClock();
   #heartbeatTimeMs = 0;
   #sinceTime = 0;
   #baseUrls;
@@ -21,11 +22,10 @@ export class GatewayStream {
   #source = null;
   #timer = null;
   #retryDelayMs = RETRY_DELAY_MS_MIN;
-  #clockOffsetsS = [];
 
   /**
    * Holds a random one of `baseUrls`, and moves to another when that fails. `handlers` has getPosition(),
-   * onAlert(alert, isExpired), onExplanation(explanation) and onStatus().
+   * onAlert(alert, { isExpired, source }), onExplanation(explanation) and onStatus().
    */
   constructor(baseUrls, isBackup, handlers) {
     this.#baseUrls = baseUrls.map((url) => url.replace(/\/$/, ""));
@@ -34,14 +34,12 @@ export class GatewayStream {
     this.#handlers = handlers;
   }
 
-  /** The gateway's time minus the phone's. Delay only lowers it, so the highest recent sample is the best. */
-  getClockOffsetS() {
-    return Math.max(...this.#clockOffsetsS);
-  }
-
-  /** Call this periodically. A timer would not count the time for which the device sleeps. */
+  /** Call this periodically. It returns true if it drops the connection, whose buffered events may be old. */
   checkSilence() {
-    if (this.heartbeat && Math.abs(Date.now() - this.#heartbeatTimeMs) > SILENCE_TIMEOUT_MS) this.scheduleReconnect();
+    const isSilent = this.heartbeat && Date.now() - this.#heartbeatTimeMs > SILENCE_TIMEOUT_MS;
+    const isStale = this.#source !== null && (isSilent || this.clock.hasStepped());
+    if (isStale) this.scheduleReconnect();
+    return isStale;
   }
 
   connect() {
@@ -51,19 +49,19 @@ export class GatewayStream {
     const area = position ? `&area=${roundToArea(position)}` : "";
     const query = `format=compact&since=${this.#sinceTime}${area}${this.#isBackup ? "&backup=true" : ""}`;
     this.#source = new EventSource(`${this.#baseUrls[this.#urlIndex]}/v1/alerts?${query}`);
-    this.#source.addEventListener("status", (event) => this.#handleHeartbeat(JSON.parse(event.data)));
-    this.#source.addEventListener("alert", (event) => this.#handlers.onAlert(JSON.parse(event.data), false));
-    this.#source.addEventListener("expired", (event) => this.#handlers.onAlert(JSON.parse(event.data), true));
-    this.#source.addEventListener("explanation", (event) => {
-      this.#handlers.onExplanation(JSON.parse(event.data).explanation);
-    });
+    this.clock.recordRequest();
+    this.#addListener("status", (heartbeat) => this.#handleHeartbeat(heartbeat));
+    this.#addListener("alert", (alert) => this.#handleAlert(alert, false));
+    this.#addListener("expired", (alert) => this.#handleAlert(alert, true));
+    this.#addListener("explanation", ({ explanation }) => this.#handlers.onExplanation(explanation));
     this.#source.addEventListener("error", () => this.scheduleReconnect());
     this.#setTimer(() => this.scheduleReconnect(), CONNECT_TIMEOUT_MS);
   }
 
   // EventSource's own reconnection has no jitter, and gives up after a 503.
   scheduleReconnect() {
-    this.#source.close();
+    this.#source?.close();
+    this.#source = null;
     this.heartbeat = null;
     this.hasFailed = true;
     // Adjacent entries often share a machine, and the next one would get all of a dead gateway's pages.
@@ -74,9 +72,21 @@ export class GatewayStream {
     this.#handlers.onStatus();
   }
 
+  #addListener(type, handleData) {
+    this.#source.addEventListener(type, (event) => {
+      if (!this.checkSilence()) handleData(JSON.parse(event.data));
+    });
+  }
+
+  #handleAlert(alert, isSentExpired) {
+    const isExpired = isSentExpired || Date.now() / 1000 + this.clock.getOffsetS() > alert.expiry_time;
+    this.#handlers.onAlert(alert, { isExpired, source: this.#baseUrls[this.#urlIndex] });
+    // The alert has expired in transit, or the gateway's clock was set back. The replay shows which.
+    if (isExpired && !isSentExpired) this.scheduleReconnect();
+  }
+
   #handleHeartbeat(heartbeat) {
-    const offsetS = heartbeat.time - Date.now() / 1000;
-    this.#clockOffsetsS = [...(this.heartbeat ? this.#clockOffsetsS : []), offsetS].slice(-CLOCK_SAMPLE_COUNT);
+    this.clock.recordHeartbeat(heartbeat.time);
     // The replay follows a connection's first heartbeat, so a later one proves it complete.
     if (this.heartbeat?.can_warn && heartbeat.can_warn) this.#sinceTime = Math.floor(this.heartbeat.time);
     this.heartbeat = heartbeat;

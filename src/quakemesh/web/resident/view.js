@@ -150,10 +150,11 @@ export function renderAlarm(warning, position, now) {
   const remainingS = position ? Math.floor(predictShaking(alert, position).arrivalTime - now) : 0;
   const countdownKey = remainingS === 1 ? "countdown_one" : "countdown_other";
   const kind = isCancelled(warning) ? "cancelled" : alert.drill ? "drill" : "quake";
+  const time = new Date(alert.origin_time * 1000).toLocaleTimeString(document.documentElement.lang);
   getElement("alarm-timer").hidden = isCancelled(warning);
   setText("alarm-title", formatTitle(alert, "alarm_title"));
   setText("alarm-action", formatText(isCancelled(warning) ? "cancelled_detail" : "action"));
-  setText("alarm-shaking", isCancelled(warning) ? "" : describeShaking(alert, position));
+  setText("alarm-shaking", isCancelled(warning) ? formatText("cancelled_subject", { time }) : describeShaking(alert, position));
   setText("countdown", remainingS > 0 ? String(remainingS) : "");
   setText("countdown-label", formatText(remainingS > 0 ? countdownKey : "shaking_now"));
   // Reopening makes a screen reader announce the new content.

@@ -1,7 +1,8 @@
 // Groups alerts into one warning per quake. No DOM and no clock: times are the gateway's Unix seconds.
 //
-// A warning has `alerts`, the newest version of each of its event IDs, and may have an `explanation`. One that
-// has raised an alarm also has `alarmTime` and `soundEndTime`, and may have `cancelTime` and `isDismissed`.
+// A warning has `alerts`, the newest version of each of its event IDs, the `sources` (gateways) that sent them and
+// an `updateTime`, and may have an `explanation`. One that has raised an alarm also has `alarmTime` and
+// `soundEndTime`, and may have `cancelTime`, `isDismissed`, `isFinished` and `isPresumedDuplicate`.
 
 import { computeDistanceKm, predictShaking, reachesIntensity } from "./shaking.js";
 
@@ -16,12 +17,14 @@ function hasCommonId(a, b) {
   return [b.event_id, ...b.related_ids].some((id) => ids.includes(id));
 }
 
-export function isSameQuake(a, b) {
-  if (hasCommonId(a, b)) return true;
+/** A gateway that has sent both warnings without linking them has decided that they are two quakes. */
+export function mayBeDuplicates(a, b) {
+  const [first, second] = [a, b].map(getCurrentAlert);
   return (
-    [a, b].every((alert) => !alert.drill && alert.status !== "cancelled") &&
-    Math.abs(a.origin_time - b.origin_time) <= SAME_QUAKE_INTERVAL_S &&
-    computeDistanceKm(a, b) <= SAME_QUAKE_DISTANCE_KM
+    !a.sources?.some((source) => b.sources?.includes(source)) &&
+    [first, second].every((alert) => !alert.drill && alert.status !== "cancelled") &&
+    Math.abs(first.origin_time - second.origin_time) <= SAME_QUAKE_INTERVAL_S &&
+    computeDistanceKm(first, second) <= SAME_QUAKE_DISTANCE_KM
   );
 }
 
@@ -33,19 +36,18 @@ export function getCurrentAlert(warning) {
 
 export const isCancelled = (warning) => getCurrentAlert(warning).status === "cancelled";
 export const isDrill = (warning) => getCurrentAlert(warning).drill;
+const hasSounded = (warning) => Boolean(warning.alarmTime) && !warning.isPresumedDuplicate;
 export const getOriginTime = (warning) => getCurrentAlert(warning).origin_time;
 
-/** Return the one warning that holds `alert` and all its relatives, or null if a newer version is known. */
-function mergeAlert(warnings, alert) {
-  // A cancelled warning must not absorb a new quake through one of its merged IDs.
-  const related = warnings.filter((warning) =>
-    warning.alerts.some((known) => (isCancelled(warning) ? hasCommonId : isSameQuake)(known, alert)),
-  );
+/** Return the one warning that holds `alert`, or a newer version of it, and all its relatives. */
+export function mergeAlert(warnings, alert, source) {
+  const related = warnings.filter((warning) => warning.alerts.some((known) => hasCommonId(known, alert)));
   const knownAlerts = related.flatMap(({ alerts }) => alerts);
-  if (knownAlerts.some((known) => known.event_id === alert.event_id && known.version > alert.version)) return null;
+  const isOutdated = knownAlerts.some((known) => known.event_id === alert.event_id && known.version > alert.version);
 
-  const warning = related.find(({ alarmTime }) => alarmTime) ?? related[0] ?? {};
-  warning.alerts = [alert, ...knownAlerts.filter((known) => known.event_id !== alert.event_id)];
+  const warning = related.find(hasSounded) ?? related.find(({ alarmTime }) => alarmTime) ?? related[0] ?? {};
+  warning.alerts = isOutdated ? knownAlerts : [alert, ...knownAlerts.filter(({ event_id }) => event_id !== alert.event_id)];
+  warning.sources = [...new Set([source, ...related.flatMap(({ sources }) => sources ?? [])])];
   warning.explanation ??= related.find(({ explanation }) => explanation)?.explanation;
   const merged = [warning, ...warnings.filter((other) => !related.includes(other))];
   merged.sort((a, b) => getOriginTime(b) - getOriginTime(a));
@@ -53,22 +55,34 @@ function mergeAlert(warnings, alert) {
   return warning;
 }
 
-/** Record `alert` in `warnings`, a list with the newest first, and return whether it raises an alarm. */
-export function recordAlert(warnings, alert, { isExpired, now, position, settings }) {
-  const warning = mergeAlert(warnings, alert);
-  if (!warning) return false;
-  if (warning.alarmTime) {
-    if (isCancelled(warning) !== Boolean(warning.cancelTime)) {
-      Object.assign(warning, { cancelTime: isCancelled(warning) ? now : null, soundEndTime: 0, isDismissed: false });
-    }
-    return false;
+/** Mark `warning` as alarmed. Return false if it, or a possible duplicate from another gateway, has sounded. */
+export function raiseAlarm(warnings, warning, now) {
+  if (hasSounded(warning)) return false;
+  const original = warnings.find((other) => hasSounded(other) && mayBeDuplicates(other, warning));
+  const { alarmTime = now, soundEndTime = 0, isDismissed = false } = original ?? {};
+  if (!original || !warning.alarmTime) Object.assign(warning, { alarmTime, soundEndTime, isDismissed });
+  warning.isPresumedDuplicate = Boolean(original);
+  return !original;
+}
+
+/** Record `alert` in `warnings`, a list with the newest first, and return whether that raises an alarm. */
+export function recordAlert(warnings, alert, { isExpired, source, now, position, settings }) {
+  const warning = mergeAlert(warnings, alert, source);
+  warning.updateTime = now;
+  if (warning.alarmTime && isCancelled(warning) !== Boolean(warning.cancelTime)) {
+    const cancelTime = isCancelled(warning) ? now : null;
+    Object.assign(warning, { cancelTime, soundEndTime: 0, isDismissed: false, isFinished: false });
   }
-  // A live frame can still expire in a buffer while the phone sleeps.
-  const isLive = alert.status === "active" && !isExpired && now <= alert.expiry_time;
-  if (!isLive || !reachesIntensity(alert, position, settings.alarm_intensity)) return false;
-  warning.alarmTime = now;
-  warning.soundEndTime = Math.max(now + SOUND_DURATION_S_MIN, predictShaking(alert, position).arrivalTime);
-  return true;
+  const isLive = ({ status, expiry_time }) => status === "active" && now <= expiry_time;
+  const candidates = warnings.filter((other) => other.isPresumedDuplicate && isLive(getCurrentAlert(other)));
+  const isCurrent = warning.alerts.includes(alert) && alert.status === "active" && !isExpired;
+  if (isCurrent && reachesIntensity(alert, position, settings.alarm_intensity)) candidates.push(warning);
+  const raised = candidates.filter((candidate) => raiseAlarm(warnings, candidate, now));
+  for (const alarm of raised) {
+    const { arrivalTime } = predictShaking(getCurrentAlert(alarm), position);
+    alarm.soundEndTime = Math.max(now + SOUND_DURATION_S_MIN, arrivalTime);
+  }
+  return raised.length > 0;
 }
 
 export function recordExplanation(warnings, explanation) {
