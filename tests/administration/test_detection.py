@@ -126,3 +126,14 @@ def test_roster_keeps_the_times_of_shadow_mode_and_revocations(organizer):
     roster = organizer.read_roster()
     assert list(map(roster.was_shadow_mode, times)) == [False, True, False, True]
     assert roster.revocation_times == dict(enumerate(times))
+
+
+def test_another_spelling_of_a_site_does_not_escape_its_quarantine(organizer):
+    organizer.register_members(*NODE_IDS)
+    station = organizer.publish_roster().get_member(0).station
+    organizer.run_command("quarantine", "site-1")
+    position = ("--latitude=37.8", "--longitude=-122.22", "--elevation-m=0")
+    organizer.run_command("move", "home-0", "--site", "site-1 ", *position)
+    roster = organizer.publish_roster()
+    assert roster.quarantined_indexes.tolist() == [0, 1]
+    assert roster.timeline.former_stations == ((0, roster.publication_time, station),)

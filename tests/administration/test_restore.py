@@ -106,3 +106,16 @@ def test_backup_is_restored_before_the_first_roster(organizer):
     organizer.run_command("restore", backup_file, "--no-roster", standard_input=PASSPHRASE_INPUT)
     organizer.register_members(*NODE_IDS)
     assert len(organizer.publish_roster()) == len(NODE_IDS)
+
+
+@pytest.mark.xfail(
+    reason="a roster that only offline members have is not recovered", strict=True, raises=AssertionError
+)
+async def test_revocation_returns_with_the_only_member_that_has_it(organizer, old_files):
+    organizer.run_command("revoke", "home-5")
+    organizer.publish_roster("--reset-committee")
+    delete_server(organizer)
+    organizer.restore_backup(*old_files)
+    organizer.publish_roster("--reset-committee")
+    async with run_member(organizer):
+        assert (await asyncio.to_thread(organizer.publish_roster, "--reset-committee")).is_revoked(5)

@@ -92,6 +92,8 @@ async def test_alerts_are_scored_against_the_reference(sqlite_network, tmp_path)
         replace(quake, origin_time=start_time + 950, latitude=40.5, magnitude=2.0),
         replace(quake, origin_time=start_time + 2000),
         replace(quake, origin_time=start_time + 3000, magnitude=1.0),
+        replace(quake, origin_time=start_time + 965, magnitude=2.0, depth_km=150),
+        replace(quake, origin_time=start_time + 4000, magnitude=3.5, depth_km=150),
     ]
     write_geojson(tmp_path / "usgs.json", quakes)
     page, rows = await run_report(network, range(12), "--reference", tmp_path / "usgs.json")
@@ -100,6 +102,17 @@ async def test_alerts_are_scored_against_the_reference(sqlite_network, tmp_path)
     assert "confirmed: 1, false: 1, missed: 1" in page
     assert "background is 2 of their own picks" in page
     assert ["Generated M6", "1 of 1"] in [row[:2] for row in rows]
+
+
+@pytest.mark.parametrize(
+    ("event_type", "expected_count"), [("earthquake", 1), ("sonic boom", 0), ("quarry blast", 0)]
+)
+@pytest.mark.parametrize("write_file", [write_geojson, write_quakeml])
+def test_only_earthquakes_are_references(tmp_path, write_file, event_type, expected_count):
+    write_file(path := tmp_path / "reference", [ReferenceQuake(1.8e9, 37.9, -122.0, 0.0, 1.6)])
+    text = path.read_text().replace('"mag"', f'"type": "{event_type}", "mag"')
+    path.write_text(text.replace("</event>", f"<type>{event_type}</type></event>"))
+    assert len(read_reference_quakes(path)) == expected_count
 
 
 async def test_narrow_terminal_truncates_no_cell(sqlite_network, tmp_path, monkeypatch):

@@ -31,6 +31,9 @@ def write_file(tmp_path):
         STATION_TEXT.replace("1040", '"1,040"'),
         STATION_TEXT.replace("1040", '"1,040.0"'),
         STATION_TEXT.replace("ña ", "n\u0303a\u00a0").replace("-", "\u2212"),
+        STATION_TEXT.replace("_m", "_m,Phone,Phone #"),
+        STATION_TEXT.replace("site_id", '"Host\r\nname",site_id').replace("007", "007,x"),
+        '"Host\nname",' + STATION_TEXT.replace("007", "x,007"),
         "Members, January\n\n" + STATION_TEXT + ",,,,\n\n",
         "Elevation (m),Node ID,Notes,SITE_ID,Longitude,Latitude\n1040,007,x,Peña School,-122.15269,37.91932",
     ],
@@ -136,3 +139,9 @@ def test_phase_hint_is_read_in_either_case_or_refused(write_file):
     ]
     with pytest.raises(InputError, match="row 2: phase_hint 'Pn' is not P, S or empty"):
         read_picks(write_file(text + "Pn"))
+
+
+def test_repeated_optional_column_is_refused(write_file):
+    header = PICK_HEADER.replace("\n", ",received_time,Received Time\n")
+    with pytest.raises(InputError, match="row 1: the header repeats column received_time"):
+        read_picks(write_file(header + "a,1,2027-01-01T00:00:00.000Z,0.1,0.9,,\n"), {"a": 0})

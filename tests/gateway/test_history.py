@@ -110,6 +110,7 @@ async def test_each_failure_of_a_cancellation_has_its_own_message(
     gateway.publish(network.issue_alert())
     await wait_for_message("b", "no recent event has this ID")
     await wait_for_message("a", "the committee did not sign")
+    await wait_for_message("a", "can still take effect")
     gateway.can_warn = False
     await wait_for_message("a", "the network cannot warn")
     await gateway.stop()

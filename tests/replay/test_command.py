@@ -132,3 +132,11 @@ def test_invalid_optional_input_is_named(tmp_path, option, content, cause):
 
 def test_every_refusal_has_an_explanation():
     assert set(VERDICT_EXPLANATIONS) == set(Verdict) - {Verdict.QUAKE}
+
+
+def test_unusable_output_leaves_the_rejections_untouched(tmp_path):
+    write_inputs(tmp_path)
+    (tmp_path / "alerts.jsonl").mkdir()
+    (tmp_path / "rejections.jsonl").write_text("earlier")
+    assert run_replay(tmp_path, options=["--rejections", "rejections.jsonl"]).returncode == 2
+    assert (tmp_path / "rejections.jsonl").read_text() == "earlier"

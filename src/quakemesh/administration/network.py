@@ -105,11 +105,11 @@ class Network:
     def replace_signing_key(self, new_key: SigningKey, roster_content: bytes) -> None:
         """Writing the roster commits the rotation. Both keys exist then, so a power cut loses neither."""
         key_file, next_key_file = self.directory / KEY_FILE_NAME, self.directory / _NEXT_KEY_FILE_NAME
-        self._find_key_file().replace(key_file)  # Completes an interrupted rotation.
+        move_file(self._find_key_file(), key_file)  # Completes an interrupted rotation.
         replace_file(next_key_file, encode_signing_key(new_key), mode=0o600)
         add_catalog_key(self.directory, new_key)
         self.write_roster(roster_content)
-        next_key_file.replace(key_file)
+        move_file(next_key_file, key_file)
 
     def _find_key_file(self) -> Path:
         """Return the file that holds the roster's current key."""

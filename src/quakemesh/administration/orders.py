@@ -19,7 +19,7 @@ from quakemesh.http.client import send_request
 from quakemesh.protocol.alerts import Alert, Certificate, EventId
 from quakemesh.protocol.certificates import verify_solution
 from quakemesh.protocol.event_ids import build_event_id
-from quakemesh.protocol.orders import Cancellation, Drill, sign_order
+from quakemesh.protocol.orders import ORDER_AGE_S_MAX, Cancellation, Drill, sign_order
 from quakemesh.seismology.types import Solution
 
 _RESEND_INTERVAL_S = 2.0
@@ -79,7 +79,10 @@ async def execute_order(
                     return alert
     except TimeoutError:
         cause = _describe_failure(order, outcomes, timeout_s)
-        raise UnconfirmedOrderError(f"event {order.event_id}: {cause}") from None
+        raise UnconfirmedOrderError(
+            f"event {order.event_id}: {cause}. An order that has reached a gateway stays valid "
+            f"for {ORDER_AGE_S_MAX:.0f} s, and can still take effect"
+        ) from None
     finally:
         for sender in senders:
             sender.cancel()

@@ -17,6 +17,8 @@ from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.roster import Member, Roster, build_roster
 from quakemesh.protocol.roster_header import RosterTimeline
 
+_FORMER_STATION_LIFETIME_S = 30 * 86_400
+
 
 def publish_roster(
     network: Network, registry: Registry, reset_committee: bool = False, finish_upgrade: bool = False
@@ -86,14 +88,8 @@ def _build_next_roster(
             "members with release 0.1 would miss alerts after a committee reset; "
             "upgrade them all, and then run `quakemesh network finish-upgrade`"
         )
-    version = max(key_chain.roster_versions.start, registry.get_version_min())
-    timeline, revoked_indexes = (
-        RosterTimeline(),
-        [index for index, item in enumerate(members) if item.is_revoked],
-    )
-    if previous is not None:
-        version, timeline = max(version, previous.version + 1), previous.timeline
-        revoked_indexes = [index for index in revoked_indexes if not previous.is_revoked(index)]
+    version_min = max(key_chain.roster_versions.start, registry.get_version_min())
+    version = max(version_min, 0 if previous is None else previous.version + 1)
     build = partial(
         build_roster,
         key,
@@ -104,7 +100,7 @@ def _build_next_roster(
         is_shadow_mode=registry.is_shadow_mode(),
         is_upgrade_finished=is_upgrade_finished,
         quarantined_site_ids=tuple(sorted(registry.get_quarantined_sites())),
-        timeline=timeline.add_publication(time.time(), revoked_indexes, registry.is_shadow_mode()),
+        timeline=_extend_timeline(previous, members, registry.is_shadow_mode()),
     )
     if previous is None:
         return version, build()
@@ -115,6 +111,24 @@ def _build_next_roster(
     else:
         epoch = select_initial_epoch(network.settings.catalog_url, previous, candidate)
     return version, build(epoch, root_epochs=tuple(dict.fromkeys((*previous.root_epochs, epoch))))
+
+
+def _extend_timeline(previous: Roster | None, members: list[Member], is_shadow_mode: bool) -> RosterTimeline:
+    now, timeline = time.time(), RosterTimeline() if previous is None else previous.timeline
+    # The limit keeps the times in order if the clock was ahead at an earlier publication.
+    change_times = [min(change_time, now) for change_time in timeline.mode_change_times]
+    if is_shadow_mode != (len(change_times) % 2 == 1):
+        change_times.append(now)
+    revocations = list(timeline.revocation_times)
+    moves = [move for move in timeline.former_stations if now - move[1] < _FORMER_STATION_LIFETIME_S]
+    for node_index, member in enumerate(members):
+        published = previous.get_member(node_index) if previous and node_index < len(previous) else None
+        if member.is_revoked and not (published and published.is_revoked):
+            revocations.append((node_index, now))
+        # The rounding of release 0.1's exact positions is not a move, and must not keep them published.
+        if published and member.station not in (published.station, round_position(published.station)):
+            moves.append((node_index, now, round_position(published.station)))
+    return RosterTimeline(now, tuple(revocations), tuple(change_times), tuple(moves))
 
 
 def _read_previous_roster(network: Network, registry: Registry) -> Roster | None:

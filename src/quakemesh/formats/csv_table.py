@@ -10,7 +10,7 @@ import re
 import unicodedata
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from itertools import islice
+from itertools import chain, islice
 from pathlib import Path
 
 from quakemesh.errors import InputError, report_file_errors
@@ -31,9 +31,16 @@ class _Table:
     path: Path
     separator: str
     header_row_number: int
-    column_indexes: dict[str, int]
+    column_indexes: dict[str, list[int]]
     column_count: int
     decimal_mark: str | None = None
+
+    def get_column_index(self, column: str) -> int | None:
+        """Only a column that is read must be unique."""
+        indexes = self.column_indexes.get(column, [])
+        if len(indexes) > 1:
+            raise InputError(f"{self.path}, row {self.header_row_number}: the header repeats column {column}")
+        return indexes[0] if indexes else None
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,8 +56,8 @@ class TableRow:
 
     def get_optional_text(self, column: str) -> str:
         """Return the cell's text, or "" if the cell is empty or the file has no such column."""
-        index = self._table.column_indexes.get(column, len(self._cells))
-        text = self._cells[index] if index < len(self._cells) else ""
+        index = self._table.get_column_index(column)
+        text = self._cells[index] if index is not None and index < len(self._cells) else ""
         return text[1:] if text.startswith("'") and text.startswith(_FORMULA_PREFIXES, 1) else text
 
     def get_text(self, column: str) -> str:
@@ -106,7 +113,7 @@ def read_table(path: Path, required_columns: Sequence[str]) -> Iterator[TableRow
     """Yield the data rows of the UTF-8 file `path`. Columns are addressed in lower case with underscores."""
     try:
         with report_file_errors(path), path.open(encoding="utf-8-sig", newline="") as lines:
-            yield from _read_rows(_read_header(path, lines, required_columns), lines)
+            yield from _read_rows(*_read_header(path, lines, required_columns))
     except UnicodeDecodeError as error:
         raise InputError(f"{path}: the file is not UTF-8 text; save it as CSV UTF-8") from error
     except csv.Error as error:
@@ -127,7 +134,7 @@ def escape_formulas(cells: Sequence[str | float]) -> list[str | float]:
     ]
 
 
-def _normalize_text(cell: str) -> str:
+def normalize_text(cell: str) -> str:
     """Make IDs that look alike equal. Two spellings of one `site_id` would count as two sites of a quorum."""
     return " ".join(unicodedata.normalize("NFC", cell).split())
 
@@ -136,18 +143,23 @@ def _normalize_column_name(cell: str) -> str:
     return re.sub(r"[\W_]+", "_", cell.casefold()).strip("_")
 
 
-def _read_header(path: Path, lines: Iterator[str], required_columns: Sequence[str]) -> _Table:
+def _read_header(
+    path: Path, lines: Iterator[str], required_columns: Sequence[str]
+) -> tuple[_Table, Iterator[str]]:
+    """Also return the lines after the header, whose quoted names can contain line breaks."""
     closest_row_number, closest_missing = 1, list(required_columns)
-    for row_number, line in enumerate(islice(lines, HEADER_ROW_NUMBER_MAX), start=1):
+    first_lines = list(islice(lines, 2 * HEADER_ROW_NUMBER_MAX))
+    for row_number in range(1, HEADER_ROW_NUMBER_MAX + 1):
         for separator in _SEPARATORS:
-            cells = next(csv.reader([line], delimiter=separator, skipinitialspace=True))
-            names = [_normalize_column_name(cell) for cell in cells]
-            missing = [column for column in required_columns if column not in names]
+            remaining_lines = iter(first_lines[row_number - 1 :])
+            cells = next(csv.reader(remaining_lines, delimiter=separator, skipinitialspace=True), [])
+            column_indexes: dict[str, list[int]] = {}
+            for index, cell in enumerate(cells):
+                column_indexes.setdefault(_normalize_column_name(cell), []).append(index)
+            missing = [column for column in required_columns if column not in column_indexes]
             if not missing:
-                if repeated := [name for name in names if name and names.count(name) > 1]:
-                    raise InputError(f"{path}, row {row_number}: the header repeats column {repeated[0]}")
-                column_indexes = {name: index for index, name in enumerate(names)}
-                return _Table(path, separator, row_number, column_indexes, len(names))
+                table = _Table(path, separator, row_number, column_indexes, len(cells))
+                return table, chain(remaining_lines, lines)
             if len(missing) < len(closest_missing):
                 closest_row_number, closest_missing = row_number, missing
     raise InputError(
@@ -162,7 +174,7 @@ def _read_rows(table: _Table, lines: Iterator[str]) -> Iterator[TableRow]:
     row_number = table.header_row_number
     try:
         for row_number, padded_cells in enumerate(reader, start=table.header_row_number + 1):
-            cells = [_normalize_text(cell) for cell in padded_cells]
+            cells = [normalize_text(cell) for cell in padded_cells]
             row = TableRow(table, row_number, cells)
             if any(cells[table.column_count :]):
                 raise row.build_error(

@@ -10,6 +10,16 @@ from quakemesh.errors import InputError, report_file_errors
 from quakemesh.formats.timestamps import parse_time
 
 _UNKNOWN_DEPTH_KM = 10.0
+_QUAKE_TYPES = (
+    None,
+    "earthquake",
+    "not reported",
+    "induced or triggered event",
+    "rock burst",
+    "reservoir loading",
+    "fluid injection",
+    "fluid extraction",
+)
 
 
 class ReferenceQuake(msgspec.Struct, frozen=True, array_like=True):
@@ -24,6 +34,7 @@ class _Properties(msgspec.Struct):
     time: float
     mag: float | None = None
     status: str | None = None
+    type: str | None = None
 
 
 class _Geometry(msgspec.Struct):
@@ -40,7 +51,7 @@ class _FeatureCollection(msgspec.Struct):
 
 
 def read_reference_quakes(path: Path) -> list[ReferenceQuake]:
-    """Deleted events, and those without an origin or a magnitude, are left out."""
+    """Deleted events, blasts and other noise, and events without an origin or a magnitude, are left out."""
     with report_file_errors(path):
         content = path.read_bytes()
     try:
@@ -55,7 +66,7 @@ def _parse_geojson(text: str) -> list[tuple[float, ...]]:
     rows: list[tuple[float, ...]] = []
     for feature in msgspec.json.decode(text, type=_FeatureCollection).features:
         properties, (longitude, latitude, depth_km) = feature.properties, feature.geometry.coordinates
-        if properties.mag is not None and properties.status != "deleted":
+        if properties.mag is not None and properties.status != "deleted" and properties.type in _QUAKE_TYPES:
             depth_km = _UNKNOWN_DEPTH_KM if depth_km is None else depth_km
             rows.append((properties.time / 1000, latitude, longitude, depth_km, properties.mag))
     return rows
@@ -68,7 +79,8 @@ def _parse_quakeml(text: str) -> list[tuple[float, ...]]:
     rows: list[tuple[float, ...]] = []
     for event in parameters.iterfind("{*}event"):
         origin, magnitude = _find_preferred(event, "origin"), _find_preferred(event, "magnitude")
-        if origin is not None and magnitude is not None and event.findtext("{*}type") != "not existing":
+        event_type = event.findtext("{*}type", "").strip().lower() or None
+        if origin is not None and magnitude is not None and event_type in _QUAKE_TYPES:
             time, latitude, longitude, depth_m = (
                 _get_value(origin, name) for name in ("time", "latitude", "longitude", "depth")
             )

@@ -1,7 +1,6 @@
 """The start of a roster file: magic, header length (uint32, little-endian) and a MessagePack map."""
 
 import struct
-from collections.abc import Iterable
 from typing import Any
 
 import msgspec
@@ -12,6 +11,7 @@ from quakemesh.protocol.decoding import decode_untrusted
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.keys import PublicKey
 from quakemesh.seismology.settings import DetectorSettings
+from quakemesh.seismology.types import Station
 
 _MAGIC = b"QMROSTR1"
 _PREFIX = struct.Struct("<8sI")
@@ -25,16 +25,8 @@ class RosterTimeline(msgspec.Struct, frozen=True):
     """Pairs of a node index and a time."""
     mode_change_times: tuple[float, ...] = ()
     """The starts and ends of shadow mode, alternately."""
-
-    def add_publication(
-        self, time: float, revoked_indexes: Iterable[int], is_shadow_mode: bool
-    ) -> "RosterTimeline":
-        """Earlier changes of mode are limited to `time`, in case the clock was ahead then."""
-        change_times = [min(change_time, time) for change_time in self.mode_change_times]
-        if is_shadow_mode != (len(change_times) % 2 == 1):
-            change_times.append(time)
-        revocations = (*self.revocation_times, *((node_index, time) for node_index in revoked_indexes))
-        return RosterTimeline(time, revocations, tuple(change_times))
+    former_stations: tuple[tuple[int, float, Station], ...] = ()
+    """The node index, time and replaced station of each recent move."""
 
 
 class RosterHeader(msgspec.Struct, frozen=True):

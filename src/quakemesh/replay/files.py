@@ -54,6 +54,9 @@ def replay_files(
     )
     replay, event_ids = Replay(StationTable.from_stations(stations), settings), []
     with ExitStack() as stack:
+        # Neither file is truncated until both have been opened.
+        for path in filter(None, (paths.output, paths.rejections)):
+            stack.enter_context(path.open("ab"))
         rejections_file = paths.rejections and stack.enter_context(
             paths.rejections.open("w", encoding="utf-8")
         )

@@ -24,7 +24,7 @@ from quakemesh.cli.network.options import (
     refuse_existing_file,
 )
 from quakemesh.formats.atomic_file import stage_replacement
-from quakemesh.formats.csv_table import write_table
+from quakemesh.formats.csv_table import normalize_text, write_table
 from quakemesh.formats.stations_csv import STATION_COLUMNS
 from quakemesh.formats.timestamps import format_time
 from quakemesh.seismology.types import Station
@@ -151,7 +151,9 @@ def move_member(
     """Change a node's site and position. It keeps its key."""
     with Network(directory).open_registry() as registry:
         distance_km = membership.move_member(
-            registry, Station(node_id, site_id, latitude, longitude, elevation_m), allow_distant
+            registry,
+            Station(node_id, normalize_text(site_id), latitude, longitude, elevation_m),
+            allow_distant,
         )
     print(f"Moved {node_id} by {distance_km:,.1f} km. {PUBLICATION_NOTICE}")
 

@@ -19,6 +19,8 @@ FELT_ACCELERATION_M_S2 = 0.06
 _DETECTABLE_ACCELERATION_M_S2 = 0.001
 _VELOCITY_KM_S_MAX, _VELOCITY_KM_S_MIN = 8.0, 3.0
 _TIME_TOLERANCE_S = 3.0
+# The attenuation relation describes crustal quakes, so only a greater depth adds distance.
+_CRUSTAL_DEPTH_KM_MAX = 15.0
 
 
 class Comparison(NamedTuple):
@@ -58,7 +60,8 @@ def compare_events(record: NetworkRecord, quakes: Sequence[ReferenceQuake]) -> l
 
 def _predict_acceleration(stations: StationTable, quake: ReferenceQuake) -> float:
     distances_km = compute_distance_km(quake.latitude, quake.longitude, stations.latitude, stations.longitude)
-    return float(compute_peak_acceleration(S_HORIZONTAL_SOIL, quake.magnitude, distances_km.min()))
+    distance_km = math.hypot(distances_km.min(), max(quake.depth_km - _CRUSTAL_DEPTH_KM_MAX, 0.0))
+    return float(compute_peak_acceleration(S_HORIZONTAL_SOIL, quake.magnitude, distance_km))
 
 
 def _can_cause_event(quake: ReferenceQuake, event: Event) -> bool:
