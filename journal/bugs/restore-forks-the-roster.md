@@ -1,0 +1,27 @@
+# A restore with an old roster forked it
+
+**Found by:** the tester of the operator's tools (a model)
+
+**Symptom:** Restored with the roster of a node that was one version behind, the server reused a version number, undid a
+revocation and gave a member's index to another.
+
+**Cause:** `restore` trusted the file that it was given.
+
+**Fix:** The server catches up before it signs. `restore`, and the first publication after it, ask the catalog, the
+gateways and up to 256 nodes for a later roster, with the datagrams that members use among themselves and the network's
+key as identity. Changes made after the restore are merged, and an unpublished index yields to its published owner. A
+retired key learns only the version, so an old backup with an old roster is refused. The next version skips 1,000
+numbers.
+
+**Not chosen:** Members could refuse a roster that contradicts theirs, but that leaves them with another topology for
+good, which endangers alerts. Members could push their roster to the server, but that races with the first publication.
+
+**Cost:** Up to 2 s more for both commands if a member does not answer, and a thousandth of a key's version numbers for
+each restore.
+
+**Still open:** If every holder of the later roster is offline, or runs release 0.2 or earlier, at both queries, that
+roster's changes are lost and its new indexes are reused. Untried: a returning member reports its revocations, and a
+restore also skips indexes.
+
+**Test:** `tests/administration/test_restore.py`; the open case is
+`test_revocation_returns_with_the_only_member_that_has_it`.
