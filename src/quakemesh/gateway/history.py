@@ -52,6 +52,9 @@ class History:
     def is_new(self, update: SignedExplanation) -> bool:
         return update.replaces(self.explanations.get(update.explanation.event_id))
 
+    def has_event(self, event_id: str) -> bool:
+        return event_id in self._versions
+
     def is_newest(self, delivery: Delivery) -> bool:
         return self._find_newest(delivery.certificate.alert.event_id) is delivery
 

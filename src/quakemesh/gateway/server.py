@@ -5,6 +5,7 @@ import contextlib
 import logging
 import socket
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 from quakemesh.gateway.catalog_watch import CatalogWatch
 from quakemesh.gateway.conditions import Conditions
@@ -13,7 +14,7 @@ from quakemesh.gateway.feed import FeedState, PublishUpdate, SubmitOrder, Update
 from quakemesh.gateway.history import WithheldAlert
 from quakemesh.gateway.history_file import HistoryFile
 from quakemesh.gateway.outputs.mqtt import MqttOutput
-from quakemesh.gateway.outputs.ntfy import NtfyOutput
+from quakemesh.gateway.outputs.ntfy import create_ntfy_outputs
 from quakemesh.gateway.outputs.output import Output
 from quakemesh.gateway.outputs.webhook import WebhookOutput
 from quakemesh.gateway.push.vapid import VapidSigner
@@ -33,6 +34,7 @@ _logger = logging.getLogger(__name__)
 
 
 _DEFAULT_ENVIRONMENT = Environment()
+_SPARE_THREAD_COUNT = 8
 
 
 async def run_gateway(config: GatewayConfig, environment: Environment = _DEFAULT_ENVIRONMENT) -> None:
@@ -79,6 +81,10 @@ async def serve_source(
             source.submit_order(order)
 
     _validate_key_files(config)
+    if config.mqtt:
+        # aiomqtt connects in the default executor, where no broker may wait for another's thread.
+        executor = ThreadPoolExecutor(len(config.mqtt) + _SPARE_THREAD_COUNT)
+        asyncio.get_running_loop().set_default_executor(executor)
     outputs: list[Output | WorkerPool | HistoryFile] = [*_create_outputs(config, submit_order)]
     if isinstance(source, MeshSource):
         outputs.append(HistoryFile(source.history_file, state, distribute_update))
@@ -129,7 +135,7 @@ def _validate_key_files(config: GatewayConfig) -> None:
 def _create_outputs(config: GatewayConfig, submit_order: SubmitOrder) -> list[Output | WorkerPool]:
     outputs: list[Output | WorkerPool] = [
         *map(WebhookOutput, config.webhook),
-        *map(NtfyOutput, config.ntfy),
+        *create_ntfy_outputs(config.ntfy),
         *map(MqttOutput, config.mqtt),
     ]
     if (push := config.push) is not None:

@@ -4,24 +4,38 @@ import asyncio
 import contextlib
 import functools
 import json
+import logging
+import math
+import socket
 import ssl
-from typing import Any
+import time
 
 import aiomqtt
 import msgspec
+from cachetools import FIFOCache
 from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 
 from quakemesh.formats.timestamps import format_time
 from quakemesh.gateway.api import REPLAY_DURATION_S
 from quakemesh.gateway.config import MqttConfig
+from quakemesh.gateway.connector import DISCARD_ON_CLOSE_OPTION
 from quakemesh.gateway.feed import STATUS_INTERVAL_S
+from quakemesh.gateway.history import EVENT_COUNT_MAX
 from quakemesh.gateway.notices import Notice
+from quakemesh.gateway.outputs.mqtt_client import MqttClient, RefusedMessageError
 from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, Message, Output
 from quakemesh.gateway.outputs.standby import Standby
+from quakemesh.gateway.outputs.warning_ids import find_foreign_ids, get_public_onset, list_warning_ids
 from quakemesh.member.alarm import Alarm
 from quakemesh.seismology.ground_motion import predict_shaking
+from quakemesh.seismology.tracking.solutions import Onset
 from quakemesh.waiting import wait_for_event
+
+_logger = logging.getLogger(__name__)
+
+STATUS_LIFETIME_S = 60
+"""A broker that crashes sends no will, so `online` must expire unless it is repeated."""
 
 _KEEPALIVE_S = 15
 
@@ -29,6 +43,7 @@ _KEEPALIVE_S = 15
 class _AlarmRecord(msgspec.Struct):
     event_id: str
     event_type: str
+    onset: Onset | None = None
 
 
 class MqttOutput(Output):
@@ -42,11 +57,13 @@ class MqttOutput(Output):
         self._sent_topic = f"{config.topic}/sent"
         self._standby = Standby()
         self._is_reported_offline = asyncio.Event()
+        self._online_time = -math.inf
+        self._onsets: FIFOCache[str, Onset] = FIFOCache(EVENT_COUNT_MAX)
         self._tls_context = ssl.create_default_context() if config.tls else None
 
     async def _run_connection(self) -> None:
         config = self._config
-        client = aiomqtt.Client(
+        client = MqttClient(
             config.host,
             config.port or (8883 if config.tls else 1883),
             username=config.username,
@@ -56,32 +73,43 @@ class MqttOutput(Output):
             keepalive=_KEEPALIVE_S,
             protocol=aiomqtt.ProtocolVersion.V5,
             timeout=REQUEST_TIMEOUT_S,
+            socket_options=[DISCARD_ON_CLOSE_OPTION, (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)],
         )
+        client.handle_message = self._handle_message
         async with client, asyncio.TaskGroup() as tasks:
-            self._standby.expect_history()
+            await self._subscribe_topics(client)
             await self._publish_discovery(client)
             tasks.create_task(self._publish_status(client))
             tasks.create_task(self._send_messages(functools.partial(self._publish_message, client)))
-            await self._read_topics(client)
+            await client.wait_for_disconnection()
 
-    async def _read_topics(self, client: aiomqtt.Client) -> None:
-        """Follow the other gateways. This raises as soon as the connection is lost, not at the next alert."""
+    async def _subscribe_topics(self, client: MqttClient) -> None:
+        """Follow the other gateways. A standby stays one, or two that reconnect together would both send."""
         topics = (self._status_topic, self._gateway_topic, self._alarm_topic, f"{self._sent_topic}/#")
+        self._standby.expect_history()
         await client.subscribe([(topic, 0) for topic in topics])
-        self._standby.is_reading = True
-        await _publish_payload(client, self._gateway_topic, self._standby.gateway_id)
-        async for message in client.messages:
-            if message.topic.matches(self._gateway_topic):
-                self._standby.primary_id = message.payload.decode(errors="replace")
-                self._standby.has_history.set()  # The retained messages precede it.
-            elif not message.topic.matches(self._status_topic):
-                with contextlib.suppress(msgspec.DecodeError):
-                    record = msgspec.json.decode(message.payload, type=_AlarmRecord)
-                    self._standby.record_message((record.event_id, record.event_type))
-            elif message.payload == b"offline":
-                self._is_reported_offline.set()
+        if self._standby.is_primary:
+            await client.publish_payload(self._gateway_topic, self._standby.gateway_id)
+        else:
+            self._standby.has_history.set()  # The retained messages arrive during its delay.
 
-    async def _publish_discovery(self, client: aiomqtt.Client) -> None:
+    def _handle_message(self, topic: str, payload: bytes) -> None:
+        if topic == self._gateway_topic:
+            self._standby.primary_id = payload.decode(errors="replace")
+            self._standby.has_history.set()  # The retained messages precede it.
+        elif topic != self._status_topic:
+            with contextlib.suppress(msgspec.DecodeError, ValueError, RecursionError):
+                record = msgspec.json.decode(payload, type=_AlarmRecord)
+                if record.onset is not None:
+                    self._onsets[record.event_id] = record.onset
+                self._standby.record_message((record.event_id, record.event_type))
+        elif payload == b"offline":
+            self._online_time = -math.inf
+            self._is_reported_offline.set()
+        else:
+            self._online_time = time.monotonic()
+
+    async def _publish_discovery(self, client: MqttClient) -> None:
         object_id = self._config.topic.replace("/", "_")
         entity = {
             "name": "Earthquake alarm",
@@ -97,16 +125,17 @@ class MqttOutput(Output):
             "state_topic": self._status_topic,
             "payload_on": "online",
             "payload_off": "offline",
+            "expire_after": STATUS_LIFETIME_S,
             "device_class": "connectivity",
             "device": entity["device"],
         }
         for component, payload in (("event", entity), ("binary_sensor", status_entity)):
             topic = f"{self._config.discovery_prefix}/{component}/{object_id}/config"
-            await _publish_payload(client, topic, json.dumps(payload), retain=True)
+            await client.publish_payload(topic, json.dumps(payload), retain=True)
 
-    async def _publish_status(self, client: aiomqtt.Client) -> None:
+    async def _publish_status(self, client: MqttClient) -> None:
         """A gateway that can warn overrules the `offline` of any other."""
-        published_status = ""
+        published_status, refresh_time = "", 0.0
         try:
             while True:
                 is_online = self._state.can_warn and not self._state.status.is_shadow_mode
@@ -114,21 +143,52 @@ class MqttOutput(Output):
                 if self._is_reported_offline.is_set():
                     self._is_reported_offline.clear()
                     published_status = "offline"
-                if status != published_status:
-                    await _publish_payload(client, self._status_topic, status, retain=True)
-                    published_status = status
+                now = time.monotonic()
+                may_refresh = is_online or now > self._online_time + STATUS_LIFETIME_S
+                if status != published_status or (now > refresh_time and may_refresh):
+                    properties = _build_properties(STATUS_LIFETIME_S) if is_online else None
+                    await client.publish_payload(
+                        self._status_topic, status, retain=True, properties=properties
+                    )
+                    published_status, refresh_time = status, now + STATUS_LIFETIME_S / 3
                 await wait_for_event(self._is_reported_offline, STATUS_INTERVAL_S)
         finally:
             # The broker discards the will on an orderly disconnection.
             with contextlib.suppress(aiomqtt.MqttError):
-                await _publish_payload(client, self._status_topic, "offline", retain=True)
+                await client.publish_payload(self._status_topic, "offline", retain=True)
 
-    async def _publish_message(self, client: aiomqtt.Client, message: Message | Notice) -> None:
-        if isinstance(message, Notice):
-            await _publish_payload(
-                client, f"{self._config.topic}/{message.type}", json.dumps(message.build_record()), qos=1
-            )
-            return
+    async def _publish_message(self, client: MqttClient, message: Message | Notice) -> None:
+        try:
+            if isinstance(message, Notice):
+                topic = f"{self._config.topic}/{message.type}"
+                await client.publish_payload(topic, json.dumps(message.build_record()), qos=1)
+            elif await self._must_send(client, message):
+                await self._publish_alert(client, message)
+        except RefusedMessageError as error:
+            _logger.error("%s: %s", self._name, error)
+
+    async def _must_send(self, client: MqttClient, message: Message) -> bool:
+        """Probe first: a stalled broker would start a message's lifetime only when it resumes."""
+
+        async def probe_broker(_is_takeover: bool = False) -> None:
+            await client.probe_broker(f"{self._config.topic}/probe")
+
+        if message.action is None:
+            await probe_broker()
+            return True
+        is_sent = functools.partial(self._is_sent, message)
+        return await self._standby.must_send(
+            message.delivery.warning_id, is_sent, probe_broker
+        ) and self._is_still_due(message)
+
+    def _is_sent(self, message: Message) -> bool:
+        event_ids = list_warning_ids(message.delivery, self._state.history)
+        if message.action == "sound":
+            foreign_ids = find_foreign_ids(message.delivery, self._state.history, self._onsets)
+            event_ids |= {key for key in foreign_ids if not self._standby.has_message((key, "cancelled"))}
+        return any(self._standby.has_message((event_id, _get_event_type(message))) for event_id in event_ids)
+
+    async def _publish_alert(self, client: MqttClient, message: Message) -> None:
         config, alert = self._config, message.delivery.certificate.alert
         shaking = predict_shaking(alert.solution, config.latitude, config.longitude)
         record = self._build_record(message.delivery) | {
@@ -136,37 +196,32 @@ class MqttOutput(Output):
             "s_arrival_time": format_time(shaking.s_arrival_time),
         }
         if message.action is not None:
-            event_type = record["event_type"] = (
-                "cancelled" if message.action == "cancel" else "drill" if alert.drill else "earthquake"
-            )
-            keys = ((event_id, event_type) for event_id in message.event_ids)
-            if not await self._standby.must_send(keys):
-                return
+            record["event_type"] = _get_event_type(message)
         # The expiry keeps the broker from delivering a live message later to a subscriber that was offline.
         deadline = alert.expiry_time if record["live"] else message.deadline
         properties = _build_properties(deadline - self._state.get_time())
         topic = self._alarm_topic if message.action else f"{config.topic}/alerts"
-        await _publish_payload(client, topic, json.dumps(record), qos=1, properties=properties)
+        await client.publish_payload(topic, json.dumps(record), qos=1, properties=properties)
         if message.action is not None:
-            await self._record_alarm(client, _AlarmRecord(alert.event_id, event_type))
+            onset = get_public_onset(message.delivery)
+            await self._record_alarm(client, _AlarmRecord(alert.event_id, _get_event_type(message), onset))
 
-    async def _record_alarm(self, client: aiomqtt.Client, record: _AlarmRecord) -> None:
+    async def _record_alarm(self, client: MqttClient, record: _AlarmRecord) -> None:
         """The alarm itself is not retained, because it would sound at every client that connects."""
         topic = f"{self._sent_topic}/{record.event_id}/{record.event_type}"
         payload, properties = msgspec.json.encode(record).decode(), _build_properties(REPLAY_DURATION_S)
-        await _publish_payload(client, topic, payload, retain=True, properties=properties)
+        await client.publish_payload(topic, payload, retain=True, properties=properties)
         if not self._standby.is_primary:
-            await _publish_payload(client, self._gateway_topic, self._standby.gateway_id)
+            await client.publish_payload(self._gateway_topic, self._standby.gateway_id)
+
+
+def _get_event_type(message: Message) -> str:
+    if message.action == "cancel":
+        return "cancelled"
+    return "drill" if message.delivery.certificate.alert.drill else "earthquake"
 
 
 def _build_properties(lifetime_s: float) -> Properties:
     properties = Properties(PacketTypes.PUBLISH)  # type: ignore[no-untyped-call]
     properties.MessageExpiryInterval = max(1, round(lifetime_s))
     return properties
-
-
-async def _publish_payload(client: aiomqtt.Client, topic: str, payload: str, **options: Any) -> None:
-    await client.publish(topic, payload, **options)
-    # aiomqtt uses `asyncio.wait_for`, which in Python 3.11 loses a cancellation that meets its result.
-    if (task := asyncio.current_task()) is not None and task.cancelling():
-        raise asyncio.CancelledError

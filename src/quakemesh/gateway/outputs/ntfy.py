@@ -2,115 +2,259 @@
 
 import asyncio
 import contextlib
+import re
+import time
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
 from http import HTTPStatus
 
 import aiohttp
-import msgspec
-from aiohttp.http import HttpProcessingError
+from cachetools import FIFOCache
 from yarl import URL
 
-from quakemesh.gateway.api import REPLAY_DURATION_S
 from quakemesh.gateway.config import NtfyConfig
+from quakemesh.gateway.history import EVENT_COUNT_MAX
 from quakemesh.gateway.notices import Notice
+from quakemesh.gateway.outputs.ntfy_server import REQUEST_ERRORS, NtfyServer, RequestBudget, TopicEvent
 from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, HttpOutput, Message
 from quakemesh.gateway.outputs.standby import Standby
+from quakemesh.gateway.outputs.warning_ids import find_foreign_ids, get_public_onset, list_warning_ids
 from quakemesh.gateway.texts import Wording, describe_alert, load_locales
 from quakemesh.member.alarm import Alarm
+from quakemesh.seismology.tracking.solutions import Onset
+from quakemesh.seismology.types import PICK_AGE_S_MAX
+from quakemesh.waiting import wait_for_event
 
 REPLACEMENT_DELAY_S = 180
 
+_REPLACEMENT_TAKEOVER_DELAY_S = 30  # The server looks for scheduled messages every 10 s.
+_SERVER_DELAY_S_MIN = 11  # The server refuses a time that is less than 10 s ahead, in whole seconds.
+_MAINTENANCE_INTERVAL_S = 1.0
+_ALARM_PRIORITY, _CANCELLATION_PRIORITY, _SILENT_PRIORITY = 5, 3, 2
+_SUBSCRIPTION_TOPIC_COUNT_MAX = 100  # Their names fit the 8 KiB request line of a reverse proxy.
 _ANNOUNCEMENT_PREFIX = "gateway-"
-_READ_TIMEOUT_S = 120.0  # By default, the server sends a keepalive event every 45 s.
-_READ_RETRY_DELAY_S = 10.0
-_REFUSED_RETRY_DELAY_S = 3600.0  # Each request counts toward the rate limit that alarms are subject to.
-_READ_ERRORS = (aiohttp.ClientError, HttpProcessingError, TimeoutError, ValueError, msgspec.DecodeError)
+_ONSET_PATTERN = re.compile(r"onset_([0-9a-z]+)_(\d+)_(-?\d+)_(-?\d+)")
+_ONSET_SCALE = 100
 
 
-class _TopicEvent(msgspec.Struct):
-    event: str
-    sequence_id: str = ""
-    title: str = ""
+@dataclass(slots=True)
+class _Sequence:
+    """What the topic shows under one sequence ID."""
+
+    alarm: TopicEvent | None = None
+    alarm_ids: set[str] = field(default_factory=set)
+    replacement_time: float = 0.0
+    """Monotonic."""
+    is_own: bool = False
+    is_replaced: bool = False
+    is_cancelled: bool = False
+
+
+def create_ntfy_outputs(configs: Iterable[NtfyConfig]) -> list["NtfyOutput"]:
+    budgets: dict[URL, RequestBudget] = defaultdict(RequestBudget)
+    servers: dict[tuple[URL, str | None], NtfyServer] = {}
+    outputs = []
+    for config in configs:
+        url = URL(config.url)
+        key = (url.parent.with_query(url.query), config.token)
+        if key not in servers or len(servers[key].readers) == _SUBSCRIPTION_TOPIC_COUNT_MAX:
+            servers[key] = NtfyServer(*key, budgets[url.origin()])
+        outputs.append(NtfyOutput(config, servers[key]))
+    return outputs
 
 
 class NtfyOutput(HttpOutput):
-    def __init__(self, config: NtfyConfig) -> None:
+    """The first output of `server` runs it."""
+
+    def __init__(self, config: NtfyConfig, server: NtfyServer) -> None:
         alarm = Alarm(config.latitude, config.longitude, config.alarm_intensity, cancels_unknown=True)
         self._url = URL(config.url)
         super().__init__(f"ntfy {self._url.origin()}", config, sends_versions=False, alarm=alarm)
+        self.topic = self._url.name
         self._config = config
-        self._authorization = {} if config.token is None else {"Authorization": f"Bearer {config.token}"}
+        self._server = server
         self._standby = Standby()
-        self._has_announced = False
-        self._own_key = ("", "")
+        self._sequences: FIFOCache[str, _Sequence] = FIFOCache(EVENT_COUNT_MAX)
+        self._unsent_markers: list[str] = []
+        self._needs_maintenance = asyncio.Event()
+        self._replacement_lock = asyncio.Lock()
+        """Keeps a replacement from overtaking, and so replacing, a cancellation."""
+        self._probe_timeout_s = REQUEST_TIMEOUT_S
+        self._is_outcome_unknown = False
+        self._uncached_key: tuple[str, str] | None = None
+        server.readers.append(self)
+        server.budget.topic_count += 1
 
     async def run(self) -> None:
         self._standby.expect_history()
         async with asyncio.TaskGroup() as tasks:
+            if self._server.readers[0] is self:
+                tasks.create_task(self._server.run())
             tasks.create_task(super().run())
-            while True:
-                retry_delay_s = _READ_RETRY_DELAY_S
-                with contextlib.suppress(*_READ_ERRORS):
-                    if (
-                        HTTPStatus.MULTIPLE_CHOICES
-                        <= await self._read_topic()
-                        < HTTPStatus.INTERNAL_SERVER_ERROR
-                    ):
-                        retry_delay_s = _REFUSED_RETRY_DELAY_S
-                self._standby.is_reading = False
-                self._standby.has_history.set()
-                await asyncio.sleep(retry_delay_s)
+            tasks.create_task(self._run_maintenance())
 
-    async def _read_topic(self, **query: str) -> int:
-        """Follow the other gateways until the response ends, and return its status."""
-        url = (self._url / "json").with_query({**self._url.query, **query})
-        timeout = aiohttp.ClientTimeout(connect=REQUEST_TIMEOUT_S, sock_read=_READ_TIMEOUT_S)
-        async with aiohttp.request(
-            "GET", url, headers=self._authorization, timeout=timeout, allow_redirects=False
-        ) as response:
-            if response.status == HTTPStatus.OK:
-                async for line in response.content:
-                    await self._handle_event(msgspec.json.decode(line, type=_TopicEvent))
-            return response.status
+    def handle_history(self, events: list[TopicEvent], has_gap: bool) -> None:
+        for event in events:
+            self._read_announcement(event)
+            self.handle_event(event, is_cached=True)
+        if has_gap:
+            self._announce_gateway()
+        self._standby.has_history.set()
 
-    async def _handle_event(self, event: _TopicEvent) -> None:
+    def handle_read_failure(self) -> None:
+        self._standby.has_history.set()
+
+    def handle_event(self, event: TopicEvent, is_cached: bool) -> None:
+        if event.event == "message":
+            self._record_message(
+                event, age_s=max(0.0, self._state.get_time() - event.time) if is_cached else 0.0
+            )
+        elif match := _ONSET_PATTERN.fullmatch(event.sequence_id):
+            self._server.onsets[match[1]] = Onset(*(int(text) / _ONSET_SCALE for text in match.groups()[1:]))
+        elif not is_cached:
+            self._read_announcement(event)
+
+    def _read_announcement(self, event: TopicEvent) -> None:
         if event.sequence_id.startswith(_ANNOUNCEMENT_PREFIX):
             self._standby.primary_id = event.sequence_id.removeprefix(_ANNOUNCEMENT_PREFIX)
-        elif event.event == "message" and (key := (event.sequence_id, event.title)) != self._own_key:
-            self._standby.record_message(key)
-        elif event.event == "open":
-            # A stream's own replay can follow its live events, and so restore an earlier primary.
-            await self._read_topic(poll="1", since=f"{REPLAY_DURATION_S:.0f}s")
-            self._standby.has_history.set()
-            if not self._has_announced:
-                self._standby.primary_id = self._standby.gateway_id
-                await self._announce_gateway()
-            self._standby.is_reading = True
 
-    async def _announce_gateway(self) -> None:
-        """Clear a notification that does not exist, which shows nothing on a phone."""
-        url = self._url.joinpath(_ANNOUNCEMENT_PREFIX + self._standby.gateway_id, "clear")
-        await self._send_request("PUT", str(url.with_query(self._url.query)), self._authorization, b"")
-        self._has_announced = True
+    def _record_message(self, event: TopicEvent, age_s: float = 0.0) -> None:
+        """`event` has no ID if it stands for this gateway's own request."""
+        self._standby.record_message((event.sequence_id, event.title))
+        sequence = self._sequences.setdefault(event.sequence_id, _Sequence())
+        if event.priority != _ALARM_PRIORITY:
+            sequence.is_replaced = True
+            sequence.is_cancelled |= event.priority == _CANCELLATION_PRIORITY
+            return
+        texts = load_locales()[self._config.language]
+        if not event.sequence_id or event.title not in (texts["alarm_title"], texts["drill_title"]):
+            return  # Somebody else's urgent message must not be replaced.
+        if sequence.alarm is None:
+            sequence.alarm, sequence.replacement_time = event, time.monotonic() + REPLACEMENT_DELAY_S - age_s
+        if event.id and event.id not in sequence.alarm_ids:
+            # A repeated alarm has deleted the scheduled replacement.
+            sequence.is_replaced &= sequence.is_cancelled or not sequence.alarm_ids
+            sequence.alarm_ids.add(event.id)
 
     async def _send_alert(self, message: Message) -> None:
-        config, warning_id = self._config, message.delivery.warning_id
-        alert = message.delivery.certificate.alert
-        wording = describe_alert(alert, config.language, (config.latitude, config.longitude))
-        if not await self._standby.must_send((event_id, wording.title) for event_id in message.event_ids):
+        config, delivery = self._config, message.delivery
+        wording = describe_alert(
+            delivery.certificate.alert, config.language, (config.latitude, config.longitude)
+        )
+        must_send = await self._standby.must_send(
+            delivery.warning_id, lambda: not self._list_missing_ids(message, wording.title), self._synchronize
+        )
+        if not (must_send and self._is_still_due(message)):
             return
-        await self._publish_message(warning_id, wording, priority=5 if message.action == "sound" else 3)
         if message.action == "sound":
-            # ntfy has no expiry time, and iPhones fetch an alarm from its cache. So the server replaces it.
-            title = load_locales()[config.language]["earlier_warning_title"]
-            replacement = Wording(title, f"{wording.title}.", wording.description)
-            await self._publish_message(warning_id, replacement, priority=2, delay_s=REPLACEMENT_DELAY_S)
+            await self._publish_alarm(message, wording)
+        else:
+            async with self._replacement_lock:
+                for sequence_id in self._list_missing_ids(message, wording.title):
+                    await self._publish_message(sequence_id, wording, _CANCELLATION_PRIORITY)
         if not self._standby.is_primary:
-            await self._announce_gateway()
+            self._announce_gateway()
+
+    def _list_missing_ids(self, message: Message, title: str) -> list[str]:
+        """Return the sequence IDs that lack `message`. A cancellation replaces each alarm."""
+        delivery, history = message.delivery, self._state.history
+        event_ids = list_warning_ids(delivery, history)
+        if message.action == "sound":
+            foreign_ids = find_foreign_ids(delivery, history, self._server.onsets) & self._sequences.keys()
+            event_ids |= {event_id for event_id in foreign_ids if not self._sequences[event_id].is_cancelled}
+        sent_ids = {event_id for event_id in event_ids if self._standby.has_message((event_id, title))}
+        alarm_ids = {key for key in event_ids & self._sequences.keys() if self._sequences[key].alarm}
+        if message.action == "cancel" and alarm_ids:
+            return sorted(alarm_ids - sent_ids)
+        return [] if sent_ids else [delivery.warning_id]
+
+    async def _publish_alarm(self, message: Message, wording: Wording) -> None:
+        warning_id, onset = message.delivery.warning_id, get_public_onset(message.delivery)
+        self._sequences.setdefault(warning_id, _Sequence()).is_own = True
+        await self._publish_message(warning_id, wording, _ALARM_PRIORITY)
+        if onset is not None and warning_id not in self._server.onsets:
+            self._server.onsets[warning_id] = onset
+            numbers = "_".join(str(round(value * _ONSET_SCALE)) for value in onset)
+            self._unsent_markers.append(f"onset_{warning_id}_{numbers}")
+        self._needs_maintenance.set()
 
     async def _send_notice(self, notice: Notice) -> None:
         wording, priority = notice.wordings[self._config.language], 3 if notice.type == "operator" else 2
-        if await self._standby.must_send([(notice.message_id, wording.title)]):
+        key = (notice.message_id, wording.title)
+        if await self._standby.must_send(
+            notice.message_id, lambda: self._standby.has_message(key), self._synchronize
+        ):
             await self._publish_message(notice.message_id, wording, priority)
+
+    async def _synchronize(self, is_takeover: bool) -> None:
+        await self._probe_server()
+        if self._uncached_key is not None:
+            self._standby.forget_message(self._uncached_key)
+        # A stream can be dead for minutes before that is noticed.
+        if is_takeover or self._is_outcome_unknown or not self._server.is_streaming:
+            await self._server.poll_topics()
+        self._is_outcome_unknown, self._uncached_key = False, None
+
+    async def _probe_server(self) -> None:
+        """Raise unless the server answers. A stalled one would publish each request later, however late.
+
+        Any answer will do, and this path does not count toward the limit on requests.
+        """
+        url, timeout = self._server.base_url / "v1" / "health", aiohttp.ClientTimeout(self._probe_timeout_s)
+        try:
+            async with self._session.get(url, timeout=timeout, allow_redirects=False):
+                self._probe_timeout_s = REQUEST_TIMEOUT_S
+        except aiohttp.ServerDisconnectedError:
+            pass
+        except TimeoutError:
+            self._probe_timeout_s = min(2 * self._probe_timeout_s, PICK_AGE_S_MAX / 4)
+            raise
+
+    def _announce_gateway(self) -> None:
+        self._standby.primary_id = self._standby.gateway_id
+        self._unsent_markers.append(_ANNOUNCEMENT_PREFIX + self._standby.gateway_id)
+        self._needs_maintenance.set()
+
+    async def _run_maintenance(self) -> None:
+        """Send and retry what can wait, but never while alarms may be short of requests."""
+        while True:
+            await wait_for_event(self._needs_maintenance, _MAINTENANCE_INTERVAL_S)
+            self._needs_maintenance.clear()
+            if not self._server.budget.is_exhausted:
+                with contextlib.suppress(*REQUEST_ERRORS):
+                    await self._send_markers()
+                with contextlib.suppress(*REQUEST_ERRORS):
+                    for sequence_id, sequence in list(self._sequences.items()):
+                        await self._replace_alarm(sequence_id, sequence)
+
+    async def _send_markers(self) -> None:
+        """Each clears a notification that does not exist, which shows nothing on a phone."""
+        while self._unsent_markers:
+            url = self._url.joinpath(self._unsent_markers[0], "clear").with_query(self._url.query)
+            await self._send_request("PUT", str(url), {}, b"")
+            del self._unsent_markers[0]
+
+    async def _replace_alarm(self, sequence_id: str, sequence: _Sequence) -> None:
+        """ntfy has no expiry time, and iPhones fetch an alarm from its cache. So the server replaces it."""
+        if (alarm := sequence.alarm) is None or sequence.is_replaced:
+            return
+        if not sequence.is_own:
+            if time.monotonic() < sequence.replacement_time + _REPLACEMENT_TAKEOVER_DELAY_S:
+                return
+        elif time.monotonic() < sequence.replacement_time and not self._server.budget.has_surplus:
+            return
+        await self._probe_server()
+        if not (sequence.is_own and self._server.is_streaming):
+            await self._server.poll_topics()
+        texts = load_locales()[self._config.language]
+        description = alarm.message.removeprefix(f"{texts['action']}. ")
+        wording = Wording(texts["earlier_warning_title"], f"{alarm.title}.", description)
+        async with self._replacement_lock:
+            if not sequence.is_replaced:
+                delay_s = round(sequence.replacement_time - time.monotonic())
+                await self._publish_message(sequence_id, wording, _SILENT_PRIORITY, delay_s)
+                sequence.is_replaced = True  # Also if the server has refused it for good.
 
     async def _publish_message(
         self, sequence_id: str, wording: Wording, priority: int, delay_s: int = 0
@@ -120,11 +264,29 @@ class NtfyOutput(HttpOutput):
         Priority 2 has no sound or vibration, 3 has those of any notification, and 5 is the highest.
         """
         headers = {"Title": wording.title, "Sequence-ID": sequence_id, "Priority": str(priority)}
-        if delay_s:
+        if delay_s >= _SERVER_DELAY_S_MIN:
             headers["Delay"] = f"{delay_s}s"
-        # Only the response confirms it: the server streams a message even if it then fails to cache it.
-        self._own_key = (sequence_id, wording.title)
-        await self._send_request(
-            "POST", self._config.url, headers | self._authorization, wording.body.encode()
-        )
-        self._standby.record_message(self._own_key)
+        try:
+            is_accepted = await self._send_request("POST", self._config.url, headers, wording.body.encode())
+        except REQUEST_ERRORS as error:
+            self._is_outcome_unknown = True
+            if isinstance(error, aiohttp.ClientResponseError):
+                # The server streams a message even if it then fails to cache it, and iPhones need the cache.
+                if error.status == HTTPStatus.INTERNAL_SERVER_ERROR:
+                    self._uncached_key = (sequence_id, wording.title)
+                self._is_outcome_unknown = error.status != HTTPStatus.SERVICE_UNAVAILABLE
+            raise
+        if is_accepted:
+            self._record_message(
+                TopicEvent(
+                    "message",
+                    sequence_id=sequence_id,
+                    title=wording.title,
+                    message=wording.body,
+                    priority=priority,
+                )
+            )
+
+    async def _send_request(self, method: str, url: str, headers: Mapping[str, str], body: bytes) -> bool:
+        with self._server.budget.count_request():
+            return await super()._send_request(method, url, {**headers, **self._server.headers}, body)

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import math
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
@@ -29,6 +31,8 @@ TEMPORARY_STATUSES = {HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS, 
 
 _RETRY_DELAY_S_MIN = 0.1
 _RETRY_DELAY_S_MAX = 5.0
+_RECONNECTION_DELAY_S_MAX = 0.4
+"""Less than a standby's delay, so that the primary is first when a server returns."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -90,11 +94,18 @@ class Output(ABC):
             self._queue_notice(build_operator_notice(update))
 
     async def run(self) -> None:
+        log_time = -math.inf
         while True:
             try:
                 await self._run_connection()
             except* Exception as errors:
-                _logger.warning("%s: %s; retrying", self._name, describe_error(errors.exceptions[0]))
+                if time.monotonic() > log_time + _RETRY_DELAY_S_MAX:
+                    _logger.warning("%s: %s; retrying", self._name, describe_error(errors.exceptions[0]))
+                    log_time = time.monotonic()
+                has_action = any(isinstance(item, Message) and item.action for item in self._queue.values())
+                if has_action and not is_rate_limit(errors.exceptions[0]):
+                    self._retry_delay_s = min(self._retry_delay_s, _RECONNECTION_DELAY_S_MAX)
+            self._drop_expired_messages()
             await wait_for_event(self._has_new_message, self._retry_delay_s)
             self._has_new_message.clear()
             self._retry_delay_s = min(2 * self._retry_delay_s, _RETRY_DELAY_S_MAX)
@@ -116,17 +127,26 @@ class Output(ABC):
         """Send until `send` raises. The message then stays in the queue."""
         while True:
             self._has_new_message.clear()
+            self._drop_expired_messages()
             if not self._queue:
                 await self._has_new_message.wait()
                 continue
             now = self._state.get_time()
             key, message = max(self._queue.items(), key=lambda item: _rank_message(item[1], now))
-            if now <= message.deadline:
-                await send(message)
-            else:
-                _logger.error("%s: dropped an expired message (%s %s)", self._name, *key)
+            await send(message)
             if self._queue.get(key) is message:
                 del self._queue[key]
+
+    def _drop_expired_messages(self) -> None:
+        now = self._state.get_time()
+        for key in [key for key, message in self._queue.items() if now > message.deadline]:
+            _logger.error("%s: dropped an expired message (%s %s)", self._name, *key)
+            del self._queue[key]
+
+    def _is_still_due(self, message: Message) -> bool:
+        """Call it after any wait, during which an alarm may have expired or been cancelled."""
+        self._drop_expired_messages()
+        return any(queued is message for queued in self._queue.values())
 
     def _build_record(self, delivery: Delivery) -> dict[str, Any]:
         is_live = delivery.certificate.alert.is_live(self._state.get_time()) and not delivery.is_expired
@@ -150,8 +170,8 @@ class HttpOutput(Output):
             lambda item: self._send_notice(item) if isinstance(item, Notice) else self._send_alert(item)
         )
 
-    async def _send_request(self, method: str, url: str, headers: Mapping[str, str], body: bytes) -> None:
-        """Raise if another attempt could succeed."""
+    async def _send_request(self, method: str, url: str, headers: Mapping[str, str], body: bytes) -> bool:
+        """Return whether the server accepted the request. Raise if another attempt could succeed."""
         async with self._session.request(
             method, url, headers=headers, data=body, allow_redirects=False
         ) as response:
@@ -159,6 +179,11 @@ class HttpOutput(Output):
                 response.raise_for_status()
             if response.status >= HTTPStatus.MULTIPLE_CHOICES:
                 _logger.error("%s: a message was refused with status %d", self._name, response.status)
+            return response.status < HTTPStatus.MULTIPLE_CHOICES
+
+
+def is_rate_limit(error: BaseException) -> bool:
+    return isinstance(error, aiohttp.ClientResponseError) and error.status == HTTPStatus.TOO_MANY_REQUESTS
 
 
 def describe_error(error: BaseException) -> str:

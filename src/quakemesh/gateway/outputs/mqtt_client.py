@@ -1,0 +1,75 @@
+"""An aiomqtt client that reports refused messages, and handles received ones in packet order."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Any
+
+import aiomqtt
+from paho.mqtt.client import Client, MQTTMessage
+from paho.mqtt.properties import Properties
+from paho.mqtt.reasoncodes import ReasonCode
+
+# MQTT 5, section 3.4.2.1: not authorized, topic name invalid, and payload format invalid.
+_PERMANENT_REASON_CODES = (0x87, 0x90, 0x99)
+
+
+class RefusedMessageError(aiomqtt.MqttError):
+    """Another attempt would be refused too."""
+
+
+class MqttClient(aiomqtt.Client):
+    """Only one task may publish with QoS 1."""
+
+    handle_message: Callable[[str, bytes], None]
+    _refusal: ReasonCode | None = None
+
+    async def publish_payload(self, topic: str, payload: str, qos: int = 0, **options: Any) -> None:
+        await self.publish(topic, payload, qos, **options)
+        _raise_lost_cancellation()
+        if qos and (refusal := self._refusal) is not None:
+            self._refusal = None
+            error_type = (
+                RefusedMessageError if refusal.value in _PERMANENT_REASON_CODES else aiomqtt.MqttError
+            )
+            raise error_type(f"the broker refused a message to {topic}: {refusal}")
+
+    async def probe_broker(self, unused_topic: str) -> None:
+        """Return once the broker has answered, and all that it sent before has been handled."""
+        await self.unsubscribe(unused_topic)
+        _raise_lost_cancellation()
+
+    async def wait_for_disconnection(self) -> None:
+        """Raise MqttError as soon as the connection is lost."""
+        await anext(self.messages)
+
+    def _on_message(self, client: Client, userdata: Any, message: MQTTMessage) -> None:
+        self.handle_message(message.topic, bytes(message.payload))
+
+    def _on_socket_register_write(self, client: Client, userdata: Any, sock: Any) -> None:
+        """aiomqtt would register the descriptor even if it has been closed, and perhaps reused, meanwhile."""
+
+        def write_packets() -> None:
+            try:
+                client.loop_write()
+            except Exception as error:
+                if not self._disconnected.done():
+                    self._disconnected.set_exception(error)
+
+        def add_writer() -> None:
+            if sock.fileno() >= 0:
+                self._loop.add_writer(sock.fileno(), write_packets)
+
+        self._loop.call_soon_threadsafe(add_writer)
+
+    def _on_publish(
+        self, client: Client, userdata: Any, mid: int, reason_code: ReasonCode, properties: Properties
+    ) -> None:
+        if reason_code.is_failure:
+            self._refusal = reason_code
+        super()._on_publish(client, userdata, mid, reason_code, properties)
+
+
+def _raise_lost_cancellation() -> None:
+    # aiomqtt uses `asyncio.wait_for`, which in Python 3.11 loses a cancellation that meets its result.
+    if (task := asyncio.current_task()) is not None and task.cancelling():
+        raise asyncio.CancelledError

@@ -1,0 +1,191 @@
+"""What the topics of one ntfy server share: a subscription, and the server's limit on requests."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections.abc import Iterator
+from typing import Protocol
+
+import aiohttp
+import msgspec
+from aiohttp.http import HttpProcessingError
+from cachetools import FIFOCache
+from yarl import URL
+
+from quakemesh.gateway.api import REPLAY_DURATION_S
+from quakemesh.gateway.connector import create_connector
+from quakemesh.gateway.history import EVENT_COUNT_MAX
+from quakemesh.gateway.outputs.output import (
+    REQUEST_TIMEOUT_S,
+    TEMPORARY_STATUSES,
+    describe_error,
+    is_rate_limit,
+)
+from quakemesh.seismology.tracking.solutions import Onset
+
+_logger = logging.getLogger(__name__)
+
+REQUEST_ERRORS = (aiohttp.ClientError, HttpProcessingError, TimeoutError, ValueError, msgspec.DecodeError)
+
+_READ_TIMEOUT_S = 120.0  # By default, the server sends a keepalive event every 45 s.
+_READ_RETRY_DELAY_S = 10.0
+_REFUSED_RETRY_DELAY_S = 600.0
+_POLL_WAIT_S_MAX = 1.0
+# The server's defaults: `visitor-request-limit-burst` and `visitor-request-limit-replenish`.
+_BURST_REQUEST_COUNT = 60
+_REPLENISH_INTERVAL_S = 5.0
+_RESERVED_ALARMS_PER_TOPIC = 5
+_RESERVED_REQUEST_COUNT_MAX = 50
+_EXHAUSTION_DURATION_S = 60.0
+
+
+class TopicEvent(msgspec.Struct):
+    event: str
+    id: str = ""
+    time: float = 0.0
+    topic: str = ""
+    sequence_id: str = ""
+    title: str = ""
+    message: str = ""
+    priority: int = 3
+
+
+class TopicReader(Protocol):
+    topic: str
+
+    def handle_event(self, event: TopicEvent, is_cached: bool) -> None: ...
+
+    def handle_history(self, events: list[TopicEvent], has_gap: bool) -> None:
+        """The stream has opened. With `has_gap`, `events` do not reach back to the previous one."""
+
+    def handle_read_failure(self) -> None: ...
+
+
+class RequestBudget:
+    """Estimates how many more requests a server with the default limit would accept."""
+
+    def __init__(self) -> None:
+        self.topic_count = 0
+        self._full_time = self._refusal_time = -math.inf
+        self._is_exempt = False
+
+    @property
+    def is_exhausted(self) -> bool:
+        return time.monotonic() < self._refusal_time + _EXHAUSTION_DURATION_S
+
+    @property
+    def has_surplus(self) -> bool:
+        """Whether another request would leave enough for the alarms of a sequence of quakes."""
+        reserved_count = min(_RESERVED_ALARMS_PER_TOPIC * self.topic_count, _RESERVED_REQUEST_COUNT_MAX)
+        return self._is_exempt or self._count_remaining_requests() > reserved_count
+
+    @contextlib.contextmanager
+    def count_request(self) -> Iterator[None]:
+        self._full_time = max(self._full_time, time.monotonic()) + _REPLENISH_INTERVAL_S
+        exceeds_limit = self._count_remaining_requests() < -1
+        try:
+            yield
+        except REQUEST_ERRORS as error:
+            self._full_time -= _REPLENISH_INTERVAL_S
+            if is_rate_limit(error):
+                self._is_exempt, self._refusal_time = False, time.monotonic()
+                self._full_time = self._refusal_time + _BURST_REQUEST_COUNT * _REPLENISH_INTERVAL_S
+            raise
+        self._is_exempt |= exceeds_limit and not self.is_exhausted
+
+    def _count_remaining_requests(self) -> float:
+        return _BURST_REQUEST_COUNT - max(0.0, self._full_time - time.monotonic()) / _REPLENISH_INTERVAL_S
+
+
+class NtfyServer:
+    """Reads all topics of `readers` in one subscription, since the server allows an address only 30."""
+
+    def __init__(self, base_url: URL, token: str | None, budget: RequestBudget) -> None:
+        self.base_url = base_url
+        self.headers = {} if token is None else {"Authorization": f"Bearer {token}"}
+        self.budget = budget
+        self.readers: list[TopicReader] = []
+        self.onsets: FIFOCache[str, Onset] = FIFOCache(EVENT_COUNT_MAX)
+        """Those of the alarms that any gateway has sent, by sequence ID."""
+        self.is_streaming = False
+        self._is_refused = False
+        self._poll_task: asyncio.Task[None] | None = None
+
+    async def run(self) -> None:
+        timeout = aiohttp.ClientTimeout(connect=REQUEST_TIMEOUT_S, sock_read=_READ_TIMEOUT_S)
+        # A poll must not reuse a connection that has died with the stream.
+        headers = self.headers | {"Connection": "close"}
+        self._session = aiohttp.ClientSession(connector=create_connector(), headers=headers, timeout=timeout)
+        self._event_time, logged_reason = -math.inf, None
+        async with self._session, asyncio.TaskGroup() as self._tasks:
+            while True:
+                try:
+                    await self._read_stream()
+                except REQUEST_ERRORS as error:
+                    self._is_refused = (
+                        isinstance(error, aiohttp.ClientResponseError)
+                        and error.status not in TEMPORARY_STATUSES
+                    )
+                    if (reason := describe_error(error)) != logged_reason or self.is_streaming:
+                        _logger.warning("ntfy %s: cannot read the topics: %s", self.base_url.origin(), reason)
+                    logged_reason = reason
+                self.is_streaming = False
+                for reader in self.readers:
+                    reader.handle_read_failure()
+                await asyncio.sleep(_REFUSED_RETRY_DELAY_S if self._is_refused else _READ_RETRY_DELAY_S)
+                while self.budget.is_exhausted:
+                    await asyncio.sleep(_READ_RETRY_DELAY_S)
+
+    async def poll_topics(self) -> None:
+        """Pass the cached messages to the readers, unless that takes long or costs an alarm's request."""
+        if self._is_refused or self.budget.is_exhausted:
+            return
+        if self._poll_task is None or self._poll_task.done():
+            self._poll_task = self._tasks.create_task(self._dispatch_cached_events())
+        await asyncio.wait([self._poll_task], timeout=_POLL_WAIT_S_MAX)
+
+    async def _dispatch_cached_events(self) -> None:
+        with contextlib.suppress(*REQUEST_ERRORS):
+            for event in await self._fetch_cached_events():
+                self._dispatch_event(event, is_cached=True)
+
+    async def _fetch_cached_events(self) -> list[TopicEvent]:
+        async with (
+            asyncio.timeout(_READ_RETRY_DELAY_S),
+            await self._request_events(
+                poll="1", scheduled="1", since=f"{REPLAY_DURATION_S:.0f}s"
+            ) as response,
+        ):
+            return [msgspec.json.decode(line, type=TopicEvent) async for line in response.content]
+
+    async def _read_stream(self) -> None:
+        async with await self._request_events() as response:
+            async for line in response.content:
+                event = msgspec.json.decode(line, type=TopicEvent)
+                if event.event == "open":
+                    # A stream's own replay can follow its live events, and so restore an earlier primary.
+                    events = await self._fetch_cached_events()
+                    has_gap = time.monotonic() > self._event_time + REPLAY_DURATION_S
+                    for reader in self.readers:
+                        reader.handle_history([item for item in events if _is_for(reader, item)], has_gap)
+                    self.is_streaming, self._is_refused = True, False
+                else:
+                    self._dispatch_event(event, is_cached=False)
+                self._event_time = time.monotonic()
+
+    async def _request_events(self, **query: str) -> aiohttp.ClientResponse:
+        topics = ",".join(dict.fromkeys(reader.topic for reader in self.readers))
+        url = self.base_url.joinpath(topics, "json").with_query({**self.base_url.query, **query})
+        with self.budget.count_request():
+            return await self._session.get(url, allow_redirects=False, raise_for_status=True)
+
+    def _dispatch_event(self, event: TopicEvent, is_cached: bool) -> None:
+        for reader in self.readers:
+            if _is_for(reader, event):
+                reader.handle_event(event, is_cached)
+
+
+def _is_for(reader: TopicReader, event: TopicEvent) -> bool:
+    return event.topic in ("", reader.topic)

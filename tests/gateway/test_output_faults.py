@@ -1,0 +1,255 @@
+"""Real ntfy and Mosquitto servers that stall, restart, refuse or limit, with one or two gateways."""
+
+import asyncio
+import json
+import signal
+from collections import Counter
+
+import aiohttp
+import aiomqtt
+import pytest
+
+from quakemesh.gateway.config import MqttConfig, NtfyConfig
+from quakemesh.gateway.outputs import mqtt, ntfy, standby
+from support.gateway.network import LATITUDE, LONGITUDE
+from support.gateway.tcp_proxy import open_tcp_proxy
+from support.ports import find_free_port
+from support.waiting import TIMEOUT_S, wait_until
+
+READER_ADDRESS = "127.0.0.2"
+
+
+class Ntfy:
+    def __init__(self, start_program, directory):
+        self.port, self._start_program, self._directory = find_free_port(), start_program, directory
+
+    async def start(self, exempts_gateways=True):
+        exempt_hosts = READER_ADDRESS + exempts_gateways * ",127.0.0.1"
+        self.process = await self._start_program(
+            *(self.port, "ntfy", "serve", "--listen-http", f"127.0.0.1:{self.port}"),
+            *(
+                "--cache-file",
+                self._directory / "cache.db",
+                "--cache-startup-queries",
+                "pragma journal_mode = WAL;",
+            ),
+            *("--visitor-request-limit-exempt-hosts", exempt_hosts),
+        )
+
+    def build_config(self, topics=("area",), port=None):
+        urls = (f"http://127.0.0.1:{port or self.port}/{topic}" for topic in topics)
+        return {"ntfy": tuple(NtfyConfig(url, LATITUDE, LONGITUDE) for url in urls)}
+
+    async def list_ids(self, priority=5, topics=("area",)):
+        url = f"http://127.0.0.1:{self.port}/{','.join(topics)}/json?poll=1&scheduled=1"
+        connector = aiohttp.TCPConnector(local_addr=(READER_ADDRESS, 0))
+        async with aiohttp.ClientSession(connector=connector) as session, session.get(url) as response:
+            events = [json.loads(line) async for line in response.content]
+        return [event["sequence_id"] for event in events if event.get("priority") == priority]
+
+
+class Mosquitto:
+    """A persistent session collects the alarms."""
+
+    def __init__(self, start_program, directory, exit_stack):
+        self.port, self._start_program, self._directory = find_free_port(), start_program, directory
+        self._exit_stack, self._event_ids = exit_stack, []
+
+    async def start(self, settings=""):
+        (path := self._directory / "mosquitto.conf").write_text(
+            f"user root\nlistener {self.port} 127.0.0.1\nallow_anonymous true\n"
+            f"persistence true\npersistence_location {self._directory}/\n{settings}"
+        )
+        self.process = await self._start_program(self.port, "mosquitto", "-c", path)
+        client = aiomqtt.Client("127.0.0.1", self.port, identifier="reader", clean_session=False)
+        self._reader = await self._exit_stack.enter_async_context(client)
+        await client.subscribe("quakemesh/alarm", 1)
+
+    def build_config(self):
+        return {"mqtt": (MqttConfig("127.0.0.1", LATITUDE, LONGITUDE, port=self.port),)}
+
+    async def list_ids(self):
+        while len(self._reader.messages):
+            self._event_ids.append(json.loads((await anext(self._reader.messages)).payload)["event_id"])
+        return self._event_ids
+
+    async def read_payloads(self, topic):
+        async with asyncio.timeout(TIMEOUT_S), aiomqtt.Client("127.0.0.1", self.port) as client:
+            await client.subscribe(topic)
+            await client.unsubscribe(topic)
+            return [(await anext(client.messages)).payload for _ in range(len(client.messages))]
+
+
+@pytest.fixture(params=[Ntfy, Mosquitto])
+async def server(request, start_program, tmp_path, exit_stack):
+    arguments = (start_program, tmp_path)
+    server = Ntfy(*arguments) if request.param is Ntfy else Mosquitto(*arguments, exit_stack)
+    await server.start()
+    return server
+
+
+@pytest.fixture
+def start_gateways(start_gateway, monkeypatch):
+    """Return a function that starts a gateway for each configuration. The last is the primary."""
+    standbys, initialize = [], standby.Standby.__init__
+    monkeypatch.setattr(standby.Standby, "__init__", lambda self: initialize(self) or standbys.append(self))
+    monkeypatch.setattr(standby, "DELAY_RANGE_S", (3.0, 3.0))
+
+    async def start(*configs):
+        gateways = []
+        for config in configs:
+            gateways.append(await start_gateway(**config))
+            await wait_until(lambda: all(item.has_history.is_set() for item in standbys))
+            await asyncio.sleep(0.5)
+            await wait_until(
+                lambda: sum(item.is_primary for item in standbys) * len(gateways) == len(standbys)
+            )
+        return gateways
+
+    return start
+
+
+async def wait_for_ids(server, count, **query):
+    async def has_count():
+        return len(await server.list_ids(**query)) >= count
+
+    await wait_until(has_count)
+    return await server.list_ids(**query)
+
+
+async def list_alarms_before_drills(network, server, gateways):
+    """A gateway sends alarms in order, so it has dealt with the earlier ones once its own drill appears."""
+    drill_ids = {f"drill{index}": gateway for index, gateway in enumerate(gateways)}
+    for event_id, gateway in drill_ids.items():
+        gateway.publish(network.issue_alert(event_id, drill=True))
+
+    async def has_drills():
+        return drill_ids.keys() <= set(await server.list_ids())
+
+    await wait_until(has_drills)
+    return [event_id for event_id in await server.list_ids() if event_id not in drill_ids]
+
+
+async def test_alarm_during_a_restart_of_the_server_is_sent_once(network, server, start_gateways):
+    gateways = await start_gateways(server.build_config(), server.build_config())
+    server.process.terminate()
+    await wait_until(lambda: server.process.poll() is not None)
+    delivery = network.issue_alert()
+    for gateway in gateways:
+        gateway.publish(delivery)
+    await asyncio.sleep(0.5)
+    await server.start()
+    assert await list_alarms_before_drills(network, server, gateways) == ["a"]
+
+
+async def test_stalled_server_gets_a_live_alarm_once_and_no_expired_one(network, server, start_gateways):
+    (gateway,) = await start_gateways(server.build_config())
+    server.process.send_signal(signal.SIGSTOP)
+    await asyncio.sleep(0.2)
+    gateway.publish(network.issue_alert("expired", age_s=29))
+    gateway.publish(network.issue_alert("live", age_s=-100))
+    await asyncio.sleep(4)
+    server.process.send_signal(signal.SIGCONT)
+    assert await list_alarms_before_drills(network, server, [gateway]) == ["live"]
+
+
+@pytest.mark.parametrize(("interval_s", "expected_ids"), [(0.5, ["east"]), (4.0, ["east", "west"])])
+async def test_sides_of_a_partition_sound_once_for_each_quake(
+    network, server, start_gateways, interval_s, expected_ids
+):
+    gateways = await start_gateways(server.build_config(), server.build_config())
+    west = network.issue_alert("west")
+    origin_time = west.certificate.alert.solution.origin_time - interval_s
+    gateways[1].publish(network.issue_alert("east", origin_time=origin_time))
+    await wait_for_ids(server, 1)
+    gateways[0].publish(west)
+    assert await list_alarms_before_drills(network, server, gateways) == expected_ids
+
+
+@pytest.mark.parametrize("server", [Ntfy], indirect=True)
+class TestNtfy:
+    async def test_cancellation_replaces_the_alarms_of_all_merged_ids(self, network, server, start_gateways):
+        (gateway,) = await start_gateways(server.build_config())
+        for event_id in "ab":
+            gateway.publish(network.issue_alert(event_id))
+        await wait_for_ids(server, 2)
+        gateway.publish(network.issue_alert("a", status="cancelled", linked_event_ids=("b",)))
+        assert await wait_for_ids(server, 2, priority=3) == ["a", "b"]
+
+    async def test_two_gateways_sound_once_on_40_topics(self, network, server, start_gateways):
+        topics = [f"area{index}" for index in range(40)]
+        gateways = await start_gateways(server.build_config(topics), server.build_config(topics))
+        delivery = network.issue_alert()
+        for gateway in gateways:
+            gateway.publish(delivery)
+        gateways[0].publish(network.issue_alert("drill", drill=True))
+        assert Counter(await wait_for_ids(server, 80, topics=topics)) == {"a": 40, "drill": 40}
+
+    async def test_standby_with_a_silently_dead_stream_repeats_nothing(self, network, server, start_gateways):
+        async with open_tcp_proxy(server.port) as proxy:
+            gateways = await start_gateways(server.build_config(port=proxy.port), server.build_config())
+            proxy.silence_connections()
+            delivery = network.issue_alert()
+            for gateway in gateways:
+                gateway.publish(delivery)
+            assert await list_alarms_before_drills(network, server, gateways) == ["a"]
+
+    async def test_alarm_of_a_gateway_that_died_is_replaced(self, server, start_gateways, monkeypatch):
+        monkeypatch.setattr(ntfy, "REPLACEMENT_DELAY_S", 0)
+        monkeypatch.setattr(ntfy, "_REPLACEMENT_TAKEOVER_DELAY_S", 0)
+        config, headers = server.build_config(), {"Priority": "5", "Sequence-ID": "a", "Title": "Earthquake"}
+        async with aiohttp.request("POST", config["ntfy"][0].url, headers=headers):
+            await start_gateways(config)
+        assert await wait_for_ids(server, 1, priority=2) == ["a"]
+
+
+async def test_default_limit_of_ntfy_lasts_for_four_quakes_on_10_topics_just_after_a_start(
+    network, start_program, start_gateways, tmp_path, caplog
+):
+    await (server := Ntfy(start_program, tmp_path)).start(exempts_gateways=False)
+    topics = [f"area{index}" for index in range(10)]
+    (gateway,) = await start_gateways(server.build_config(topics))
+    for count in range(1, 5):
+        gateway.publish(network.issue_alert(f"quake{count}"))
+        await wait_for_ids(server, count * len(topics), topics=topics)
+    assert "status 429" not in caplog.text
+
+
+async def test_replacement_is_retried_without_its_alarm(network, start_gateway, start_receiver):
+    receiver = await start_receiver(200, 503)
+    gateway = await start_gateway(ntfy=(NtfyConfig(f"{receiver.url}/area", LATITUDE, LONGITUDE),))
+    gateway.publish(network.issue_alert())
+    assert [request.headers["Priority"] for request in await receiver.wait_for_requests(3)] == ["5", "2", "2"]
+
+
+async def test_online_status_is_refreshed_and_does_not_outlive_a_crash_of_the_broker(
+    start_program, start_gateways, tmp_path, monkeypatch, exit_stack
+):
+    async def has_status(is_online):
+        return (await server.read_payloads("quakemesh/status") == [b"online"]) == is_online
+
+    monkeypatch.setattr(mqtt, "STATUS_LIFETIME_S", 3)
+    await (server := Mosquitto(start_program, tmp_path, exit_stack)).start("autosave_interval 1\n")
+    (gateway,) = await start_gateways(server.build_config())
+    await asyncio.sleep(4)
+    await wait_until(lambda: has_status(is_online=True))
+    server.process.kill()
+    server.process.wait()
+    await gateway.stop()
+    await server.start()
+    await wait_until(lambda: has_status(is_online=False))
+
+
+async def test_standby_sends_an_alarm_that_the_broker_refuses_from_the_primary(
+    network, start_program, start_gateways, tmp_path, exit_stack
+):
+    (acl_file := tmp_path / "acl").write_text("topic #\nuser limited\ntopic deny quakemesh/alarm\ntopic #\n")
+    await (server := Mosquitto(start_program, tmp_path, exit_stack)).start(f"acl_file {acl_file}\n")
+    limited = MqttConfig("127.0.0.1", LATITUDE, LONGITUDE, port=server.port, username="limited")
+    gateways, delivery = (
+        await start_gateways(server.build_config(), {"mqtt": (limited,)}),
+        network.issue_alert(),
+    )
+    for gateway in gateways:
+        gateway.publish(delivery)
+    assert await wait_for_ids(server, 1) == ["a"]
