@@ -62,11 +62,10 @@ class Network:
     def url(self):
         return f"http://127.0.0.1:{self.config.port}"
 
-    def write_roster(self, initial_epoch=None, is_reset=False):
+    def write_roster(self, initial_epoch=None, is_reset=False, **options):
         """Replace the roster file with the next version, built from `members`."""
-        options = {}
         if previous := self.roster:
-            options = {
+            options |= {
                 "version": previous.version + 1,
                 "initial_epoch": initial_epoch or previous.initial_epoch,
                 "root_epochs": previous.root_epochs + (initial_epoch,) * is_reset,

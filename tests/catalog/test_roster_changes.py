@@ -9,18 +9,20 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from quakemesh.catalog import roster_history
+from quakemesh.catalog import ingest, roster_history
 from quakemesh.catalog.database import open_database
 from quakemesh.catalog.event_store import select_epoch_changes
 from quakemesh.catalog.node_store import select_node_statuses
+from quakemesh.catalog.roster_archive import select_past_roster
 from quakemesh.catalog.roster_file import RosterFile
 from quakemesh.node.pick_log import PickLog
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT
 from quakemesh.protocol.health import Health
+from quakemesh.protocol.roster_header import RosterTimeline
 from quakemesh.protocol.upload import LivenessSnapshot
 from support.catalog.commands import run_catalog_command
-from support.catalog.network import OPERATOR_TOKEN, Network
+from support.catalog.network import OPERATOR_TOKEN, ORIGIN_TIME, Network
 from support.waiting import wait_until
 from tests.catalog.nodes import start_node
 
@@ -152,3 +154,78 @@ def test_roster_that_was_unreadable_is_loaded_once_it_is_readable(tmp_path, monk
         patch.setattr(Path, "open", Mock(side_effect=PermissionError))
         assert roster_file.reload_roster().version == 1
     assert roster_file.reload_roster().version == 2
+
+
+def test_every_roster_version_is_rebuilt_for_its_time(tmp_path, database_url):
+    network, contents = Network(tmp_path, database_url=database_url), {}
+    later_members, network.members, network.roster = network.members[8:], network.members[:8], None
+    for publication_time in (1000, 2000, 3000, 4000):
+        network.write_roster(timeline=RosterTimeline(publication_time))
+        network.ingest_records()
+        contents[publication_time] = bytes(network.roster.data)
+        network.members.append(later_members.pop(0))
+        move_node(network, publication_time // 2000, 0.01)
+    with open_database(network.config) as database:
+        for publication_time, content in (contents | {0: contents[1000]}).items():
+            assert (
+                bytes(database.read(select_past_roster, publication_time + 999, network.roster).data)
+                == content
+            )
+
+
+async def test_restored_catalog_dates_roster_changes_by_their_publication(tmp_path):
+    network = Network(tmp_path)
+    network.ingest_records()
+    run_catalog_command(network.config, "backup", tmp_path / "backup")
+    former_latitude, change_time = network.members[2].station.latitude, ORIGIN_TIME + 100
+    move_node(network, 2, 0.011)
+    revoke_nodes(network, revoked_index := max(set(range(12)) - set(network.roster.initial_epoch.members)))
+    network.write_roster(timeline=RosterTimeline(change_time + 50, ((revoked_index, change_time),)))
+    network.config = replace(network.config, data_directory=tmp_path / "restored")
+    run_catalog_command(network.config, "restore", tmp_path / "backup")
+    earlier, later = (network.build_pick(revoked_index, change_time + offset_s) for offset_s in (-1, 1))
+    async with network.serve_catalog():
+        assert (await network.upload_records(revoked_index, picks=[earlier, later])).is_revoked
+        assert not (
+            await network.upload_records(1, certificates=[network.build_certificate("e1")])
+        ).is_revoked
+        assert await network.fetch_pick_keys() == network.get_pick_keys([earlier])
+    run_catalog_command(network.config, "export-event", "e1", tmp_path / "export")
+    assert f"node-2,site-2,{former_latitude}" in (tmp_path / "export/stations.csv").read_text()
+
+
+async def test_backlog_above_the_quota_of_a_revoked_key_arrives_later(network, monkeypatch):
+    monkeypatch.setattr(roster_history, "REVOKED_UPLOAD_BYTES_MAX", 1000)
+    revoke_nodes(network, 3)
+    await network.publish_roster()
+    picks = [network.build_pick(3) for _ in range(50)]
+    await network.upload_records(3, picks=picks[:1])
+    await network.upload_records(3, picks=picks[1:])
+    assert await network.fetch_pick_keys() == network.get_pick_keys(picks[:1])
+    monkeypatch.setattr(ingest, "time", Mock(time=lambda: time.time() + 86_400))
+    await network.upload_records(3, picks=picks[1:])
+    assert await network.fetch_pick_keys() == network.get_pick_keys(picks)
+
+
+async def test_catalog_serves_its_stored_roster_if_the_file_is_older(tmp_path):
+    network = Network(tmp_path)
+    first_content = bytes(network.roster.data)
+    network.write_roster()
+    network.ingest_records()
+    network.config.roster_file.write_bytes(first_content)
+    async with network.serve_catalog():
+        assert await network.fetch_json("/v1/roster/version") == 2
+
+
+@pytest.mark.parametrize(("former_offset", "expected_ids"), [(0.0, {"e1"}), (0.3, set())])
+async def test_emergency_quorum_may_need_a_position_that_the_catalog_never_saw(
+    tmp_path, former_offset, expected_ids
+):
+    network = Network(tmp_path)
+    move_node(network, 4, former_offset)
+    former_stations = ((4, ORIGIN_TIME + 100, network.members[4].station),)
+    move_node(network, 4, 0.2)
+    network.write_roster(timeline=RosterTimeline(former_stations=former_stations))
+    async with network.serve_catalog():
+        await network.upload_records(8, certificates=[network.build_certificate("e1", epoch=EMERGENCY_EPOCH)])
+        assert await fetch_event_ids(network) == expected_ids

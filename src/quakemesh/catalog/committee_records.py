@@ -5,12 +5,14 @@ from functools import cached_property
 import sqlalchemy as sa
 
 from quakemesh.catalog import event_store
-from quakemesh.catalog.decision_store import insert_event_roster
+from quakemesh.catalog.decision_store import has_event_roster, insert_event_roster
 from quakemesh.catalog.review.windows import queue_windows
-from quakemesh.catalog.roster_history import was_ever_quorum
+from quakemesh.catalog.roster_archive import select_past_roster
+from quakemesh.catalog.roster_history import was_ever_quorum, was_recent_quorum
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.certificates import UnknownEpochError, has_authority, verify_certificate
+from quakemesh.protocol.delivery import began_in_shadow_mode
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.types import PICK_AGE_S_MAX
@@ -47,8 +49,11 @@ class CommitteeRecords:
         if event_store.has_version(self._connection, alert):
             return False
         self._verify_certificate(certificate, sender_index)
-        event_store.insert_certificate(self._connection, certificate, now)
-        insert_event_roster(self._connection, alert.event_id, self._roster)
+        is_shadow_mode = not alert.drill and began_in_shadow_mode(self._roster, alert, now)
+        event_store.insert_certificate(self._connection, certificate, now, is_shadow_mode)
+        if not has_event_roster(self._connection, alert.event_id):
+            roster = select_past_roster(self._connection, alert.solution.origin_time, self._roster)
+            insert_event_roster(self._connection, alert.event_id, roster)
         queue_windows(self._connection, [alert.solution.origin_time + PICK_AGE_S_MAX], now)
         return True
 
@@ -68,5 +73,8 @@ class CommitteeRecords:
         # Revoked keys can sign any date. That a member accepted it shows that it preceded the revocations.
         if roster.is_revoked(sender_index):
             raise VerificationError("it is valid only under an earlier roster, and its sender is revoked")
-        if certificate.epoch.emergency and not was_ever_quorum(self._connection, certificate.alert.quorum):
+        if certificate.epoch.emergency and not (
+            was_ever_quorum(self._connection, certificate.alert.quorum)
+            or was_recent_quorum(roster, certificate.alert.quorum)
+        ):
             raise VerificationError("its evidence is a quorum in no roster version that the catalog has seen")

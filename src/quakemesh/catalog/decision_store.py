@@ -7,6 +7,7 @@ import sqlalchemy as sa
 
 from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.events import Event
+from quakemesh.catalog.roster_archive import select_past_roster
 from quakemesh.catalog.schema import event_rosters, liveness_snapshots, rosters
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.upload import LivenessSnapshot
@@ -47,10 +48,19 @@ def insert_event_roster(connection: sa.Connection, event_id: str, roster: Roster
             connection.execute(rosters.insert().values(version=roster.version, data=bytes(roster.data)))
 
 
+def has_event_roster(connection: sa.Connection, event_id: str) -> bool:
+    return bool(connection.scalar(sa.select(sa.exists().where(event_rosters.c.event_id == event_id))))
+
+
 def select_event_roster(connection: sa.Connection, event: Event, current_roster: Roster) -> Roster:
-    """Return the earliest roster that is kept for any ID of `event`, or else `current_roster`."""
+    """Return the earliest roster that is kept for any ID of `event`, or else that of its origin time."""
     event_ids = (event.event_id, *event.linked_event_ids)
-    version = sa.select(sa.func.min(event_rosters.c.version)).where(event_rosters.c.event_id.in_(event_ids))
-    statement = sa.select(rosters.c.data).filter_by(version=version.scalar_subquery())
-    data = connection.scalar(statement.where(rosters.c.version != current_roster.version))
-    return current_roster if data is None else Roster(data, current_roster.network_key)
+    version = connection.scalar(
+        sa.select(sa.func.min(event_rosters.c.version)).where(event_rosters.c.event_id.in_(event_ids))
+    )
+    if version is None:
+        return select_past_roster(connection, event.solution.origin_time, current_roster)
+    if version == current_roster.version:
+        return current_roster
+    data = connection.execute(sa.select(rosters.c.data).filter_by(version=version)).scalar_one()
+    return Roster(data, current_roster.network_key)

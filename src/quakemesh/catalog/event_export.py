@@ -18,7 +18,7 @@ import sqlalchemy as sa
 from quakemesh.catalog.decision_store import select_event_roster, select_snapshots
 from quakemesh.catalog.event_store import EventQuery, find_event, select_certificates, select_events
 from quakemesh.catalog.events import Event, build_version_record
-from quakemesh.catalog.node_store import select_live_nodes
+from quakemesh.catalog.node_store import select_sensing_gaps
 from quakemesh.catalog.pick_blocks import estimate_pick_count
 from quakemesh.catalog.pick_store import PickQuery, select_picks
 from quakemesh.catalog.review.windows import REPLAY_LEAD_S, REPLAY_PICK_COUNT_MAX, REPLAY_TAIL_S
@@ -32,7 +32,7 @@ from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.upload import LivenessSnapshot
 from quakemesh.seismology.tracking.solutions import get_onset
-from quakemesh.seismology.types import PICK_AGE_S_MAX, Observation
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Observation, Station
 
 REPLAY_COMMAND = (
     "quakemesh replay --stations stations.csv --picks picks.csv --liveness liveness.csv"
@@ -57,6 +57,8 @@ class EventRecords:
     offline_nodes: set[int]
     other_events: list[Event]
     """The events whose picks are among `picks`, and which the replay therefore repeats too."""
+    later_stations: dict[int, Station]
+    """The nodes of `picks` that `roster` lacks, by node index."""
 
 
 def select_event_records(connection: sa.Connection, current_roster: Roster, event_id: str) -> EventRecords:
@@ -80,12 +82,24 @@ def select_event_records(connection: sa.Connection, current_roster: Roster, even
         snapshots = select_snapshots(
             connection, onset_time - _SNAPSHOT_MARGIN_S, issued_time + _SNAPSHOT_MARGIN_S
         )
-    live_nodes = select_live_nodes(connection, onset_time, picks)
-    offline_nodes = _merge_liveness(roster, snapshots, set(roster.sensor_indexes.tolist()) - live_nodes)
+    gaps = select_sensing_gaps(connection, set(roster.sensor_indexes.tolist()), onset_time, onset_time)
+    picking_nodes = {pick.node_index for pick in picks if pick.arrival_time >= onset_time}
+    offline_nodes = _merge_liveness(roster, snapshots, {gap.node_index for gap in gaps} - picking_nodes)
     versions = [build_version_record(item, current_roster.get_node_id) for item in certificates]
     other_events = _select_other_events(connection, event, start_time, end_time)
+    later_indexes = {
+        pick.node_index for pick in picks if len(roster) <= pick.node_index < len(current_roster)
+    }
+    later_stations = {index: current_roster.get_member(index).station for index in sorted(later_indexes)}
     return EventRecords(
-        roster, start_time, versions, picks, [item for _, item in snapshots], offline_nodes, other_events
+        roster,
+        start_time,
+        versions,
+        picks,
+        [item for _, item in snapshots],
+        offline_nodes,
+        other_events,
+        later_stations,
     )
 
 
@@ -94,6 +108,7 @@ def write_event_files(records: EventRecords, output_directory: Path) -> str:
     roster = records.roster
     node_indexes = np.setdiff1d(roster.sensor_indexes, roster.quarantined_indexes).tolist()
     stations = {node_index: roster.get_member(node_index).station for node_index in node_indexes}
+    stations |= records.later_stations
     node_ids = {node_index: station.node_id for node_index, station in stations.items()}
     pick_rows = _build_pick_rows(records, node_ids)
     offline_ids = [node_id for node_index, node_id in node_ids.items() if node_index in records.offline_nodes]

@@ -1,5 +1,6 @@
 """Stores certificates and epoch changes, links the IDs of one quake, and queries events."""
 
+import time
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from itertools import islice
@@ -77,7 +78,9 @@ def has_version(connection: sa.Connection, alert: Alert) -> bool:
     return connection.scalar(statement) is not None
 
 
-def insert_certificate(connection: sa.Connection, certificate: Certificate, now: float) -> None:
+def insert_certificate(
+    connection: sa.Connection, certificate: Certificate, now: float, is_shadow_mode: bool = False
+) -> None:
     """Store the verified certificate of a new version, and update its event."""
     alert, data = certificate.alert, msgspec.msgpack.encode(certificate)
     connection.execute(
@@ -89,11 +92,18 @@ def insert_certificate(connection: sa.Connection, certificate: Certificate, now:
         alert.issued_time,
         now,
         alert.event_id,
+        is_shadow_mode=is_shadow_mode,
     )
     for previous in _select_by_ids(connection, [alert.event_id]):
         latest = max(previous, event, key=lambda candidate: candidate.alert.version)
-        first_time = min(previous.first_issued_time, alert.issued_time)
-        event = replace(previous, alert=latest.alert, source=latest.source, first_issued_time=first_time)
+        first = min(previous, event, key=lambda candidate: candidate.first_issued_time)
+        event = replace(
+            previous,
+            alert=latest.alert,
+            source=latest.source,
+            first_issued_time=first.first_issued_time,
+            is_shadow_mode=first.is_shadow_mode,
+        )
     upsert_event(connection, event)
     link_events(
         connection, {alert.event_id, alert.merged_into or alert.event_id, *alert.linked_event_ids}, now
@@ -102,6 +112,8 @@ def insert_certificate(connection: sa.Connection, certificate: Certificate, now:
 
 def upsert_event(connection: sa.Connection, event: Event) -> None:
     """Store `event`. A new ID can be found only after `link_events` is called with it."""
+    # Taken under the write lock, so that a client that polls for later updates misses none.
+    event = replace(event, updated_time=max(event.updated_time, time.time()))
     row = {
         name: getattr(event.solution, name)
         for name in ("origin_time", "latitude", "longitude", "depth_km", "magnitude")

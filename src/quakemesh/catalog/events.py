@@ -25,6 +25,8 @@ class Event(msgspec.Struct, frozen=True):
     linked_event_ids: tuple[str, ...] = ()
     """All other IDs of this quake."""
     refined_solution: Solution | None = None
+    is_shadow_mode: bool = False
+    """The quake began in shadow mode, so nobody was warned."""
 
     @property
     def event_id(self) -> str:
@@ -82,6 +84,7 @@ def build_event_record(event: Event, get_node_id: Callable[[int], str] | None = 
     return _build_record(alert, get_node_id) | {
         "source": event.source,
         "refined": event.is_refined,
+        "shadow_mode": event.is_shadow_mode,
         "updated_time": format_time(event.updated_time),
     }
 

@@ -17,10 +17,17 @@ from quakemesh.catalog import unverified_store
 from quakemesh.catalog.committee_records import CommitteeRecords
 from quakemesh.catalog.database import Database
 from quakemesh.catalog.decision_store import insert_snapshots
-from quakemesh.catalog.node_store import NodeStatus, select_node_statuses, upsert_node_statuses
+from quakemesh.catalog.node_store import (
+    NodeStatus,
+    SensingGap,
+    apply_report,
+    insert_sensing_gaps,
+    select_node_statuses,
+    upsert_node_statuses,
+)
 from quakemesh.catalog.pick_store import insert_picks
 from quakemesh.catalog.review.windows import queue_windows
-from quakemesh.catalog.roster_history import charge_revoked_upload, record_roster
+from quakemesh.catalog.roster_history import charge_revoked_upload, record_roster, select_revocation_time
 from quakemesh.catalog.unverified_store import RECORD_KINDS, UnverifiedRecord
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Certificate, EpochChange
@@ -69,6 +76,7 @@ class _Transaction:
         self._time_ms = round(self._now * 1000)
         self._committee_records = CommitteeRecords(connection, roster)
         self._picks: list[Pick] = []
+        self._sensing_gaps: list[SensingGap] = []
         self._unverified_records: list[UnverifiedRecord] = []
 
     def apply_uploads(
@@ -88,10 +96,16 @@ class _Transaction:
         self._retry_certificates()
         self._log_unverified_records()
         upsert_node_statuses(self._connection, [statuses[index] for index in uploads.keys() - stale_indexes])
+        insert_sensing_gaps(self._connection, self._sensing_gaps)
         chain_ends = self._committee_records.list_chain_ends()
         return {
             index: Receipt(
-                status.cursor, chain_ends[-1], self._time_ms, index in stale_indexes, chain_ends[:-1]
+                status.cursor,
+                chain_ends[-1],
+                self._time_ms,
+                index in stale_indexes,
+                chain_ends[:-1],
+                is_revoked=self._roster.is_revoked(index),
             )
             for index, status in statuses.items()
         }
@@ -100,7 +114,8 @@ class _Transaction:
         """Return the node's new status."""
         node_index = status.node_index
         if not self._roster.is_revoked(node_index):
-            status = replace(status, contact_time_ms=self._time_ms, health=upload.health)
+            status, gaps = apply_report(status, upload.health, self._time_ms)
+            self._sensing_gaps += gaps
         elif (restricted_upload := self._restrict_revoked_upload(node_index, upload)) is not None:
             upload = restricted_upload
         else:
@@ -120,11 +135,12 @@ class _Transaction:
 
     def _restrict_revoked_upload(self, node_index: int, upload: Upload) -> Upload | None:
         """Return `upload` with only the picks from before the revocation, or None if it exceeds the quota."""
+        revocation_time = select_revocation_time(self._connection, self._roster, node_index)
+        picks = tuple(pick for pick in upload.picks if pick.arrival_time <= revocation_time)
         records = (*upload.picks, *upload.certificates, *upload.snapshots)
         byte_count = sum(len(msgspec.msgpack.encode(record)) for record in records)
-        if (revocation_time_ms := charge_revoked_upload(self._connection, node_index, byte_count)) is None:
+        if not charge_revoked_upload(self._connection, node_index, byte_count, self._time_ms):
             return None
-        picks = tuple(pick for pick in upload.picks if pick.arrival_time_ms <= revocation_time_ms)
         self.counts["pick", "revoked"] += len(upload.picks) - len(picks)
         return replace(upload, picks=picks)
 

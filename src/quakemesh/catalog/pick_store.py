@@ -149,6 +149,8 @@ def replace_event_picks(connection: sa.Connection, event_id: str, pick_ids: set[
         connection.execute(table.delete().where(table.c.pick_id == sa.bindparam("id")), removed)
     added_rows = [(pick_id, event_id) for pick_id in pick_ids - current_ids]
     insert_rows(connection, table, ("pick_id", "event_id"), added_rows)
+    is_archived = ~sa.exists().where(schema.picks.c.pick_id == table.c.pick_id)
+    connection.execute(table.delete().where(table.c.event_id == event_id, is_archived))
 
 
 def count_event_picks(connection: sa.Connection, event_id: str) -> int:

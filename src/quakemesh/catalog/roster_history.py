@@ -1,14 +1,17 @@
 """What the catalog keeps of every roster version: the stations that changed, and the revocations."""
 
 import dataclasses
+import math
 from collections.abc import Sequence
 from itertools import groupby
+from operator import itemgetter
 
 import numpy as np
 import sqlalchemy as sa
 from msgspec.structs import replace
 
 from quakemesh.catalog.database import insert_rows
+from quakemesh.catalog.roster_archive import archive_roster
 from quakemesh.catalog.schema import revocations, roster_versions, station_history
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Roster
@@ -16,12 +19,15 @@ from quakemesh.seismology.quorum import satisfies_quorum
 from quakemesh.seismology.types import StationTable
 
 REVOKED_UPLOAD_BYTES_MAX = 16 * 1024 * 1024
-"""All that a revoked key can still store: about 170,000 picks, or 20,000 certificates."""
+"""What a revoked key can store at once: about 170,000 picks, or 20,000 certificates."""
+REVOKED_UPLOAD_BYTES_PER_DAY = 1024 * 1024
+"""The growth of that quota, so that no backlog is too large."""
 
 _STATION_COLUMNS = tuple(field.name for field in dataclasses.fields(StationTable))
 
 
 def record_roster(connection: sa.Connection, roster: Roster, time_ms: int) -> None:
+    archive_roster(connection, roster, time_ms / 1000)
     if (connection.scalar(sa.select(sa.func.max(roster_versions.c.version))) or 0) >= roster.version:
         return
     insert_rows(connection, roster_versions, ("version",), [(roster.version,)])
@@ -54,11 +60,31 @@ def was_ever_quorum(connection: sa.Connection, picks: Sequence[Pick]) -> bool:
     return False
 
 
-def charge_revoked_upload(connection: sa.Connection, node_index: int, byte_count: int) -> int | None:
-    """Return when the catalog learned of the revocation, in ms, or None if `byte_count` exceeds the quota."""
-    total = revocations.c.byte_count + byte_count
-    statement = revocations.update().filter_by(node_index=node_index).where(total <= REVOKED_UPLOAD_BYTES_MAX)
-    time_ms: int | None = connection.scalar(
-        statement.values(byte_count=total).returning(revocations.c.time_ms)
-    )
-    return time_ms
+def was_recent_quorum(roster: Roster, picks: Sequence[Pick]) -> bool:
+    """Return whether `picks` were a quorum before one of the recent moves that `roster` lists.
+
+    A restored catalog has not seen the versions between its backup and `roster`.
+    """
+    stations = {pick.node_index: roster.get_member(pick.node_index).station for pick in picks}
+    observations = [replace(pick.to_observation(), node_index=row) for row, pick in enumerate(picks)]
+    moves = [move for move in reversed(roster.timeline.former_stations) if move[0] in stations]
+    for _, simultaneous_moves in groupby(moves, itemgetter(1)):
+        stations |= {node_index: station for node_index, _, station in simultaneous_moves}
+        table = StationTable.from_stations(list(stations.values()))
+        if len(stations) == len(picks) and satisfies_quorum(table, observations):
+            return True
+    return False
+
+
+def select_revocation_time(connection: sa.Connection, roster: Roster, node_index: int) -> float:
+    """Return when the revocation was published, or when the catalog learned of it if that is earlier."""
+    time_ms: int = connection.scalar(sa.select(revocations.c.time_ms).filter_by(node_index=node_index)) or 0
+    return min(time_ms / 1000, roster.revocation_times.get(node_index, math.inf))
+
+
+def charge_revoked_upload(connection: sa.Connection, node_index: int, byte_count: int, time_ms: int) -> bool:
+    """Return False if `byte_count` exceeds what is left of the quota at `time_ms`."""
+    total, age_ms = revocations.c.byte_count + byte_count, time_ms - revocations.c.time_ms
+    quota = REVOKED_UPLOAD_BYTES_MAX + age_ms // 86_400_000 * REVOKED_UPLOAD_BYTES_PER_DAY
+    statement = revocations.update().filter_by(node_index=node_index).where(total <= quota)
+    return bool(connection.execute(statement.values(byte_count=total)).rowcount)

@@ -62,6 +62,16 @@ nodes = sa.Table(
     sa.Column("entry_id", sa.BigInteger),
     sa.Column("contact_time_ms", sa.BigInteger, nullable=False),
     sa.Column("health", sa.LargeBinary, nullable=False),
+    sa.Column("fault_time_ms", sa.BigInteger, nullable=False, server_default="0"),
+)
+
+# The past intervals in which a node may have been off, or its sensor faulty.
+sensing_gaps = sa.Table(
+    "sensing_gaps",
+    metadata,
+    sa.Column("end_time_ms", sa.BigInteger, primary_key=True),
+    sa.Column("node_index", sa.BigInteger, primary_key=True),
+    sa.Column("start_time_ms", sa.BigInteger, nullable=False),
 )
 
 epoch_changes = sa.Table(
@@ -79,7 +89,7 @@ certificates = sa.Table(
     sa.Column("certificate", sa.LargeBinary, nullable=False),
 )
 
-# The roster that was current when an event's first certificate arrived, for a replay of that event.
+# The roster of each event's time, for a replay of that event.
 rosters = sa.Table(
     "rosters",
     metadata,
@@ -172,6 +182,15 @@ rejected_clusters = sa.Table(
     sa.Column("site_count", sa.BigInteger, nullable=False),
     sa.Column("reason", sa.Text, nullable=False),
     sa.Index("rejected_clusters_time", "time"),
+)
+
+# See `roster_archive.py`.
+roster_deltas = sa.Table(
+    "roster_deltas",
+    metadata,
+    sa.Column("version", sa.BigInteger, primary_key=True, autoincrement=False),
+    sa.Column("start_time", sa.Double, nullable=False),
+    sa.Column("delta", sa.LargeBinary, nullable=False),
 )
 
 # The versions that `station_history` and `revocations` cover.

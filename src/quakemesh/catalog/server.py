@@ -1,7 +1,9 @@
 """The catalog process."""
 
 import asyncio
+import contextlib
 import logging
+import time
 from collections.abc import Sequence
 
 from aiohttp import web
@@ -28,7 +30,9 @@ from quakemesh.catalog.context import CATALOG, Catalog
 from quakemesh.catalog.database import DATABASE_ERRORS, open_database
 from quakemesh.catalog.disk_reserve import allocate_reserve
 from quakemesh.catalog.review.supervisor import supervise_review
+from quakemesh.catalog.roster_archive import select_newest_roster
 from quakemesh.catalog.roster_file import RosterFile
+from quakemesh.catalog.roster_history import record_roster
 from quakemesh.http.server import serve_application
 from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
 from quakemesh.protocol.upload import CLEAR_TEXT_UPLOAD_PATH, UPLOAD_PATH
@@ -43,6 +47,9 @@ async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef
     """Serve the catalog until cancelled. `extra_routes` are those of an embedding program."""
     roster_file = RosterFile(config)
     with open_database(config) as database:
+        roster_file.roster = database.read(select_newest_roster, roster_file.roster)
+        with contextlib.suppress(*DATABASE_ERRORS):  # The next commit of uploads records it too.
+            database.write(record_roster, roster_file.roster, round(time.time() * 1000))
         catalog = Catalog(config, roster_file.roster, database)
         catalog.keys = roster_file.reload_keys()
         uploads = UploadService(catalog)

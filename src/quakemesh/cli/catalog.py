@@ -23,16 +23,17 @@ from quakemesh.catalog.database import DATABASE_ERRORS, Database, open_database
 from quakemesh.catalog.disk_reserve import release_reserve
 from quakemesh.catalog.event_export import select_event_records, write_event_files
 from quakemesh.catalog.node_store import select_node_statuses
+from quakemesh.catalog.roster_archive import select_newest_roster
 from quakemesh.catalog.server import run_catalog
 from quakemesh.cli.network.options import refuse_existing_file
 from quakemesh.errors import InputError, report_file_errors
 from quakemesh.formats.atomic_file import stage_replacement
 from quakemesh.formats.timestamps import format_time
 from quakemesh.formats.toml_file import read_toml
+from quakemesh.protocol.release_files import has_release
 from quakemesh.protocol.rollout import Release
-from quakemesh.protocol.roster import read_roster
+from quakemesh.protocol.roster import Roster, read_roster
 from quakemesh.service import run_service
-from quakemesh.upgrade.repository import has_release
 
 _ConfigOption = Annotated[
     Path | None, typer.Option("--config", help="The TOML file.", show_default="catalog.toml")
@@ -101,8 +102,8 @@ def export_event(
 ) -> None:
     """Write an event's stations, picks, liveness and settings to a new directory, for `quakemesh replay`."""
     config = _read_config(context, config_file)
-    roster = read_roster(config.roster_file, config.network_key)
     with _open_for_maintenance(config) as database:
+        roster = _read_newest_roster(config, database)
         records = database.read(select_event_records, roster, event_id)
         if output_directory.exists():
             raise InputError(f"{output_directory}: File exists; choose a new directory")
@@ -191,10 +192,10 @@ def archive_old_picks(
 ) -> None:
     """Move old picks that belong to no event to compressed CSV files. The catalog may be running."""
     config = _read_config(context, config_file)
-    roster = read_roster(config.roster_file, config.network_key)
     before_time = time.time() - max(keep_days * _DAY_S, _REVIEW_DELAY_S_MAX)
     pick_count = 0
     with _open_for_maintenance(config) as database:
+        roster = _read_newest_roster(config, database)
         _record_command(database, f"archive {output_directory} --keep-days {keep_days}")
         for path, file_pick_count in archive_picks(database, roster, output_directory, before_time):
             print(path)
@@ -236,16 +237,15 @@ def start_rollback(
 def print_rollout_status(context: typer.Context, config_file: _ConfigOption = None) -> None:
     """Print the progress of the rollout, and why it failed on any node."""
     config = _read_config(context, config_file)
-    roster = read_roster(config.roster_file, config.network_key)
-    node_count = len(roster.sensor_indexes)
     with _open_for_maintenance(config) as database:
+        roster = _read_newest_roster(config, database)
         withdrawn_releases = database.read(rollout.select_withdrawn_releases)
         if (current := database.read(rollout.find_rollout)) is not None:
             print(f"Release {current.release}: {_describe_rollout(config, current)}")
         elif not withdrawn_releases:
             raise InputError("no rollout has been started")
         for state, count in sorted(database.read(rollout.count_states).items()):
-            print(f"{state}: {count} of {node_count} nodes")
+            print(f"{state}: {count} of {len(roster.sensor_indexes)} nodes")
         release_counts = Counter(
             status.health.release
             for status in database.read(select_node_statuses)
@@ -303,6 +303,10 @@ def _record_command(database: Database, command: str) -> None:
 
 def _insert_command(connection: sa.Connection, command: str) -> None:
     insert_action(connection, f"(login {get_login_name()})", command)
+
+
+def _read_newest_roster(config: CatalogConfig, database: Database) -> Roster:
+    return database.read(select_newest_roster, read_roster(config.roster_file, config.network_key))
 
 
 def _read_config(context: typer.Context, config_file: Path | None) -> CatalogConfig:

@@ -13,7 +13,8 @@ import venv
 from pathlib import Path
 
 from quakemesh import __version__
-from quakemesh.upgrade.repository import ROOT_FILE_NAME, download_release
+from quakemesh.protocol.release_files import ROOT_FILE_NAME
+from quakemesh.upgrade.repository import download_release
 
 INSTALL_TIMEOUT_S = 1800.0
 

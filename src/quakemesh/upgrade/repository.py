@@ -18,8 +18,7 @@ from tuf.ngclient import Updater
 
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.formats.atomic_file import replace_file
-
-ROOT_FILE_NAME = "root.json"
+from quakemesh.protocol.release_files import ROOT_FILE_NAME, get_requirements_path
 
 _ROOT_LIFETIME = timedelta(days=20 * 365)
 _RELEASE_LIFETIME = timedelta(days=365)
@@ -40,7 +39,7 @@ def sign_release(
     (directory / release).mkdir(parents=True, exist_ok=True)
     _update_root(directory, signers)
     wheel = _copy_target(wheel_file, directory, f"{release}/{wheel_file.name}")
-    requirements = _copy_target(requirements_file, directory, _get_requirements_path(release))
+    requirements = _copy_target(requirements_file, directory, get_requirements_path(release))
     requirements.unrecognized_fields["custom"] = {"wheel": wheel.path}
     timestamp_file = directory / "timestamp.json"
     version = Metadata.from_file(str(timestamp_file)).signed.version + 1 if timestamp_file.exists() else 1
@@ -61,7 +60,7 @@ def download_release(url: str, root_file: Path, release: str, output_directory: 
     metadata_directory.mkdir(exist_ok=True)
     try:
         updater = Updater(str(metadata_directory), url, target_base_url=url, bootstrap=root_file.read_bytes())
-        requirements = updater.get_targetinfo(_get_requirements_path(release))
+        requirements = updater.get_targetinfo(get_requirements_path(release))
         if requirements is None or (wheel := updater.get_targetinfo(requirements.custom["wheel"])) is None:
             raise VerificationError(f"release {release} is not the signed one")
         wheel_file, requirements_file = (
@@ -71,34 +70,6 @@ def download_release(url: str, root_file: Path, release: str, output_directory: 
     except (DownloadError, RepositoryError) as error:
         raise VerificationError(f"cannot download and verify release {release}: {error}") from error
     return wheel_file, requirements_file
-
-
-def has_release(directory: Path, release: str) -> bool:
-    """Return whether `directory` offers all of `release`, unexpired. This verifies no signature."""
-    try:
-        targets = Metadata[Targets].from_bytes((directory / "targets.json").read_bytes()).signed
-        return (
-            _get_requirements_path(release) in targets.targets
-            and not targets.is_expired()
-            and all(
-                (directory / path).stat().st_size == item.length for path, item in targets.targets.items()
-            )
-        )
-    except (OSError, RepositoryError):
-        return False
-
-
-def find_root_file(directory: Path, version: int) -> Path | None:
-    """A version above that of `root.json` is left from an earlier repository that was copied over."""
-    try:
-        latest_version = Metadata[Root].from_bytes((directory / ROOT_FILE_NAME).read_bytes()).signed.version
-    except (OSError, RepositoryError):
-        return None
-    return directory / f"{version}.{ROOT_FILE_NAME}" if version <= latest_version else None
-
-
-def _get_requirements_path(release: str) -> str:
-    return f"{release}/requirements.txt"
 
 
 def _copy_target(source_file: Path, directory: Path, target_path: str) -> TargetFile:

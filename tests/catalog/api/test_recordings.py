@@ -65,6 +65,16 @@ async def test_public_map_has_the_median_of_areas_with_three_sites(network):
     ]
 
 
+async def test_peak_of_a_quarantined_site_stays_hidden_after_its_node_is_replaced(network):
+    await network.upload_records(0, certificates=[network.build_certificate("e1")])
+    for node_index in (0, 1, 4):
+        await upload_recording(network, node_index, "e1")
+    network.members[0] = replace(network.members[0], is_revoked=True)
+    for site_ids, expected_area_count in (((), 1), (("site-0",), 0)):
+        await network.publish_roster(quarantined_site_ids=site_ids)
+        assert len((await network.fetch_json("/v1/events/e1/shaking"))["areas"]) == expected_area_count
+
+
 async def test_node_that_exceeds_its_share_keeps_its_strongest_recordings(tmp_path, database_url):
     network = Network(tmp_path, database_url=database_url, waveform_gib_max=12 * 250_000 / 2**30)
     network.ingest_records(certificates=list(map(network.build_certificate, "abc")))

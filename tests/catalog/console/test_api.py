@@ -222,3 +222,12 @@ async def test_invalid_parameters_are_refused(sqlite_network):
         assert (await sqlite_network.send_request(f"/console/{path}", token=OPERATOR_TOKEN))[
             0
         ] == expected_status
+
+
+async def test_warning_map_keeps_the_areas_of_its_time(sqlite_network):
+    network, path = sqlite_network, "/console/events/first/warnings?detailed=true"
+    await network.upload_records(0, certificates=[network.build_certificate("first")])
+    expected = await network.fetch_json(path, OPERATOR_TOKEN)
+    network.members[8:] = [replace(member, is_revoked=True) for member in network.members[8:]]
+    await network.publish_roster()
+    assert await network.fetch_json(path, OPERATOR_TOKEN) == expected

@@ -15,6 +15,7 @@ from quakemesh.catalog.context import CATALOG, Catalog
 from quakemesh.catalog.decision_store import select_event_roster
 from quakemesh.catalog.events import Event
 from quakemesh.catalog.recording_store import insert_recording, select_peaks
+from quakemesh.catalog.roster_archive import merge_stations, select_quarantined_nodes
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.waveforms import RECORDINGS, Recording
 from quakemesh.seismology.coverage import PUBLIC_AREA_DEGREES
@@ -49,13 +50,12 @@ async def _store_recording(catalog: Catalog, node_index: int, recording: Recordi
 def _select_areas(connection: sa.Connection, roster: Roster, event: Event) -> list[dict[str, float]]:
     """A node that has moved counts where it was during `event`. A quarantine applies to earlier peaks too."""
     event_roster = select_event_roster(connection, event, roster)
-    peaks = {
-        node_index: peak
-        for node_index, peak in select_peaks(connection, event).items()
-        if node_index < len(event_roster)
-        and not (roster.is_quarantined(node_index) or event_roster.is_quarantined(node_index))
+    stations, peaks = merge_stations(event_roster, roster), select_peaks(connection, event)
+    nodes = {
+        index for index in peaks if index < len(stations.latitude) and not event_roster.is_quarantined(index)
     }
-    return _summarize_areas(event_roster.stations, peaks)
+    nodes -= select_quarantined_nodes(event_roster, roster, nodes) | set(roster.quarantined_indexes.tolist())
+    return _summarize_areas(stations, {index: peaks[index] for index in sorted(nodes)})
 
 
 def _summarize_areas(stations: StationTable, peaks: Mapping[int, float]) -> list[dict[str, float]]:

@@ -9,13 +9,13 @@ from aiohttp import web
 from quakemesh.catalog.api.member_requests import answer_member
 from quakemesh.catalog.context import CATALOG, Catalog
 from quakemesh.catalog.rollout import RELEASES_DIRECTORY_NAME, grant_lease, plan_lease, record_result
+from quakemesh.protocol.release_files import ROOT_FILE_NAME, find_root_file, has_release
 from quakemesh.protocol.rollout import (
     RELEASES_PATH,
     ROLLOUT,
     RolloutReport,
     RolloutResponse,
 )
-from quakemesh.upgrade.repository import ROOT_FILE_NAME, find_root_file, has_release
 
 
 def build_routes(catalog: Catalog) -> list[web.AbstractRouteDef]:

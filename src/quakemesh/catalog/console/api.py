@@ -8,7 +8,12 @@ from aiohttp import web
 
 from quakemesh.catalog.api.events import require_event
 from quakemesh.catalog.api.parameters import Parameters, parse_parameters
-from quakemesh.catalog.console.event_analysis import compute_warnings, select_arrivals, select_warning_times
+from quakemesh.catalog.console.event_analysis import (
+    AreaWarning,
+    compute_warnings,
+    select_arrivals,
+    select_warning_times,
+)
 from quakemesh.catalog.console.node_health import HealthSurvey
 from quakemesh.catalog.console.snapshot import SNAPSHOTS, Grid
 from quakemesh.catalog.context import CATALOG
@@ -19,9 +24,11 @@ from quakemesh.catalog.operators import require_operator
 from quakemesh.catalog.pick_store import PickQuery, select_picks
 from quakemesh.catalog.recording_store import select_peaks
 from quakemesh.catalog.review.rejected_clusters import select_rejected_clusters
+from quakemesh.catalog.roster_archive import merge_stations
 from quakemesh.protocol.alerts import EventId
 from quakemesh.protocol.picks import NodeIndex, SafeInteger
 from quakemesh.protocol.roster import Roster
+from quakemesh.seismology.coverage import DETAILED_AREA_DEGREES, PUBLIC_AREA_DEGREES, compute_coverage
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S, S_VELOCITY_KM_S
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Station
 
@@ -75,14 +82,25 @@ async def get_coverage(request: web.Request) -> web.Response:
 @routes.get("/console/events/{event_id}/warnings")
 async def get_event_warnings(request: web.Request) -> web.Response:
     catalog, parameters = request.app[CATALOG], parse_parameters(request, _EventParameters)
-    grid = await _get_grid(request, parameters)
+    if parameters.detailed:
+        await require_operator(request)
     event = await require_event(catalog, parameters.event_id)
     warning_times = await catalog.read(select_warning_times, event)
     roster = await catalog.read(select_event_roster, event, catalog.roster)
-    areas = await asyncio.to_thread(
-        compute_warnings, event.solution, roster.stations, warning_times, grid.areas
+    area_degrees = DETAILED_AREA_DEGREES if parameters.detailed else PUBLIC_AREA_DEGREES
+
+    def compute_areas() -> list[AreaWarning]:
+        # Only the areas' positions are needed, so no node is given as working.
+        areas = compute_coverage(
+            roster.stations, roster.sensor_indexes, roster.sensor_indexes[:0], area_degrees
+        )
+        return compute_warnings(event.solution, merge_stations(roster, catalog.roster), warning_times, areas)
+
+    return _build_response(
+        area_degrees=area_degrees,
+        areas=await asyncio.to_thread(compute_areas),
+        shadow_mode=event.is_shadow_mode,
     )
-    return _build_response(area_degrees=grid.area_degrees, areas=areas)
 
 
 @routes.get("/console/operator")
@@ -97,7 +115,7 @@ async def list_event_arrivals(request: web.Request) -> web.Response:
     event = await require_event(catalog, parse_parameters(request, _EventParameters).event_id)
     roster = await catalog.read(select_event_roster, event, catalog.roster)
     return _build_response(
-        arrivals=await catalog.read(select_arrivals, roster, event),
+        arrivals=await catalog.read(select_arrivals, merge_stations(roster, catalog.roster), event),
         peaks=await catalog.read(select_peaks, event),
         moved_nodes=await asyncio.to_thread(_find_moved_stations, roster, catalog.roster),
     )

@@ -12,7 +12,6 @@ from quakemesh.catalog.events import Event
 from quakemesh.catalog.pick_store import PickQuery, build_event_pick_query, select_picks
 from quakemesh.protocol.alerts import Alert, Vote
 from quakemesh.protocol.picks import Pick
-from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.coverage import Area
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.ground_motion import S_VELOCITY_KM_S, predict_shaking
@@ -49,13 +48,13 @@ def find_first_alert(connection: sa.Connection, event: Event) -> Alert | None:
     return min(alerts, key=lambda alert: alert.issued_time_ms, default=None)
 
 
-def select_arrivals(connection: sa.Connection, roster: Roster, event: Event) -> list[Arrival]:
+def select_arrivals(connection: sa.Connection, stations: StationTable, event: Event) -> list[Arrival]:
     solution = event.solution
     roles = _select_pick_roles(connection, event)
     # Another catalog process may have stored picks under a newer roster.
-    picks = [pick for pick in roles if pick.node_index < len(roster)]
+    picks = [pick for pick in roles if pick.node_index < len(stations.latitude)]
     node_indexes = [pick.node_index for pick in picks]
-    positions = (roster.stations.latitude[node_indexes], roster.stations.longitude[node_indexes])
+    positions = (stations.latitude[node_indexes], stations.longitude[node_indexes])
     distances_km = compute_distance_km(solution.latitude, solution.longitude, *positions).round(2).tolist()
     arrivals = []
     for pick, distance_km in zip(picks, distances_km, strict=True):

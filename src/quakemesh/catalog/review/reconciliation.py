@@ -43,6 +43,7 @@ def reconcile_events(
         _update_event(connection, event, event_solutions[index], now)
         for index, event in enumerate(events)
         if window.contains_onset(event.alert.solution)
+        and (event.source != "backlog" or window.is_settled(now))
     ]
 
 

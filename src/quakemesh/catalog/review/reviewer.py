@@ -3,42 +3,48 @@
 The catalog has no key and no connection to the mesh, so nothing found here can become an alert.
 """
 
+import contextlib
 import logging
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
-import numpy as np
 import sqlalchemy as sa
 from msgspec.structs import replace
 
-from quakemesh.catalog.database import DATABASE_ERRORS, Database
-from quakemesh.catalog.node_store import select_live_nodes
+from quakemesh.catalog.database import DATABASE_ERRORS, ArgumentsT, Database, ResultT
+from quakemesh.catalog.decision_store import insert_event_roster
 from quakemesh.catalog.pick_blocks import estimate_pick_count
-from quakemesh.catalog.pick_store import PickQuery, StoredPick, replace_event_picks, select_picks
+from quakemesh.catalog.pick_store import replace_event_picks
 from quakemesh.catalog.review.association import select_p_picks
 from quakemesh.catalog.review.reconciliation import reconcile_events
 from quakemesh.catalog.review.rejected_clusters import replace_rejected_clusters
+from quakemesh.catalog.review.replay_input import ReplayInput, select_replay_input
 from quakemesh.catalog.review.station_findings import StationReview
 from quakemesh.catalog.review.windows import (
-    REPLAY_LEAD_S,
     REPLAY_PICK_COUNT_MAX,
-    REPLAY_TAIL_S,
     Window,
     dequeue_window,
+    is_review_current,
     select_due_windows,
 )
+from quakemesh.catalog.roster_archive import select_roster_version
 from quakemesh.protocol.roster import Roster
 from quakemesh.replay.engine import ReceivedPick, Replay
 from quakemesh.seismology.detector import Rejection
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
-from quakemesh.seismology.types import IndexArray, Solution, StationTable
+from quakemesh.seismology.types import Solution, StationTable
 
 _PASS_WINDOW_COUNT_MAX = 15
 # Windows that are not settled are reviewed again and again for the console, within this share of a core.
 _PREVIEW_CPU_SHARE_MAX = 0.1
+_RETRY_DELAY_S = 600.0
 
 logger = logging.getLogger(__name__)
+
+
+class _StaleReviewError(Exception):
+    """The window has changed, or has been reviewed by another process, since its picks were read."""
 
 
 class Reviewer:
@@ -47,10 +53,18 @@ class Reviewer:
         self._station_review = StationReview(database)
         self._preview_time = -math.inf
         self._preview_interval_s = 0.0
+        self._failure_times: dict[int, float] = {}
 
     def review_due_windows(self, roster: Roster, now: float) -> int:
         """Review the newest due windows, and return how many were settled. A repetition changes nothing."""
-        windows = self._database.read(select_due_windows, now, _PASS_WINDOW_COUNT_MAX)
+        self._failure_times = {
+            index: failure_time
+            for index, failure_time in self._failure_times.items()
+            if abs(now - failure_time) < _RETRY_DELAY_S
+        }
+        windows = self._database.read(
+            select_due_windows, now, _PASS_WINDOW_COUNT_MAX, list(self._failure_times)
+        )
         if abs(now - self._preview_time) > self._preview_interval_s:
             start_cpu_time = time.thread_time()
             self._review_groups(roster, [window for window in windows if not window.is_settled(now)], now)
@@ -63,33 +77,62 @@ class Reviewer:
 
     def _review_groups(self, roster: Roster, descending_windows: Sequence[Window], now: float) -> None:
         for windows in self._database.read(_group_windows, descending_windows):
-            try:
-                self._review_windows(roster, windows, now)
-            except DATABASE_ERRORS:
-                raise
-            except Exception:
-                # A retry would fail again, and block the review of all older windows.
-                logger.exception("skipping the review of %s", windows)
+            self._try_review(roster, windows, now)
+
+    def _try_review(self, roster: Roster, windows: Sequence[Window], now: float) -> None:
+        """A window whose review fails stays queued, but neither blocks nor affects any other."""
+        try:
+            self._review_windows(roster, windows, now)
+        except DATABASE_ERRORS:
+            raise
+        except Exception:
+            logger.exception("the review of %s failed and will be retried", windows)
             for window in windows:
-                if window.is_settled(now):
-                    self._database.write(dequeue_window, window)
+                if len(windows) > 1:
+                    self._try_review(roster, [window], now)
+                else:
+                    self._failure_times[window.window_index] = now
 
     def _review_windows(self, roster: Roster, windows: Sequence[Window], now: float) -> None:
-        database = self._database
-        start_time, end_time = windows[0].start_time - REPLAY_LEAD_S, windows[-1].end_time + REPLAY_TAIL_S
-        picks = database.read(
-            select_picks, PickQuery(0, round(start_time * 1000), round(end_time * 1000), limit=None)
-        )
-        live_nodes = database.read(select_live_nodes, start_time, [item.pick for item in picks])
-        node_indexes = np.setdiff1d(roster.sensor_indexes, roster.quarantined_indexes)
-        node_indexes = node_indexes[np.isin(node_indexes, list(live_nodes))]
-        solutions, rejections = _replay_picks(roster, node_indexes, picks)
+        replay_input = self._database.read(select_replay_input, roster, windows)
+        solutions, rejections = _replay_picks(replay_input)
         for window in windows:
-            for event in database.write(reconcile_events, window, solutions, now):
-                associated = select_p_picks(roster.stations, node_indexes, event.solution, picks)
-                associated += [item for item in picks if item.pick in event.alert.evidence]
-                database.write(replace_event_picks, event.event_id, {item.pick_id for item in associated})
-            database.write(replace_rejected_clusters, window, rejections, now)
+            with contextlib.suppress(_StaleReviewError):
+                self._store_results(replay_input, window, solutions, rejections, now)
+
+    def _store_results(
+        self,
+        replay_input: ReplayInput,
+        window: Window,
+        solutions: Sequence[Solution],
+        rejections: Sequence[Rejection],
+        now: float,
+    ) -> None:
+        """The transactions are separate, so that this process never computes while it holds the lock."""
+
+        def write_if_current(
+            function: Callable[[sa.Connection, *ArgumentsT], ResultT], *arguments: *ArgumentsT
+        ) -> ResultT:
+            def run_function(connection: sa.Connection) -> ResultT:
+                if not is_review_current(connection, window, now):
+                    raise _StaleReviewError
+                return function(connection, *arguments)
+
+            return self._database.write(run_function)
+
+        picks = replay_input.picks
+        for event in write_if_current(reconcile_events, window, solutions, now):
+            associated = select_p_picks(
+                replay_input.stations, replay_input.node_indexes, event.solution, picks
+            )
+            associated += [
+                item for item in picks + replay_input.untrusted_picks if item.pick in event.alert.evidence
+            ]
+            write_if_current(insert_event_roster, event.event_id, replay_input.roster)
+            write_if_current(replace_event_picks, event.event_id, {item.pick_id for item in associated})
+        write_if_current(replace_rejected_clusters, window, rejections, now)
+        if window.is_settled(now):
+            self._database.write(dequeue_window, window)
 
 
 def _group_windows(connection: sa.Connection, descending_windows: Sequence[Window]) -> list[list[Window]]:
@@ -99,6 +142,8 @@ def _group_windows(connection: sa.Connection, descending_windows: Sequence[Windo
         if (
             groups
             and groups[-1][0].start_time == window.end_time
+            and select_roster_version(connection, window.start_time)
+            == select_roster_version(connection, groups[-1][-1].end_time)
             and estimate_pick_count(connection, window.start_time, groups[-1][-1].end_time)
             <= REPLAY_PICK_COUNT_MAX
         ):
@@ -108,10 +153,9 @@ def _group_windows(connection: sa.Connection, descending_windows: Sequence[Windo
     return groups
 
 
-def _replay_picks(
-    roster: Roster, node_indexes: IndexArray, picks: Sequence[StoredPick]
-) -> tuple[list[Solution], list[Rejection]]:
+def _replay_picks(replay_input: ReplayInput) -> tuple[list[Solution], list[Rejection]]:
     """Return the final solution of each quake that `node_indexes` would have alerted, and the rejections."""
+    node_indexes, picks = replay_input.node_indexes, replay_input.picks
     node_rows = {node_index: row for row, node_index in enumerate(node_indexes.tolist())}
     received_picks = [
         ReceivedPick(
@@ -125,8 +169,9 @@ def _replay_picks(
     if len(received_picks) < QUORUM_NODE_COUNT:
         return [], []
     received_picks.sort(key=lambda item: (item.received_time, item.observation.node_index))
-    columns = {name: column[node_indexes] for name, column in vars(roster.stations).items()}
-    replay = Replay(StationTable(**columns), roster.detector_settings)
-    latest_alerts = {alert.event_id: alert for alert in replay.process_picks(received_picks)}
+    columns = {name: column[node_indexes] for name, column in vars(replay_input.stations).items()}
+    replay = Replay(StationTable(**columns), replay_input.roster.detector_settings)
+    liveness = [item._replace(node_index=node_rows[item.node_index]) for item in replay_input.liveness]
+    latest_alerts = {alert.event_id: alert for alert in replay.process_picks(received_picks, liveness)}
     solutions = [alert.solution for alert in latest_alerts.values() if alert.status == "active"]
     return solutions, replay.list_rejections()

@@ -1,6 +1,6 @@
 """The durable queue of arrival time windows that need a review."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 import sqlalchemy as sa
@@ -46,20 +46,34 @@ class Window(NamedTuple):
 
 
 def queue_windows(connection: sa.Connection, arrival_times: Iterable[float], now: float) -> None:
-    """Queue every window that can own the quake of a pick at one of `arrival_times`."""
-    indexes = {int((time - age_s) // WINDOW_S) for time in arrival_times for age_s in (0, PICK_AGE_S_MAX)}
+    """Queue every window whose replay includes one of `arrival_times`."""
+    offsets_s = (-REPLAY_TAIL_S, 0, REPLAY_LEAD_S)
+    indexes = {int((time + offset_s) // WINDOW_S) for time in arrival_times for offset_s in offsets_s}
     rows = [(index, now) for index in indexes]
     insert_rows(connection, review_windows, Window._fields, rows, replace=True)
 
 
-def select_due_windows(connection: sa.Connection, now: float, limit: int) -> list[Window]:
+def select_due_windows(
+    connection: sa.Connection, now: float, limit: int, skipped_indexes: Collection[int] = ()
+) -> list[Window]:
     """Return, newest first, the windows that have begun, except settled ones that backlog is changing."""
     start_time = review_windows.c.window_index * WINDOW_S
     is_recent = start_time + WINDOW_S > int(now - _SETTLING_S)
     is_quiet = sa.func.abs(review_windows.c.changed_time - now) >= _DEBOUNCE_S
     statement = sa.select(review_windows).where(start_time <= int(now), is_recent | is_quiet)
+    statement = statement.where(review_windows.c.window_index.not_in(skipped_indexes))
     rows = connection.execute(statement.order_by(review_windows.c.window_index.desc()).limit(limit))
     return [Window(row.window_index, row.changed_time) for row in rows]
+
+
+def is_review_current(connection: sa.Connection, window: Window, now: float) -> bool:
+    """Return whether a review of `window` that began at `now` may still write its results.
+
+    Another process may have reviewed newer picks. A preview needs only that a final review will follow it.
+    """
+    statement = sa.select(review_windows.c.changed_time).filter_by(window_index=window.window_index)
+    changed_time: float | None = connection.scalar(statement)
+    return changed_time == window.changed_time if window.is_settled(now) else changed_time is not None
 
 
 def dequeue_window(connection: sa.Connection, window: Window) -> None:

@@ -1,0 +1,108 @@
+"""Reads the picks of a review, and the network as it was when they were made."""
+
+import dataclasses
+import statistics
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+import sqlalchemy as sa
+
+from quakemesh.catalog.decision_store import select_event_roster
+from quakemesh.catalog.event_store import EventQuery, select_events
+from quakemesh.catalog.node_store import SensingGap, select_sensing_gaps
+from quakemesh.catalog.pick_store import PickQuery, StoredPick, build_event_pick_query, select_picks
+from quakemesh.catalog.review.windows import REPLAY_LEAD_S, REPLAY_TAIL_S, Window
+from quakemesh.catalog.roster_archive import (
+    merge_stations,
+    select_newest_roster,
+    select_past_roster,
+    select_quarantined_nodes,
+)
+from quakemesh.protocol.roster import Roster
+from quakemesh.replay.engine import LivenessChange
+from quakemesh.seismology.types import IndexArray, StationTable
+
+_PICKER_WARM_UP_S = 3.0
+
+
+@dataclasses.dataclass(frozen=True)
+class ReplayInput:
+    roster: Roster
+    stations: StationTable
+    node_indexes: IndexArray
+    """The nodes whose picks and silence are evidence."""
+    liveness: list[LivenessChange]
+    picks: list[StoredPick]
+    untrusted_picks: list[StoredPick]
+    """Uploaded with a key that was already revoked. Only a certificate can associate one with an event."""
+
+
+def select_replay_input(
+    connection: sa.Connection, current_roster: Roster, windows: Sequence[Window]
+) -> ReplayInput:
+    current_roster = select_newest_roster(connection, current_roster)
+    start_time, end_time = windows[0].start_time - REPLAY_LEAD_S, windows[-1].end_time + REPLAY_TAIL_S
+    query = PickQuery(0, round(start_time * 1000), round(end_time * 1000), limit=None, after_revocation=False)
+    picks = select_picks(connection, query)
+    events = select_events(
+        connection, EventQuery({"origin_time": (start_time, end_time)}, include_drills=False)
+    )
+    if own_events := [
+        item for item in events if any(window.contains_onset(item.solution) for window in windows)
+    ]:
+        roster = select_event_roster(connection, own_events[-1], current_roster)
+    else:
+        roster = select_past_roster(connection, _estimate_quake_time(windows, picks), current_roster)
+    stations = merge_stations(roster, current_roster)
+
+    # A node with a trusted pick was a member then, even if no stored roster is old enough to show that.
+    picking_nodes = {item.pick.node_index for item in picks if item.pick.node_index < len(stations.latitude)}
+    nodes = picking_nodes.union(roster.sensor_indexes.tolist())
+    nodes -= {*roster.gateway_indexes, *current_roster.gateway_indexes, *roster.quarantined_indexes.tolist()}
+    # A later quarantine keeps a site's backlog from making events, but takes no pick from a known one.
+    associated_ids = {
+        pick_id for event in events for pick_id in connection.scalars(build_event_pick_query(event.event_id))
+    }
+    associated_nodes = {item.pick.node_index for item in picks if item.pick_id in associated_ids}
+    nodes -= select_quarantined_nodes(roster, current_roster, nodes - associated_nodes)
+    gaps = select_sensing_gaps(connection, nodes, start_time, end_time)
+    nodes -= {
+        gap.node_index
+        for gap in gaps
+        if gap.start_time_ms <= start_time * 1000 and gap.end_time_ms >= end_time * 1000
+    } - picking_nodes
+    liveness = list(
+        _list_liveness_changes([gap for gap in gaps if gap.node_index in nodes], picks, start_time, end_time)
+    )
+    untrusted_picks = select_picks(connection, dataclasses.replace(query, after_revocation=True))
+    return ReplayInput(roster, stations, np.array(sorted(nodes), np.int64), liveness, picks, untrusted_picks)
+
+
+def _list_liveness_changes(
+    gaps: Sequence[SensingGap], picks: Sequence[StoredPick], start_time: float, end_time: float
+) -> Iterator[LivenessChange]:
+    """A node is live outside its gaps, and also around each of its picks."""
+    bounds: defaultdict[int, list[tuple[float, int, int]]] = defaultdict(list)
+    for gap in gaps:
+        bounds[gap.node_index] += [(gap.start_time_ms / 1000, 1, 0), (gap.end_time_ms / 1000, -1, 0)]
+    for pick in (item.pick for item in picks if item.pick.node_index in bounds):
+        bounds[pick.node_index] += [
+            (pick.arrival_time - _PICKER_WARM_UP_S, 0, 1),
+            (pick.arrival_time + REPLAY_TAIL_S, 0, -1),
+        ]
+    for node_index, node_bounds in bounds.items():
+        gap_count, pick_count, states = 0, 0, {}
+        for bound_time, gap_change, pick_change in sorted(node_bounds):
+            gap_count, pick_count = gap_count + gap_change, pick_count + pick_change
+            states[max(bound_time, start_time)] = gap_count == 0 or pick_count > 0
+        yield from (
+            LivenessChange(time, node_index, is_live) for time, is_live in states.items() if time < end_time
+        )
+
+
+def _estimate_quake_time(windows: Sequence[Window], picks: Sequence[StoredPick]) -> float:
+    """If `windows` hold a quake, most of their picks are near it."""
+    start_time, end_time = windows[0].start_time, windows[-1].end_time
+    times = [item.pick.arrival_time for item in picks if start_time <= item.pick.arrival_time < end_time]
+    return statistics.median(times or [start_time])

@@ -1,0 +1,127 @@
+"""Every roster version that the catalog has seen, so that the past is judged by the roster of its time.
+
+The newest version is stored whole, and each earlier one as its difference from the next.
+"""
+
+import contextlib
+
+import msgspec
+import numpy as np
+import sqlalchemy as sa
+
+from quakemesh.catalog.schema import roster_deltas
+from quakemesh.errors import VerificationError
+from quakemesh.protocol.roster import Roster
+from quakemesh.seismology.types import StationTable
+
+
+class _RosterDelta(msgspec.Struct, array_like=True):
+    """The sections of a roster file. `members` maps a node index to its record and its IDs."""
+
+    header: bytes
+    member_count: int
+    members: dict[int, tuple[bytes, bytes]]
+    signature: bytes
+
+
+_DELTA_DECODER = msgspec.msgpack.Decoder(_RosterDelta)
+_COLUMNS = roster_deltas.c
+
+
+def archive_roster(connection: sa.Connection, roster: Roster, now: float) -> None:
+    """Store `roster` if it is the newest. One without a publication time applies from `now`."""
+    previous_version = _select_newest_version(connection)
+    if previous_version >= roster.version:
+        return
+    whole = _split_roster(roster)
+    if data := connection.scalar(sa.select(_COLUMNS.delta).filter_by(version=previous_version)):
+        previous = _DELTA_DECODER.decode(data)
+        previous.members = dict(previous.members.items() - whole.members.items())
+        statement = roster_deltas.update().filter_by(version=previous_version)
+        connection.execute(statement.values(delta=msgspec.msgpack.encode(previous)))
+    start_time = min(roster.publication_time or now, now)
+    connection.execute(
+        roster_deltas.insert().values((roster.version, start_time, msgspec.msgpack.encode(whole)))
+    )
+
+
+def select_newest_roster(connection: sa.Connection, roster: Roster) -> Roster:
+    """Return the newest stored successor of `roster`, or else `roster`."""
+    if (version := _select_newest_version(connection)) > roster.version:
+        with contextlib.suppress(VerificationError):
+            roster.verify_successor(successor := _rebuild_roster(connection, version, roster.network_key))
+            return successor
+    return roster
+
+
+def select_roster_version(connection: sa.Connection, time: float) -> int | None:
+    """Return the version that applied at `time`. The first stored one also covers all earlier times."""
+    statement = sa.select(sa.func.max(_COLUMNS.version)).where(_COLUMNS.start_time <= time)
+    version: int | None = connection.scalar(statement)
+    return version or connection.scalar(sa.select(sa.func.min(_COLUMNS.version)))
+
+
+def select_past_roster(connection: sa.Connection, time: float, current_roster: Roster) -> Roster:
+    version = select_roster_version(connection, time)
+    if version is None or version == current_roster.version:
+        return current_roster
+    return _rebuild_roster(connection, version, current_roster.network_key)
+
+
+def merge_stations(past_roster: Roster, current_roster: Roster) -> StationTable:
+    """Return the stations of `past_roster`, and then those of the members that it lacks.
+
+    Such a member can have earlier picks: from a file, or from a version that a restored catalog never saw.
+    """
+    past, current, past_count = past_roster.stations, current_roster.stations, len(past_roster)
+    columns = {
+        name: np.concatenate([column, vars(current)[name][past_count:]])
+        for name, column in vars(past).items()
+    }
+    # A site is numbered after its first member, which may have been at another site in `past_roster`.
+    later_sites = columns["site_index"][past_count:]
+    for row in np.flatnonzero(later_sites < past_count).tolist():
+        first_index = int(later_sites[row])
+        site_ids = {item.get_member(first_index).station.site_id for item in (past_roster, current_roster)}
+        later_sites[row] = (
+            past.site_index[first_index] if len(site_ids) == 1 else len(current_roster) + first_index
+        )
+    return StationTable(**columns)
+
+
+def select_quarantined_nodes(past_roster: Roster, current_roster: Roster, node_indexes: set[int]) -> set[int]:
+    """Return those of `node_indexes` whose site in `past_roster` is quarantined in `current_roster`."""
+    if not (site_ids := current_roster.quarantined_site_ids):
+        return set()
+    return {
+        index
+        for index in node_indexes
+        if (past_roster if index < len(past_roster) else current_roster).get_member(index).station.site_id
+        in site_ids
+    }
+
+
+def _select_newest_version(connection: sa.Connection) -> int:
+    return connection.scalar(sa.select(sa.func.max(_COLUMNS.version))) or 0
+
+
+def _split_roster(roster: Roster) -> _RosterDelta:
+    data, count = bytes(roster.data), len(roster)
+    records, ids = (
+        np.frombuffer(section, f"V{len(section) // count}").tolist()
+        for section in (
+            data[roster.records_offset : roster.ids_offset],
+            data[roster.ids_offset : -len(roster.signature)],
+        )
+    )
+    members = dict(enumerate(zip(records, ids, strict=True)))
+    return _RosterDelta(data[: roster.records_offset], count, members, roster.signature)
+
+
+def _rebuild_roster(connection: sa.Connection, version: int, network_key: bytes) -> Roster:
+    statement = sa.select(_COLUMNS.delta).where(_COLUMNS.version >= version).order_by(_COLUMNS.version.desc())
+    members: dict[int, tuple[bytes, bytes]] = {}
+    for delta in map(_DELTA_DECODER.decode, connection.scalars(statement)):
+        members |= delta.members
+    records, ids = zip(*(members[index] for index in range(delta.member_count)), strict=True)
+    return Roster(b"".join((delta.header, *records, *ids, delta.signature)), network_key)

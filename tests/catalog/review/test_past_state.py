@@ -1,0 +1,167 @@
+"""A past quake is judged by the roster and the nodes of its time, and only by the latest review."""
+
+import time
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.catalog import ingest
+from quakemesh.catalog.database import open_database
+from quakemesh.catalog.event_store import EventQuery, select_events
+from quakemesh.catalog.node_store import select_node_statuses
+from quakemesh.catalog.pick_store import count_event_picks
+from quakemesh.catalog.review import reviewer
+from quakemesh.catalog.review.windows import WINDOW_S
+from quakemesh.protocol.health import Health
+from quakemesh.protocol.upload import Cursor, Upload
+from quakemesh.simulation.city import generate_city
+from quakemesh.simulation.quake import Quake, compute_p_arrival_times
+from support.catalog.commands import run_catalog_command
+from support.catalog.network import ORIGIN_TIME, Network
+
+CITY = generate_city(120, "citywide", seed=1)
+QUAKE = Quake(ORIGIN_TIME, CITY.projection.latitude + 0.03, CITY.projection.longitude, 8.0, 4.5)
+ARRIVAL_TIMES = compute_p_arrival_times(CITY, QUAKE)
+WHOLE_EVENT = ("active", len(CITY.stations))
+CHANGES = {
+    "revoke": lambda member: replace(member, is_revoked=True),
+    "quarantine": lambda member: replace(member, is_quarantined=True),
+    "move": lambda member: replace(member, station=replace(member.station, latitude=QUAKE.latitude)),
+}
+
+
+@pytest.fixture
+def network(tmp_path, database_url):
+    return Network(tmp_path, CITY.stations, database_url=database_url)
+
+
+def build_picks(network, delay_s=0.0):
+    picks = [network.build_pick(*arrival) for arrival in enumerate((ARRIVAL_TIMES + delay_s).tolist())]
+    return sorted(picks, key=lambda pick: pick.arrival_time)
+
+
+def review_events(network, now=None):
+    """Return the status and the pick count of each event."""
+    network.review_picks(now)
+    with open_database(network.config) as database:
+        events = database.read(select_events, EventQuery())
+        return [(event.alert.status, database.read(count_event_picks, event.event_id)) for event in events]
+
+
+def change_members(network, change):
+    network.members[2:] = map(CHANGES[change], network.members[2:])
+    network.write_roster()
+    network.ingest_records()
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_later_roster_change_alters_neither_a_backlog_event_nor_its_export(network, tmp_path, change):
+    def export_event(name):
+        with open_database(network.config) as database:
+            (event,) = database.read(select_events, EventQuery())
+        run_catalog_command(network.config, "export-event", event.event_id, tmp_path / name)
+        return {path.name: path.read_text() for path in (tmp_path / name).iterdir()}
+
+    network.ingest_records(picks := build_picks(network))
+    assert review_events(network) == [WHOLE_EVENT]
+    expected_files = export_event("before")
+    change_members(network, change)
+    network.ingest_records([pick for pick in picks if pick.node_index == 0])
+    assert review_events(network) == [WHOLE_EVENT]
+    assert export_event("after") == expected_files
+
+
+@pytest.mark.parametrize(
+    ("change", "is_delivered_first", "expected_events"),
+    [
+        ("revoke", True, [WHOLE_EVENT]),
+        ("move", False, [WHOLE_EVENT]),
+        ("revoke", False, []),
+        ("quarantine", False, []),
+    ],
+)
+def test_first_review_after_a_roster_change(network, change, is_delivered_first, expected_events):
+    picks = build_picks(network)
+    network.ingest_records(picks if is_delivered_first else ())
+    change_members(network, change)
+    network.ingest_records(picks)
+    assert review_events(network) == expected_events
+
+
+def test_earlier_picks_of_nodes_that_the_past_roster_lacks_count(network):
+    members, network.members = network.members, network.members[:3]
+    network.roster = None
+    network.write_roster()
+    network.ingest_records()
+    network.members = members
+    network.write_roster()
+    network.ingest_records(build_picks(network))
+    assert review_events(network) == [WHOLE_EVENT]
+
+
+@pytest.mark.parametrize("age_s", [20, 1000], ids=["preview", "final"])
+def test_delayed_review_does_not_overwrite_a_newer_one(network, monkeypatch, age_s):
+    picks, replay_picks = build_picks(network), reviewer._replay_picks
+    network.ingest_records(picks[:3])
+
+    def replay_after_another_review(*arguments):
+        monkeypatch.undo()
+        network.ingest_records(picks[3:])
+        assert review_events(network) == [WHOLE_EVENT]
+        return replay_picks(*arguments)
+
+    monkeypatch.setattr(reviewer, "_replay_picks", replay_after_another_review)
+    assert review_events(network, ORIGIN_TIME + age_s) == [WHOLE_EVENT]
+
+
+def test_late_pick_from_before_a_window_boundary_joins_its_event(network):
+    first_pick, *other_picks = build_picks(network, -ARRIVAL_TIMES.min() % WINDOW_S + 0.15)
+    network.ingest_records(other_picks)
+    network.review_picks()
+    network.ingest_records([network.build_pick(first_pick.node_index, first_pick.arrival_time - 0.2)])
+    assert review_events(network) == [WHOLE_EVENT]
+
+
+def test_window_whose_review_fails_is_retried_later(network, monkeypatch):
+    network.ingest_records(build_picks(network))
+    with monkeypatch.context() as patch:
+        patch.setattr(reviewer, "_replay_picks", Mock(side_effect=MemoryError))
+        assert review_events(network) == []
+    assert review_events(network) == [WHOLE_EVENT]
+
+
+def test_update_time_is_that_of_the_write_and_not_of_the_reviews_start(network):
+    network.ingest_records(build_picks(network))
+    poll_time = time.time()
+    network.review_picks(poll_time - 60)
+    with open_database(network.config) as database:
+        assert database.read(select_events, EventQuery({"updated_time": (poll_time, None)}))
+
+
+@pytest.mark.parametrize(
+    ("reports", "expected_event_count"),
+    [
+        pytest.param({-600: Health(), 3600: Health(uptime_s=9000)}, 0, id="without Wi-Fi"),
+        pytest.param({-600: Health(), 3600: Health(uptime_s=60)}, 1, id="without power"),
+        pytest.param({-20: Health(), 90: Health(uptime_s=60)}, 1, id="restarting"),
+        pytest.param({-600: Health(), 90: Health(uptime_s=110)}, 0, id="just started"),
+        pytest.param({-600: Health(sensor_state="absent"), 3600: Health()}, 1, id="repaired later"),
+        pytest.param({200: Health(), 3600: Health(sensor_state="absent")}, 0, id="broken later"),
+    ],
+)
+def test_silence_counts_only_if_the_node_was_sensing_during_the_quake(
+    tmp_path, monkeypatch, reports, expected_event_count
+):
+    city = generate_city(300, "district", seed=1)
+    network = Network(tmp_path, city.stations)
+    with open_database(network.config) as database, monkeypatch.context() as patch:
+        for delay_s, health in reports.items():
+            patch.setattr(ingest, "time", Mock(time=Mock(return_value=ORIGIN_TIME + delay_s)))
+            cursor = next((status.cursor for status in database.read(select_node_statuses)), Cursor())
+            ingest.ingest_uploads(
+                database, network.roster, dict.fromkeys(range(300), Upload(cursor, None, health=health))
+            )
+    arrivals = list(enumerate(compute_p_arrival_times(city, QUAKE).tolist()))
+    network.ingest_records([network.build_pick(*arrival) for arrival in arrivals[::20]])
+    assert len(review_events(network)) == expected_event_count
