@@ -9,7 +9,7 @@ import pytest
 from quakemesh.gateway.config import GatewayConfig, MqttConfig, NtfyConfig, UpstreamConfig, WebhookConfig
 from quakemesh.gateway.history import PastDelivery
 from quakemesh.gateway.server import run_gateway
-from quakemesh.protocol.explanations import EXPLANATION_LENGTH_MAX, EXPLANATION_LIFETIME_S
+from quakemesh.protocol.explanations import EXPLANATION_LENGTH_MAX, EXPLANATION_LIFETIME_S, RenewedExplanation
 from support.gateway.network import LATITUDE, LONGITUDE, WEBHOOK_SECRET, Network
 from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, cancel_task, wait_until
@@ -50,6 +50,16 @@ async def test_each_event_keeps_its_own_explanation(network, gateway, connect_cl
     explanations = []
     await connect_client(gateway.url, on_explanation=explanations.append)
     await wait_until(lambda: explanations == [item.explanation for item in signed])
+
+
+async def test_renewal_replaces_only_an_explanation_that_was_published(network, gateway, connect_client):
+    gateway.publish(Network().explain_alert("a", age_s=5, en="Thunder."))
+    for event_id in ("refused", "a"):
+        signed = network.explain_alert(event_id, en="Thunder.")
+        gateway.publish(RenewedExplanation(signed.explanation, signed.signature))
+    explanations = []
+    await connect_client(gateway.url, on_explanation=explanations.append)
+    assert await wait_until(lambda: explanations) == [signed.explanation]
 
 
 async def test_client_ignores_an_explanation_that_its_gateway_forged(

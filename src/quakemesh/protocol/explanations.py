@@ -44,6 +44,17 @@ class SignedExplanation(msgspec.Struct, frozen=True):
         return other is None or self.explanation.issued_time_ms > other.explanation.issued_time_ms
 
 
+class RenewedExplanation(SignedExplanation, frozen=True):
+    """An earlier explanation, signed again after a rotation of the key. It is no news to a resident."""
+
+    def replaces(self, other: SignedExplanation | None) -> bool:
+        return (
+            other is not None
+            and other.explanation.texts == self.explanation.texts
+            and super().replaces(other)
+        )
+
+
 def sign_explanation(network_signing_key: SigningKey, explanation: Explanation) -> SignedExplanation:
     return SignedExplanation(explanation, sign_value(network_signing_key, "explanation", explanation))
 

@@ -26,7 +26,12 @@ from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionS
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.member.alarm import Alarm
 from quakemesh.mesh.effects import Delivery
-from quakemesh.protocol.explanations import EXPLANATION_LIFETIME_S, Explanation, SignedExplanation
+from quakemesh.protocol.explanations import (
+    EXPLANATION_LIFETIME_S,
+    Explanation,
+    RenewedExplanation,
+    SignedExplanation,
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -59,7 +64,7 @@ class PushSender:
         self._state.apply_update(update)
         if isinstance(update, Delivery):
             self._queue_alert(update, self._alarms)
-        elif isinstance(update, SignedExplanation):
+        elif isinstance(update, SignedExplanation) and not isinstance(update, RenewedExplanation):
             self._queue_explanation(update.explanation)
 
     async def run(self, on_ready: Callable[[], object]) -> None:
