@@ -194,6 +194,17 @@ class TestNtfy:
                 gateway.publish(delivery)
             assert await list_alarms_before_drills(network, server, gateways) == ["a"]
 
+    @pytest.mark.xfail(
+        reason="ntfy can neither expire nor delete one cached message", strict=True, raises=AssertionError
+    )
+    async def test_phone_that_reconnects_gets_no_expired_alarm(self, network, server, start_gateways):
+        (gateway,) = await start_gateways(server.build_config())
+        gateway.publish(network.issue_alert())
+        await wait_for_ids(server, 1)
+        gateway.clock_offset_s = 60
+        await asyncio.sleep(2)
+        assert await server.list_ids() == []
+
     async def test_alarm_of_a_gateway_that_died_is_replaced(self, server, start_gateways, monkeypatch):
         monkeypatch.setattr(ntfy, "REPLACEMENT_DELAY_S", 0)
         monkeypatch.setattr(ntfy, "_REPLACEMENT_TAKEOVER_DELAY_S", 0)
@@ -213,6 +224,23 @@ async def test_default_limit_of_ntfy_lasts_for_four_quakes_on_10_topics_just_aft
         gateway.publish(network.issue_alert(f"quake{count}"))
         await wait_for_ids(server, count * len(topics), topics=topics)
     assert "status 429" not in caplog.text
+
+
+@pytest.mark.xfail(
+    reason="ntfy accepts a burst of only 60 requests by default", strict=True, raises=AssertionError
+)
+async def test_default_limit_of_ntfy_lasts_for_a_quake_on_56_topics(
+    network, start_program, start_gateways, tmp_path, caplog
+):
+    async def has_ended():
+        return "dropped an expired" in caplog.text or len(await server.list_ids(topics=topics)) == len(topics)
+
+    await (server := Ntfy(start_program, tmp_path)).start(exempts_gateways=False)
+    topics = [f"area{index}" for index in range(56)]
+    (gateway,) = await start_gateways(server.build_config(topics))
+    gateway.publish(network.issue_alert(age_s=27))
+    await wait_until(has_ended)
+    assert len(await server.list_ids(topics=topics)) == len(topics)
 
 
 async def test_replacement_is_retried_without_its_alarm(network, start_gateway, start_receiver):

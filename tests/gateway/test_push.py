@@ -102,6 +102,20 @@ async def test_nearest_area_is_first_and_a_stalled_service_delays_no_other(
     ]
 
 
+@pytest.mark.xfail(
+    reason="subscriptions made in bulk cannot be told from residents'", strict=True, raises=AssertionError
+)
+async def test_later_bulk_subscriptions_do_not_delay_a_resident(
+    network, start_receiver, start_sender, caplog
+):
+    service = await start_receiver()
+    push_sender, config = await start_sender([service], [Device(f"{service.url}/resident", LATITUDE + 0.1)])
+    await save_devices(config, [Device(f"{service.url}/{index}") for index in range(10)])
+    await wait_until(lambda: "has 11 subscriptions" in caplog.text)
+    push_sender.publish_update(network.issue_alert())
+    assert (await service.wait_for_requests(11))[-1].path != "/resident"
+
+
 async def test_subscription_that_the_service_reports_gone_is_deleted(
     network, start_receiver, start_sender, caplog
 ):

@@ -168,6 +168,19 @@ async def test_restarted_siren_cancels_only_what_it_sounded_and_sounds_nothing_u
         assert await wait_for_commands(tmp_path, 1) == ["cancel a 0", "sound a 0"]
 
 
+@pytest.mark.xfail(
+    reason="only the disk records that the siren has sounded", strict=True, raises=AssertionError
+)
+async def test_restarted_siren_cancels_after_the_loss_of_its_history(tmp_path):
+    network = Network()
+    await sound_and_stop(tmp_path, network.issue_alert())
+    SirenHistory(tmp_path).path.unlink()
+    async with open_siren(tmp_path) as siren:
+        siren.handle_undelivered_certificate(network.issue_alert(status="cancelled").certificate)
+        await wait_until(lambda: not siren._tasks)
+        assert await wait_for_commands(tmp_path, 1) == ["cancel a 0", "sound a 0"]
+
+
 async def test_cancellation_that_overtakes_a_slow_read_of_the_history_is_run(tmp_path):
     network, path = Network(), SirenHistory(tmp_path).path
     await sound_and_stop(tmp_path, network.issue_alert())
