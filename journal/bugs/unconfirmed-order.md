@@ -1,6 +1,6 @@
 # An order that was reported as failed took effect
 
-**Found by:** a tester (a model), once
+**Found by:** the tester of the operator's tools (a model), by pausing the gateway
 
 **Symptom:** `drill` exited 1, and the drill came later.
 

@@ -227,3 +227,22 @@ def test_root_is_refused_in_the_directory_of_a_service_user(organizer):
     os.chown(organizer.directory / "network.toml", 1, 1)
     with pytest.raises(InputError, match="run this command as the owner"):
         organizer.run_command("publish")
+
+
+def test_loopback_address_is_refused_in_a_network_of_several_machines(tmp_path):
+    options = ("--directory", tmp_path / "network")
+    run_command("network", "create", "--server", "quake.example.org", *options)
+    with pytest.raises(InputError, match="resolves to 127"):
+        run_command("network", "add-gateway", "gateway-1", "localhost:8471", *options)
+
+
+def test_another_spelling_of_a_node_id_is_refused(organizer):
+    with pytest.raises(InputError, match="expected the spelling 'home-1'"):
+        organizer.run_command("replace", "home-0", "home-1 ")
+
+
+def test_mode_is_that_of_the_published_roster(organizer):
+    organizer.register_members(*NODE_IDS)
+    organizer.publish_roster()
+    organizer.run_command("mode", "shadow", "--yes")
+    assert organizer.run_command("mode").startswith("Live mode")

@@ -1,7 +1,6 @@
 """What late subscribers, restarted gateways and the organizer's commands learn of earlier alerts."""
 
 import asyncio
-import contextlib
 import time
 from types import SimpleNamespace
 
@@ -48,7 +47,7 @@ def cancel_event(network):
     organizer = SimpleNamespace(
         settings=network,
         read_signing_key=lambda: network.signing_key,
-        open_registry=lambda: contextlib.nullcontext(SimpleNamespace(log_action=print)),
+        log_urgent_action=print,
     )
     return lambda event_id, url, timeout_s: execute_order(
         organizer, build_cancellation(event_id), [url], timeout_s

@@ -44,8 +44,8 @@ def write_backup(
         raise InputError(f"the passphrase must have at least {PASSPHRASE_LENGTH_MIN} characters")
     salt = nacl.utils.random(argon2id.SALTBYTES)
     box = _derive_box(passphrase, salt)
+    network.log_urgent_action("back up the network")
     with network.open_registry() as registry:
-        registry.log_action("back up the network")
         files = {
             source.name: _File(
                 # Opening the database as a file would release this process's POSIX locks on it.

@@ -33,8 +33,7 @@ def send_explanation(
 ) -> dict[str, OSError]:
     """Return the error of each gateway that did not accept it."""
     body = msgspec.msgpack.encode(sign_explanation(network.read_signing_key(), explanation))
-    with network.open_registry() as registry:
-        registry.log_action(f"explain {explanation.event_id}: {explanation.texts}")
+    network.log_urgent_action(f"explain {explanation.event_id}: {explanation.texts}")
     errors = {}
     for url in gateway_urls:
         try:

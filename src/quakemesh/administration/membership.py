@@ -1,14 +1,18 @@
 """Changes to the member registry. They reach the network with the next roster version."""
 
 import socket
+from ipaddress import ip_address
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 from nacl.bindings import crypto_core_ed25519_is_valid_point, crypto_sign_PUBLICKEYBYTES
 
+from quakemesh.administration.network import LOCAL_HOSTS
 from quakemesh.administration.positions import find_wrong_positions
 from quakemesh.administration.registry import Entry, Registry
 from quakemesh.errors import InputError
+from quakemesh.formats.csv_table import normalize_text
 from quakemesh.formats.stations_csv import ELEVATION_M_MAX, ELEVATION_M_MIN, read_station_rows
 from quakemesh.protocol.roster import GATEWAY_COUNT_MAX, ID_BYTES_MAX, Address
 from quakemesh.seismology.geometry import compute_distance_km
@@ -17,15 +21,22 @@ from quakemesh.seismology.types import Station
 _LISTED_ROW_COUNT_MAX = 20
 
 
-def parse_address(text: str) -> Address:
+def parse_address(text: str, server_url: str) -> Address:
     """Parse HOST:PORT. A host name is resolved now, because the roster holds IPv4 addresses."""
     host, _, port = text.strip().rpartition(":")
     if not (host and port.isdecimal() and 1 <= int(port) <= 65535):
         raise InputError(f"address is {text!r}; expected HOST:PORT, such as 203.0.113.7:8471")
     try:
-        return socket.gethostbyname(host), int(port)
+        resolved_host = socket.gethostbyname(host)
     except (OSError, UnicodeError) as error:
         raise InputError(f"address {text!r} has no IPv4 address: {error}") from error
+    is_local_network = urlsplit(server_url).hostname in LOCAL_HOSTS
+    if resolved_host != host and ip_address(resolved_host).is_loopback and not is_local_network:
+        raise InputError(
+            f"{host!r} resolves to {resolved_host} on this machine, which no other member can reach; "
+            "give its public IPv4 address"
+        )
+    return resolved_host, int(port)
 
 
 def parse_public_key(text: str) -> bytes:
@@ -136,7 +147,10 @@ def replace_member(registry: Registry, node_id: str, new_node_id: str) -> None:
     if entry.is_gateway and entry.address:
         add_gateway(registry, new_node_id, entry.address)
     else:
-        _add_entry(registry, Entry(replace(entry.station, node_id=new_node_id)))
+        _add_entry(
+            registry,
+            Entry(replace(entry.station, node_id=new_node_id, site_id=normalize_text(entry.station.site_id))),
+        )
     registry.log_action(f"replace {node_id} with {new_node_id}")
 
 
@@ -158,6 +172,8 @@ def _validate_station(station: Station) -> None:
     for name, text in (("node_id", station.node_id), ("site_id", station.site_id)):
         if not (text.isprintable() and 1 <= len(text.encode()) <= ID_BYTES_MAX):
             raise InputError(f"{name} is {text!r}; expected 1 to {ID_BYTES_MAX} bytes of printable text")
+        if text != normalize_text(text):
+            raise InputError(f"{name} is {text!a}; expected the spelling {normalize_text(text)!a}")
     for name, value, minimum, maximum in (
         ("latitude", station.latitude, -90, 90),
         ("longitude", station.longitude, -180, 180),

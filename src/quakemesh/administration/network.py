@@ -2,6 +2,7 @@
 
 import contextlib
 import getpass
+import logging
 import os
 import shutil
 from collections.abc import Iterator
@@ -35,9 +36,12 @@ FILE_NAMES = (
     CATALOG_FILE_NAME,
     CATALOG_KEY_FILE_NAME,
 )
+LOCAL_HOSTS = ("localhost", "127.0.0.1")
 
 _NEXT_KEY_FILE_NAME = "network.next.key"
 _STAGING_DIRECTORY_NAME = ".new-network"
+
+logger = logging.getLogger(__name__)
 
 
 class RegistrarConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -81,6 +85,14 @@ class Network:
             with contextlib.suppress(InputError):
                 self._record_interrupted_publication(registry, self.read_roster())
             yield registry
+
+    def log_urgent_action(self, description: str) -> None:
+        """Log an action that must go ahead even if the registry cannot be written."""
+        try:
+            with self.open_registry() as registry:
+                registry.log_action(description)
+        except InputError as error:
+            logger.warning("the history will lack %r: %s", description, error)
 
     def _record_interrupted_publication(self, registry: Registry, roster: Roster) -> None:
         """The roster file is replaced before the registry commits."""
@@ -152,7 +164,7 @@ def _write_new_network(directory: Path, server: str, catalog_port: int, registra
     write_signing_key(directory / KEY_FILE_NAME, key)
     create_registry(directory / REGISTRY_FILE_NAME)
     network_key = bytes(key.verify_key).hex()
-    host = "127.0.0.1" if server in ("localhost", "127.0.0.1") else "0.0.0.0"
+    host = "127.0.0.1" if server in LOCAL_HOSTS else "0.0.0.0"
     write_starter_file(directory / CATALOG_FILE_NAME, network_key=network_key, host=host, port=catalog_port)
     write_starter_file(
         directory / SETTINGS_FILE_NAME,

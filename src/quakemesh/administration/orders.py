@@ -60,8 +60,7 @@ async def execute_order(
     from quakemesh.gateway.trust import TrustStore
 
     key = network.read_signing_key()
-    with network.open_registry() as registry:
-        registry.log_action(f"order {type(order).__name__.lower()} {order.event_id}")
+    network.log_urgent_action(f"order {type(order).__name__.lower()} {order.event_id}")
     outcomes: dict[str, OrderReceipt | str] = dict.fromkeys(gateway_urls, "no response")
     trust = TrustStore(network.settings.network_key)
     # As a relay, it also receives the cancellation of an alert that has expired.

@@ -71,7 +71,12 @@ def select_mode(
     with network.open_registry() as registry:
         current_mode = Mode.SHADOW if registry.is_shadow_mode() else Mode.LIVE
         if mode is None or mode is current_mode:
-            print(_MODE_DESCRIPTIONS[current_mode])
+            published_mode = current_mode
+            if network.roster_file.exists():
+                published_mode = Mode.SHADOW if network.read_roster().is_shadow_mode else Mode.LIVE
+            print(_MODE_DESCRIPTIONS[published_mode])
+            if published_mode is not current_mode:
+                print(f"A switch to {current_mode} mode is pending. {PUBLICATION_NOTICE}")
             return
         registry.save_shadow_mode(mode is Mode.SHADOW)
         registry.log_action(f"switch to {mode} mode")

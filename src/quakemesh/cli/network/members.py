@@ -55,8 +55,9 @@ def import_members(
 
 def add_gateway(node_id: NodeId, address: _Address, directory: Directory = Path()) -> None:
     """Add a gateway. It enrolls like a node."""
-    parsed_address = membership.parse_address(address)
-    with Network(directory).open_registry() as registry:
+    network = Network(directory)
+    parsed_address = membership.parse_address(address, network.settings.catalog_url)
+    with network.open_registry() as registry:
         membership.add_gateway(registry, node_id, parsed_address)
     print(f"Added gateway {node_id}. Next: `quakemesh network invite {node_id}`.")
 
@@ -100,7 +101,9 @@ def register_key(
 ) -> None:
     """Register a member's public key by hand, instead of by an enrollment code."""
     network = Network(directory)
-    parsed_address = None if address is None else membership.parse_address(address)
+    parsed_address = (
+        None if address is None else membership.parse_address(address, network.settings.catalog_url)
+    )
     with network.open_registry() as registry:
         entry = membership.register_key(
             registry, node_id, membership.parse_public_key(public_key), parsed_address
@@ -160,8 +163,9 @@ def move_member(
 
 def set_address(node_id: NodeId, address: _Address, directory: Directory = Path()) -> None:
     """Change the address at which other members first contact this one."""
-    parsed_address = membership.parse_address(address)
-    with Network(directory).open_registry() as registry:
+    network = Network(directory)
+    parsed_address = membership.parse_address(address, network.settings.catalog_url)
+    with network.open_registry() as registry:
         membership.set_address(registry, node_id, parsed_address)
     print(f"Changed the address of {node_id}. {PUBLICATION_NOTICE}")
 
