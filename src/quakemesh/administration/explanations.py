@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from quakemesh.administration.explanation_log import describe_explanation
 from quakemesh.administration.network import Network
 from quakemesh.administration.orders import parse_event_id
 from quakemesh.errors import InputError
@@ -33,7 +34,7 @@ def send_explanation(
 ) -> dict[str, OSError]:
     """Return the error of each gateway that did not accept it."""
     body = msgspec.msgpack.encode(sign_explanation(network.read_signing_key(), explanation))
-    network.log_urgent_action(f"explain {explanation.event_id}: {explanation.texts}")
+    network.log_urgent_action(describe_explanation(explanation))
     errors = {}
     for url in gateway_urls:
         try:

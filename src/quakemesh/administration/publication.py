@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from nacl.signing import SigningKey
 
 from quakemesh.administration.committee import select_initial_epoch, select_new_committee
+from quakemesh.administration.explanation_log import renew_explanations
 from quakemesh.administration.network import Network, describe_publication
 from quakemesh.administration.positions import round_position
 from quakemesh.administration.registry import Registry
@@ -100,6 +101,7 @@ def _build_next_roster(
         is_shadow_mode=registry.is_shadow_mode(),
         is_upgrade_finished=is_upgrade_finished,
         quarantined_site_ids=tuple(sorted(registry.get_quarantined_sites())),
+        renewed_explanations=renew_explanations(registry, previous, key),
         timeline=_extend_timeline(previous, members, registry.is_shadow_mode()),
     )
     if previous is None:

@@ -25,6 +25,7 @@ from quakemesh.member.roster_sync import ensure_roster, run_roster_sync, supply_
 from quakemesh.mesh.effects import Delivery, Effects
 from quakemesh.protocol.alerts import Alert, Certificate
 from quakemesh.protocol.delivery import began_in_shadow_mode
+from quakemesh.protocol.explanations import list_renewed_explanations
 from quakemesh.protocol.orders import SignedOrder
 from quakemesh.protocol.roster import Roster
 from quakemesh.waiting import wait_for_event
@@ -122,6 +123,9 @@ class MeshSource(Source):
             while self._deliveries:
                 publish(self._deliveries.pop(0))
             self._publish_past_alerts(endpoint, publish)
+            # Each time, because the history with the originals may be restored later.
+            for explanation in list_renewed_explanations(roster):
+                publish(explanation)
             await wait_for_event(self._has_effects, STATUS_INTERVAL_S)
 
     def _publish_past_alerts(self, endpoint: MeshEndpoint, publish: PublishUpdate) -> None:

@@ -10,6 +10,7 @@ from quakemesh.protocol.alerts import EventId
 from quakemesh.protocol.keys import Signature, sign_value, verify_value
 from quakemesh.protocol.orders import ORDER_AGE_S_MAX
 from quakemesh.protocol.picks import TimeMs
+from quakemesh.protocol.roster import Roster
 
 EXPLANATION_LIFETIME_S = 24 * 3600.0
 EXPLANATION_LENGTH_MAX = 500
@@ -53,6 +54,10 @@ class RenewedExplanation(SignedExplanation, frozen=True):
             and other.explanation.texts == self.explanation.texts
             and super().replaces(other)
         )
+
+
+def list_renewed_explanations(roster: Roster) -> list[RenewedExplanation]:
+    return [msgspec.msgpack.decode(item, type=RenewedExplanation) for item in roster.renewed_explanations]
 
 
 def sign_explanation(network_signing_key: SigningKey, explanation: Explanation) -> SignedExplanation:

@@ -110,6 +110,7 @@ class Roster:
         self.detector_settings = header.build_detector_settings()
         self.is_shadow_mode = header.is_shadow_mode
         """Quakes are detected and recorded, but no siren or resident is warned of them."""
+        self.renewed_explanations = header.renewed_explanations
         timeline = header.timeline or RosterTimeline(mode_change_times=(0.0,) * header.is_shadow_mode)
         self.timeline, self.publication_time = timeline, timeline.publication_time
         self.lists_quarantined_sites = header.quarantined_site_ids is not None
@@ -260,6 +261,7 @@ def build_roster(
     is_shadow_mode: bool = False,
     quarantined_site_ids: tuple[str, ...] | None = None,
     timeline: RosterTimeline | None = None,
+    renewed_explanations: tuple[bytes, ...] = (),
 ) -> bytes:
     """Return the content of a roster file.
 
@@ -293,6 +295,7 @@ def build_roster(
         catalog_key=bytes(derive_catalog_key(network_signing_key).public_key),
         quarantined_site_ids=quarantined_site_ids,
         timeline=timeline,
+        renewed_explanations=renewed_explanations,
     )
     directory = _build_key_directory(records, ids, header)
     directory_signature = sign_value(network_signing_key, "key directory", directory.signed_fields)

@@ -46,6 +46,8 @@ class RosterHeader(msgspec.Struct, frozen=True):
     catalog_key: PublicKey | None = None
     quarantined_site_ids: tuple[str, ...] | None = None
     timeline: RosterTimeline | None = None
+    renewed_explanations: tuple[bytes, ...] = ()
+    """See `list_renewed_explanations`."""
 
     def build_detector_settings(self) -> DetectorSettings:
         """Ignore the settings of later releases."""
