@@ -72,3 +72,11 @@ async def test_drill_is_an_exercise_and_tiny_or_expired_quakes_ask_for_no_action
     assert drill["status"] == "Exercise"
     assert (tiny["severity"], tiny["responseType"]) == ("Minor", "None")
     assert (expired["urgency"], expired["responseType"]) == ("Past", "None")
+
+
+async def test_other_side_of_a_partition_does_not_revive_a_cancelled_warning(network, gateway):
+    first, duplicate = network.issue_alert("a"), network.issue_alert("b", warning_id="a")
+    cancellation = network.issue_alert("a", status="cancelled")
+    merge = network.issue_alert("b", warning_id="a", status="merged", merged_into="a")
+    messages = await fetch_messages(gateway, first, cancellation, duplicate, merge)
+    assert [message["msgType"] for message in messages] == ["Alert", "Cancel", "Cancel", "Cancel"]

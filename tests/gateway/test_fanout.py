@@ -234,3 +234,19 @@ def test_old_merges_do_not_evict_a_live_warning(harness):
         harness.queue_alert(f"old{index}", age_s=3600, linked_event_ids=("other",))
     harness.add_subscriber("page")
     assert ("page", "live1") in harness.writes
+
+
+def test_subscriber_that_resumes_after_an_hour_gets_what_it_missed(harness):
+    harness.fanout.remove_subscriber(subscriber := harness.add_subscriber("stalled"))
+    harness.queue_alert()
+    harness.clock_offset_s = 3600
+    harness.resume_subscriber(subscriber)
+    assert harness.drain_queues() == [("stalled", "a1")]
+
+
+def test_signed_stream_replays_no_expired_picks_after_the_upgrade(harness):
+    harness.queue_alert(age_s=60)
+    harness.fanout.hides_evidence = True
+    for stream_format in ("signed", "json"):
+        harness.add_subscriber(stream_format, stream_format=stream_format)
+    assert harness.drain_queues() == [("json", "a1")]

@@ -1,6 +1,7 @@
 """Real ntfy and Mosquitto servers that stall, restart, refuse or limit, with one or two gateways."""
 
 import asyncio
+import contextlib
 import json
 import signal
 from collections import Counter
@@ -10,6 +11,7 @@ import aiomqtt
 import pytest
 
 from quakemesh.gateway.config import MqttConfig, NtfyConfig
+from quakemesh.gateway.history import RestoredDelivery
 from quakemesh.gateway.outputs import mqtt, ntfy, standby
 from support.gateway.network import LATITUDE, LONGITUDE
 from support.gateway.tcp_proxy import open_tcp_proxy
@@ -205,6 +207,20 @@ class TestNtfy:
         await asyncio.sleep(2)
         assert await server.list_ids() == []
 
+    async def test_later_explanation_replaces_the_earlier_one(self, network, server, start_gateways):
+        (gateway,) = await start_gateways(server.build_config())
+        for count, text in enumerate(("Thunder.", "A blast.", "Thunder."), start=1):
+            await asyncio.sleep(0.2)
+            gateway.publish(network.explain_alert(age_s=-10 * count, en=text))
+            assert await wait_for_ids(server, count, priority=2) == count * ["explanation-a"]
+
+    async def test_restored_cancellation_that_the_cache_has_lost_is_silent(
+        self, network, server, start_gateways
+    ):
+        (gateway,) = await start_gateways(server.build_config())
+        gateway.publish(RestoredDelivery(network.issue_alert(status="cancelled").certificate, "a"))
+        assert await wait_for_ids(server, 1, priority=2) == ["a"]
+
     async def test_alarm_of_a_gateway_that_died_is_replaced(self, server, start_gateways, monkeypatch):
         monkeypatch.setattr(ntfy, "REPLACEMENT_DELAY_S", 0)
         monkeypatch.setattr(ntfy, "_REPLACEMENT_TAKEOVER_DELAY_S", 0)
@@ -281,3 +297,19 @@ async def test_standby_sends_an_alarm_that_the_broker_refuses_from_the_primary(
     for gateway in gateways:
         gateway.publish(delivery)
     assert await wait_for_ids(server, 1) == ["a"]
+
+
+async def test_connection_that_the_broker_never_acknowledges_is_closed(start_gateway, monkeypatch):
+    async def read_until_closed(reader, writer):
+        with contextlib.suppress(ConnectionError), contextlib.closing(writer):
+            await reader.read()
+        is_closed.set()
+
+    monkeypatch.setattr(mqtt, "REQUEST_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(mqtt, "_KEEPALIVE_S", 600)
+    is_closed = asyncio.Event()
+    with contextlib.closing(
+        await asyncio.start_server(read_until_closed, "127.0.0.1", port := find_free_port())
+    ):
+        await start_gateway(mqtt=(MqttConfig("127.0.0.1", LATITUDE, LONGITUDE, port=port),))
+        await wait_until(is_closed.is_set)

@@ -13,7 +13,7 @@ from aiohttp.test_utils import RawTestServer
 from lxml import etree
 
 from quakemesh.gateway.config import MqttConfig, NtfyConfig, WebhookConfig
-from quakemesh.gateway.history import EVENT_COUNT_MAX
+from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery, RestoredDelivery
 from quakemesh.gateway.notices import OperatorNotice
 from quakemesh.gateway.outputs import output, standby
 from support.gateway.network import LATITUDE, LONGITUDE, Network
@@ -362,3 +362,37 @@ async def test_old_merges_do_not_evict_an_unsent_warning():
     task = asyncio.create_task(sender.run())
     assert (await messages.get()).delivery.warning_id == "live"
     await cancel_task(task)
+
+
+async def test_message_that_keeps_failing_blocks_no_later_one(network, start_gateway, start_receiver):
+    receiver = await start_receiver(*[500] * 100)
+    gateway = await start_gateway(webhook=(WebhookConfig(receiver.url, SECRET),))
+    gateway.publish(network.issue_alert("a"))
+    gateway.publish(network.issue_alert("b", status="cancelled"))
+    assert json.loads((await receiver.wait_for_requests(4))[3].body)["event_id"] == "b"
+
+
+async def test_webhook_that_is_slower_than_the_timeout_gets_its_queue(network, start_gateway, monkeypatch):
+    async def handle_request(request):
+        event_id = (await request.json())["event_id"]
+        await asyncio.sleep(0.3)
+        if request.transport is not None:
+            answered_ids.add(event_id)
+        return web.Response()
+
+    monkeypatch.setattr(output, "REQUEST_TIMEOUT_S", 0.2)
+    answered_ids = set()
+    async with RawTestServer(handle_request) as server:
+        gateway = await start_gateway(webhook=(WebhookConfig(str(server.make_url("/")), SECRET),))
+        for event_id in "ab":
+            gateway.publish(network.issue_alert(event_id))
+        await wait_until(lambda: answered_ids == {"a", "b"})
+
+
+async def test_webhook_gets_a_late_version_but_no_restored_one(network, start_gateway, start_receiver):
+    receiver = await start_receiver()
+    gateway = await start_gateway(webhook=(WebhookConfig(receiver.url, SECRET),))
+    for event_id, delivery_type in (("restored", RestoredDelivery), ("late", PastDelivery)):
+        gateway.publish(delivery_type(network.issue_alert(event_id, age_s=40).certificate, event_id))
+    (request,) = await receiver.wait_for_requests(1)
+    assert json.loads(request.body).items() >= {"event_id": "late", "live": False}.items()

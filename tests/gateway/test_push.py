@@ -303,3 +303,29 @@ async def test_invalid_key_file_is_an_input_error(start_gateway, tmp_path):
     config.key_file.write_text("not a key")
     with pytest.raises(InputError, match="P-256 private key"):
         await start_gateway(push=config)
+
+
+async def test_retries_do_not_stop_the_reload_of_subscriptions(
+    network, start_receiver, start_sender, caplog, monkeypatch
+):
+    monkeypatch.setattr("quakemesh.gateway.push.service._RETRY_DELAY_S_MAX", 0.1)
+    service = await start_receiver(*[503] * 10_000)
+    push_sender, config = await start_sender([service], [Device(service.url)])
+    push_sender.publish_update(network.issue_alert(status="cancelled"))
+    await service.wait_for_requests(5)
+    await save_devices(config, [Device(f"{service.url}/new")])
+    await wait_until(lambda: "has 2 subscriptions" in caplog.text)
+
+
+async def test_restarted_sender_sends_an_explanation_until_its_correction(
+    network, start_receiver, start_sender
+):
+    service = await start_receiver(201, 503)
+    service.response_headers["Retry-After"] = "2"
+    history = [network.issue_alert(status="cancelled"), network.explain_alert(age_s=1, en="Thunder.")]
+    push_sender, _ = await start_sender([service], [device := Device(service.url)], history=history)
+    await service.wait_for_requests(2)
+    push_sender.publish_update(network.explain_alert(en="A blast."))
+    await service.wait_for_requests(3)
+    await asyncio.sleep(2.5)
+    assert device.receive_request(service.requests[-1])["body"] == "A blast."

@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from quakemesh.gateway.feed import FeedState, StatusUpdate
+from quakemesh.gateway.history import WithheldAlert
 from quakemesh.gateway.server import _must_withhold
 from quakemesh.gateway.sources import MeshSource
 from quakemesh.member.endpoint import MeshConfig
@@ -37,6 +38,10 @@ def test_new_gateway_and_siren_follow_the_mode_at_the_origin_time(
     source.endpoint = endpoint
     state.apply_update(StatusUpdate(True, is_shadow_mode=is_shadow_mode))
     assert _must_withhold(delivery, state, source) == is_hidden
+
+    # An outdated roster has withheld it. Only a recorded end of shadow mode overrules that.
+    state.apply_update(WithheldAlert(delivery.certificate))
+    assert _must_withhold(delivery, state, source) == (change_ages_s != (100, 50))
 
     runtime = NodeRuntime(NodeConfig(config, tmp_path), Environment(), Mock())
     runtime.endpoint, runtime.siren = endpoint, Mock()

@@ -1,5 +1,6 @@
 """Writes one frame to many sockets."""
 
+import math
 import os
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -29,7 +30,7 @@ class Subscriber:
     """Encrypted frames go straight to the non-blocking socket `descriptor`, and `write` gets what it refuses.
 
     Neither function may block or raise. The owner must remove the subscriber from the fan-out while it has
-    data buffered, and before the socket is closed. `batch` and `received` belong to `Fanout`.
+    data buffered, and before the socket is closed. The last three fields belong to `Fanout`.
     """
 
     audience: Audience
@@ -38,6 +39,7 @@ class Subscriber:
     encrypt: Encrypt = bytes
     batch: "Batch | None" = None
     received: tuple[AlertFrames, ...] = ()
+    since_time: float = math.inf
 
 
 class Batch:

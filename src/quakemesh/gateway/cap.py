@@ -45,6 +45,12 @@ def encode_cap_message(delivery: Delivery, state: FeedState) -> bytes:
     references = [
         f"{sender},{_format_identifier(known)},{_format_time(known.issued_time)}" for known in earlier
     ]
+    # After a partition, neither another ID's earlier versions nor its merge may revive a cancelled warning.
+    is_cancelled = alert.status == "cancelled" or any(
+        known.event_id == alert.merged_into or min(alert.issued_time, alert.expiry_time) <= known.issued_time
+        for known in earlier
+        if known.status == "cancelled"
+    )
     root = ElementTree.Element("alert", xmlns="urn:oasis:names:tc:emergency:cap:1.2")
     _add_children(
         root,
@@ -52,12 +58,12 @@ def encode_cap_message(delivery: Delivery, state: FeedState) -> bytes:
         sender=sender,
         sent=_format_time(alert.issued_time),
         status="Exercise" if alert.drill else "Actual",
-        msgType="Cancel" if alert.status == "cancelled" else "Update" if earlier else "Alert",
+        msgType="Cancel" if is_cancelled else "Update" if earlier else "Alert",
         scope="Public",
         references=" ".join(references),
         incidents=" ".join(sorted(alert.related_event_ids)),
     )
-    if alert.status != "cancelled":
+    if not is_cancelled:
         # A merged ID's message replaces the survivor's too, so it must carry the survivor's estimate.
         current = next((known for known in reversed(earlier) if known.event_id == alert.merged_into), alert)
         _add_info_blocks(root, current, is_expired=alert.issued_time > current.expiry_time)

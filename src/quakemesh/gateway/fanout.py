@@ -53,6 +53,8 @@ class Fanout:
         self._get_wall_time = get_wall_time
         self._writes_per_s_max = writes_per_s_max
         self._alarm_intensity = alarm_intensity
+        self.hides_evidence = False
+        """Whether signed streams replay no version from before `Roster.is_upgrade_finished`."""
         self._batches: dict[Audience, list[Batch]] = {}
         self._events: dict[str, _Event] = {}
         self._background_queue: OrderedDict[tuple[Batch, EncodeFrame], None] = OrderedDict()
@@ -74,11 +76,15 @@ class Fanout:
         received, subscriber.received = subscriber.received, ()
         now = self._get_wall_time()
         recent_time = now - REPLAY_DURATION_S
-        versions = (event.newest.frames for event in self._events.values())
+        # A subscriber that resumes keeps its start time, however long its socket was full.
+        since_time = subscriber.since_time = min(subscriber.since_time, since_time, recent_time)
+        hides_evidence = self.hides_evidence and batch.audience.stream_format == "signed"
+        newest = (event.newest.frames for event in self._events.values())
+        versions = (frames for frames in newest if not (hides_evidence and frames.is_private(now)))
         return b"".join(
             frames.get_frame(batch.audience.stream_format, now)
             for frames in sorted(versions, key=lambda frames: frames.alert.issued_time <= recent_time)
-            if frames not in received and frames.alert.issued_time > min(since_time, recent_time)
+            if frames not in received and frames.alert.issued_time > since_time
         )
 
     def remove_subscriber(self, subscriber: Subscriber) -> None:

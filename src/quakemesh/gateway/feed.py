@@ -45,6 +45,7 @@ class StatusUpdate(msgspec.Struct, frozen=True):
     """The network's time minus the host's."""
     is_shadow_mode: bool = False
     coverage: Coverage | None = None
+    is_upgrade_finished: bool = False
     boot_time: float = msgspec.field(default_factory=_get_boot_time)
     """By the host's clock when `clock_offset_s` was measured. It shows any later step of that clock."""
 

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from quakemesh.gateway.api import Heartbeat, StreamFormat
+from quakemesh.gateway.api import REPLAY_DURATION_S, Heartbeat, StreamFormat
 from quakemesh.member.alarm import predict_upper_intensity
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import build_alert_record
@@ -59,6 +59,14 @@ class AlertFrames:
 
     def is_live(self, now: float) -> bool:
         return self.alert.status == "active" and now <= self._expiry_time
+
+    def is_private(self, now: float) -> bool:
+        """Return whether its signatures need the picks, and it can no longer start or end a warning."""
+        if all(vote.is_public for vote in self.delivery.certificate.votes) or not self.alert.evidence:
+            return False
+        if self.alert.status == "cancelled":
+            return now > self.alert.issued_time + REPLAY_DURATION_S
+        return now > self.alert.expiry_time
 
     def get_frame(self, stream_format: StreamFormat, now: float) -> bytes:
         """The event type is `expired` after the expiry time, so `alert` events are always live."""

@@ -76,6 +76,7 @@ class History:
     def add_delivery(self, delivery: Delivery) -> None:
         """Keep each version once, and those of one event in increasing order."""
         alert = delivery.certificate.alert
+        self.withheld.pop(alert.event_id, None)
         versions = self._versions.setdefault(alert.event_id, {})
         next_version = min((version for version in versions if version >= alert.version), default=None)
         if next_version is None:

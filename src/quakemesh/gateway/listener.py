@@ -99,6 +99,7 @@ class Listener:
 class Connection(asyncio.Protocol):
     __slots__ = (
         "_create_http_protocol",
+        "_explanations_hash",
         "_head",
         "_http_protocol",
         "_listener",
@@ -110,6 +111,7 @@ class Connection(asyncio.Protocol):
         self._create_http_protocol = create_http_protocol
         self._listener = listener
         self._head = b""
+        self._explanations_hash = 0
         self._subscriber: Subscriber | None = None
         self._http_protocol: asyncio.Protocol | None = None
 
@@ -144,7 +146,7 @@ class Connection(asyncio.Protocol):
 
     def resume_writing(self) -> None:
         if self._subscriber is not None:
-            if frames := self._listener.fanout.add_subscriber(self._subscriber):
+            if frames := self._listener.fanout.add_subscriber(self._subscriber) + self._take_explanations():
                 self._write(self._subscriber.encrypt(frames))
         elif self._http_protocol is not None:
             self._http_protocol.resume_writing()
@@ -197,10 +199,16 @@ class Connection(asyncio.Protocol):
             self._subscriber.encrypt = self.transport.encrypt_data
             self.transport = self.transport.tcp_transport
         alert_frames = listener.fanout.add_subscriber(self._subscriber, since_time)
-        start = _STREAM_HEAD + listener.encode_heartbeat() + alert_frames + listener.encode_explanations()
+        start = _STREAM_HEAD + listener.encode_heartbeat() + alert_frames + self._take_explanations()
         if audience.is_relay and audience.stream_format == "signed" and since_time == 0:
             start += listener.encode_superseded_versions()
         self._write(self._subscriber.encrypt(start))
+
+    def _take_explanations(self) -> bytes:
+        """Return all of them if any has changed since the last call. A full socket may have missed it."""
+        frames = self._listener.encode_explanations()
+        previous_hash, self._explanations_hash = self._explanations_hash, hash(frames)
+        return b"" if previous_hash == self._explanations_hash else frames
 
     def _write(self, data: bytes) -> None:
         # uvloop raises on a write between the close of a transport and its `connection_lost`.

@@ -108,7 +108,8 @@ def _must_withhold(delivery: Delivery, state: FeedState, source: Source) -> bool
     """The mode at a warning's first version applies to all its versions, as it does for sirens."""
     alert, history = delivery.certificate.alert, state.history
     event_ids = delivery.event_ids
-    if source.is_from_shadow_mode(alert, state) or not event_ids.isdisjoint(history.withheld):
+    stays_withheld = not (event_ids.isdisjoint(history.withheld) or source.is_from_live_mode(alert))
+    if stays_withheld or source.is_from_shadow_mode(alert, state):
         return not alert.drill and history.find_warning_id(event_ids) is None
     return False
 

@@ -24,7 +24,7 @@ from quakemesh.member.environment import Environment
 from quakemesh.member.roster_sync import ensure_roster, run_roster_sync, supply_roster
 from quakemesh.mesh.effects import Delivery, Effects
 from quakemesh.protocol.alerts import Alert, Certificate
-from quakemesh.protocol.delivery import began_in_shadow_mode
+from quakemesh.protocol.delivery import began_after_shadow_mode, began_in_shadow_mode
 from quakemesh.protocol.explanations import list_renewed_explanations
 from quakemesh.protocol.orders import SignedOrder
 from quakemesh.protocol.roster import Roster
@@ -53,6 +53,10 @@ class Source(ABC):
 
     def is_from_shadow_mode(self, alert: Alert, state: FeedState) -> bool:
         return state.status.is_shadow_mode
+
+    def is_from_live_mode(self, alert: Alert) -> bool:
+        """Return whether that is certain, even if an earlier version was withheld."""
+        return False
 
 
 class MeshSource(Source):
@@ -99,6 +103,9 @@ class MeshSource(Source):
         assert self.endpoint is not None
         return began_in_shadow_mode(self.endpoint.node.roster, alert, state.get_time())
 
+    def is_from_live_mode(self, alert: Alert) -> bool:
+        return self.endpoint is not None and began_after_shadow_mode(self.endpoint.node.roster, alert)
+
     def _handle_effects(self, effects: Effects) -> None:
         # Effects can arrive before `open_endpoint` returns, so a task publishes them.
         self._deliveries.extend(effects.deliveries)
@@ -112,13 +119,20 @@ class MeshSource(Source):
             roster, chain = endpoint.node.roster, endpoint.node.chain
             if roster.version != roster_version:
                 publish(build_keys_update(roster))
+                self._past_certificates.clear()  # The previous roster may have withheld them wrongly.
                 coverage = compute_coverage(roster)
             if roster.version != roster_version or not self._is_chain_published:
                 publish(EpochsUpdate(tuple(chain.changes)))
             roster_version, self._is_chain_published = roster.version, True
             can_warn = endpoint.node.is_committee_reachable() and self.can_detect
             publish(
-                StatusUpdate(can_warn, endpoint.node.clock_offset_s or 0.0, roster.is_shadow_mode, coverage)
+                StatusUpdate(
+                    can_warn,
+                    endpoint.node.clock_offset_s or 0.0,
+                    roster.is_shadow_mode,
+                    coverage,
+                    roster.is_upgrade_finished,
+                )
             )
             while self._deliveries:
                 publish(self._deliveries.pop(0))

@@ -85,6 +85,11 @@ class Worker:
 
     def publish_update(self, update: Update) -> None:
         self._state.apply_update(update)
+        if self._fanout.hides_evidence != self._state.status.is_upgrade_finished:
+            self._fanout.hides_evidence, self._superseded_frames = (
+                self._state.status.is_upgrade_finished,
+                None,
+            )
         if isinstance(update, Delivery):
             self._superseded_frames = None
             if self._state.history.is_newest(update):
@@ -171,10 +176,15 @@ class Worker:
         """A restarted chained gateway needs them to tell where it has sounded, and so where to cancel."""
         if self._superseded_frames is None:
             history, start_time = self._state.history, self._state.get_time() - _CANCELLABLE_AGE_S_MAX
-            self._superseded_frames = b"".join(
-                AlertFrames(delivery).get_frame("signed", now=math.inf)
+            versions = (
+                AlertFrames(delivery)
                 for delivery in reversed(history.deliveries[-VERSION_COUNT_MAX:])
                 if delivery.certificate.alert.issued_time > start_time and not history.is_newest(delivery)
+            )
+            self._superseded_frames = b"".join(
+                frames.get_frame("signed", now=math.inf)
+                for frames in versions
+                if not (self._fanout.hides_evidence and frames.is_private(now=math.inf))
             )
         return self._superseded_frames
 

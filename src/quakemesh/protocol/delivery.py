@@ -18,6 +18,13 @@ def began_in_shadow_mode(roster: Roster, alert: Alert, now: float) -> bool:
     return roster.was_shadow_mode(alert.solution.origin_time)
 
 
+def began_after_shadow_mode(roster: Roster, alert: Alert) -> bool:
+    """If so, only a receiver with an outdated roster has withheld it. Release 0.2 recorded no such times."""
+    origin_time = alert.solution.origin_time
+    has_changed = any(change_time <= origin_time for change_time in roster.timeline.mode_change_times)
+    return has_changed and not roster.was_shadow_mode(origin_time)
+
+
 class _Entry(NamedTuple):
     version: int
     warning_id: str | None

@@ -76,6 +76,10 @@ class MqttOutput(Output):
             socket_options=[DISCARD_ON_CLOSE_OPTION, (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)],
         )
         client.handle_message = self._handle_message
+        with contextlib.closing(client):
+            await self._run_session(client)
+
+    async def _run_session(self, client: MqttClient) -> None:
         async with client, asyncio.TaskGroup() as tasks:
             await self._subscribe_topics(client)
             await self._publish_discovery(client)

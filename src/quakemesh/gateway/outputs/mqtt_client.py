@@ -42,6 +42,10 @@ class MqttClient(aiomqtt.Client):
         """Raise MqttError as soon as the connection is lost."""
         await anext(self.messages)
 
+    def close(self) -> None:
+        """aiomqtt leaves the socket open if the broker does not acknowledge the connection in time."""
+        self._client._sock_close()
+
     def _on_message(self, client: Client, userdata: Any, message: MQTTMessage) -> None:
         self.handle_message(message.topic, bytes(message.payload))
 

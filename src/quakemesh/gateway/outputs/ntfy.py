@@ -14,7 +14,7 @@ from cachetools import FIFOCache
 from yarl import URL
 
 from quakemesh.gateway.config import NtfyConfig
-from quakemesh.gateway.history import EVENT_COUNT_MAX
+from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery
 from quakemesh.gateway.notices import Notice
 from quakemesh.gateway.outputs.ntfy_server import REQUEST_ERRORS, NtfyServer, RequestBudget, TopicEvent
 from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, HttpOutput, Message
@@ -46,6 +46,8 @@ class _Sequence:
     alarm_ids: set[str] = field(default_factory=set)
     replacement_time: float = 0.0
     """Monotonic."""
+    body_times: dict[str, float] = field(default_factory=dict)
+    """The Unix time at which each text last appeared."""
     is_own: bool = False
     is_replaced: bool = False
     is_cancelled: bool = False
@@ -123,11 +125,12 @@ class NtfyOutput(HttpOutput):
         """`event` has no ID if it stands for this gateway's own request."""
         self._standby.record_message((event.sequence_id, event.title))
         sequence = self._sequences.setdefault(event.sequence_id, _Sequence())
-        if event.priority != _ALARM_PRIORITY:
-            sequence.is_replaced = True
-            sequence.is_cancelled |= event.priority == _CANCELLATION_PRIORITY
-            return
         texts = load_locales()[self._config.language]
+        if event.priority != _ALARM_PRIORITY:
+            sequence.body_times[event.message] = self._state.get_time() - age_s
+            sequence.is_replaced = True
+            sequence.is_cancelled |= event.title in (texts["cancelled_title"], texts["drill_cancelled_title"])
+            return
         if not event.sequence_id or event.title not in (texts["alarm_title"], texts["drill_title"]):
             return  # Somebody else's urgent message must not be replaced.
         if sequence.alarm is None:
@@ -152,7 +155,11 @@ class NtfyOutput(HttpOutput):
         else:
             async with self._replacement_lock:
                 for sequence_id in self._list_missing_ids(message, wording.title):
-                    await self._publish_message(sequence_id, wording, _CANCELLATION_PRIORITY)
+                    # If the cache has lost the alarm, it may have lost an earlier process's cancellation too.
+                    has_alarm = self._sequences.get(sequence_id, _Sequence()).alarm is not None
+                    may_repeat = isinstance(delivery, PastDelivery) and not has_alarm
+                    priority = _SILENT_PRIORITY if may_repeat else _CANCELLATION_PRIORITY
+                    await self._publish_message(sequence_id, wording, priority)
         if not self._standby.is_primary:
             self._announce_gateway()
 
@@ -181,11 +188,17 @@ class NtfyOutput(HttpOutput):
 
     async def _send_notice(self, notice: Notice) -> None:
         wording, priority = notice.wordings[self._config.language], 3 if notice.type == "operator" else 2
-        key = (notice.message_id, wording.title)
-        if await self._standby.must_send(
-            notice.message_id, lambda: self._standby.has_message(key), self._synchronize
-        ):
-            await self._publish_message(notice.message_id, wording, priority)
+        # A later explanation of an event replaces the earlier one.
+        sequence_id = f"explanation-{notice.key}" if notice.type == "explanation" else notice.message_id
+
+        def is_sent() -> bool:
+            times = self._sequences.get(sequence_id, _Sequence()).body_times
+            return wording.body in times and times[wording.body] >= min(
+                notice.issued_time, max(times.values())
+            )
+
+        if await self._standby.must_send(notice.message_id, is_sent, self._synchronize):
+            await self._publish_message(sequence_id, wording, priority)
 
     async def _synchronize(self, is_takeover: bool) -> None:
         await self._probe_server()

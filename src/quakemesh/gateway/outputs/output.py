@@ -5,8 +5,10 @@ import logging
 import math
 import time
 from abc import ABC, abstractmethod
+from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
+from functools import partial
 from http import HTTPStatus
 from typing import Any
 
@@ -17,7 +19,7 @@ from quakemesh.gateway.config import OutputConfig
 from quakemesh.gateway.connector import create_connector
 from quakemesh.gateway.feed import FeedState, Update
 from quakemesh.gateway.frames import build_delivery_record
-from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery
+from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery, RestoredDelivery
 from quakemesh.gateway.notices import Notice, OperatorNotice, build_explanation_notice, build_operator_notice
 from quakemesh.member.alarm import Alarm, AlarmAction
 from quakemesh.mesh.effects import Delivery
@@ -29,6 +31,8 @@ _logger = logging.getLogger(__name__)
 REQUEST_TIMEOUT_S = 3.0
 TEMPORARY_STATUSES = {HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS, *range(500, 600)}
 
+_SLOW_REQUEST_TIMEOUT_S = 15.0
+_ATTEMPTS_PER_TURN = 3
 _RETRY_DELAY_S_MIN = 0.1
 _RETRY_DELAY_S_MAX = 5.0
 _RECONNECTION_DELAY_S_MAX = 0.4
@@ -54,9 +58,12 @@ class Message:
         return self.delivery.event_ids
 
     def is_obsolete(self, now: float) -> bool:
-        """A past version is sent only if it has recently ended a warning."""
-        is_active = self.delivery.certificate.alert.status == "active"
-        return isinstance(self.delivery, PastDelivery) and (is_active or now > self.deadline)
+        """A past version is sent if it is recent, and has ended a warning or arrived after its expiry."""
+        if not isinstance(self.delivery, PastDelivery):
+            return False
+        alert = self.delivery.certificate.alert
+        is_restored_warning = isinstance(self.delivery, RestoredDelivery) and alert.status == "active"
+        return now > self.deadline or alert.is_live(now) or is_restored_warning
 
 
 class Output(ABC):
@@ -71,6 +78,7 @@ class Output(ABC):
         self._alarm = alarm
         self._state = FeedState()
         self._queue: dict[tuple[str, str], Message | Notice] = {}
+        self._attempt_counts: Counter[tuple[str, str]] = Counter()
         self._has_new_message = asyncio.Event()
         self._retry_delay_s = _RETRY_DELAY_S_MIN
 
@@ -118,6 +126,9 @@ class Output(ABC):
         if message.is_obsolete(now := self._state.get_time()):
             return
         self._queue[key] = message
+        self._attempt_counts = Counter(
+            {other: self._attempt_counts[other] for other in self._queue if other != key}
+        )
         if len(self._queue) > 2 * EVENT_COUNT_MAX:
             del self._queue[min(self._queue, key=lambda other: any(_rank_message(self._queue[other], now)))]
         self._retry_delay_s = _RETRY_DELAY_S_MIN
@@ -132,10 +143,17 @@ class Output(ABC):
                 await self._has_new_message.wait()
                 continue
             now = self._state.get_time()
-            key, message = max(self._queue.items(), key=lambda item: _rank_message(item[1], now))
+            key = max(self._queue, key=partial(self._rank_entry, now))
+            message = self._queue[key]
+            self._attempt_counts[key] += 1
             await send(message)
             if self._queue.get(key) is message:
                 del self._queue[key]
+
+    def _rank_entry(self, now: float, key: tuple[str, str]) -> tuple[int, ...]:
+        """A message that keeps failing takes turns with the others, but an alarm only with alarms."""
+        turn_count = self._attempt_counts[key] // _ATTEMPTS_PER_TURN
+        return key[0] == "sound", -turn_count, *_rank_message(self._queue[key], now)
 
     def _drop_expired_messages(self) -> None:
         now = self._state.get_time()
@@ -161,8 +179,8 @@ class HttpOutput(Output):
     async def _send_notice(self, notice: Notice) -> None: ...
 
     async def run(self) -> None:
-        timeout = aiohttp.ClientTimeout(REQUEST_TIMEOUT_S)
-        async with aiohttp.ClientSession(connector=create_connector(), timeout=timeout) as self._session:
+        self._timeout_s = REQUEST_TIMEOUT_S
+        async with aiohttp.ClientSession(connector=create_connector()) as self._session:
             await super().run()
 
     async def _run_connection(self) -> None:
@@ -172,9 +190,19 @@ class HttpOutput(Output):
 
     async def _send_request(self, method: str, url: str, headers: Mapping[str, str], body: bytes) -> bool:
         """Return whether the server accepted the request. Raise if another attempt could succeed."""
-        async with self._session.request(
-            method, url, headers=headers, data=body, allow_redirects=False
-        ) as response:
+        # The timeout follows a slow server, which would otherwise get each message again and again.
+        timeout, start_time = (
+            aiohttp.ClientTimeout(self._timeout_s, sock_connect=REQUEST_TIMEOUT_S),
+            time.monotonic(),
+        )
+        try:
+            response = await self._session.request(
+                method, url, headers=headers, data=body, allow_redirects=False, timeout=timeout
+            )
+        finally:
+            duration_s = time.monotonic() - start_time
+            self._timeout_s = max(REQUEST_TIMEOUT_S, min(2 * duration_s, _SLOW_REQUEST_TIMEOUT_S))
+        async with response:
             if response.status in TEMPORARY_STATUSES:
                 response.raise_for_status()
             if response.status >= HTTPStatus.MULTIPLE_CHOICES:

@@ -59,13 +59,14 @@ class PushSender:
         self._alarms: dict[_Position, Alarm] = {}
         self._notifications: LRUCache[str, dict[_Position, Notification]] = LRUCache(EVENT_COUNT_MAX)
         """The alarm of each warning and area."""
+        self._explanations: LRUCache[str, dict[_Position, Notification]] = LRUCache(EVENT_COUNT_MAX)
 
     def publish_update(self, update: Update) -> None:
         self._state.apply_update(update)
         if isinstance(update, Delivery):
             self._queue_alert(update, self._alarms)
         elif isinstance(update, SignedExplanation) and not isinstance(update, RenewedExplanation):
-            self._queue_explanation(update.explanation)
+            self._queue_explanation(update.explanation, self._alarms)
 
     async def run(self, on_ready: Callable[[], object]) -> None:
         """Send until cancelled."""
@@ -94,13 +95,20 @@ class PushSender:
             self._notifications.setdefault(message.delivery.warning_id, {})[area] = notification
         self._queue_notification(notification, area)
 
-    def _queue_explanation(self, explanation: Explanation) -> None:
+    def _queue_explanation(self, explanation: Explanation, areas: Iterable[_Position]) -> None:
         """Send it to the areas in which the event sounded."""
         warning_id = self._state.history.find_warning_id({explanation.event_id})
         notice = build_explanation_notice(explanation)
+        if warning_id is None or notice.is_obsolete(self._state.get_time()):
+            return
         notification = build_quiet_notification(notice.type, notice.wordings, notice.deadline)
-        for area, alarm in self._alarms.items():
-            if warning_id is not None and alarm.has_sounded(warning_id):
+        notification.topic = f"explanation-{explanation.event_id}".ljust(28, "_")
+        queued = self._explanations.setdefault(explanation.event_id, {})
+        for area in areas:
+            if self._alarms[area].has_sounded(warning_id):
+                if area in queued:
+                    queued[area].deadline = 0.0  # A retry must not follow its correction.
+                queued[area] = notification
                 self._queue_notification(notification, area)
 
     def _queue_notification(self, notification: Notification, area: _Position) -> None:
@@ -184,6 +192,8 @@ class PushSender:
         for delivery in self._state.history.deliveries:
             if delivery.certificate.alert.issued_time > start_time:
                 self._queue_alert(delivery, [area])
+        for signed in self._state.history.explanations.values():
+            self._queue_explanation(signed.explanation, [area])
 
     def _log_outcomes(self) -> None:
         for origin, service in self._services.items():

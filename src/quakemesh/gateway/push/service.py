@@ -46,7 +46,7 @@ class PushService:
         self.outcome_counts: Counter[int | str] = Counter()
         self.gone_endpoints: set[str] = set()
         self.send_time = -math.inf
-        """The monotonic time of the latest request."""
+        """The monotonic time of the latest first attempt. Retries can go on for 15 minutes."""
         self._stall_time = -math.inf
         self._origin = origin
         self._signer = signer
@@ -102,7 +102,8 @@ class PushService:
 
     def _add_requests(self, connection: _Connection, job: _Job, ttl_s: int) -> None:
         """Return when `connection` is full, or `job` has no recipient left."""
-        self.send_time = time.monotonic()
+        if job.failure_count == 0:
+            self.send_time = time.monotonic()
         headers = job.notification.build_headers(self._signer, self._origin, ttl_s)
         header_lines = [f"{name}: {value}".encode() for name, value in headers.items()]
         for recipient in job.recipients:

@@ -1,0 +1,8 @@
+# Each restart repeated an audible ntfy cancellation
+
+- **Found by:** the connectors tester (a model).
+- **Symptom:** With a cache of one minute, a restarted gateway sent the cancellation again.
+- **Cause:** Only the cache shows what was sent.
+- **Fix:** A past cancellation whose alarm is no longer cached is sent silently. It cannot be omitted, since it may
+  never have been sent.
+- **Test:** `test_restored_cancellation_that_the_cache_has_lost_is_silent`.

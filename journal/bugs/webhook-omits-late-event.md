@@ -1,0 +1,8 @@
+# Webhooks never heard of a quake that arrived late
+
+- **Found by:** the connectors tester (a model).
+- **Symptom:** After a dropout of 40 s, a receiver got nothing but the later cancellation.
+- **Cause:** Late versions were dropped like restored ones.
+- **Fix:** Those under 15 minutes old are sent with `live: false`.
+- **Test:** `test_webhook_gets_a_late_version_but_no_restored_one`.
+- **Cost:** A restarted chained gateway repeats them.
