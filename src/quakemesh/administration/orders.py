@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import itertools
+import math
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -65,7 +67,11 @@ async def execute_order(
     trust = TrustStore(network.settings.network_key)
     # As a relay, it also receives the cancellation of an alert that has expired.
     subscription = Subscription(gateway_urls, trust, lambda _url: None, is_relay=True)
-    senders = [asyncio.create_task(_resend_order(url, key, order, outcomes)) for url in gateway_urls]
+    # A late cancellation is still useful, but a drill must not sound after it was reported as failed.
+    expiry_time = time.time() + timeout_s if isinstance(order, Drill) else math.inf
+    senders = [
+        asyncio.create_task(_resend_order(url, key, order, expiry_time, outcomes)) for url in gateway_urls
+    ]
     try:
         async with subscription, asyncio.timeout(timeout_s):
             while True:
@@ -78,23 +84,25 @@ async def execute_order(
                     return alert
     except TimeoutError:
         cause = _describe_failure(order, outcomes, timeout_s)
-        raise UnconfirmedOrderError(
-            f"event {order.event_id}: {cause}. An order that has reached a gateway stays valid "
-            f"for {ORDER_AGE_S_MAX:.0f} s, and can still take effect"
-        ) from None
+        if isinstance(order, Cancellation):
+            cause += f". A received order can still take effect for {ORDER_AGE_S_MAX:.0f} s"
+        raise UnconfirmedOrderError(f"event {order.event_id}: {cause}") from None
     finally:
         for sender in senders:
             sender.cancel()
 
 
 async def _resend_order(
-    url: str, key: SigningKey, order: Cancellation | Drill, outcomes: dict[str, OrderReceipt | str]
+    url: str,
+    key: SigningKey,
+    order: Cancellation | Drill,
+    expiry_time: float,
+    outcomes: dict[str, OrderReceipt | str],
 ) -> None:
     """Sign each attempt anew: a gateway forwards a signature once, and the committee may lack a new key."""
-    while True:
-        body = msgspec.msgpack.encode(
-            sign_order(key, replace(order, issued_time_ms=round(time.time() * 1000)))
-        )
+    for attempt in itertools.count():
+        issued_time_ms = round(min(time.time(), expiry_time - ORDER_AGE_S_MAX) * 1000) - attempt
+        body = msgspec.msgpack.encode(sign_order(key, replace(order, issued_time_ms=issued_time_ms)))
         try:
             response = await run_in_daemon_thread(partial(send_request, url.rstrip("/") + ORDERS_PATH, body))
             outcomes[url] = msgspec.json.decode(response or b"{}", type=OrderReceipt)
