@@ -1,6 +1,7 @@
 """Whether each quake gets exactly one warning in time: picker, detector, event planner and delivery filter.
 
-The families are those of `cases` and `swarms`. A quake is due if a quorum picked its P wave within 1 s.
+The families are those of `cases`, `swarms` and `faulty_sensors`.
+A quake is due if a quorum picked its P wave within 1 s.
 """
 
 import math
@@ -10,6 +11,7 @@ import typer
 
 from benchmarks.detection.common import FIRST_SEED, map_seeds
 from benchmarks.quakes.cases import draw_network, find_qualifying_time, generate_quake_case
+from benchmarks.quakes.faulty_sensors import SENSOR_FAMILIES, generate_sensor_case
 from benchmarks.quakes.swarms import SWARM_FAMILIES, generate_swarm_case
 from quakemesh.protocol.delivery import DeliveryFilter
 from quakemesh.replay.engine import replay_picks
@@ -25,6 +27,8 @@ def generate_case(family, node_counts, seed):
     city = draw_network(seed, *node_counts)
     if family in SWARM_FAMILIES:
         return generate_swarm_case(family, seed, city)
+    if family in SENSOR_FAMILIES:
+        return generate_sensor_case(family, seed, city)
     return generate_quake_case(family, "test" if seed >= FIRST_SEED else "train", seed, city)
 
 

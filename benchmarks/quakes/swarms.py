@@ -40,24 +40,34 @@ def generate_swarm_case(family, seed, city):
         )
         for magnitude, delay_s in zip(magnitudes.tolist(), [0.0, *intervals_s.cumsum().tolist()], strict=True)
     ]
+    return build_waveform_case(family, seed, city, quakes)
+
+
+def build_waveform_case(family, seed, city, quakes, distort_block=lambda _, block: block):
+    """`distort_block(node_index, block)` returns what the sensor of that node delivers."""
     truths = [
         TrueQuake(
             family, item, compute_p_arrival_times(city, item), compute_s_arrival_times(city, item), None, []
         )
         for item in quakes
     ]
-    picks = (pick for node in range(len(city.stations)) for pick in _pick_node(city, node, truths, seed))
+    picks = (
+        pick
+        for node in range(len(city.stations))
+        for pick in _pick_node(city, node, truths, seed, distort_block)
+    )
     return QuakeCase(StationTable.from_stations(city.stations), city, sort_picks(picks), truths)
 
 
-def _pick_node(city, node_index, truths, seed):
+def _pick_node(city, node_index, truths, seed, distort_block):
     start, end = (
         round(SAMPLE_RATE_HZ * time)
         for time in (truths[0].p_times[node_index] - _WARM_UP_S, truths[-1].s_times.max() + _TAIL_S)
     )
     generator = WaveformGenerator(city, node_index, [truth.quake for truth in truths], [], seed)
+    block = distort_block(node_index, generator.generate_block(start, end - start))
     outputs = (
         ((start + count + -count % BLOCK_SAMPLE_COUNT) / SAMPLE_RATE_HZ, output)
-        for count, output in Picker().iterate_outputs(generator.generate_block(start, end - start))
+        for count, output in Picker().iterate_outputs(block)
     )
     return convert_outputs(node_index, outputs, city.clock_offset_s.item(node_index))

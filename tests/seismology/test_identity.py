@@ -4,8 +4,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.quakes import pairs
+from benchmarks.detection.waveform_picks import pick_blocks, sort_picks
+from benchmarks.quakes import distant, pairs
 from benchmarks.quakes.identity import run_seed
+from quakemesh.node.sensors.miniseed import split_block
+from quakemesh.replay.engine import replay_picks
 from quakemesh.seismology.association.candidate import associate_picks, build_window
 from quakemesh.seismology.association.pick_buffer import PickBuffer
 from quakemesh.seismology.association.site_map import SiteMap
@@ -13,7 +16,11 @@ from quakemesh.seismology.association.wave import Wave
 from quakemesh.seismology.classification.features import CandidateContext
 from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.settings import DEFAULT_SETTINGS
-from quakemesh.seismology.types import Observation, PhaseHint
+from quakemesh.seismology.types import Observation, PhaseHint, SampleBlock, StationTable
+from quakemesh.simulation.scenario import QuakeSpec, Scenario
+from quakemesh.simulation.synthetic_world import SyntheticWorld
+from quakemesh.simulation.wave_packet import WavePacket
+from support.seismology.signals import Signal, join_samples
 from tests.seismology.networks import (
     ORIGIN_TIME,
     build_stations,
@@ -71,7 +78,7 @@ def test_rupture_lasts_as_long_as_the_magnitude_from_all_districts_allows(
     assert len(stream_observations(detector, observe_growing_wave(12.0))) == expected_count
 
 
-@pytest.mark.parametrize("seed", [10004, 10016], ids=["its S wave", "its P wave"])
+@pytest.mark.parametrize("seed", [10004, 10016, 10], ids=["its S wave", "its P wave", "crossing waves"])
 def test_district_that_has_only_the_first_quake_gives_the_second_no_further_id(seed):
     latency_s, extra_event_count = pairs.run_seed(6000, "citywide", 3.0, 15.0, True, seed)
     assert np.isfinite(latency_s)
@@ -120,3 +127,65 @@ def test_picks_of_a_leading_burst_do_not_lower_the_threshold(spacing_km, expecte
     context = CandidateContext(stations, sites, picks, DEFAULT_SETTINGS, candidate, now, 0.0)
     assert context.pick_count == 8
     assert context.threshold_age_s == pytest.approx(expected_s, abs=1e-3)
+
+
+def count_event_ids(stations, signals):
+    picks = sort_picks(
+        pick
+        for node, signal in enumerate(signals)
+        for pick in pick_blocks(node, signal.build_blocks(5, ORIGIN_TIME - 5))
+    )
+    return len({alert.event_id for alert in replay_picks(stations, picks)})
+
+
+def build_signals(stations, source_km, peak, seed):
+    """Return a short P and S wave at each node. The origin is at 5 s."""
+    signals, arrivals = [], sorted(observe_wave(stations, source_km), key=lambda item: item.node_index)
+    for item in arrivals:
+        key, travel_s = 1000 * seed + item.node_index, item.arrival_time - ORIGIN_TIME
+        signal = Signal(25, seed=key)
+        p_wave = WavePacket(5 + travel_s, 0.5 * peak, peak, 8.0, 0.4, 0.3, 0.5, 1.3, key)
+        s_wave = WavePacket(5 + 1.71 * travel_s, 2.2 * peak, 0.9 * peak, 4.0, 0.4, 0.3, 0.6, 1.4, key + 500)
+        signal.samples += p_wave.compute_acceleration(signal.times) + s_wave.compute_acceleration(
+            signal.times
+        )
+        signals.append(signal)
+    return signals
+
+
+@pytest.mark.parametrize("sideways_count", [8, 16])
+def test_s_wave_at_sideways_sensors_gets_no_second_id(sideways_count):
+    stations = draw_stations(16, side_km=6)
+    for seed in range(6):
+        signals = build_signals(stations, (35.0, 0.0, 12.0), 0.7, seed)
+        for signal in signals[:sideways_count]:
+            signal.samples = signal.samples[::-1]
+        assert count_event_ids(stations, signals) == 1
+
+
+@pytest.mark.parametrize(("end_s", "spread_s"), [(79.0, 0.0), (80.0, 0.0), (79.0, 0.3), (79.0, 1.0)])
+def test_sensors_that_stop_during_shaking_give_the_quake_no_second_id(end_s, spread_s):
+    """From `end_s` on, each sensor repeats its last sample."""
+    world = SyntheticWorld(Scenario(80.0, quakes=(QuakeSpec(75.0),)), 300, "district", 6423, 0.2)
+    picks = []
+    for node, delay_s in enumerate(np.random.default_rng(0).uniform(0, spread_s, 300)):
+        block = next(world.generate_blocks(node, 69.0, 16.0, lambda: ([], [])))
+        samples, index = join_samples([block]), round((end_s + delay_s - 69.0) * block.sample_rate_hz)
+        samples[:, index:] = samples[:, index, None] + np.arange(samples.shape[1] - index) % 2 * 1e-6
+        picks += pick_blocks(node, split_block(SampleBlock(69.0, block.sample_rate_hz, *samples.tolist()), 5))
+    alerts = replay_picks(StationTable.from_stations(world.stations), sort_picks(picks))
+    assert len({alert.event_id for alert in alerts}) == 1
+
+
+@pytest.mark.parametrize("seed", [1, 3], ids=["outside", "deep"])
+def test_s_wave_of_a_distant_quake_in_the_picks_file_of_a_city_gets_no_second_id(seed):
+    assert distant.count_event_ids(38_000, "citywide", seed) == 1
+
+
+def test_tiny_quake_is_not_reported_for_the_prior_in_its_first_estimate():
+    stations = draw_stations(12, side_km=10)
+    for seed in range(6):
+        signals = build_signals(stations, (0.0, 0.0, 5.0), 0.035, seed)
+        for signal in signals:
+            signal.samples /= 7.5
+        assert count_event_ids(stations, signals) == 0

@@ -50,6 +50,13 @@ def is_same_p_wave(event: Solution, other: Solution) -> bool:
     return compute_onset_residual_s(event, other) < _SAME_P_WAVE_RESIDUAL_S_MAX
 
 
+def select_p_wave_events(events: Iterable[Solution], other: Solution) -> list[Solution]:
+    """Return the `events` with whose P wave `other` began. Where two waves cross, the better match counts."""
+    matches = [event for event in events if is_same_p_wave(event, other)]
+    best = min(matches, key=lambda event: compute_onset_residual_s(event, other), default=other)
+    return [event for event in matches if event is best or not are_marked_separate(event, best)]
+
+
 def are_marked_separate(a: Solution, b: Solution) -> bool:
     """Return whether one solution is the quake from which a detector has separated the other."""
     return _is_marked_separate_from(a, b) or _is_marked_separate_from(b, a)

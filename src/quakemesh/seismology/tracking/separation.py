@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from quakemesh.seismology.geometry import compute_distance_km, compute_median
+from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.events import (
     can_share_p_wave,
     compute_s_delay_s_max,
@@ -34,19 +35,29 @@ _UPDATE_DELAY_S = 0.5
 _LOCATED_UNCERTAINTY_KM = 6.0
 _LOCATED_SITE_COUNT = 12
 _LEAD_S_MIN = 1.0
+# The median deviation that clock errors and the search for the onset give to simultaneous picks.
+_SIMULTANEOUS_DEVIATION_S_MAX = 0.05
+# By the first update, the picker's high-pass filter has reduced a step to under 0.4 of its peak.
+_STEP_RECENT_SHARE_MAX = 0.5
+_STEP_GROWTH_RATIO_MAX = 1.5
 
 
 class KnownQuake(NamedTuple):
     """`site_arrivals` are the predicted P times at every site. `track` is None if its picks were missed.
 
-    `wider_solution` is the certified estimate of a tracked quake, if it has more sites. A district with few
-    P picks underestimates the quake.
+    `certified_solution` is the committee's estimate of a tracked quake.
     """
 
     solution: Solution
     site_arrivals: FloatArray
     track: Track | None = None
-    wider_solution: Solution | None = None
+    certified_solution: Solution | None = None
+
+    @property
+    def wider_solution(self) -> Solution | None:
+        """The certified estimate if it has more sites. A district with few P picks underestimates a quake."""
+        certified = self.certified_solution
+        return certified if certified and certified.site_count > self.solution.site_count else None
 
 
 def explains_track(quake: KnownQuake, track: Track, live_site_count: int) -> bool:
@@ -59,6 +70,8 @@ def explains_track(quake: KnownQuake, track: Track, live_site_count: int) -> boo
         or _was_shaken_before_confirmation(quake, track)
         or _may_be_coda(quake.wider_solution or solution, rupture_s, track, live_site_count)
         or any(_fits_phase(quake, rupture_s, track, error_s) for error_s in {0.0, track.clock_error_s})
+        or _fits_certified_s_wave(quake, track)
+        or _may_be_sensor_failure(solution, rupture_s, track)
     )
 
 
@@ -72,6 +85,7 @@ def is_phase_or_coda(quake: KnownQuake, track: Track, live_site_count: int) -> b
     return track.phase_hint is not PhaseHint.P and (
         _may_be_coda(quake.wider_solution or quake.solution, 0.0, track, live_site_count)
         or _fits_phase(quake, 0.0, track, 0.0)
+        or _fits_certified_s_wave(quake, track)
     )
 
 
@@ -158,6 +172,34 @@ def _fits_phase(quake: KnownQuake, rupture_s: float, track: Track, clock_error_s
     misfits_s = compute_median(np.abs(delays_s - median_delays_s.clip(0, delay_limits_s)[:, None]))
     scatter_s = track.wave.sigma_s * (1 + _SAMPLING_SIGMA_COUNT / math.sqrt(len(times_s)))
     return bool(misfits_s.min() < math.hypot(_MODEL_ERROR_S, scatter_s))
+
+
+def _fits_certified_s_wave(quake: KnownQuake, track: Track) -> bool:
+    """Repeat the test of `_fits_phase` for the distance that all districts together have measured.
+
+    One district can fit the flat front of a distant source with a near one, and expect its S wave too soon.
+    """
+    if quake.certified_solution is None or track.phase_hint is PhaseHint.P:
+        return False
+    return _fits_phase(quake._replace(solution=quake.certified_solution), 0.0, track, 0.0)
+
+
+def _may_be_sensor_failure(solution: Solution, rupture_s: float, track: Track) -> bool:
+    """Return whether sensors may have stopped together in the shaking of `solution`, which triggers them.
+
+    Their amplitudes then only decay. Until updates can show that, picks without a moveout must wait.
+    """
+    shaking, times = track.onset_shaking, track.site_times[track.site_has_pick]
+    is_updated, peaks = shaking.durations_s > 0, shaking.peak_amplitudes
+    if is_updated.sum() >= QUORUM_SITE_COUNT:
+        has_stopped = (peaks < _STEP_GROWTH_RATIO_MAX * shaking.trigger_amplitudes) & (
+            shaking.recent_amplitudes < _STEP_RECENT_SHARE_MAX * peaks
+        )
+        is_suspect = has_stopped[is_updated].mean() > 0.5
+    else:
+        deviation_s = compute_median(np.abs(times - compute_median(times)))
+        is_suspect = track.phase_hint is PhaseHint.P and deviation_s < _SIMULTANEOUS_DEVIATION_S_MAX
+    return bool(is_suspect) and is_in_shaking(solution, track.solution, rupture_s + _CODA_S)
 
 
 def _may_share_epicenter(solution: Solution, other: Solution) -> bool:

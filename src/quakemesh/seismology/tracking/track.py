@@ -19,6 +19,7 @@ from quakemesh.seismology.association.site_map import SiteMap
 from quakemesh.seismology.association.wave import Wave, WaveData
 from quakemesh.seismology.association.wave_fit import fit_wave
 from quakemesh.seismology.association.wave_search import search_wave, select_evenly, thin_data
+from quakemesh.seismology.classification.shaking import sample_shaking
 from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.claims import build_phase_windows
@@ -26,7 +27,7 @@ from quakemesh.seismology.tracking.location import sample_hypocenters
 from quakemesh.seismology.tracking.site_records import RECORD_COUNT_MAX, SiteRecords
 from quakemesh.seismology.tracking.solutions import Onset, build_solution, get_onset
 from quakemesh.seismology.tracking.source import OriginEstimate, estimate_origin, estimate_source
-from quakemesh.seismology.types import BoolArray, Detection, PhaseHint, Solution
+from quakemesh.seismology.types import BoolArray, Detection, FloatArray, PhaseHint, Solution
 
 _UPDATE_INTERVAL_S_MIN = 0.15
 _UPDATE_INTERVAL_S_MAX = 4.0
@@ -52,6 +53,8 @@ _PICK_DELAY_S = 0.2
 _CLOCK_ERROR_S_MIN = 0.8
 # Up to a sixth of the picks of an S wave are vertical.
 _S_HINTS_PER_P_HINT_MAX = 2
+# At tilted sensors, about half of them are.
+_P_HINTS_PER_S_HINT_MIN = 1.5
 
 
 def _find_onset(sites: SiteMap, candidate: Candidate) -> Onset:
@@ -62,13 +65,17 @@ def _find_onset(sites: SiteMap, candidate: Candidate) -> Onset:
     return Onset(float(arrivals[nearest].mean()), *np.round(position, _ONSET_DECIMAL_COUNT).tolist())
 
 
-def _find_phase_hint(picks: PickBuffer, candidate: Candidate) -> PhaseHint:
+def _find_phase_hint(picks: PickBuffer, candidate: Candidate, site_is_upright: BoolArray) -> PhaseHint:
     """Count all picks along the wave, since a quake has claimed the horizontal ones of its S wave."""
     is_near = np.abs(picks.times - candidate.site_arrivals[picks.sites]) < 2 * candidate.wave.sigma_s
-    unknown_count, p_count, s_count = np.bincount(picks.phase_hints[is_near], minlength=len(PhaseHint))
+    hints = np.where(site_is_upright[picks.sites], picks.phase_hints, PhaseHint.UNKNOWN)
+    unknown_count, p_count, s_count = np.bincount(hints[is_near], minlength=len(PhaseHint))
     if unknown_count >= p_count + s_count:
         return PhaseHint.S if candidate.wave.is_s_wave else PhaseHint.UNKNOWN
-    return PhaseHint.S if s_count > _S_HINTS_PER_P_HINT_MAX * p_count else PhaseHint.P
+    if s_count > _S_HINTS_PER_P_HINT_MAX * p_count:
+        return PhaseHint.S
+    is_vertical = p_count > _P_HINTS_PER_S_HINT_MIN * s_count and not candidate.wave.is_s_wave
+    return PhaseHint.P if is_vertical else PhaseHint.UNKNOWN
 
 
 class ShakingState(NamedTuple):
@@ -89,8 +96,16 @@ class Track:
     """
 
     def __init__(
-        self, number: int, sites: SiteMap, picks: PickBuffer, candidate: Candidate, now: float
+        self,
+        number: int,
+        sites: SiteMap,
+        picks: PickBuffer,
+        candidate: Candidate,
+        now: float,
+        site_is_upright: BoolArray,
     ) -> None:
+        """The polarization of a pick counts only where `site_is_upright`."""
+        self._site_is_upright = site_is_upright
         self._number = number
         self._sites = sites
         self._picks = picks
@@ -131,9 +146,7 @@ class Track:
 
     def is_negligible(self, magnitude_min: float) -> bool:
         """Whether the amplitudes show a quake too small to be felt. Peaks at the trigger alone cannot."""
-        # Most aftershocks are tiny, and their first estimate is mostly the prior.
-        margin = self._source.magnitude_uncertainty / 2 if self.solution.separation_ms else 0.0
-        return self._picks.has_amplitude_updates and self._magnitude_max < magnitude_min + margin
+        return self._picks.has_amplitude_updates and self._magnitude_max < magnitude_min
 
     def add_certified_state(self, event: Solution) -> None:
         """Use `event` for the time before this track, whose first state may include a later quake."""
@@ -146,8 +159,13 @@ class Track:
     def get_state_before(self, time: float) -> ShakingState:
         return self._history[max(bisect(self._history, time, key=attrgetter("time")) - 1, 0)]
 
-    def update(self, now: float, other_quakes: Sequence["Track"]) -> None:
-        """Fit the wave again if it has gained picks, and rebuild the detection."""
+    def update(
+        self, now: float, other_quakes: Sequence["Track"], untracked_arrivals: Sequence[FloatArray]
+    ) -> None:
+        """Fit the wave again if it has gained picks, and rebuild the detection.
+
+        The shaking counts until one of `other_quakes` arrives, or one with `untracked_arrivals` at the sites.
+        """
         picks, sites = self._picks, self._sites
         self.updated_time, self._updated_revision = now, picks.revision
         is_usable = self._find_usable_picks(other_quakes)
@@ -175,7 +193,7 @@ class Track:
             needs_evidence = now - self.reported_time < _EVIDENCE_DURATION_S
             self._set_picks(
                 candidate,
-                other_quakes,
+                [*(other.site_arrivals for other in other_quakes), *untracked_arrivals],
                 _EVIDENCE_SITE_COUNT_MAX if needs_evidence else RECORD_COUNT_MAX,
             )
             self.solution = replace(self._build_solution(), separation_ms=self.solution.separation_ms)
@@ -225,25 +243,27 @@ class Track:
             self._set_wave(wave, sample)
             self._fitted_row_count = 0
 
-    def _set_picks(self, candidate: Candidate, other_quakes: Sequence["Track"], count_max: int) -> None:
+    def _set_picks(self, candidate: Candidate, other_arrivals: Sequence[FloatArray], count_max: int) -> None:
         """Take the picks of `candidate`, and the records of up to `count_max` of its sites."""
         if not self.is_reported:
             self.onset = _find_onset(self._sites, candidate)
-            self.phase_hint = _find_phase_hint(self._picks, candidate)
+            self.phase_hint = _find_phase_hint(self._picks, candidate, self._site_is_upright)
+            self.onset_shaking = sample_shaking(self._picks, candidate.rows, candidate.horizon_time)
         self.site_has_pick, self.site_times = candidate.site_has_pick, np.full(self._sites.site_count, np.inf)
         self.site_times[candidate.sites] = candidate.times
         self._windows = build_phase_windows(self.wave, self._sites.positions, self.site_times, self._picks)
-        other_arrivals = (other.site_arrivals for other in other_quakes)
         shaking = SiteRecords(self._picks, select_evenly(candidate.rows, count_max), other_arrivals)
         self._observations = shaking.observations
-        if len(shaking.records) >= QUORUM_SITE_COUNT or not other_quakes:
+        if len(shaking.records) >= QUORUM_SITE_COUNT or not other_arrivals:
             self._update_source(shaking)
 
     def _update_source(self, shaking: SiteRecords) -> None:
         self._origin = None if self.wave.is_s_wave else estimate_origin(*shaking.find_s_picks(self._picks))
         positions = self._sites.positions[:, shaking.sites]
         self._source = estimate_source(self._hypocenters, self._origin, positions, shaking.records)
-        self._magnitude_max = max(self._magnitude_max, self._source.magnitude)
+        # Most quakes are tiny, and their first estimate is mostly the prior.
+        shown_magnitude = self._source.magnitude - self._source.magnitude_uncertainty / 2
+        self._magnitude_max = max(self._magnitude_max, shown_magnitude)
         self._has_decayed |= shaking.has_decayed
 
     def _build_state(self, now: float) -> ShakingState:

@@ -14,12 +14,18 @@ from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.seismology.settings import DetectorSettings
 from quakemesh.seismology.tracking.claims import build_phase_windows
-from quakemesh.seismology.tracking.events import can_share_p_wave, find_same_quake, is_same_p_wave
+from quakemesh.seismology.tracking.events import (
+    can_share_p_wave,
+    find_same_quake,
+    is_same_p_wave,
+    is_same_quake,
+    select_p_wave_events,
+)
 from quakemesh.seismology.tracking.refutation import Refutation
 from quakemesh.seismology.tracking.separation import KnownQuake, explains_track, is_phase_or_coda
 from quakemesh.seismology.tracking.solutions import build_p_wave, get_onset, mark_separation
 from quakemesh.seismology.tracking.track import Track
-from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, PhaseHint, Solution
+from quakemesh.seismology.types import PICK_AGE_S_MAX, BoolArray, Detection, FloatArray, PhaseHint, Solution
 
 _CODA_DURATION_S = 60.0
 _TRACK_COUNT_MAX = 24
@@ -53,7 +59,7 @@ class Tracker:
     def list_codas(self, now: float) -> list[Coda]:
         """Return the codas that can still cause picks. That of a negligible quake cannot."""
         return [
-            Coda(track.wave, max(track.start_time, now - RETENTION_S))
+            Coda(track.wave, now - RETENTION_S)
             for track in self._tracks
             if not (track.solution.is_refuted or track.is_negligible(self._settings.magnitude_min))
         ] or [
@@ -83,7 +89,7 @@ class Tracker:
         for track in self._tracks:
             is_due = now >= track.next_update_time and now - track.onset.time < PICK_AGE_S_MAX
             if is_due:
-                track.update(now, [other for other in self._list_quakes() if other is not track])
+                self._update_track(track, now)
                 self._review_identity(track, now)
             if is_due or has_new_rows:
                 track.claim_picks()
@@ -108,7 +114,7 @@ class Tracker:
 
     def start_track(self, candidate: Candidate, now: float) -> None:
         self._track_count += 1
-        track = Track(self._track_count, self._sites, self._picks, candidate, now)
+        track = Track(self._track_count, self._sites, self._picks, candidate, now, self._find_upright_sites())
         for event in self._list_untracked_events(now):
             if is_same_p_wave(event, track.solution):
                 track.add_certified_state(event)
@@ -117,24 +123,55 @@ class Tracker:
         if not track.is_reported and track.phase_hint is not PhaseHint.S:
             for quake in self._list_quakes():
                 quake.last_wave_time = now
+        resumed_quakes = [quake for quake in self._list_quakes() if quake.start_time == now]
         self._tracks = [*self._tracks[1 - _TRACK_COUNT_MAX :], track]
+        # In a backlog, the first estimate of the previous quake included the shaking of this one.
+        for quake in resumed_quakes if track.is_reported else ():
+            self._update_track(quake, now)
+        if self._predict_later_events(track, now):
+            self._update_track(track, now)
+
+    def _update_track(self, track: Track, now: float) -> None:
+        other_quakes = [other for other in self._list_quakes() if other is not track]
+        track.update(now, other_quakes, self._predict_later_events(track, now))
+
+    def _predict_later_events(self, track: Track, now: float) -> list[FloatArray]:
+        """Return the P arrivals of each certified quake after that of `track` which has no track."""
+        sites = self._sites
+        return [
+            build_p_wave(sites.projection, event).predict_arrivals(sites.positions)
+            for event in self._list_untracked_events(now)
+            if get_onset(event).time > track.onset.time and not is_same_quake(event, track.solution)
+        ]
 
     def _list_quakes(self) -> list[Track]:
         return [track for track in self._tracks if track.is_reported and not track.solution.is_refuted]
 
+    def _find_upright_sites(self) -> BoolArray:
+        """A site that has picked a quake's P wave as horizontal may have its sensor on its side."""
+        picks, is_upright = self._picks, np.ones(self._sites.site_count, dtype=np.bool_)
+        for quake in self._list_quakes():
+            # In the coda of an earlier quake, a P wave often seems horizontal.
+            if not (quake.wave.is_s_wave or quake.solution.separation_ms):
+                is_p_pick = picks.times == quake.site_times[picks.sites]
+                is_upright[picks.sites[is_p_pick & (picks.phase_hints == PhaseHint.S)]] = False
+        return is_upright
+
     def _list_untracked_events(self, now: float) -> list[Solution]:
         """Return the recent certified events whose P wave this detector has missed, as after a failover."""
-        return [
+        events = untracked = [
             event
             for event in self.known_events
-            if abs(now - get_onset(event).time) < _CODA_DURATION_S
-            and not event.is_refuted
-            and not any(is_same_p_wave(event, track.solution) for track in self._list_quakes())
+            if abs(now - get_onset(event).time) < _CODA_DURATION_S and not event.is_refuted
         ]
+        for track in self._list_quakes():
+            matches = select_p_wave_events(events, track.solution)
+            untracked = [event for event in untracked if event not in matches]
+        return untracked
 
-    def _find_wider_solution(self, solution: Solution) -> Solution | None:
-        events = ((event, event) for event in self.known_events if event.site_count > solution.site_count)
-        return find_same_quake(solution, events)
+    def _describe_quake(self, track: Track) -> KnownQuake:
+        event = find_same_quake(track.solution, ((event, event) for event in self.known_events))
+        return KnownQuake(track.solution, track.site_arrivals, track, event)
 
     def _claim_refused_picks(self, event: Solution, now: float) -> None:
         """Take the picks of `event` that the search has given up, so that they do not count as noise."""
@@ -146,7 +183,10 @@ class Tracker:
         picks.claim_rows(rows[picks.times[rows] + picks.delays_s[rows] < now - _SEARCH_S], _UNTRACKED_CLAIM)
 
     def _absorbs_track(self, quake: KnownQuake, track: Track) -> bool:
-        is_cancelled = any(is_same_p_wave(event, quake.solution) for event in self.cancelled_events)
+        is_cancelled = any(
+            event in self.cancelled_events
+            for event in select_p_wave_events(self.known_events, quake.solution)
+        )
         return (is_phase_or_coda if is_cancelled else explains_track)(
             quake, track, self._sites.live_site_count
         )
@@ -156,10 +196,7 @@ class Tracker:
         if track.is_reported:
             return
         sites = self._sites
-        quakes = [
-            KnownQuake(other.solution, other.site_arrivals, other, self._find_wider_solution(other.solution))
-            for other in self._list_quakes()
-        ]
+        quakes = list(map(self._describe_quake, self._list_quakes()))
         events = self._list_untracked_events(now)
         same_event = next((event for event in events if is_same_p_wave(event, track.solution)), None)
         # A first wave gets no mark, so the committee can match it with an event whose P wave it may share.
