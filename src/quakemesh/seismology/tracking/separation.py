@@ -179,9 +179,12 @@ def _fits_certified_s_wave(quake: KnownQuake, track: Track) -> bool:
 
     One district can fit the flat front of a distant source with a near one, and expect its S wave too soon.
     """
-    if quake.certified_solution is None or track.phase_hint is PhaseHint.P:
-        return False
-    return _fits_phase(quake._replace(solution=quake.certified_solution), 0.0, track, 0.0)
+    certified = quake.certified_solution or quake.solution
+    return (
+        track.phase_hint is not PhaseHint.P
+        and certified.origin_time < quake.solution.origin_time - _LEAD_S_MIN
+        and _fits_phase(quake._replace(solution=certified), 0.0, track, 0.0)
+    )
 
 
 def _may_be_sensor_failure(solution: Solution, rupture_s: float, track: Track) -> bool:
