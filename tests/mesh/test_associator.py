@@ -146,3 +146,18 @@ def test_outside_cells_of_an_earlier_fragment_do_not_exclude_those_of_a_later_on
         view.add_summary(topology.cell_members[cell].item(0), Summary(clock.wall_ms, b"", (), ()))
 
         assert view._views.keys() & outside_cells == {cell}
+
+
+def test_one_restarted_aggregator_does_not_turn_sensorless_nodes_into_silent_witnesses(build_pilot):
+    view = get_district_view(build_pilot())
+    cell_view = view._get_view(0)
+    replicas = cell_view.route.default_replicas
+    sensorless_nodes = tuple(sorted(set(cell_view.members.tolist()) - set(replicas)))
+
+    for informed_count, expected_nodes in ((2, sensorless_nodes), (1, ())):
+        for index, sender in enumerate(replicas):
+            offline_nodes = sensorless_nodes if index < informed_count else ()
+            cell_view.add_summary(sender, Summary(view._clock.wall_ms, b"", (), offline_nodes))
+        cell_view.collect_changes()
+
+        assert cell_view.offline_nodes == set(expected_nodes)

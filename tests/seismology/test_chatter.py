@@ -111,3 +111,11 @@ def test_pick_from_before_a_quiet_period_is_no_repeat(sites):
     picks = PickBuffer(sites)
     add_picks(picks, 0, [0, 3600])
     assert picks.chatter.count_suspects(ORIGIN_TIME + 3600.5, includes_any_repeat=True) == 0
+
+
+def test_two_noisy_nodes_do_not_suspend_the_detection_of_a_wave_at_nine_others():
+    town_km = np.random.default_rng(0).uniform(-3, 3, (9, 2))
+    stations = build_stations([*town_km, *(town_km + np.array([40, 0]))])
+    noise = [build_pick(node, offset_s) for node in (9, 13) for offset_s in (-27, -18, -9, 0)]
+    wave = [item for item in observe_wave(stations, amplitude=0.3) if item.node_index < 9]
+    assert len(stream_observations(Detector(stations, np.arange(18)), noise + wave)) == 1

@@ -344,3 +344,13 @@ def test_late_pick_completes_the_quorum_and_the_decayed_quake_is_not_refuted(sit
     for elapsed_s in np.arange(0, 4.4, 0.1).tolist():
         (detection,) = detector.evaluate(ORIGIN_TIME + delay_s + elapsed_s).detections
         assert not detection.solution.is_refuted
+
+
+def test_network_within_one_footprint_detects_a_strong_quake_from_decayed_records():
+    stations = draw_stations(20, side_km=1.2)
+    detector = Detector(stations, np.arange(20))
+    for item in observe_wave(stations):
+        detector.add_observation(
+            Observation(item.node_index, item.arrival_time, 0.9, 0.8, 12.0, 0.08, 4.0, 0.03)
+        )
+    assert len(detector.evaluate(ORIGIN_TIME + 19).detections) == 1

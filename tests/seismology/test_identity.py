@@ -189,3 +189,49 @@ def test_tiny_quake_is_not_reported_for_the_prior_in_its_first_estimate():
         for signal in signals:
             signal.samples /= 7.5
         assert count_event_ids(stations, signals) == 0
+
+
+def observe_polarized_wave(stations, delay_s, peak, hint, source_km=(2.0, -3.0, 8.0)):
+    return [
+        Observation(
+            item.node_index,
+            item.arrival_time + delay_s,
+            share * peak,
+            0.8,
+            duration_s,
+            recent_share * peak,
+            7.0,
+            0.0,
+            hint,
+        )
+        for item in observe_wave(stations, source_km)
+        for duration_s, share, recent_share in [(0.0, 0.2, 0), (0.25, 0.6, 0.6), (0.5, 1, 1), (3.0, 1, 0.15)]
+    ]
+
+
+@pytest.mark.parametrize("delay_s", [25.0, 45.0])
+def test_horizontal_p_wave_of_a_shallow_quake_is_detected_after_an_earlier_quake(delay_s):
+    stations = draw_stations(20, side_km=15)
+    observations = observe_polarized_wave(stations, 0.0, 0.2, PhaseHint.P)
+    observations += observe_polarized_wave(stations, delay_s, 0.3, PhaseHint.S, (9.0, 6.0, 4.0))
+    detections = stream_observations(Detector(stations, np.arange(20)), observations)
+    assert sum(item.solution.onset_time > ORIGIN_TIME + delay_s for item in detections) == 1
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+@pytest.mark.parametrize(("peak", "expected_count"), [(0.1, 0), (3.0, 1)], ids=["S wave", "main shock"])
+def test_strong_wave_is_not_absorbed_by_a_weak_quake_whose_alert_is_expiring(
+    peak, expected_count, has_restarted
+):
+    stations = build_stations([(east_km, 0.1 * (east_km % 2)) for east_km in range(-4, 4)])
+    detector, source_km = Detector(stations, np.arange(8)), (60.0, 0.0, 8.0)
+    (first,) = stream_observations(
+        detector, observe_polarized_wave(stations, 0.0, 0.04, PhaseHint.P, source_km)
+    )
+    if has_restarted:
+        detector = Detector(stations, np.arange(8))
+    detector.set_known_events([replace(first.solution, horizontal_uncertainty_km=100.0)])
+    detections = stream_observations(
+        detector, observe_polarized_wave(stations, 29.0, peak, PhaseHint.S, source_km)
+    )
+    assert len(detections) == expected_count

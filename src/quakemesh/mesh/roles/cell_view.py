@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
+from itertools import combinations
 
 import numpy as np
 
@@ -199,16 +200,20 @@ class CellView:
         return self._clock.is_fresh(unpack_observation(record, reference_time_ms).arrival_time)
 
     def _update_liveness(self) -> BoolArray | None:
-        """A member is offline if all reachable replicas say so, or if it has just failed a probe from here.
+        """A member is offline if two reachable replicas say so, or if it has just failed a probe from here.
 
-        With too few replicas, this node's own suspicion takes the place of one.
+        With too few replicas, this node's own suspicion takes the place of one. A third replica has no veto:
+        if it has just started, it does not know yet which members lack a sensor.
         """
         suspects = self._detector.suspects
         reports = [
             self._reports[replica].offline_nodes for replica in self._replicas if replica not in suspects
         ]
         own_report = [suspects] if len(reports) < self._required_agreement else []
-        offline_nodes = self._member_set.intersection(*reports, *own_report) | self._quarantined_nodes
+        votes = [*reports, *own_report]
+        offline_nodes = self._quarantined_nodes.union(
+            *(self._member_set.intersection(*pair) for pair in combinations(votes, min(len(votes), 2)))
+        )
         offline_nodes |= self._overdue_members | {
             node
             for node in (self._member_set - offline_nodes) & suspects

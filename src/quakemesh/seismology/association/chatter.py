@@ -15,6 +15,8 @@ MUTE_DURATION_S = 30.0
 _NODE_CHATTER_SPANS_S = {3: 2.0, 4: 10.0, 6: 35.0}
 _FILE_CHATTER_SPANS_S = {5: 2.0, 12: 10.0}
 _QUICK_REPEAT_SPANS_S = {2: 0.5, 3: 2.5, 4: 35.0}
+# The picker's holdoff rules these out, so no noise explains them.
+_FORGED_REPEAT_SPANS_S = {2: 0.5, 3: 2.5}
 _SUSPICION_DURATION_S = 5.0
 
 
@@ -25,6 +27,7 @@ class ChatterFilter:
         self._sites = sites
         self._repeat_times: dict[int, float] = {}
         self._suspicion_times: dict[int, float] = {}
+        self._forging_nodes: set[int] = set()
 
     def add_pick(
         self, node_index: int, arrival_times: Collection[float], now: float, is_from_file: bool
@@ -34,6 +37,8 @@ class ChatterFilter:
             self._repeat_times[node_index], times = now, sorted(arrival_times)
             if _is_chatter(times, _QUICK_REPEAT_SPANS_S):
                 self._suspicion_times[node_index] = now
+            if _is_chatter(times, _FORGED_REPEAT_SPANS_S):
+                self._forging_nodes.add(node_index)
             if _is_chatter(times, _FILE_CHATTER_SPANS_S if is_from_file else _NODE_CHATTER_SPANS_S):
                 self._sites.set_muted(node_index, is_muted=True)
         return node_index in self._sites.muted_nodes
@@ -44,15 +49,21 @@ class ChatterFilter:
             if abs(now - time) > MUTE_DURATION_S:
                 del self._repeat_times[node]
                 self._suspicion_times.pop(node, None)
+                self._forging_nodes.discard(node)
                 self._sites.set_muted(node, is_muted=False)
 
-    def count_suspects(self, now: float, includes_any_repeat: bool) -> int:
-        """Return how many nodes have just begun to repeat their picks faster than P and S usually do."""
+    def count_suspects(self, now: float, includes_any_repeat: bool, wave_nodes: Collection[int] = ()) -> int:
+        """Return how many nodes have just begun to repeat their picks faster than P and S usually do.
+
+        Unless `includes_any_repeat`, a node that may just be noisy counts only if it is one of `wave_nodes`.
+        """
         times = self._suspicion_times
         if includes_any_repeat:
             times = times | {
                 node: time for node, time in self._repeat_times.items() if node not in self._sites.muted_nodes
             }
+        else:
+            times = {node: times[node] for node in times.keys() & {*self._forging_nodes, *wave_nodes}}
         return sum(abs(now - time) < _SUSPICION_DURATION_S for time in times.values())
 
 

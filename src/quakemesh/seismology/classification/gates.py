@@ -1,8 +1,11 @@
 """The conditions that the promises and the threat model demand, whatever the probability of a quake."""
 
+import statistics
+
 import numpy as np
 
 from quakemesh.seismology.classification.features import CandidateContext
+from quakemesh.seismology.picking.amplitude import UPDATE_DURATIONS_S
 from quakemesh.seismology.quorum import select_quorum
 from quakemesh.seismology.types import BoolArray
 
@@ -34,10 +37,15 @@ def is_weak_within_footprint(context: CandidateContext) -> bool:
     if not context.fits_one_footprint:
         return False
     ratio_min = float(np.interp(context.candidate.radius_km, _FOOTPRINT_RADII_KM, _FOOTPRINT_SHAKING_RATIOS))
-    return (
-        2 * context.pick_count <= context.sites.live_site_count + len(context.sites.muted_nodes)
-        or context.shaking.compute_sustained_amplitude() < ratio_min * context.settings.strong_shaking_m_s2
-    )
+    if 2 * context.pick_count <= context.sites.live_site_count + len(context.sites.muted_nodes):
+        return True
+    # A record that is received late has decayed, but a node extends one only if its shaking has lasted.
+    lasting_peaks = [
+        item.peak_amplitude * (item.duration_s > UPDATE_DURATIONS_S[-1])
+        for item in context.picks.get_first_observations(context.candidate.rows)
+    ]
+    amplitude = max(context.shaking.compute_sustained_amplitude(), statistics.median_low(lasting_peaks))
+    return amplitude < ratio_min * context.settings.strong_shaking_m_s2
 
 
 def lacks_witnesses(context: CandidateContext) -> bool:
@@ -78,8 +86,9 @@ def _find_reached_sites(context: CandidateContext) -> BoolArray:
 def _is_chatter_spreading(context: CandidateContext, node_count: int, can_wait: bool) -> bool:
     """Return whether several nodes have just begun to repeat their picks, so `node_count` more may follow."""
     sites, picks = context.sites, context.picks
+    wave_nodes = [item.node_index for item in picks.get_all_observations(context.candidate.rows)]
     return (
         picks.has_amplitude_updates
-        and picks.chatter.count_suspects(context.now, includes_any_repeat=can_wait) > 1
+        and picks.chatter.count_suspects(context.now, can_wait, wave_nodes) > 1
         and node_count + len(sites.muted_nodes) < _REACHED_NODE_COUNT_MIN <= sites.live_site_count
     )

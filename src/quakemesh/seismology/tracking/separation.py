@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from quakemesh.seismology.geometry import compute_distance_km, compute_median
+from quakemesh.seismology.ground_motion import S_HORIZONTAL_SOIL, compute_peak_acceleration
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.events import (
     can_share_p_wave,
@@ -16,7 +17,7 @@ from quakemesh.seismology.tracking.events import (
 )
 from quakemesh.seismology.tracking.solutions import get_onset, mark_separation
 from quakemesh.seismology.tracking.track import ShakingState, Track
-from quakemesh.seismology.types import FloatArray, PhaseHint, Solution
+from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, PhaseHint, Solution
 
 _VP_VS_RATIOS = (1.6, 1.73, 1.88)
 _MODEL_ERROR_S = 0.15
@@ -35,6 +36,9 @@ _UPDATE_DELAY_S = 0.5
 _LOCATED_UNCERTAINTY_KM = 6.0
 _LOCATED_SITE_COUNT = 12
 _LEAD_S_MIN = 1.0
+_SHARED_WARNING_S_MAX = PICK_AGE_S_MAX / 2
+# An S wave is usually two to five times as strong as its P wave.
+_PHASE_PEAK_RATIO_MAX = 8.0
 # The median deviation that clock errors and the search for the onset give to simultaneous picks.
 _SIMULTANEOUS_DEVIATION_S_MAX = 0.05
 # By the first update, the picker's high-pass filter has reduced a step to under 0.4 of its peak.
@@ -73,6 +77,33 @@ def explains_track(quake: KnownQuake, track: Track, live_site_count: int) -> boo
         or _fits_certified_s_wave(quake, track)
         or _may_be_sensor_failure(solution, rupture_s, track)
     )
+
+
+def is_horizontal_shaking(quake: KnownQuake, track: Track) -> bool:
+    """Return whether `track` is an S wave, or is horizontal while `quake` still shakes.
+
+    The P wave of a shallow quake is horizontal too, so afterwards the polarization alone explains nothing.
+    """
+    duration_s = _compute_rupture_s_max(quake, track.onset.time) + _CODA_S
+    solutions = filter(None, (quake.solution, quake.certified_solution))
+    return track.phase_hint is PhaseHint.S and (
+        track.wave.is_s_wave or any(is_in_shaking(item, track.solution, duration_s) for item in solutions)
+    )
+
+
+def needs_own_warning(quake: KnownQuake, track: Track) -> bool:
+    """Return whether `track` is too strong for a phase of `quake`, and too late to raise its alert instead.
+
+    The uncertain distance of a tiny quake allows an S wave half a minute later, when that alert has expired.
+    """
+    solution, (time, *position) = quake.solution, track.onset
+    if time - get_onset(solution).time < _SHARED_WARNING_S_MAX or _is_inseparable(solution, track):
+        return False
+    earlier_peak = quake.track.get_state_before(time).peak_amplitude if quake.track else 0.0
+    if not earlier_peak:
+        distance_km = compute_distance_km(solution.latitude, solution.longitude, *position)
+        earlier_peak = float(compute_peak_acceleration(S_HORIZONTAL_SOIL, solution.magnitude, distance_km))
+    return track.peak_amplitude > _PHASE_PEAK_RATIO_MAX * earlier_peak
 
 
 def is_phase_or_coda(quake: KnownQuake, track: Track, live_site_count: int) -> bool:

@@ -1,6 +1,7 @@
 """One confirmed wave as it crosses a district: it claims its picks and keeps its solution current."""
 
 import math
+import statistics
 from bisect import bisect
 from collections.abc import Sequence
 from operator import attrgetter
@@ -84,6 +85,7 @@ class ShakingState(NamedTuple):
     time: float
     solution: Solution
     is_sustained: bool
+    peak_amplitude: float = 0.0
 
 
 class Track:
@@ -126,6 +128,12 @@ class Track:
     @property
     def detection(self) -> Detection:
         return Detection(self.solution, self._observations)
+
+    @property
+    def peak_amplitude(self) -> float:
+        """The median peak (m/s²) of the records, or 0 without amplitude updates."""
+        peaks = [item.peak_amplitude for item in self._observations if item.duration_s]
+        return statistics.median_low(peaks) if len(peaks) >= QUORUM_SITE_COUNT else 0.0
 
     @property
     def is_reported(self) -> bool:
@@ -267,7 +275,8 @@ class Track:
         self._has_decayed |= shaking.has_decayed
 
     def _build_state(self, now: float) -> ShakingState:
-        return ShakingState(now, self.solution, self._picks.has_amplitude_updates and not self._has_decayed)
+        is_sustained = self._picks.has_amplitude_updates and not self._has_decayed
+        return ShakingState(now, self.solution, is_sustained, self.peak_amplitude)
 
     def _build_solution(self) -> Solution:
         site_count = int(np.count_nonzero(self.site_has_pick))

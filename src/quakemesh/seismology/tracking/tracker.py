@@ -22,7 +22,13 @@ from quakemesh.seismology.tracking.events import (
     select_p_wave_events,
 )
 from quakemesh.seismology.tracking.refutation import Refutation
-from quakemesh.seismology.tracking.separation import KnownQuake, explains_track, is_phase_or_coda
+from quakemesh.seismology.tracking.separation import (
+    KnownQuake,
+    explains_track,
+    is_horizontal_shaking,
+    is_phase_or_coda,
+    needs_own_warning,
+)
 from quakemesh.seismology.tracking.solutions import build_p_wave, get_onset, mark_separation
 from quakemesh.seismology.tracking.track import Track
 from quakemesh.seismology.types import PICK_AGE_S_MAX, BoolArray, Detection, FloatArray, PhaseHint, Solution
@@ -183,6 +189,10 @@ class Tracker:
         picks.claim_rows(rows[picks.times[rows] + picks.delays_s[rows] < now - _SEARCH_S], _UNTRACKED_CLAIM)
 
     def _absorbs_track(self, quake: KnownQuake, track: Track) -> bool:
+        if needs_own_warning(quake, track):
+            return False
+        if is_horizontal_shaking(quake, track):
+            return True
         is_cancelled = any(
             event in self.cancelled_events
             for event in select_p_wave_events(self.known_events, quake.solution)
@@ -205,7 +215,7 @@ class Tracker:
             for event in events
             if not can_share_p_wave(event, track.solution) or (quakes and same_event is None)
         ]
-        if any(track.phase_hint is PhaseHint.S or self._absorbs_track(quake, track) for quake in quakes):
+        if any(self._absorbs_track(quake, track) for quake in quakes):
             return
         if quakes and same_event:
             # A mark is only an interval, so one of its own could separate the wave from this event too.

@@ -1,0 +1,13 @@
+# For up to a minute after any small quake, a large one could warn nobody
+
+- **Found by:** the core tester (a model), on the real programs and without any fault.
+- **Symptom:** a shallow M6 45 s after an M3.2 got no alert, nor did an ordinary M6 32 s after an M2.1. Of 400 random pairs 3 to 58 s apart on 6 to 20
+  nodes, half with a shallow second quake, 63 had no timely alert for it that was valid for 12 s more.
+- **Cause:** any horizontal wave was attributed to any quake of the last 60 s, but the P wave of a shallow quake is horizontal too. And the uncertain
+  distance of a tiny quake allowed an S wave or a rupture of 30 s. An absorbed wave is meant to raise the first alert instead, which by then has
+  expired.
+- **Fix:** polarization absorbs a wave only while the known quake can still shake. From 15 s on, nothing absorbs a wave whose median peak is eight
+  times that of the known quake. Three of the 400 remain: horizontal waves 14 to 29 s after a poorly located quake, and not much stronger than its S
+  wave could be.
+- **Cost:** none in `identity`: of 400 single real and simulated quakes, the same 8 have a second ID.
+- **Test:** the tests of a shallow quake and of an expiring alert in `tests/seismology/test_identity.py`.
