@@ -3,6 +3,6 @@
 - **Found by:** the connectors tester (a model).
 - **Symptom:** After a dropout of 40 s, a receiver got nothing but the later cancellation.
 - **Cause:** Late versions were dropped like restored ones.
-- **Fix:** Those under 15 minutes old are sent with `live: false`.
+- **Fix:** Those under 15 minutes old are sent with `live: false`, or in CAP with the urgency `Past`.
 - **Test:** `test_webhook_gets_a_late_version_but_no_restored_one`.
 - **Cost:** A restarted chained gateway repeats them.

@@ -396,3 +396,22 @@ async def test_webhook_gets_a_late_version_but_no_restored_one(network, start_ga
         gateway.publish(delivery_type(network.issue_alert(event_id, age_s=40).certificate, event_id))
     (request,) = await receiver.wait_for_requests(1)
     assert json.loads(request.body).items() >= {"event_id": "late", "live": False}.items()
+
+
+async def test_cap_message_that_is_posted_after_its_expiry_asks_for_no_action(
+    network, start_gateway, start_receiver
+):
+    receiver, delivery = await start_receiver(), network.issue_alert()
+    network.clock_offset_s = 60
+    gateway = await start_gateway(webhook=(WebhookConfig(receiver.url, SECRET, "cap"),))
+    gateway.publish(delivery)
+    (request,) = await receiver.wait_for_requests(1)
+    assert etree.fromstring(request.body).findtext(".//{*}urgency") == "Past"
+
+
+async def test_real_quake_is_posted_before_a_drill(network, start_gateway, start_receiver):
+    receiver = await start_receiver()
+    gateway = await start_gateway(webhook=(WebhookConfig(receiver.url, SECRET),))
+    gateway.publish(network.issue_alert("drill", drill=True))
+    gateway.publish(network.issue_alert("real"))
+    assert json.loads((await receiver.wait_for_requests(2))[0].body)["event_id"] == "real"

@@ -37,8 +37,11 @@ def add_cap_routes(application: web.Application, state: FeedState) -> None:
     application.add_routes([web.get("/v1/cap", get_feed), web.get("/v1/cap/{identifier}.xml", get_message)])
 
 
-def encode_cap_message(delivery: Delivery, state: FeedState) -> bytes:
-    """The message references every earlier one of its warning, so a merge updates the chains of both IDs."""
+def encode_cap_message(delivery: Delivery, state: FeedState, send_time: float = 0.0) -> bytes:
+    """The message references every earlier one of its warning, so a merge updates the chains of both IDs.
+
+    It asks for no action if it has expired when it is issued, or at `send_time`.
+    """
     alert, sender = delivery.certificate.alert, _format_sender(state)
     history = itertools.takewhile(lambda known: known.certificate.alert != alert, state.history.deliveries)
     earlier = [known.certificate.alert for known in history if known.warning_id == delivery.warning_id]
@@ -66,7 +69,7 @@ def encode_cap_message(delivery: Delivery, state: FeedState) -> bytes:
     if not is_cancelled:
         # A merged ID's message replaces the survivor's too, so it must carry the survivor's estimate.
         current = next((known for known in reversed(earlier) if known.event_id == alert.merged_into), alert)
-        _add_info_blocks(root, current, is_expired=alert.issued_time > current.expiry_time)
+        _add_info_blocks(root, current, is_expired=max(alert.issued_time, send_time) > current.expiry_time)
     return _encode_document(root)
 
 

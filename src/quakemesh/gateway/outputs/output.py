@@ -153,7 +153,9 @@ class Output(ABC):
     def _rank_entry(self, now: float, key: tuple[str, str]) -> tuple[int, ...]:
         """A message that keeps failing takes turns with the others, but an alarm only with alarms."""
         turn_count = self._attempt_counts[key] // _ATTEMPTS_PER_TURN
-        return key[0] == "sound", -turn_count, *_rank_message(self._queue[key], now)
+        message = self._queue[key]
+        is_real = isinstance(message, Message) and not message.delivery.certificate.alert.drill
+        return key[0] == "sound", -turn_count, *_rank_message(message, now), is_real
 
     def _drop_expired_messages(self) -> None:
         now = self._state.get_time()

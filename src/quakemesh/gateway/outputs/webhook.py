@@ -20,7 +20,8 @@ class WebhookOutput(HttpOutput):
 
     async def _send_alert(self, message: Message) -> None:
         if self._config.format == "cap":
-            content_type, body = CAP_CONTENT_TYPE, encode_cap_message(message.delivery, self._state)
+            content_type = CAP_CONTENT_TYPE
+            body = encode_cap_message(message.delivery, self._state, self._state.get_time())
         else:
             content_type, body = "application/json", json.dumps(self._build_record(message.delivery)).encode()
         alert = message.delivery.certificate.alert
