@@ -22,7 +22,7 @@ from quakemesh.seismology.picking.onset import (
     measure_peak,
     measure_phase_hint,
 )
-from quakemesh.seismology.picking.rearm import NOISE_FLOOR_M_S2, RetriggerThreshold
+from quakemesh.seismology.picking.rearm import HOLDOFF_S, NOISE_FLOOR_M_S2, RetriggerThreshold
 from quakemesh.seismology.picking.sta_lta import StaLta, Vector, compute_energy
 from quakemesh.seismology.types import AmplitudeUpdate, PhaseHint, SampleBlock, Trigger
 
@@ -35,6 +35,8 @@ GLITCH_TIMEOUT_S = 0.3
 GAP_S_MAX = 0.25
 """A longer gap or clock step restarts the filter. Shaking that began inside it has no known onset."""
 
+# Times that are taken on receipt vary by less, without a missing sample.
+_JITTER_S_MAX = 0.105
 # A shorter STA would fluctuate up to the threshold on sensor noise at low sample rates.
 _STA_LENGTH_MIN = 8
 _CONFIRMATION_LENGTH_MIN = 2
@@ -65,6 +67,11 @@ class Picker:
     def __init__(self) -> None:
         self._stream: _StreamPicker | None = None
 
+    @property
+    def is_armed(self) -> bool:
+        """Whether the latest samples were usable, and outside the warm-up and the holdoff after a gap."""
+        return self._stream is not None and self._stream.is_armed
+
     def process_block(self, block: SampleBlock) -> list[Trigger | AmplitudeUpdate]:
         return [output for _, output in self.iterate_outputs(block)]
 
@@ -92,19 +99,29 @@ class _StreamPicker:
         self._retrigger = RetriggerThreshold(self._sta_lta, sample_rate_hz)
         # Halfway between two samples, where rounding errors cannot change the comparison.
         self._gap_s_max = (self._count_samples(GAP_S_MAX) + 0.5) / sample_rate_hz
-        self._latest_time = start_time
+        self._latest_time = self._end_time = start_time
+        self._ready_count = self._count_samples(WARM_UP_S)
+        """An earlier crossing may be shaking that began before the first sample, or inside a gap."""
         self._crossing: _Crossing | None = None
         self._trackers: list[AmplitudeTracker] = []
+
+    @property
+    def is_armed(self) -> bool:
+        is_ready = self._sta_lta.sample_count >= self._ready_count
+        return is_ready and self._measure_gap_s(self._end_time) <= self._gap_s_max
 
     def iterate_outputs(self, block: SampleBlock) -> Iterator[tuple[int, Trigger | AmplitudeUpdate]]:
         outputs: list[Trigger | AmplitudeUpdate] = []
         sta_lta = self._sta_lta
         samples = zip(block.east, block.north, block.vertical, strict=True)
         index, block_length = 0, len(block.vertical)
+        self._end_time = block.start_time + block_length / block.sample_rate_hz
         while index < block_length:
             sample_time = block.start_time + index / block.sample_rate_hz
-            if abs(sample_time - self._latest_time) > self._gap_s_max:
-                self._handle_gap()
+            if (gap_s := self._measure_gap_s(sample_time)) > self._gap_s_max:
+                self._handle_gap(gap_s)
+            elif gap_s > _JITTER_S_MAX:
+                self._bridge_gap()
             previous_count = sta_lta.sample_count
             run = islice(samples, self._get_due_count() - previous_count)
             index += sta_lta.consume_samples(run, TRIGGER_RATIO, *self._get_thresholds())
@@ -116,6 +133,9 @@ class _StreamPicker:
 
     def _count_samples(self, duration_s: float) -> int:
         return max(1, round(duration_s * self.sample_rate_hz))
+
+    def _measure_gap_s(self, sample_time: float) -> float:
+        return abs(sample_time - self._latest_time - 1 / self.sample_rate_hz)
 
     def _get_due_count(self) -> int:
         due_count = self._retrigger.due_count
@@ -153,12 +173,23 @@ class _StreamPicker:
             is_shaking = self._retrigger.is_shaking
             self._trackers = [tracker for tracker in self._trackers if is_shaking and not tracker.is_finished]
 
-    def _handle_gap(self) -> None:
+    def _bridge_gap(self) -> None:
+        """The whitening filter would take the discontinuity in a coda for a new source."""
+        if self._crossing is not None and self._crossing.is_whitened:
+            self._crossing = None
+        self._sta_lta.whitening.reset()
+
+    def _handle_gap(self, gap_s: float) -> None:
+        """If the ground was quiet before a short gap, one STA length shows whether it still is."""
         if self._crossing is not None:
             self._remove_glitch(self._crossing)
         self._sta_lta.restart_filter()
         self._trackers = []
-        self._retrigger.start_holdoff(TRIGGER_RATIO * self._get_background_energy(self._sta_lta.lta))
+        holdoff_length = self._sta_length
+        if gap_s > HOLDOFF_S or self._retrigger.is_shaking:
+            holdoff_length = self._count_samples(HOLDOFF_S)
+            self._retrigger.start_holdoff(TRIGGER_RATIO * self._get_background_energy(self._sta_lta.lta))
+        self._ready_count = max(self._ready_count, self._sta_lta.sample_count + holdoff_length)
 
     def _handle_crossing(self) -> None:
         sample_count, previous_lta = self._sta_lta.sample_count, self._sta_lta.previous_lta
@@ -185,8 +216,7 @@ class _StreamPicker:
         if self._is_ground_motion(crossing, elapsed_count):
             self._crossing = None
             self._retrigger.start_holdoff(TRIGGER_RATIO * crossing.background_energy)
-            is_warm = crossing.sample_count >= self._count_samples(WARM_UP_S)
-            return [self._emit_trigger(crossing)] if is_warm else []
+            return [self._emit_trigger(crossing)] if crossing.sample_count >= self._ready_count else []
         if elapsed_count >= self._count_samples(GLITCH_TIMEOUT_S):
             self._remove_glitch(crossing)
         else:

@@ -1,0 +1,32 @@
+"""The picker on a stream that loses packets, or whose sensor fails during shaking."""
+
+import numpy as np
+import pytest
+
+from support.seismology.signals import Signal, pick_arrival_times
+
+
+def drop_packets(signal, start_time, packet_count):
+    blocks, index = signal.build_blocks(25), round(4 * start_time)
+    return blocks[:index] + blocks[index + packet_count :]
+
+
+@pytest.mark.parametrize(("packet_count", "delay_s"), [(1, -0.1), (1, 0.0), (1, 0.5), (2, 0.15), (4, 0.5)])
+def test_wave_just_after_lost_packets_is_picked(packet_count, delay_s):
+    onset_time = 10 + packet_count / 4 + delay_s
+    blocks = drop_packets(Signal(15).add_wave(onset_time, 1.0), 10, packet_count)
+    assert pick_arrival_times(blocks) == pytest.approx([onset_time - min(0, delay_s)], abs=0.02)
+
+
+@pytest.mark.parametrize("packet_count", [2, 4])
+def test_wave_that_began_in_a_short_gap_is_not_picked(packet_count):
+    assert pick_arrival_times(drop_packets(Signal(15).add_wave(10.1, 1.0), 10, packet_count)) == []
+
+
+@pytest.mark.parametrize("packet_count", [1, 2])
+def test_lost_packets_in_a_coda_are_not_picked(packet_count):
+    signal = Signal(25).add_wave(5.0, 2.0, 15.0, 1.5, axis=0).add_wave(5.0, 0.8, 15.0, 1.3)
+    for start_time in np.arange(7, 23, 0.75):
+        assert pick_arrival_times(drop_packets(signal, start_time, packet_count)) == pytest.approx(
+            [5], abs=0.05
+        )
