@@ -22,7 +22,6 @@ from quakemesh.node.forwarder import UploadSchedule, run_forwarder
 from quakemesh.node.pick_log import PickLog
 from quakemesh.node.recorder import Recorder, open_recorder
 from quakemesh.node.sensing import Sensing
-from quakemesh.node.sensors.monitor import SensorMonitor
 from quakemesh.node.siren import Siren
 from quakemesh.node.siren_history import SirenHistory
 from quakemesh.node.upload_slot import UploadSlot
@@ -57,7 +56,7 @@ class NodeRuntime:
 
     def attach_endpoint(self, endpoint: MeshEndpoint, siren_history: SirenHistory) -> None:
         self.endpoint = endpoint
-        self.sensing = Sensing(SensorMonitor(self.config.sensor), endpoint, self.recorder, self._observer)
+        self.sensing = Sensing(self.config.sensor, endpoint, self.recorder, self._observer)
         member = endpoint.node.roster.get_member(endpoint.node.node_index)
         if member.is_gateway:
             raise InputError(
@@ -82,6 +81,7 @@ class NodeRuntime:
             release=quakemesh.__version__,
             sensor_faults={item.name: item.measurement for item in self.sensing.list_faults()},
             noise_m_s2=None if rest_state is None else min(NOISE_M_S2_LIMIT, max(rest_state.noise)),
+            has_siren=self.siren is not None,
             siren_failure=None if self.siren is None else self.siren.failure,
             is_cloned=self.sensing.is_cloned(),
             uptime_s=int(time.monotonic() - self._start_time),

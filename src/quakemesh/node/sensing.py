@@ -1,34 +1,42 @@
 """Turns a node's samples into picks, and tells the mesh whether the node's silence is evidence."""
 
 import asyncio
+import hashlib
+import itertools
 import logging
 import math
 from collections.abc import AsyncIterator, Callable
+
+import msgspec
 
 from quakemesh.member.endpoint import MeshEndpoint
 from quakemesh.member.environment import Observer
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S, Instant
 from quakemesh.node.recorder import Recorder
 from quakemesh.node.sensors.checks import Finding
+from quakemesh.node.sensors.config import MiniseedConfig, SensorConfig
 from quakemesh.node.sensors.monitor import SensorMonitor
 from quakemesh.protocol.upload import HEALTH_INTERVAL_S
 from quakemesh.seismology.picking.picker import Picker
 from quakemesh.seismology.types import PICK_AGE_S_MAX, SampleBlock, Trigger
 
 _CLONE_TIMEOUT_S = 3 * HEALTH_INTERVAL_S
+_WITNESS_CHECK_INTERVAL_S = 1.0
 
 _logger = logging.getLogger(__name__)
 
 
 class Sensing:
     def __init__(
-        self, monitor: SensorMonitor, endpoint: MeshEndpoint, recorder: Recorder, observer: Observer
+        self, config: SensorConfig | None, endpoint: MeshEndpoint, recorder: Recorder, observer: Observer
     ) -> None:
-        self.monitor = monitor
+        """Without `config`, an embedding program supplies the blocks, and may batch those without a pick."""
+        self.monitor = SensorMonitor(config)
+        self._config = config
         self._endpoint = endpoint
         self._recorder = recorder
         self._observer = observer
-        self._logged_summary = {"state": monitor.state, "faults": ""}
+        self._logged_summary = {"state": self.monitor.state, "faults": ""}
         self._foreign_upload_time = self._pick_time = -math.inf
 
     async def process_samples(
@@ -38,7 +46,7 @@ class Sensing:
         async for block in blocks:
             state = self.monitor.state
             self.monitor.add_block(block, endpoint.read_clock())
-            if self.monitor.state != state:
+            if self.monitor.state != state and self._config is None:
                 # The first block after an outage may be old, so the checks wait for the end of the interval.
                 self._set_sensing(True)
             if self.monitor.exaggerates_shaking:
@@ -48,22 +56,28 @@ class Sensing:
                     self._emit_pick(output)
                 else:
                     endpoint.execute_effects(endpoint.node.report_amplitude(output, endpoint.read_clock()))
+            self.monitor.record_picker_state(block, picker.is_armed)
             record_block(block)
 
     async def run_checks(self) -> None:
-        """The silence of a faulty station must be no evidence against a quake. A tilted one still picks.
+        """The silence of a faulty or late station must be no evidence against a quake. A tilted one picks.
 
         A fresh pick counts all the same, so that a check that fails at every node cannot cost an alert.
         """
-        while True:
-            await asyncio.sleep(self.monitor.interval_s)
-            self.monitor.close_interval()
+        interval_s = self.monitor.interval_s
+        check_count = 1 if self._config is None else math.ceil(interval_s / _WITNESS_CHECK_INTERVAL_S)
+        for check_number in itertools.count(1):
+            await asyncio.sleep(interval_s / check_count)
+            if check_number % check_count == 0:
+                self.monitor.close_interval()
+            self.monitor.check_silence(self._endpoint.read_clock())
             faults = [finding.name for finding in self.list_faults()]
             summary = {"state": self.monitor.state, "faults": ",".join(faults)}
             if summary != self._logged_summary:
                 self._logged_summary = summary
                 _logger.info("sensor state changed", extra=summary)
             is_healthy = set(faults) <= {"tilt"} and not self.is_cloned()
+            is_healthy &= self._config is None or self.monitor.would_pick_in_time(*self._read_clocks())
             has_fresh_pick = self._endpoint.read_clock().monotonic - self._pick_time < PICK_AGE_S_MAX
             self._set_sensing(self.monitor.state == "ok" and (is_healthy or has_fresh_pick))
 
@@ -99,9 +113,15 @@ class Sensing:
         endpoint = self._endpoint
         endpoint.execute_effects(endpoint.node.set_sensing(is_sensing, endpoint.read_clock()))
 
+    def _allocate_sequence(self, trigger: Trigger) -> int:
+        """A file is read again at each boot, so its picks need the same numbers to be recognized."""
+        if isinstance(self._config, MiniseedConfig):
+            return int.from_bytes(hashlib.blake2b(msgspec.msgpack.encode(trigger)).digest()) % 2**53
+        return self._recorder.allocate_sequence()
+
     def _emit_pick(self, trigger: Trigger) -> None:
         # The pick leaves before the write, so a slow disk delays no alert. It counts as saved only after.
-        sequence = self._recorder.allocate_sequence()
+        sequence = self._allocate_sequence(trigger)
         now, host_error_s = self._read_clocks()
         is_host_time = self.monitor.is_host_time(now, host_error_s)
         pick, effects = self._endpoint.node.report_trigger(trigger, sequence, now, is_host_time)

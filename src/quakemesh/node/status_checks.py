@@ -118,7 +118,7 @@ def _check_sensor(status: NodeStatus, health: Health) -> Check:
     if not status.has_sensor:
         return Check("sensor", "not configured", "Fill in the [sensor] table, then restart the node.")
     if health.sensor_state != "ok" or status.sample_delay_s is None:
-        advice = "No changing samples arrive. Check the sensor's power and cable, and the [sensor] table."
+        advice = "No changing samples of all three axes arrive. Check the power, the cable and [sensor]."
         return Check("sensor", str(health.sensor_state), advice)
     if faults := status.sensor_faults:
         result = "; ".join(f"{fault.name}: {fault.measurement}" for fault in faults)

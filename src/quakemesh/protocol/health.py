@@ -38,9 +38,10 @@ class Health(msgspec.Struct, frozen=True, omit_defaults=True):
     """A gateway's latest test. Gateways upload nothing else."""
     release: _Name | None = None
     sensor_faults: Annotated[dict[_Name, _Failure], msgspec.Meta(max_length=_SENSOR_FAULT_COUNT_MAX)] = {}
-    """The measurement of each failed check: "delay", "scale", "noise" or "tilt"."""
+    """The measurement of each failed check: "delay", "gaps", "scale", "noise" or "tilt"."""
     noise_m_s2: Annotated[float, msgspec.Meta(ge=0, le=NOISE_M_S2_LIMIT)] | None = None
     """The RMS of the noisiest axis at rest."""
+    has_siren: bool | None = None
     siren_failure: _Failure | None = None
     """Why the siren command failed when it last ran."""
     is_cloned: bool = False

@@ -1,7 +1,7 @@
 """A node's recording of one quake, as it is stored and uploaded."""
 
 import math
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 import numpy as np
@@ -13,6 +13,14 @@ from quakemesh.protocol.catalog_requests import Endpoint
 SAMPLE_TYPE = np.dtype(("<f4", 3))
 """East, north and vertical acceleration in m/s²."""
 PEAK_ACCELERATION_MAX = 1000.0
+
+_FloatT = TypeVar("_FloatT", np.float32, np.float64)
+
+
+def select_valid_samples(samples: NDArray[_FloatT]) -> NDArray[_FloatT]:
+    """Return the rows of three axes without those that are not finite or impossibly large."""
+    valid_samples: NDArray[_FloatT] = samples[(np.abs(samples) < PEAK_ACCELERATION_MAX).all(axis=1)]
+    return valid_samples
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True):

@@ -10,16 +10,24 @@ from typing import NamedTuple
 
 import numpy as np
 
-from quakemesh.node.sensors.checks import GRAVITY_TOLERANCE, Finding, RestState, check_delay, check_rest_state
+from quakemesh.node.sensors.checks import (
+    DELAY_S_MAX,
+    GRAVITY_TOLERANCE,
+    Finding,
+    RestState,
+    check_delay,
+    check_gaps,
+    check_rest_state,
+)
 from quakemesh.node.sensors.config import SensorConfig
 from quakemesh.node.sensors.feed import BlockStream
+from quakemesh.protocol.waveforms import select_valid_samples
+from quakemesh.seismology.picking.picker import WARM_UP_S, Picker
 from quakemesh.seismology.types import SampleBlock
 
 SAMPLE_COUNT_MIN = 30
 SAMPLE_COUNT_MAX = 200_000
 SAMPLE_RATE_TOLERANCE = 0.05
-DELAY_S_MAX = 0.5
-"""A longer delay leaves too little of the alert's latency budget."""
 
 _CLOCK_LEAD_S_MAX = 0.1
 
@@ -52,10 +60,17 @@ def check_recording(recording: Sequence[ReceivedBlock], config: SensorConfig | N
         )
         return [Finding("data", f"{sample_count} samples received", remedy)]
     samples = np.hstack([[block.east, block.north, block.vertical] for block in blocks])
-    if invalid_count := int((~np.isfinite(samples)).sum()):
-        return [Finding("data", f"{invalid_count} values are not numbers", "Check the sensor's wiring.")]
+    if invalid_count := sample_count - len(select_valid_samples(samples.T)):
+        return [
+            Finding(
+                "data",
+                f"{invalid_count} samples are not numbers or impossibly large",
+                "Check the sensor's wiring.",
+            )
+        ]
     return [
         *_check_sample_rate(blocks),
+        *check_gaps(_measure_armed_share(blocks)),
         *check_rest_state(RestState.from_samples(samples), config, GRAVITY_TOLERANCE),
         check_delay(_measure_delay_s(recording), -_CLOCK_LEAD_S_MAX, DELAY_S_MAX),
     ]
@@ -70,6 +85,16 @@ def _check_sample_rate(blocks: Sequence[SampleBlock]) -> list[Finding]:
     measurement = f"{measured_hz:.1f} Hz received, {blocks[0].sample_rate_hz:g} Hz expected"
     remedy = "Correct sample_rate_hz. If it is correct, samples are being lost: use a wired connection."
     return [Finding("sample rate", measurement, None if is_valid else remedy)]
+
+
+def _measure_armed_share(blocks: Sequence[SampleBlock]) -> float:
+    picker, duration_s, armed_s = Picker(), 0.0, 0.0
+    for block in blocks:
+        picker.process_block(block)
+        block_s = len(block.vertical) / block.sample_rate_hz
+        armed_s += block_s * (picker.is_armed or duration_s < WARM_UP_S)
+        duration_s += block_s
+    return armed_s / duration_s
 
 
 def _measure_delay_s(recording: Sequence[ReceivedBlock]) -> float:

@@ -1,6 +1,7 @@
 """Judges a sensor's scale, orientation, noise and delay, at installation and while the node runs."""
 
 import math
+import statistics
 from typing import NamedTuple, Self
 
 from quakemesh.node.sensors.config import MiniseedConfig, SeedLinkConfig, SensorConfig, StdinConfig
@@ -10,6 +11,8 @@ from quakemesh.seismology.types import FloatArray
 GRAVITY_TOLERANCE = 0.15
 TILT_DEGREES_MAX = 15.0
 NOISE_M_S2_MAX = 0.03
+DELAY_S_MAX = 0.5
+"""A longer delay leaves too little of the alert's latency budget."""
 
 # A smaller constant offset means that the sensor subtracts gravity itself, or that its unit is wrong.
 _GRAVITY_OFFSET_M_S2_MIN = 0.7
@@ -18,6 +21,7 @@ _UNIT_ERROR_FACTORS = (0.01, 0.001)
 _MEMS_NOISE_M_S2_MIN = 2.5e-4
 _PROFESSIONAL_NOISE_M_S2_MIN = 3e-7
 _CONSTANT_NOISE_RATIO = 1e-6
+_ARMED_SHARE_MIN = 0.75
 
 
 class Finding(NamedTuple):
@@ -37,7 +41,8 @@ class RestState(NamedTuple):
     @classmethod
     def from_samples(cls, samples: FloatArray) -> Self:
         noise = (samples - samples[:, :1]).std(axis=1)  # Exactly 0 for a constant axis.
-        return cls(tuple(samples.mean(axis=1).tolist()), tuple(noise.tolist()))
+        # The median ignores a script's marker for a failed read.
+        return cls(tuple(map(statistics.median, samples.tolist())), tuple(noise.tolist()))
 
     @property
     def gravity_ratio(self) -> float:
@@ -86,6 +91,16 @@ def check_delay(delay_s: float, delay_s_min: float, delay_s_max: float) -> Findi
     elif delay_s > delay_s_max:
         remedy = "Enable NTP on the sensor and this computer, and set the sensor to send shorter packets."
     return Finding("delay", f"{delay_s:.2f} s from sample to node", remedy)
+
+
+def check_gaps(armed_share: float) -> list[Finding]:
+    """`armed_share` is the share of the samples at which the picker could have triggered."""
+    if armed_share >= _ARMED_SHARE_MIN:
+        return []
+    remedy = "Check that all three axes have numbers, that the times are evenly spaced, and the connection."
+    return [
+        Finding("gaps", f"gaps or invalid samples prevent picks {1 - armed_share:.0%} of the time", remedy)
+    ]
 
 
 def _check_scale_by_noise(rest: RestState, config: SensorConfig | None) -> Finding:

@@ -6,6 +6,7 @@ import io
 import math
 import re
 import time
+import warnings
 from collections.abc import Iterator
 from pathlib import Path
 from types import ModuleType
@@ -14,9 +15,9 @@ from typing import Any
 import msgspec
 
 from quakemesh.errors import InputError, report_file_errors
-from quakemesh.node.sensors.channels import ChannelAligner, get_axis_index
+from quakemesh.node.sensors.channels import ChannelAligner, is_accelerometer_channel
 from quakemesh.node.sensors.config import MiniseedConfig, Sensitivity
-from quakemesh.node.sensors.feed import BlockStream
+from quakemesh.node.sensors.feed import BlockStream, WarningLog
 from quakemesh.seismology.types import SampleBlock
 
 _PLAYBACK_BLOCK_S = 0.05
@@ -38,9 +39,12 @@ def decode_traces(data: bytes) -> list[Any]:
     """Return the ObsPy traces of miniSEED `data` in order of time. Raises `ValueError` if it is malformed."""
     obspy = import_obspy()
     try:
-        traces = [
-            trace for run in _join_records(data) for trace in obspy.read(io.BytesIO(run), format="MSEED")
-        ]
+        with warnings.catch_warnings(action="ignore"):
+            # ObsPy only warns of a failed Steim check, and returns the wrong samples.
+            warnings.filterwarnings("error", ".*integrity check")
+            traces = [
+                trace for run in _join_records(data) for trace in obspy.read(io.BytesIO(run), format="MSEED")
+            ]
     except Exception as error:  # ObsPy raises the base class for several kinds of malformed input.
         raise ValueError(f"invalid miniSEED: {error}") from error
     if not traces:
@@ -85,7 +89,10 @@ def _split_records(data: bytes) -> Iterator[tuple[dict[str, Any], bytes]]:
 
 
 def align_trace(aligner: ChannelAligner, trace: Any) -> list[SampleBlock]:
+    """Raises `ValueError` if `trace` is on an accelerometer's channel, but is not a series of samples."""
     stats = trace.stats
+    if is_accelerometer_channel(stats.channel) and trace.data.dtype.kind not in "if":
+        raise ValueError(f"a record of {trace.id} holds text instead of samples")
     return aligner.add_segment(
         stats.channel, stats.starttime.timestamp, stats.sampling_rate, trace.data.tolist()
     )
@@ -105,9 +112,7 @@ def read_miniseed_blocks(
         traces = decode_traces(data)
     except ValueError as error:
         raise InputError(f"{path}: {error}") from error
-    instruments = sorted(
-        {trace.id[:-1] for trace in traces if get_axis_index(trace.stats.channel) is not None}
-    )
+    instruments = sorted({trace.id[:-1] for trace in traces if is_accelerometer_channel(trace.stats.channel)})
     matches = [
         instrument
         for instrument in instruments
@@ -118,8 +123,12 @@ def read_miniseed_blocks(
             f"{path}: station {station_code!r} matches {len(matches)} accelerometers; "
             f"the file has {', '.join(matches or instruments) or 'none'}"
         )
-    aligner = ChannelAligner(counts_per_m_s2)
-    spans = [span for trace in traces if trace.id[:-1] == matches[0] for span in align_trace(aligner, trace)]
+    aligner, warning_log, spans = ChannelAligner(counts_per_m_s2), WarningLog(str(path)), []
+    for trace in traces:
+        try:
+            spans += align_trace(aligner, trace) if trace.id[:-1] == matches[0] else []
+        except ValueError as error:
+            warning_log.log_warning(error)
     if not spans:
         raise InputError(f"{path}: {matches[0]} has no time span with east, north and vertical channels")
     return [

@@ -6,9 +6,19 @@ from collections import deque
 import numpy as np
 
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S, Instant
-from quakemesh.node.sensors.checks import NOISE_M_S2_MAX, Finding, RestState, check_delay, check_rest_state
+from quakemesh.node.sensors.checks import (
+    DELAY_S_MAX,
+    NOISE_M_S2_MAX,
+    Finding,
+    RestState,
+    check_delay,
+    check_gaps,
+    check_rest_state,
+)
 from quakemesh.node.sensors.config import SeedLinkConfig, SensorConfig
+from quakemesh.node.sensors.seedlink import compute_record_timeout_s
 from quakemesh.protocol.health import SensorState
+from quakemesh.protocol.waveforms import select_valid_samples
 from quakemesh.seismology.types import SampleBlock
 
 _INTERVAL_S = 5.0
@@ -24,6 +34,11 @@ _DELAY_S_MIN, _DELAY_S_MAX = -0.5, 2.0
 # A SeedLink record is sent when it is full, which can take 36 s, and often passes through several servers.
 _SEEDLINK_INTERVAL_S, _SEEDLINK_DELAY_S_MAX = 40.0, 8.0
 _USABLE_GRAVITY_RATIO_MAX = 3.0
+# The detector takes a node for silent if its pick has not arrived this long after the wave.
+_WITNESS_DELAY_S_MAX = 1.2
+# Packets of this length alone give that mean delay.
+_WITNESS_PACKET_S_MAX = 2 * _WITNESS_DELAY_S_MAX
+_AVERAGING_S = 20.0
 
 
 class SensorMonitor:
@@ -44,6 +59,11 @@ class SensorMonitor:
         self._rest_states: deque[RestState] = deque(maxlen=_REST_STATE_COUNT_MAX)
         # The sample time minus the monotonic time of receipt, for the promptest block of each interval.
         self._clock_offset_s = self._previous_clock_offset_s = -math.inf
+        self._signal_time = -math.inf
+        self._duration_s = 0.0
+        self._excess_delay_s = 0.0
+        """The mean delay of a sample beyond that of the promptest one."""
+        self._armed_share, self._is_armed = 1.0, False
 
     @property
     def exaggerates_shaking(self) -> bool:
@@ -55,18 +75,37 @@ class SensorMonitor:
             return
         previous, self._previous_block = self._previous_block or block, block
         # A working sensor always has noise; a disconnected one often repeats a constant.
-        if not self._has_new_signal:
-            values = set(filter(math.isfinite, (previous.vertical[-1], *block.vertical)))
-            if len(values) > 1:
-                self._has_new_signal, self.state = True, "ok"
+        if len(set(filter(math.isfinite, (previous.vertical[-1], *block.vertical)))) > 1:
+            self._has_new_signal, self.state, self._signal_time = True, "ok", now.monotonic
         if _get_end_time(block) < _get_end_time(previous):
             self._clock_offset_s = self._previous_clock_offset_s = -math.inf
         self._clock_offset_s = max(self._clock_offset_s, _get_end_time(block) - now.monotonic)
+        self._average_delay(block, now)
         if self._rest_blocks is not None:
             if block.sample_rate_hz != previous.sample_rate_hz:
                 self._rest_blocks.clear()
             self._rest_blocks.append(block)
             self._measure_rest_state(self._rest_blocks)
+
+    def record_picker_state(self, block: SampleBlock, is_armed: bool) -> None:
+        self._is_armed = is_armed
+        self._armed_share += (is_armed - self._armed_share) * min(1.0, _get_duration_s(block) / _AVERAGING_S)
+
+    def check_silence(self, now: Instant) -> None:
+        """Notice a dead SeedLink feed before the end of its long interval."""
+        if isinstance(self._config, SeedLinkConfig) and self._previous_block is not None:
+            timeout_s = compute_record_timeout_s(self._previous_block.sample_rate_hz)
+            if now.monotonic - self._signal_time > timeout_s:
+                self._has_new_signal = False
+                self.close_interval()
+
+    def would_pick_in_time(self, now: Instant, host_error_s: float) -> bool:
+        """Return whether a wave at this moment would give a pick before the detector stops waiting for it."""
+        return (
+            self._is_armed
+            and now.monotonic - self._signal_time <= _WITNESS_PACKET_S_MAX
+            and self.measure_delay_s(now, host_error_s) + self._excess_delay_s <= _WITNESS_DELAY_S_MAX
+        )
 
     def close_interval(self) -> None:
         if self._has_new_signal:
@@ -80,14 +119,20 @@ class SensorMonitor:
         """Return whether the samples follow the host's clock, which is `host_error_s` behind the peers'.
 
         The kind of sensor does not tell: a script can print either time, and a Shake can be the host itself.
+        The clock that gives the more plausible delay is taken.
         """
         delay_s = self._get_delay_s(now)
-        return abs(delay_s) <= min(CLOCK_TOLERANCE_S, abs(delay_s + host_error_s))
+        if not -CLOCK_TOLERANCE_S <= delay_s <= self._delay_s_max:
+            return False
+        if not -CLOCK_TOLERANCE_S <= delay_s + host_error_s <= self._delay_s_max:
+            return True
+        return abs(delay_s) <= min(DELAY_S_MAX, abs(delay_s + host_error_s))
 
     def list_findings(self, now: Instant, host_error_s: float) -> list[Finding]:
         if self.state != "ok":
             return []
         findings = [check_delay(self.measure_delay_s(now, host_error_s), _DELAY_S_MIN, self._delay_s_max)]
+        findings += check_gaps(self._armed_share)
         if self.rest_state is not None:
             findings += check_rest_state(self.rest_state, self._config, _GRAVITY_TOLERANCE)
         return findings
@@ -99,12 +144,20 @@ class SensorMonitor:
     def _get_delay_s(self, now: Instant) -> float:
         return now.wall - now.monotonic - max(self._clock_offset_s, self._previous_clock_offset_s)
 
+    def _average_delay(self, block: SampleBlock, now: Instant) -> None:
+        """The limit keeps one pause of the process from dominating the mean."""
+        middle_time, block_s = (block.start_time + _get_end_time(block)) / 2, _get_duration_s(block)
+        excess_s = min(_WITNESS_PACKET_S_MAX, self._clock_offset_s - (middle_time - now.monotonic))
+        self._duration_s = min(_AVERAGING_S, self._duration_s) + block_s
+        self._excess_delay_s += (excess_s - self._excess_delay_s) * block_s / self._duration_s
+
     def _measure_rest_state(self, blocks: list[SampleBlock]) -> None:
         if sum(len(block.vertical) for block in blocks) < _REST_SAMPLE_COUNT:
             return
         self._rest_blocks = None
         samples = np.hstack([[block.east, block.north, block.vertical] for block in blocks])
-        if self._has_new_signal and np.isfinite(samples).all():
+        samples = select_valid_samples(samples.T).T
+        if self._has_new_signal and 2 * samples.shape[1] >= _REST_SAMPLE_COUNT:
             self._rest_states.append(RestState.from_samples(samples))
             states = sorted(self._rest_states, key=lambda state: max(state.noise))
             state = states[int(len(states) * _REST_QUANTILE)]
@@ -118,3 +171,7 @@ class SensorMonitor:
 
 def _get_end_time(block: SampleBlock) -> float:
     return block.start_time + (len(block.vertical) - 1) / block.sample_rate_hz
+
+
+def _get_duration_s(block: SampleBlock) -> float:
+    return len(block.vertical) / block.sample_rate_hz

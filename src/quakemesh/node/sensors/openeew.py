@@ -22,6 +22,7 @@ from quakemesh.node.sensors.feed import (
     compute_start_time,
     stream_with_reconnect,
 )
+from quakemesh.node.sensors.sample_clock import LONG_BACKLOG_S, SampleClock
 from quakemesh.seismology.types import SampleBlock
 
 _GAL_PER_M_S2 = 100.0
@@ -48,9 +49,10 @@ class OpenEewDecoder:
         self._config = config
         self._axis_names = "xyz".replace(config.vertical_axis, "") + config.vertical_axis
         self._recent_counts: deque[list[list[float]]] = deque(maxlen=_RECENT_BLOCK_COUNT)
+        self._clock = SampleClock()
 
     def decode_block(self, payload: bytes, received_time: float) -> SampleBlock | None:
-        """Return None for another device's or a repeated message. Raises `ValueError` for a malformed one."""
+        """Return None for a message that is skipped. Raises `ValueError` for a malformed one."""
         try:
             message = msgspec.json.decode(payload, type=_Message)
         except (msgspec.DecodeError, RecursionError) as error:
@@ -71,6 +73,12 @@ class OpenEewDecoder:
         # A time in whole seconds is up to 1 s early; the time of receipt is late only by the network delay.
         end_time = received_time if isinstance(message.device_t, int) else message.device_t
         start_time = compute_start_time(end_time, lengths[0], sample_rate_hz)
+        if isinstance(message.device_t, int):
+            queued_time = self._clock.assign_start_time(received_time, lengths[0], sample_rate_hz)
+            if abs(received_time - message.device_t) > LONG_BACKLOG_S:
+                if queued_time is None:
+                    return None
+                start_time = queued_time if start_time - queued_time > LONG_BACKLOG_S else start_time
         return build_block(start_time, sample_rate_hz, counts, _GAL_PER_M_S2)
 
 

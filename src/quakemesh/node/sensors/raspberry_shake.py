@@ -8,6 +8,7 @@ from functools import partial
 from quakemesh.node.sensors.channels import ChannelAligner
 from quakemesh.node.sensors.config import RaspberryShakeConfig
 from quakemesh.node.sensors.feed import BlockStream, WarningLog, stream_with_reconnect
+from quakemesh.seismology.types import SampleBlock
 
 # For example {'ENZ', 1800000000.250, 3580011, 3579870}: the channel, the first sample's time, and counts.
 _DATAGRAM = re.compile(rb"\{'(\w{3})', *(\d{1,10}(?:\.\d+)?)((?:, *-?\d{1,10})+) *\}\s*")
@@ -44,12 +45,17 @@ async def _receive_blocks(config: RaspberryShakeConfig, warning_log: WarningLog)
     with contextlib.closing(transport):
         while True:
             datagram = await receiver.datagrams.get()
-            match = _DATAGRAM.fullmatch(datagram)
-            if match is None:
+            try:
+                blocks = _align_datagram(aligner, datagram, config.sample_rate_hz)
+            except ValueError:
                 warning_log.log_warning(f"ignored a malformed datagram: {datagram!r}")
                 continue
-            counts = [int(count) for count in match[3].split(b",")[1:]]
-            for block in aligner.add_segment(
-                match[1].decode(), float(match[2]), config.sample_rate_hz, counts
-            ):
+            for block in blocks:
                 yield block
+
+
+def _align_datagram(aligner: ChannelAligner, datagram: bytes, sample_rate_hz: float) -> list[SampleBlock]:
+    if (match := _DATAGRAM.fullmatch(datagram)) is None:
+        raise ValueError("expected a channel, a time and counts")
+    counts = [int(count) for count in match[3].split(b",")[1:]]
+    return aligner.add_segment(match[1].decode(), float(match[2]), sample_rate_hz, counts)

@@ -5,12 +5,16 @@ ObsPy decodes the records. Its own SeedLink client blocks and cannot be cancelle
 
 import asyncio
 import contextlib
+import math
+import time
 from functools import partial
+from typing import Any
 
-from quakemesh.node.sensors.channels import ChannelAligner
+from quakemesh.node.sensors.channels import ChannelAligner, is_accelerometer_channel
 from quakemesh.node.sensors.config import SeedLinkConfig
 from quakemesh.node.sensors.feed import BlockStream, WarningLog, stream_with_reconnect
 from quakemesh.node.sensors.miniseed import align_trace, decode_traces, import_obspy
+from quakemesh.seismology.types import SampleBlock
 
 HANDSHAKE_TIMEOUT_S = 10.0
 PACKET_TIMEOUT_S = 60.0
@@ -18,6 +22,44 @@ PACKET_TIMEOUT_S = 60.0
 
 _HEADER_SIZE = 8
 _RECORD_SIZE = 512
+_RECORD_SAMPLE_COUNT_MAX = 721
+_TRANSPORT_JITTER_S = 3.0
+
+
+def compute_record_timeout_s(sample_rate_hz: float) -> float:
+    """Return the longest time between two records of a working channel."""
+    return min(PACKET_TIMEOUT_S, _RECORD_SAMPLE_COUNT_MAX / max(1.0, sample_rate_hz) + _TRANSPORT_JITTER_S)
+
+
+class RecordDecoder:
+    """Turns records into blocks. Those that a server backfills between the live ones are skipped."""
+
+    def __init__(self, config: SeedLinkConfig) -> None:
+        self._location = config.location
+        self._aligner = ChannelAligner(config.counts_per_m_s2)
+        self._latest_times: dict[str, tuple[float, float]] = {}
+        """The start and the monotonic time of receipt of each channel's latest record."""
+
+    def decode_blocks(self, record: bytes, monotonic_time: float) -> list[SampleBlock]:
+        """Raises `ValueError` for a record that is skipped."""
+        return [
+            block for trace in decode_traces(record) for block in self._align_trace(trace, monotonic_time)
+        ]
+
+    def _align_trace(self, trace: Any, monotonic_time: float) -> list[SampleBlock]:
+        stats = trace.stats
+        # A selector without a location matches all of the station's accelerometers.
+        if stats.location != self._location:
+            raise ValueError(f"ignored {trace.id}, since location is {self._location!r}")
+        start_time, received_time = self._latest_times.get(stats.channel, (-math.inf, -math.inf))
+        # If the later records have stopped, the station's clock has stepped back.
+        is_channel_live = monotonic_time - received_time < compute_record_timeout_s(stats.sampling_rate)
+        if is_channel_live and stats.starttime.timestamp < start_time:
+            raise ValueError(f"ignored a backfilled record of {trace.id} from {stats.starttime}")
+        blocks = align_trace(self._aligner, trace)
+        if is_accelerometer_channel(stats.channel):
+            self._latest_times[stats.channel] = stats.starttime.timestamp, monotonic_time
+        return blocks
 
 
 def stream_seedlink(config: SeedLinkConfig) -> BlockStream:
@@ -28,7 +70,7 @@ def stream_seedlink(config: SeedLinkConfig) -> BlockStream:
 
 
 async def _receive_blocks(config: SeedLinkConfig, warning_log: WarningLog) -> BlockStream:
-    aligner = ChannelAligner(config.counts_per_m_s2)
+    decoder = RecordDecoder(config)
     async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
         reader, writer = await asyncio.open_connection(config.host, config.port)
     with contextlib.closing(writer):
@@ -40,17 +82,12 @@ async def _receive_blocks(config: SeedLinkConfig, warning_log: WarningLog) -> Bl
             if not packet.startswith(b"SL"):
                 raise ConnectionError(f"expected a SeedLink packet header, got {packet[:_HEADER_SIZE]!r}")
             try:
-                traces = decode_traces(packet[_HEADER_SIZE:])
+                blocks = decoder.decode_blocks(packet[_HEADER_SIZE:], time.monotonic())
             except ValueError as error:
                 warning_log.log_warning(error)
                 continue
-            for trace in traces:
-                # A selector without a location matches all of the station's accelerometers.
-                if trace.stats.location != config.location:
-                    warning_log.log_warning(f"ignored {trace.id}, since location is {config.location!r}")
-                    continue
-                for block in align_trace(aligner, trace):
-                    yield block
+            for block in blocks:
+                yield block
 
 
 async def _request_station(

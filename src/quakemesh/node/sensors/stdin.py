@@ -3,6 +3,8 @@
 import asyncio
 import codecs
 import contextlib
+import glob
+import io
 import math
 import os
 import select
@@ -13,6 +15,7 @@ import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
 
+from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.formats.timestamps import parse_time
 from quakemesh.node.sensors.channels import build_block
 from quakemesh.node.sensors.config import StdinConfig
@@ -20,26 +23,29 @@ from quakemesh.node.sensors.feed import (
     UNIX_TIME_MAX,
     BlockStream,
     WarningLog,
-    compute_start_time,
     stream_with_reconnect,
 )
+from quakemesh.node.sensors.sample_clock import SampleClock
 from quakemesh.seismology.types import SampleBlock
 
 LINE_LENGTH_MAX = 1024
 
 _READ_SIZE = 65536
 _COMMAND_TIMEOUT_S = 60.0
+_KILL_TIMEOUT_S = 2.0
 
 _Row = tuple[float | None, list[float]]
 
 
 class LineDecoder:
-    """Turns a byte stream into blocks. Lines without a time are dated backward from their receipt."""
+    """Turns a byte stream into blocks. Lines without a time are dated by a `SampleClock`."""
 
     def __init__(self, config: StdinConfig) -> None:
         self._config = config
         self._partial_line = b""
         self._line_number = 0
+        self._clock = SampleClock()
+        self._timestamp, self._repeat_count = math.nan, 0
         self._warning_log = WarningLog("standard input")
 
     def decode_blocks(self, data: bytes, received_time: float) -> Iterator[SampleBlock]:
@@ -47,9 +53,17 @@ class LineDecoder:
         rows = list(self._parse_rows(data))
         runs: list[tuple[float, list[list[float]]]] = []
         expected_time = math.inf
-        for index, (sample_time, counts) in enumerate(rows):
-            if sample_time is None:
-                sample_time = compute_start_time(received_time, len(rows) - index, sample_rate_hz)
+        first_time: float | None = math.nan
+        if any(timestamp is None for timestamp, _ in rows):
+            first_time = self._clock.assign_start_time(received_time, len(rows), sample_rate_hz)
+        if first_time is None:
+            return
+        for index, (timestamp, counts) in enumerate(rows):
+            sample_time = (
+                first_time + index / sample_rate_hz
+                if timestamp is None
+                else self._refine_timestamp(timestamp)
+            )
             if abs(sample_time - expected_time) > 0.5 / sample_rate_hz:
                 runs.append((sample_time, []))
                 expected_time = sample_time
@@ -58,6 +72,12 @@ class LineDecoder:
         for start_time, samples in runs:
             axes = list(zip(*samples, strict=True))
             yield build_block(start_time, sample_rate_hz, axes, self._config.counts_per_m_s2)
+
+    def _refine_timestamp(self, timestamp: float) -> float:
+        """Spread the samples that share a time in whole seconds over that second."""
+        is_repeated = timestamp == self._timestamp and timestamp.is_integer()
+        self._timestamp, self._repeat_count = timestamp, self._repeat_count + 1 if is_repeated else 0
+        return timestamp + min(1.0, self._repeat_count / self._config.sample_rate_hz)
 
     def _parse_rows(self, data: bytes) -> Iterator[_Row]:
         *lines, partial_line = (self._partial_line + data).split(b"\n")
@@ -73,15 +93,10 @@ class LineDecoder:
 
 async def stream_stdin(config: StdinConfig) -> BlockStream:
     """Yield blocks until the end of input."""
-    decoder, file_descriptor = LineDecoder(config), sys.stdin.fileno()
-    data = None
-    with _watch_descriptor(file_descriptor) as wait_for_input:
+    decoder, data = LineDecoder(config), None
+    with _watch_descriptor(sys.stdin.fileno()) as read_input:
         while data != b"":
-            await wait_for_input()
-            # After a spurious wake-up, the read would block the event loop.
-            if not select.select([file_descriptor], [], [], 0)[0]:
-                continue
-            data = os.read(file_descriptor, _READ_SIZE)
+            data = await read_input()
             # At the end of input, the newline completes an unterminated last line.
             for block in decoder.decode_blocks(data or b"\n", time.time()):
                 yield block
@@ -96,42 +111,57 @@ def stream_command(config: StdinConfig, command: Sequence[str]) -> BlockStream:
 
 async def _read_command(config: StdinConfig, command: Sequence[str]) -> BlockStream:
     decoder = LineDecoder(config)
-    process = await asyncio.create_subprocess_exec(
-        *command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, start_new_session=True
-    )
-    assert process.stdout is not None
-    try:
-        while True:
-            async with asyncio.timeout(_COMMAND_TIMEOUT_S):
-                if not (data := await process.stdout.read(_READ_SIZE)):
-                    raise ChildProcessError(f"exit status {await process.wait()}")
-            for block in decoder.decode_blocks(data, time.time()):
-                yield block
-    finally:
-        # The whole group, because the child of a shell script would keep the device open.
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(process.pid, signal.SIGKILL)
-        await process.communicate()
+    # With a pipe of asyncio's own, the process would not count as ended while a descendant holds that pipe.
+    read_descriptor, write_descriptor = os.pipe()
+    with io.FileIO(read_descriptor), _watch_descriptor(read_descriptor) as read_input:
+        with io.FileIO(write_descriptor, "w"):
+            process = await asyncio.create_subprocess_exec(
+                *command, stdin=subprocess.DEVNULL, stdout=write_descriptor, start_new_session=True
+            )
+        try:
+            while True:
+                async with asyncio.timeout(_COMMAND_TIMEOUT_S):
+                    if not (data := await read_input()):
+                        raise ChildProcessError(f"exit status {await process.wait()}")
+                for block in decoder.decode_blocks(data, time.time()):
+                    yield block
+        finally:
+            _kill_session(process.pid)
+            # A process that is blocked in a device driver does not end until the driver returns.
+            await asyncio.wait([asyncio.create_task(process.wait())], timeout=_KILL_TIMEOUT_S)
+
+
+def _kill_session(session_id: int) -> None:
+    """A child of the command would keep the device open, and may be in a process group of its own."""
+    for process_id in {session_id, *map(int, glob.glob("[0-9]*", root_dir="/proc"))}:
+        with contextlib.suppress(OSError):
+            if os.getsid(process_id) == session_id:
+                os.killpg(os.getpgid(process_id), signal.SIGKILL)
 
 
 @contextlib.contextmanager
-def _watch_descriptor(file_descriptor: int) -> Iterator[Callable[[], Awaitable[None]]]:
+def _watch_descriptor(file_descriptor: int) -> Iterator[Callable[[], Awaitable[bytes]]]:
+    """Yield a function that returns the next bytes of `file_descriptor`, which are empty at its end."""
     loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
 
-    async def wait_for_input() -> None:
-        await is_readable.wait()
-        is_readable.clear()
+    async def read_pipe() -> bytes:
+        while True:
+            await is_readable.wait()
+            is_readable.clear()
+            # After a spurious wake-up, the read would block the event loop.
+            if select.select([file_descriptor], [], [], 0)[0]:
+                return os.read(file_descriptor, _READ_SIZE)
 
     try:
         loop.add_reader(file_descriptor, is_readable.set)
     except OSError:
         # An event loop refuses a regular file, which is always readable.
-        yield lambda: asyncio.sleep(0)
+        yield partial(run_in_daemon_thread, partial(os.read, file_descriptor, _READ_SIZE))
         return
     # uvloop has made the descriptor non-blocking, and a terminal shares that flag with the log and the shell.
     os.set_blocking(file_descriptor, True)
     try:
-        yield wait_for_input
+        yield read_pipe
     finally:
         loop.remove_reader(file_descriptor)
 
