@@ -72,7 +72,20 @@ def test_openeew_messages_that_waited_during_a_pause_are_not_dated_as_fresh():
         message = {"device_id": "a", "device_t": second, **{axis: [second] * 32 for axis in "xyz"}}
         received_time = 80 + second / 1000 if 10 < second <= 80 else second + 0.1
         block = decoder.decode_block(json.dumps(message).encode(), received_time)
-        assert block.start_time == pytest.approx(second - 0.87, abs=2.5 if 77 < second <= 80 else 0.01)
+        assert block.start_time == pytest.approx(second - 0.87, abs=2.5 if 77 < second <= 80 else 0.03)
+
+
+@pytest.mark.parametrize("time_type", [int, float])
+def test_openeew_messages_in_whole_seconds_are_dated_without_their_network_delay(time_type):
+    decoder = OpenEewDecoder(OpenEewConfig("localhost", "a", sample_rate_hz=128))
+    for index in range(40):
+        message = {
+            "device_id": "a",
+            "device_t": time_type(index // 4),
+            **{axis: [index] * 32 for axis in "xyz"},
+        }
+        block = decoder.decode_block(json.dumps(message).encode(), index / 4 + (0, 0, 0.3, 0.05)[index % 4])
+        assert block.start_time == pytest.approx((index - 1) / 4, abs=0.01)
 
 
 async def test_command_with_a_child_in_another_process_group_is_restarted(monkeypatch):

@@ -50,6 +50,7 @@ class OpenEewDecoder:
         self._axis_names = "xyz".replace(config.vertical_axis, "") + config.vertical_axis
         self._recent_counts: deque[list[list[float]]] = deque(maxlen=_RECENT_BLOCK_COUNT)
         self._clock = SampleClock()
+        self._is_time_whole = False
 
     def decode_block(self, payload: bytes, received_time: float) -> SampleBlock | None:
         """Return None for a message that is skipped. Raises `ValueError` for a malformed one."""
@@ -70,16 +71,21 @@ class OpenEewDecoder:
             return None
         self._recent_counts.append(counts)
         sample_rate_hz = message.sr or self._config.sample_rate_hz
-        # A time in whole seconds is up to 1 s early; the time of receipt is late only by the network delay.
-        end_time = received_time if isinstance(message.device_t, int) else message.device_t
-        start_time = compute_start_time(end_time, lengths[0], sample_rate_hz)
-        if isinstance(message.device_t, int):
-            queued_time = self._clock.assign_start_time(received_time, lengths[0], sample_rate_hz)
-            if abs(received_time - message.device_t) > LONG_BACKLOG_S:
-                if queued_time is None:
-                    return None
-                start_time = queued_time if start_time - queued_time > LONG_BACKLOG_S else start_time
-        return build_block(start_time, sample_rate_hz, counts, _GAL_PER_M_S2)
+        start_time = self._assign_start_time(message.device_t, received_time, lengths[0], sample_rate_hz)
+        return None if start_time is None else build_block(start_time, sample_rate_hz, counts, _GAL_PER_M_S2)
+
+    def _assign_start_time(
+        self, device_time: float, received_time: float, sample_count: int, sample_rate_hz: float
+    ) -> float | None:
+        """A time in whole seconds is up to 1 s early, so such messages are dated by their receipt."""
+        was_whole, self._is_time_whole = self._is_time_whole, device_time % 1 == 0
+        if not (isinstance(device_time, int) or (was_whole and self._is_time_whole)):
+            return compute_start_time(device_time, sample_count, sample_rate_hz)
+        start_time = self._clock.assign_start_time(received_time, sample_count, sample_rate_hz)
+        latest_time = compute_start_time(received_time, sample_count, sample_rate_hz)
+        follows_outage = start_time is None or latest_time - start_time > LONG_BACKLOG_S
+        is_fresh = abs(received_time - device_time) <= LONG_BACKLOG_S
+        return latest_time if follows_outage and is_fresh else start_time
 
 
 def stream_openeew(config: OpenEewConfig) -> BlockStream:
