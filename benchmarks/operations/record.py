@@ -13,7 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from quakemesh.formats.timestamps import parse_time
-from quakemesh.node.log_frames import decode_frame
+from quakemesh.node.log_frames import decode_frames
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.picks import Pick
 from quakemesh.simulation.checker.history import (
@@ -117,7 +117,7 @@ def _read_log_table(node, table_name):
     uri = f"file:{node.directory}/data/picks.sqlite?mode=ro"
     with contextlib.closing(sqlite3.connect(uri, uri=True)) as connection:
         rows = connection.execute(f"SELECT frame FROM {table_name}")
-        return [entry for (frame,) in rows if (entry := decode_frame(frame)) is not None]
+        return [entry for (frame,) in rows for entry in decode_frames(frame)]
 
 
 def count_epoch_changes(node):

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import threading
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -10,7 +11,7 @@ from quakemesh.catalog.database import open_database
 from quakemesh.catalog.node_store import select_node_statuses
 from quakemesh.http.client import send_request
 from quakemesh.node.pick_log import PickLog
-from quakemesh.protocol.upload import LivenessSnapshot
+from quakemesh.protocol.upload import Cursor, LivenessSnapshot, Receipt
 from support.catalog.network import Network
 from support.waiting import TIMEOUT_S, wait_until
 from tests.catalog.nodes import deliver_picks, start_node
@@ -81,3 +82,20 @@ async def test_hung_disk_is_reported_and_delivery_resumes(network, tmp_path, mon
             is_recovered.set()
             await wait_until(has_picks)
             await wait_until(lambda: database.read(select_node_statuses)[0].health.is_disk_ok)
+
+
+@pytest.mark.parametrize(("cursor_time_ms", "is_restore"), [(500, True), (1500, False), (None, False)])
+async def test_higher_cursor_is_a_restore_if_it_is_older_and_else_a_clone(
+    tmp_path, cursor_time_ms, is_restore
+):
+    async def send_upload(upload):
+        if upload.cursor.upload_count == 1:
+            return Receipt(Cursor(9), 0, 2000, is_stale=True, cursor_time_ms=cursor_time_ms)
+        return Receipt(Cursor(upload.cursor.upload_count + 1), 0, 1000)
+
+    on_clone, on_restore = Mock(), AsyncMock()
+    async with start_node(
+        Mock(send_upload=send_upload), tmp_path, on_foreign_upload=on_clone, on_catalog_restored=on_restore
+    ):
+        await wait_until(lambda: on_clone.called or on_restore.called)
+    assert (on_restore.called, on_clone.called) == (is_restore, not is_restore)

@@ -160,7 +160,7 @@ async def test_shadow_mode_confirms_a_quake_but_sounds_no_siren(tmp_path, monkey
 )
 def test_mode_at_the_first_version_applies_to_the_whole_warning(tmp_path, modes, expected_ids):
     network, runtime = Network(), NodeRuntime(write_network(tmp_path)[0], Environment(), Mock())
-    runtime.endpoint, runtime.siren = Mock(), Mock()
+    runtime.endpoint, runtime.siren, runtime.waveforms = Mock(), Mock(), Mock()
     for is_shadow_mode, event_ids in zip(modes, (["first"], ["first", "later"]), strict=True):
         runtime.endpoint.node.roster.publication_time = 0.0
         runtime.endpoint.node.roster.was_shadow_mode.return_value = is_shadow_mode

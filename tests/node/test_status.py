@@ -53,10 +53,11 @@ def configs():
 
 
 async def stream_blocks(blocks):
-    start_time = time.time()
+    start_time, elapsed_s = time.time(), 0.0
     for block in blocks:
         yield replace(block, start_time=start_time + block.start_time)
-        await asyncio.sleep(len(block.vertical) / block.sample_rate_hz)
+        elapsed_s += len(block.vertical) / block.sample_rate_hz
+        await asyncio.sleep(start_time + elapsed_s - time.time())
 
 
 @contextlib.asynccontextmanager
@@ -118,10 +119,26 @@ async def test_faulty_sensor_is_reported_and_its_silence_is_no_evidence(configs,
     signal.samples *= gain
     with mock.patch.object(MeshNode, "set_sensing", return_value=Effects()) as set_sensing:
         async with run_nodes(configs[:1], signal.build_blocks(start_time=lead_s)):
-            await wait_until(lambda: set_sensing.call_args and set_sensing.call_args.args[0] is False)
+            # The sixth report follows the picker's warm-up, during which no node is a witness.
+            await wait_until(lambda: set_sensing.call_count >= 6)
+            assert not any(call.args[0] for call in set_sensing.call_args_list)
             exit_code, output = await asyncio.to_thread(run_status_command, configs[0])
     assert exit_code == 1
     assert f"sensor   PROBLEM  {expected_text}" in output
+
+
+async def test_node_is_no_witness_from_its_first_heartbeat_until_its_picker_is_ready(configs):
+    reports, run_timers = [], MeshNode.run_timers
+
+    def record_state(node, now, *arguments):
+        reports.append((now.monotonic, node._member.is_sensing))
+        return run_timers(node, now, *arguments)
+
+    start_time = time.monotonic()
+    with mock.patch.object(MeshNode, "run_timers", record_state):
+        async with run_nodes(configs[:1], NOISE_BLOCKS):
+            await wait_until(lambda: reports and reports[-1][1])
+    assert min(report_time for report_time, is_sensing in reports if is_sensing) > start_time + 2.7
 
 
 async def test_faulty_sensor_counts_while_its_pick_is_fresh(configs, monkeypatch):

@@ -1,14 +1,26 @@
+import asyncio
+import contextlib
+import shutil
+from unittest.mock import AsyncMock, Mock
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from quakemesh.mesh.effects import Delivery
 from quakemesh.node import recording_files, waveform_service
 from quakemesh.node.recording_files import RecordingFiles
 from quakemesh.node.waveform_buffer import WaveformBuffer
+from quakemesh.node.waveform_service import WaveformService
 from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
 from quakemesh.protocol.waveforms import RECORDINGS, Recording, Segment
 from quakemesh.seismology.types import SampleBlock
 from support.gateway.network import Network
-from support.protocol.signing import derive_key
+from support.protocol.signing import build_alert, build_member, derive_key, sign_certificate
+from support.waiting import cancel_task, wait_until
+
+SOLUTION = build_alert("a").solution
+STATION = build_member(0, SOLUTION.latitude, SOLUTION.longitude).station
 
 
 def fill_buffer(start_times, sample_rate_hz=100):
@@ -83,5 +95,113 @@ def test_node_without_a_sensor_keeps_only_the_latest_unfinished_recordings(tmp_p
     monkeypatch.setattr(waveform_service, "_RECENT_WARNING_COUNT", 2)
     network, service = Network(), waveform_service.WaveformService(tmp_path)
     for event_id in "abc":
-        service.handle_delivery(network.issue_alert(event_id))
-    assert list(service._origin_times) == ["b", "c"]
+        service.handle_delivery(network.issue_alert(event_id), STATION)
+    assert list(service._quakes) == ["b", "c"]
+
+
+def test_invalid_samples_do_not_hide_the_peak():
+    buffer = fill_buffer(range(89))
+    buffer.add_block(SampleBlock(89, 100, [np.nan, -9999], [0, 0], [9.8, 9.8]))
+    assert buffer.build_recording("e1", 0, 90, 0, (15, 90)).peak_acceleration == pytest.approx(2, abs=0.001)
+
+
+def test_strong_recording_with_a_gap_outlasts_a_weak_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(recording_files, "FILE_COUNT_MAX", 1)
+    files = RecordingFiles(tmp_path)
+    files.save_recording(fill_buffer(range(70, 85)).build_recording("a", 0, 90, 0, (15, 90)))
+    files.save_recording(build_recording("b", 0.5))
+    assert files.list_pending_ids() == ["a"]
+
+
+@contextlib.asynccontextmanager
+async def capture_quakes(directory, buffer, now, quakes):
+    """`quakes` has the origin time and magnitude of each event ID."""
+    service = WaveformService(directory)
+    service.buffer = buffer
+    for event_id, (origin_time, magnitude) in quakes.items():
+        alert = replace(
+            build_alert(event_id), solution=replace(SOLUTION, origin_time=origin_time, magnitude=magnitude)
+        )
+        service.handle_delivery(Delivery(sign_certificate(alert), event_id), STATION)
+    task = asyncio.create_task(service.run_capture(lambda: now, lambda: 0))
+    yield
+    await cancel_task(task)
+
+
+async def wait_for_recording(directory, event_id, end_time):
+    files = RecordingFiles(directory)
+    await wait_until(
+        lambda: (
+            event_id in files.list_pending_ids()
+            and files.read_recording(event_id).segments[-1].end_time == end_time
+        )
+    )
+    return files.read_recording(event_id)
+
+
+@pytest.mark.parametrize("is_alerted_again", [False, True])
+async def test_recording_is_saved_at_the_alert_and_continued_after_a_power_cut(
+    tmp_path, monkeypatch, is_alerted_again
+):
+    quakes = {"a": (15, 5.0)}
+    monkeypatch.setattr(waveform_service, "SAVE_INTERVAL_S", 600)
+    async with capture_quakes(tmp_path / "running", fill_buffer(range(19)), 19, quakes):
+        await wait_for_recording(tmp_path / "running", "a", 19)
+        directory = shutil.copytree(tmp_path / "running", tmp_path / "crashed")
+    monkeypatch.setattr(waveform_service, "SAVE_INTERVAL_S", 0.01)
+    async with capture_quakes(
+        directory, fill_buffer(range(20, 110)), 110, quakes if is_alerted_again else {}
+    ):
+        recording = await wait_for_recording(directory, "a", 90)
+    assert sum(segment.duration_s for segment in recording.segments) == 89
+    assert recording.peak_acceleration == pytest.approx(2, abs=0.001)
+
+
+@pytest.mark.parametrize(
+    ("delay_s", "magnitudes", "expected_peaks"),
+    [(15, (4, 6), (0.1, 3)), (3, (4, 6), (None, 3)), (3, (6, 4), (3, None))],
+)
+async def test_weak_quake_does_not_get_the_peak_of_a_close_strong_one(
+    tmp_path, delay_s, magnitudes, expected_peaks
+):
+    quakes = {"a": (20, magnitudes[0]), "b": (20 + delay_s, magnitudes[1])}
+    buffer, samples = WaveformBuffer(), np.zeros((3, 15_000))
+    for origin_time, magnitude in quakes.values():
+        samples[0, 100 * (origin_time + 4)] = 3 if magnitude == 6 else 0.1
+    buffer.add_block(SampleBlock(0, 100, *samples))
+    async with capture_quakes(tmp_path, buffer, 150, quakes):
+        recordings = [await wait_for_recording(tmp_path, key, time + 75) for key, (time, _) in quakes.items()]
+    assert [recording.peak_acceleration for recording in recordings] == pytest.approx(
+        expected_peaks, abs=0.01
+    )
+
+
+@pytest.mark.parametrize("fault", ["restart", "read-only disk"])
+async def test_recording_is_sent_again_after_a_restore(tmp_path, monkeypatch, fault):
+    monkeypatch.setattr(waveform_service, "UPLOAD_INTERVAL_S_MIN", 0.01)
+    files, service, uploader = RecordingFiles(tmp_path), WaveformService(tmp_path), Mock()
+    files.save_recording(build_recording("a"))
+    files.mark_delivered("a")
+    if fault == "read-only disk":
+        monkeypatch.setattr("pathlib.Path.replace", Mock(side_effect=OSError))
+    await service.request_refill()
+    service = WaveformService(tmp_path) if fault == "restart" else service
+    task = asyncio.create_task(service.run_uploads(uploader, lambda: 0, AsyncMock()))
+    await wait_until(lambda: uploader.send_request.called)
+    await cancel_task(task)
+    uploader.send_request.assert_called_once_with(RECORDINGS, build_recording("a"))
+
+
+async def test_recording_stays_pending_until_the_cursor_has_advanced(tmp_path, monkeypatch):
+    monkeypatch.setattr(waveform_service, "UPLOAD_INTERVAL_S_MIN", 0.01)
+    files, service, uploader = RecordingFiles(tmp_path), WaveformService(tmp_path), Mock()
+    files.save_recording(build_recording("a"))
+
+    async def notice_one_restore():
+        if uploader.send_request.call_count == 1:
+            await service.request_refill()
+
+    task = asyncio.create_task(service.run_uploads(uploader, lambda: 0, notice_one_restore))
+    await wait_until(files.list_delivered_ids)
+    await cancel_task(task)
+    assert uploader.send_request.call_count == 2

@@ -171,9 +171,10 @@ class _Session:
         was_answered, self._was_answered = self._was_answered, False
         self.on_receipt(receipt := await self.uploader.send_upload(upload))
         self._receipt = _require_progress(receipt, previous)
-        if was_answered and receipt.is_stale and receipt.cursor.upload_count > upload.cursor.upload_count:
+        if _shows_restore(receipt, previous):
+            self._is_catalog_restored = True
+        elif was_answered and receipt.is_stale and receipt.cursor.upload_count > upload.cursor.upload_count:
             self.on_foreign_upload()
-        self._is_catalog_restored |= receipt.cursor.upload_count < upload.cursor.upload_count
         self._outage_start, self._was_answered, self._reported_health = None, True, health
         return upload, receipt
 
@@ -233,6 +234,12 @@ def _select_missing_changes(recorder: Recorder, receipt: Receipt) -> tuple[Epoch
             known_numbers.add(change.successor.number)
             changes.append(change)
     return tuple(changes)
+
+
+def _shows_restore(receipt: Receipt, previous: Receipt) -> bool:
+    """A backup has a higher count if it replaces a catalog that had started empty, or from an older one."""
+    is_older = receipt.cursor_time_ms is not None and receipt.cursor_time_ms < previous.time_ms
+    return receipt.is_stale and (is_older or receipt.cursor.upload_count < previous.cursor.upload_count)
 
 
 def _require_progress(receipt: Receipt, previous: Receipt) -> Receipt:

@@ -49,3 +49,10 @@ def decode_frame(frame: bytes) -> Record | None:
         return msgspec.msgpack.decode(frame[_HEADER.size + 1 :], type=_RECORD_TYPES[frame[_HEADER.size]])
     except msgspec.ValidationError:
         return None  # A field is out of range: the catalog would refuse every upload containing it.
+
+
+def decode_frames(data: bytes) -> Iterator[Record]:
+    """Yield the record of every intact frame at any offset of `data`."""
+    for offset, frame_bytes in find_frames(memoryview(data)):
+        if (record := decode_frame(data[offset : offset + frame_bytes])) is not None:
+            yield record

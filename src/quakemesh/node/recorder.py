@@ -63,6 +63,7 @@ class Recorder:
         self._closing = asyncio.Event()
         self._executor = ThreadPoolExecutor(1, "pick-log")
         self._has_failed = False
+        self._receipt_saved = asyncio.Event()
         # Only the executor's thread assigns these.
         self._log: PickLog | None = None
         self._call_start_time = self._reopen_time = math.inf
@@ -122,6 +123,15 @@ class Recorder:
             await self._call_log(PickLog.save_receipt, receipt, round(time.time() * 1000))
             if not self._unsaved and self._get_write_error() is None:
                 self._has_failed = False
+        if not receipt.is_stale:
+            self._receipt_saved.set()
+
+    async def advance_cursor(self) -> None:
+        """Request uploads until one that began after this call has its receipt saved."""
+        for _ in range(2):  # The first may be under way already.
+            self._receipt_saved.clear()
+            self.entry_saved.set()
+            await self._receipt_saved.wait()
 
     async def open(self) -> None:
         """Load the stored epoch changes and certificates. If the disk is too slow, the mesh supplies them."""

@@ -1,5 +1,6 @@
 """The recordings on a node's disk, one file for each event. All calls block, and raise OSError."""
 
+import contextlib
 import logging
 from pathlib import Path
 
@@ -7,14 +8,23 @@ import msgspec
 
 from quakemesh.errors import VerificationError
 from quakemesh.formats.atomic_file import replace_file
+from quakemesh.node.peak_attribution import Arrival
 from quakemesh.protocol.decoding import decode_untrusted
 from quakemesh.protocol.waveforms import Recording
 
 FILE_COUNT_MAX = 256
 
+_UNFINISHED_COUNT_MAX = 16
 _PENDING, _DELIVERED = ".pending", ".delivered"
 
 logger = logging.getLogger(__name__)
+
+
+class UnfinishedRecording(Recording, frozen=True):
+    """Has what a node needs to continue it after a restart."""
+
+    origin_time: float | None = None
+    arrival: Arrival | None = None
 
 
 class RecordingFiles:
@@ -26,11 +36,12 @@ class RecordingFiles:
     def save_recording(self, recording: Recording) -> None:
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         path = self._directory / (recording.event_id + _PENDING)
+        content = msgspec.msgpack.encode(recording)
         saved = _read_file(path) if path.exists() else None
         if saved is not None and saved.segments[-1].end_time < recording.segments[0].start_time:
             return  # The node has restarted since, and the saved part has the onset.
-        if saved != recording:
-            replace_file(path, msgspec.msgpack.encode(recording), 0o600)
+        if saved is None or path.read_bytes() != content:
+            replace_file(path, content, 0o600)
         pending, delivered = self._list_files(_PENDING), self._list_files(_DELIVERED)
         if len(pending) + len(delivered) > FILE_COUNT_MAX:
             # Not the oldest pending one: during a long outage, that is the main shock's.
@@ -39,8 +50,19 @@ class RecordingFiles:
     def list_pending_ids(self) -> list[str]:
         return [path.stem for path in self._list_files(_PENDING)]
 
+    def list_delivered_ids(self) -> list[str]:
+        return [path.stem for path in self._list_files(_DELIVERED)]
+
     def read_recording(self, event_id: str) -> Recording | None:
-        return _read_file(self._directory / (event_id + _PENDING))
+        path = self._directory / (event_id + _PENDING)
+        return _read_file(path if path.exists() else path.with_suffix(_DELIVERED))
+
+    def read_unfinished_recordings(self) -> list[UnfinishedRecording]:
+        recordings = []
+        for path in self._list_files(_PENDING)[-_UNFINISHED_COUNT_MAX:]:
+            with contextlib.suppress(OSError, VerificationError):
+                recordings.append(decode_untrusted(path.read_bytes(), UnfinishedRecording, "recording"))
+        return [recording for recording in recordings if recording.origin_time is not None]
 
     def mark_delivered(self, event_id: str) -> None:
         (self._directory / (event_id + _PENDING)).replace(self._directory / (event_id + _DELIVERED))
@@ -63,5 +85,7 @@ def _read_file(path: Path) -> Recording | None:
 
 
 def _read_peak(path: Path) -> float:
-    recording = _read_file(path)
-    return 0.0 if recording is None else recording.peak_acceleration or 0.0
+    with contextlib.suppress(OSError):
+        if (recording := _read_file(path)) is not None:
+            return recording.measure_strength()
+    return 0.0

@@ -95,9 +95,10 @@ class NodeRuntime:
 
     def handle_effects(self, effects: Effects) -> None:
         for delivery in effects.deliveries:
+            node = self.endpoint.node
             if self.siren is not None:
                 self._pass_to_siren(self.siren, delivery)
-            self.waveforms.handle_delivery(delivery)
+            self.waveforms.handle_delivery(delivery, node.roster.get_member(node.node_index).station)
             alert = delivery.certificate.alert
             _logger.info(
                 "received an alert",
@@ -164,6 +165,9 @@ async def run_node(
         )
         environment.observer.on_ready()
         sensing = runtime.sensing
+        if blocks is None or config.sensor is not None:
+            # Before the first heartbeat, because the picker is not ready until its warm-up has ended.
+            endpoint.execute_effects(endpoint.node.set_sensing(False, endpoint.read_clock()))
         coroutines = [sensing.run_checks(), *(service(runtime) for service in services)]
         if config.siren is not None:
             coroutines.append(siren_history.run_writer())
@@ -196,4 +200,7 @@ def _create_upload_coroutines(
     )
     if not runtime.config.records_waveforms:
         return [forwarder]
-    return [forwarder, runtime.waveforms.run_uploads(uploader, lambda: len(node.roster))]
+    return [
+        forwarder,
+        runtime.waveforms.run_uploads(uploader, lambda: len(node.roster), runtime.recorder.advance_cursor),
+    ]

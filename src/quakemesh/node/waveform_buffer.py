@@ -3,12 +3,11 @@
 import math
 from array import array
 from collections import deque
+from collections.abc import Sequence
 from itertools import accumulate, chain
 
-import numpy as np
-
 from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
-from quakemesh.protocol.waveforms import PEAK_ACCELERATION_MAX, Recording, Segment
+from quakemesh.protocol.waveforms import Recording, Segment, measure_peak
 from quakemesh.seismology.types import SampleBlock
 
 _DURATION_S = 180.0
@@ -42,20 +41,28 @@ class WaveformBuffer:
         end_time: float,
         clock_correction_s: float,
         peak_interval: tuple[float, float],
+        saved_segments: Sequence[Segment] = (),
     ) -> Recording | None:
-        """Return None if there is no sample. `clock_correction_s` is added to the samples' times."""
+        """Return None if there is no sample. `clock_correction_s` is added to the samples' times.
+
+        The result continues `saved_segments`, which are from before a restart.
+        """
         corrected = (
             Segment(item.start_time + clock_correction_s, item.sample_rate_hz, item.data)
             for item in self._segments
         )
-        segments = [part for item in corrected if (part := item.select_interval(start_time, end_time)).data]
+        resume_time = max((item.end_time for item in saved_segments), default=start_time)
+        parts = (item.select_interval(resume_time, end_time) for item in corrected)
+        segments = [*saved_segments, *(part for part in parts if part.data)]
         is_complete = math.isclose(
             sum(item.duration_s for item in segments), end_time - start_time, abs_tol=_GAP_S_MAX
         )
         byte_counts = accumulate(_SEGMENT_HEADER_BYTES + len(item.data) for item in segments)
         if not (segment_count := sum(count <= _RECORDING_BYTES_MAX for count in byte_counts)):
             return None
-        peak = _measure_peak(segments, peak_interval) if is_complete else None
+        peak = (
+            measure_peak(item.select_interval(*peak_interval) for item in segments) if is_complete else None
+        )
         return Recording(event_id, peak, tuple(segments[:segment_count]))
 
 
@@ -65,11 +72,3 @@ def _can_extend(segment: Segment, successor: Segment) -> bool:
         and segment.sample_rate_hz == successor.sample_rate_hz
         and abs(successor.start_time - segment.end_time) * segment.sample_rate_hz < 0.5
     )
-
-
-def _measure_peak(segments: list[Segment], interval: tuple[float, float]) -> float | None:
-    horizontal = np.concatenate([segment.select_interval(*interval).samples[:, :2] for segment in segments])
-    if not len(horizontal):
-        return None
-    peak = float(np.abs(horizontal - horizontal.mean(axis=0, dtype=np.float64)).max())
-    return peak if 0 < peak <= PEAK_ACCELERATION_MAX else None

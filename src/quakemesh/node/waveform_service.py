@@ -1,98 +1,191 @@
 """Records each quake of which the node is alerted, and uploads the recording when the network is quiet."""
 
 import asyncio
+import contextlib
 import logging
 import random
-from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
+import msgspec
 from cachetools import FIFOCache
 
 from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.errors import VerificationError
 from quakemesh.member.uploader import Uploader
 from quakemesh.mesh.effects import Delivery
-from quakemesh.node.recording_files import RecordingFiles
+from quakemesh.node.peak_attribution import Arrival, find_peak_interval
+from quakemesh.node.recording_files import RecordingFiles, UnfinishedRecording
 from quakemesh.node.waveform_buffer import WaveformBuffer
-from quakemesh.protocol.waveforms import RECORDINGS
+from quakemesh.protocol.waveforms import RECORDINGS, Recording, Segment
+from quakemesh.seismology.types import Station
+from quakemesh.waiting import wait_for_event
 
 LEAD_S, TAIL_S = 15.0, 75.0
 """A recording starts and ends this long before and after the origin time."""
-SAVE_INTERVAL_S = 30.0
+SAVE_INTERVAL_S = 28.0
 """An unfinished recording is saved too, because a power cut often follows strong shaking."""
 NETWORK_UPLOADS_PER_S = 10
 UPLOAD_INTERVAL_S_MIN = 30.0
 
 _RECENT_WARNING_COUNT = 256
-_PEAK_DELAY_S_MAX = 30.0
-"""The S wave travels about 100 km in this time, so a quake that follows sooner can precede the peak."""
+_DISK_TIMEOUT_S = 2.0
+
+_ResultT = TypeVar("_ResultT")
 
 logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _Quake:
+    """`origin_time` is that of the first version, and fixes the interval of the recording."""
+
+    origin_time: float
+    arrival: Arrival
+    is_active: bool = True
+    is_finished: bool = False
+    saved_segments: tuple[Segment, ...] = ()
+    """Those from before a restart."""
 
 
 class WaveformService:
     def __init__(self, data_directory: Path) -> None:
         self.buffer = WaveformBuffer()
         self._files = RecordingFiles(data_directory)
-        self._recent_warning_ids: deque[str] = deque(maxlen=_RECENT_WARNING_COUNT)
-        self._origin_times: FIFOCache[str, float] = FIFOCache(_RECENT_WARNING_COUNT)
-        """Those of the unfinished recordings, by event ID. None finishes without a sensor."""
+        self._event_ids: FIFOCache[str, str] = FIFOCache(_RECENT_WARNING_COUNT)
+        """The ID under which each warning is recorded."""
+        self._quakes: FIFOCache[str, _Quake] = FIFOCache(_RECENT_WARNING_COUNT)
+        self._has_new_quake = asyncio.Event()
+        self._file_lock = asyncio.Lock()
         self._needs_refill = False
+        self._uploaded_ids: set[str] = set()
+        """Those that the catalog has, and that the disk does not show as delivered yet."""
 
-    def handle_delivery(self, delivery: Delivery) -> None:
+    def handle_delivery(self, delivery: Delivery, station: Station) -> None:
         alert = delivery.certificate.alert
-        if not alert.drill and delivery.warning_id not in self._recent_warning_ids:
-            self._recent_warning_ids.append(delivery.warning_id)
-            self._origin_times[alert.event_id] = alert.solution.origin_time
+        if alert.drill:
+            return
+        event_id = self._event_ids.setdefault(delivery.warning_id, alert.event_id)
+        arrival = Arrival.from_solution(alert.solution, station)
+        if event_id not in self._quakes:
+            self._quakes[event_id] = _Quake(arrival.origin_time, arrival)
+            self._has_new_quake.set()
+        self._quakes[event_id].arrival = arrival
+        for linked_id in delivery.event_ids & self._quakes.keys():
+            self._quakes[linked_id].is_active = False
+        self._quakes[event_id].is_active = alert.status != "cancelled"
 
     async def request_refill(self) -> None:
+        """Mark all recordings as pending on the disk, so that a restart does not forget the request."""
         self._needs_refill = True
+        self._uploaded_ids.clear()
+        await self._access_files(self._mark_all_pending, "cannot mark the recordings as pending")
 
     async def run_capture(self, get_time: Callable[[], float], get_correction_s: Callable[[], float]) -> None:
         """`get_time` is the network's time, and `get_correction_s` converts the samples' times to it."""
-        while True:
-            await asyncio.sleep(SAVE_INTERVAL_S)
-            for event_id, origin_time in list(self._origin_times.items()):
-                # The sensor's last samples arrive some seconds late.
-                is_finished = get_time() > origin_time + TAIL_S + LEAD_S
-                interval = (origin_time - LEAD_S, origin_time + TAIL_S)
-                peak_interval = self._compute_peak_interval(origin_time)
-                recording = self.buffer.build_recording(
-                    event_id, *interval, get_correction_s(), peak_interval
-                )
-                if recording is not None:
-                    await _call_and_log(
-                        partial(self._files.save_recording, recording), "cannot save a recording"
-                    )
-                if is_finished:
-                    self._origin_times.pop(event_id, None)
+        await self._resume_recordings()
+        try:
+            while True:
+                await wait_for_event(self._has_new_quake, SAVE_INTERVAL_S)
+                self._has_new_quake.clear()
+                await self._save_recordings(get_time(), get_correction_s())
+        finally:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._save_recordings(get_time(), get_correction_s()), _DISK_TIMEOUT_S)
 
-    async def run_uploads(self, uploader: Uploader, count_nodes: Callable[[], int]) -> None:
+    async def run_uploads(
+        self,
+        uploader: Uploader,
+        count_nodes: Callable[[], int],
+        advance_cursor: Callable[[], Awaitable[None]],
+    ) -> None:
+        """Only the cursor shows a restore, so a recording counts as delivered once that has advanced too."""
         while True:
             interval_s = max(UPLOAD_INTERVAL_S_MIN, count_nodes() / NETWORK_UPLOADS_PER_S)
             await asyncio.sleep(interval_s * random.uniform(0, 2))
-            await _call_and_log(partial(self._upload_one_recording, uploader), "cannot upload a recording")
-
-    def _compute_peak_interval(self, origin_time: float) -> tuple[float, float]:
-        """Return the interval whose shaking belongs to the quake at `origin_time` and not to the next."""
-        later_times = [time for time in self._origin_times.values() if time > origin_time + _PEAK_DELAY_S_MAX]
-        return origin_time, min(later_times, default=origin_time + TAIL_S)
-
-    def _upload_one_recording(self, uploader: Uploader) -> None:
-        if self._needs_refill:
-            self._files.mark_all_pending()
-            self._needs_refill = False
-        if event_ids := [item for item in self._files.list_pending_ids() if item not in self._origin_times]:
+            event_ids = await self._access_files(self._list_undelivered_ids, "cannot list the recordings")
+            unfinished_ids = {event_id for event_id, quake in self._quakes.items() if not quake.is_finished}
+            if not (candidates := (event_ids or set()) - unfinished_ids - self._uploaded_ids):
+                continue
             # At random, so that one whose event the catalog lacks does not block the others.
-            recording = self._files.read_recording(event_id := random.choice(event_ids))
-            if recording is None or uploader.send_request(RECORDINGS, recording):
-                self._files.mark_delivered(event_id)
+            self._uploaded_ids.add(event_id := random.choice(sorted(candidates)))
+            if await _call_and_log(
+                partial(self._upload_recording, uploader, event_id), "cannot upload a recording"
+            ):
+                await advance_cursor()
+                await self._access_files(partial(self._mark_delivered, event_id), "cannot mark a recording")
+            else:
+                self._uploaded_ids.discard(event_id)
+
+    async def _resume_recordings(self) -> None:
+        recordings = await self._access_files(
+            self._files.read_unfinished_recordings, "cannot read the recordings"
+        )
+        for recording in recordings or ():
+            if recording.origin_time is not None and recording.arrival is not None:
+                self._quakes[recording.event_id] = _Quake(
+                    recording.origin_time, recording.arrival, saved_segments=recording.segments
+                )
+
+    async def _save_recordings(self, now: float, correction_s: float) -> None:
+        for event_id, quake in list(self._quakes.items()):
+            if quake.is_finished:
+                continue
+            # The sensor's last samples arrive some seconds late. After a boot, the clock can be far behind.
+            is_finished = abs(now - quake.origin_time) > TAIL_S + LEAD_S
+            if (recording := self._build_recording(event_id, quake, correction_s)) is not None:
+                if not is_finished:
+                    fields = msgspec.structs.asdict(recording)
+                    recording = UnfinishedRecording(
+                        **fields, origin_time=quake.origin_time, arrival=quake.arrival
+                    )
+                await self._access_files(
+                    partial(self._files.save_recording, recording), "cannot save a recording"
+                )
+            if is_finished:
+                quake.is_finished, quake.saved_segments = True, ()
+
+    def _build_recording(self, event_id: str, quake: _Quake, correction_s: float) -> Recording | None:
+        start_time, end_time = quake.origin_time - LEAD_S, quake.origin_time + TAIL_S
+        others = (other.arrival for other in self._quakes.values() if other.is_active)
+        peak_interval = find_peak_interval(quake.arrival, others, end_time)
+        return self.buffer.build_recording(
+            event_id, start_time, end_time, correction_s, peak_interval, quake.saved_segments
+        )
+
+    async def _access_files(self, function: Callable[[], _ResultT], failure_message: str) -> _ResultT | None:
+        async with self._file_lock:
+            return await _call_and_log(function, failure_message)
+
+    def _list_undelivered_ids(self) -> set[str]:
+        if self._needs_refill:
+            with contextlib.suppress(OSError):
+                self._mark_all_pending()
+        return {
+            *self._files.list_pending_ids(),
+            *(self._files.list_delivered_ids() if self._needs_refill else ()),
+        }
+
+    def _mark_all_pending(self) -> None:
+        self._files.mark_all_pending()
+        self._needs_refill = False
+
+    def _mark_delivered(self, event_id: str) -> None:
+        if event_id in self._uploaded_ids:
+            self._files.mark_delivered(event_id)
+            self._uploaded_ids.discard(event_id)
+
+    def _upload_recording(self, uploader: Uploader, event_id: str) -> bool:
+        recording = self._files.read_recording(event_id)
+        return recording is None or uploader.send_request(RECORDINGS, recording)
 
 
-async def _call_and_log(function: Callable[[], None], failure_message: str) -> None:
+async def _call_and_log(function: Callable[[], _ResultT], failure_message: str) -> _ResultT | None:
     try:
-        await run_in_daemon_thread(function)
+        return await run_in_daemon_thread(function)
     except (OSError, VerificationError) as error:
         logger.warning(failure_message, extra={"error": error})
+        return None

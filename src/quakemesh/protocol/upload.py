@@ -107,6 +107,8 @@ class Receipt(msgspec.Struct, frozen=True):
     """The other epochs whose successor the catalog lacks: at a gap, or the last before a reset."""
     is_revoked: bool = False
     """The catalog's roster has revoked the node, which cannot download that roster."""
+    cursor_time_ms: TimeMs | None = None
+    """When the cursor last advanced. A time before the previous receipt shows a restore, and not a clone."""
 
     @property
     def chain_ends(self) -> tuple[int, ...]:

@@ -1,6 +1,7 @@
 """A node's recording of one quake, as it is stored and uploaded."""
 
 import math
+from collections.abc import Iterable
 from typing import Annotated, TypeVar
 
 import msgspec
@@ -63,6 +64,19 @@ class Recording(msgspec.Struct, frozen=True):
     peak_acceleration: Annotated[float, msgspec.Meta(gt=0, le=PEAK_ACCELERATION_MAX)] | None
     """Of the stronger horizontal axis. None if there is none, or if a gap may have hidden the peak."""
     segments: Annotated[tuple[Segment, ...], msgspec.Meta(min_length=1)]
+
+    def measure_strength(self) -> float:
+        """Return the peak, or without one that of the samples, to decide which recordings to keep."""
+        return self.peak_acceleration or measure_peak(self.segments) or 0.0
+
+
+def measure_peak(segments: Iterable[Segment]) -> float | None:
+    """Return the peak of the stronger horizontal axis without its offset, or None if it has no motion."""
+    horizontal = select_valid_samples(np.concatenate([segment.samples for segment in segments]))[:, :2]
+    if not len(horizontal):
+        return None
+    peak = float(np.abs(horizontal - horizontal.mean(axis=0, dtype=np.float64)).max())
+    return peak if 0 < peak <= PEAK_ACCELERATION_MAX else None
 
 
 RECORDINGS = Endpoint("recording", "/v1/recordings", Recording, bool)

@@ -91,7 +91,7 @@ async def test_node_records_a_quake_and_refills_a_catalog_that_lost_it(tmp_path,
     network, service = Network(tmp_path), WaveformService(tmp_path)
     certificate, uploader = network.build_certificate("e1"), network.create_uploader(0)
     service.buffer.add_block(SampleBlock(ORIGIN_TIME - 20, 100, *SAMPLES.T))
-    service.handle_delivery(Delivery(certificate, "e1"))
+    service.handle_delivery(Delivery(certificate, "e1"), network.members[0].station)
 
     async def is_delivered():
         status, _ = await network.send_request(QUERY_PATH, token=OPERATOR_TOKEN)
@@ -100,7 +100,7 @@ async def test_node_records_a_quake_and_refills_a_catalog_that_lost_it(tmp_path,
     node = start_node(uploader, tmp_path, on_catalog_restored=service.request_refill)
     async with node as recorder, asyncio.TaskGroup() as tasks:
         capture = tasks.create_task(service.run_capture(lambda: ORIGIN_TIME + 100, lambda: 0))
-        uploads = tasks.create_task(service.run_uploads(uploader, lambda: 0))
+        uploads = tasks.create_task(service.run_uploads(uploader, lambda: 0, recorder.advance_cursor))
         recorder.save_certificate(certificate)
         for name in ("first", "second"):
             network.config = replace(network.config, data_directory=tmp_path / name)
@@ -124,7 +124,10 @@ async def test_peak_belongs_to_its_own_quake(tmp_path, monkeypatch, origin_delay
     service.buffer.add_block(SampleBlock(ORIGIN_TIME - 20, 100, *samples))
     for event_id, delay_s in zip("ab", origin_delays_s, strict=True):
         solution = replace(SOLUTION, origin_time=ORIGIN_TIME + delay_s)
-        service.handle_delivery(Delivery(network.build_certificate(event_id, solution=solution), event_id))
+        service.handle_delivery(
+            Delivery(network.build_certificate(event_id, solution=solution), event_id),
+            network.members[0].station,
+        )
     capture = asyncio.create_task(service.run_capture(lambda: ORIGIN_TIME + 200, lambda: 0))
     await wait_until(lambda: len(files.list_pending_ids()) == 2)
     await cancel_task(capture)
