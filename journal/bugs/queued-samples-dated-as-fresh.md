@@ -1,0 +1,11 @@
+# After a pause, old samples raised a live alert
+
+- **Found by:** the history tester (a model).
+- **Symptom:** Ten paused nodes sounded for a quake of 70 s before.
+- **Cause:** Lines without a time were dated by the read, although they had waited in the pipe. OpenEEW messages in
+  whole seconds had the same fault, and their network jitter looked like gaps.
+- **Fix:** `SampleClock` dates each sample after its predecessor for as long as samples arrive faster than real time.
+  Samples that may be either old or fresh are skipped.
+- **Cost:** The first packet after a real outage is dated before it, and up to 0.1 s after it is skipped. A script that
+  itself holds old samples back for over 0.1 s after the pause still needs a time column.
+- **Test:** `tests/node/sensors/test_irregular_streams.py`.

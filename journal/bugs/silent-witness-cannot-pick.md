@@ -1,0 +1,14 @@
+# Late, dead and booting sensors were witnesses against a quake
+
+- **Found by:** the sensors and core testers (models).
+- **Symptom:** Eight dead SeedLink feeds blocked an M6 that eight homes had picked, and feeds 3 s late delayed it by 3.7
+  s. So did 16 nodes that had just booted.
+- **Cause:** A node reported that it was sensing from its boot, with up to 8 s of delay, and for up to 80 s without
+  samples. The detector waits 1.2 s.
+- **Fix:** Each second, the node checks that its picker is armed, that samples arrived in the last 2.4 s, and that their
+  mean delay is at most 1.2 s. It starts as no witness. A dead SeedLink feed is stalled once the longest possible record
+  is 3 s overdue.
+- **Cost:** A late node's picks still count, but it no longer refutes noise, or counts among the four sensors that a
+  gateway's `can_warn` needs. That flag comes 3 to 4 s later after a boot.
+- **Test:** `tests/node/test_sensing.py` and
+  `test_node_is_no_witness_from_its_first_heartbeat_until_its_picker_is_ready`.
