@@ -8,6 +8,8 @@
 - **Fix:** Each second, the node checks that its picker is armed, that samples arrived in the last 2.4 s, and that their
   mean delay is at most 1.2 s. It starts as no witness. A dead SeedLink feed is stalled once the longest possible record
   is 3 s overdue.
+- **Tried and failed:** A moving mean of the delay. The backlog in the pipe at boot made prompt sensors late for over 6 s,
+  so it is now the median of nine means of a second each.
 - **Cost:** A late node's picks still count, but it no longer refutes noise, or counts among the four sensors that a
   gateway's `can_warn` needs. That flag comes 3 to 4 s later after a boot.
 - **Test:** `tests/node/test_sensing.py` and

@@ -85,6 +85,12 @@ def test_dead_feed_is_no_witness_after_4_s_and_stalled_after_12_s(run_sensing, c
     assert run_sensing(57, config, blocks)[0].monitor.state == "stalled"
 
 
+def test_backlog_in_the_pipe_at_boot_does_not_make_a_prompt_sensor_late(run_sensing):
+    signal = Signal(30)
+    blocks = signal.build_blocks(1000, start_time=-10.0)[:1] + signal.build_blocks(start_time=-10.0)[40:]
+    assert is_witness(run_sensing(2.5, STDIN, blocks)[1])
+
+
 def test_sensor_that_cannot_pick_is_a_fault_and_no_witness(run_sensing):
     signal = Signal(30)
     signal.samples[0] = np.nan

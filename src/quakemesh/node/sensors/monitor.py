@@ -1,7 +1,9 @@
 """Checks a running sensor from a few samples of each interval. It does no I/O."""
 
 import math
+import statistics
 from collections import deque
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -39,6 +41,16 @@ _WITNESS_DELAY_S_MAX = 1.2
 # Packets of this length alone give that mean delay.
 _WITNESS_PACKET_S_MAX = 2 * _WITNESS_DELAY_S_MAX
 _AVERAGING_S = 20.0
+_DELAY_SUM_S, _DELAY_SUM_COUNT = 1.0, 9
+
+
+@dataclass
+class _DelaySum:
+    """How much later than the promptest sample those arrived that were received from `start_time` on."""
+
+    start_time: float
+    duration_s: float = 0.0
+    weighted_delay: float = 0.0
 
 
 class SensorMonitor:
@@ -60,9 +72,7 @@ class SensorMonitor:
         # The sample time minus the monotonic time of receipt, for the promptest block of each interval.
         self._clock_offset_s = self._previous_clock_offset_s = -math.inf
         self._signal_time = -math.inf
-        self._duration_s = 0.0
-        self._excess_delay_s = 0.0
-        """The mean delay of a sample beyond that of the promptest one."""
+        self._delay_sums: deque[_DelaySum] = deque(maxlen=_DELAY_SUM_COUNT)
         self._armed_share, self._is_armed = 1.0, False
 
     @property
@@ -104,7 +114,7 @@ class SensorMonitor:
         return (
             self._is_armed
             and now.monotonic - self._signal_time <= _WITNESS_PACKET_S_MAX
-            and self.measure_delay_s(now, host_error_s) + self._excess_delay_s <= _WITNESS_DELAY_S_MAX
+            and self.measure_delay_s(now, host_error_s) + self._get_excess_delay_s() <= _WITNESS_DELAY_S_MAX
         )
 
     def close_interval(self) -> None:
@@ -145,11 +155,16 @@ class SensorMonitor:
         return now.wall - now.monotonic - max(self._clock_offset_s, self._previous_clock_offset_s)
 
     def _average_delay(self, block: SampleBlock, now: Instant) -> None:
-        """The limit keeps one pause of the process from dominating the mean."""
+        sums = self._delay_sums
+        if not sums or now.monotonic - sums[-1].start_time >= _DELAY_SUM_S:
+            sums.append(_DelaySum(now.monotonic))
         middle_time, block_s = (block.start_time + _get_end_time(block)) / 2, _get_duration_s(block)
-        excess_s = min(_WITNESS_PACKET_S_MAX, self._clock_offset_s - (middle_time - now.monotonic))
-        self._duration_s = min(_AVERAGING_S, self._duration_s) + block_s
-        self._excess_delay_s += (excess_s - self._excess_delay_s) * block_s / self._duration_s
+        sums[-1].duration_s += block_s
+        sums[-1].weighted_delay += block_s * (self._clock_offset_s - (middle_time - now.monotonic))
+
+    def _get_excess_delay_s(self) -> float:
+        """The median ignores the backlog that arrives at once after a boot or a pause."""
+        return statistics.median_low(item.weighted_delay / item.duration_s for item in self._delay_sums)
 
     def _measure_rest_state(self, blocks: list[SampleBlock]) -> None:
         if sum(len(block.vertical) for block in blocks) < _REST_SAMPLE_COUNT:
