@@ -13,6 +13,9 @@ CONFIGURATIONS = {
     "3 members, 3 ballots, a leader restarts": partial(configurations.build_restarts, (0, 1, 0), (0,)),
     "3 members, 2 ballots, 2 restarts": partial(configurations.build_restarts, (0, 1), (0, 2)),
     "3 members, 2 successors, 1 restart": partial(configurations.build_rival_reconfigurations, (0, 1), (2,)),
+    "A lost disk and an outage beyond every timer, 3 ballots": partial(
+        configurations.build_outage_beyond_every_timer, (1, 2, 1), 30
+    ),
     "A quake during a reconfiguration, 4 ballots": partial(
         configurations.build_quake_during_reconfiguration, (2,), (3, 1)
     ),

@@ -1,5 +1,6 @@
 """Small configurations whose interleavings are explored. Each function returns an `Explorer`."""
 
+from quakemesh.mesh.consensus.core.quorum import may_replace_member
 from quakemesh.mesh.consensus.core.replica import Replica
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.messages import Reconfiguration
@@ -108,6 +109,30 @@ def build_restart_after_reconfiguration():
     group.run_on_side([0, 2], Replica.propose_reconfiguration, build_reconfiguration(3))
     group.restart_members([2])
     return Explorer(group, list_ballots(THREE, [0, 0, 1]), list_reconfigurations([1]))
+
+
+def build_outage_beyond_every_timer(leaders=(1,), witness_count=7):
+    """Members 0 and 2 have decided a successor, which the smallest majority of the witnesses has stored.
+
+    All restart after their messages have expired, and member 2 has lost its disk. Members 1 and 2 may end
+    their recovery at any time, with the answers of any of the witnesses that are unaware of the successor.
+    """
+    group, reconfiguration = Group(THREE), build_reconfiguration(3)
+    group.elect_leader([0, 2])
+    group.run_on_side([0, 2], Replica.propose_reconfiguration, reconfiguration)
+    group.restart_members([0, 1, 2])
+    group.apply_input(0, Replica.change_epoch, reconfiguration.successor)
+    group.in_flight.clear()
+    answers = [(True,) * count + (False,) * (witness_count - count) for count in range(witness_count + 1)]
+    informed_count = min(map(sum, filter(may_replace_member, answers))) - 1
+    timeouts = [
+        (member, Replica.end_recovery, confirmations)
+        for member in (1, 2)
+        for confirmations in answers[: witness_count - informed_count + 1]
+    ]
+    exclusions = [(leader, Replica.exclude_members, (0,)) for leader in set(leaders)]
+    repeated_inputs = timeouts + exclusions + list_proposals(leaders) + list_reconfigurations(leaders)
+    return Explorer(group, list_ballots(THREE, leaders), repeated_inputs)
 
 
 def build_quake_during_reconfiguration(old_leaders=(2,), new_leaders=(3,)):

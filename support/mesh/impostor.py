@@ -5,6 +5,7 @@ import itertools
 from quakemesh.mesh.effects import Datagram
 from quakemesh.protocol import roster_datagrams, wire
 from quakemesh.protocol.alerts import Epoch
+from quakemesh.protocol.epoch_chain import compute_epoch_id
 from quakemesh.protocol.messages import Ack
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.quorum import select_quorum
@@ -24,6 +25,7 @@ class Impostor:
     def __init__(self, cluster, member):
         self.member = member
         self.clock_offset_s = 0.0
+        self.epoch = None
         self.unacknowledged_types = ()
         self.received_messages = []
         self._cluster = cluster
@@ -47,7 +49,8 @@ class Impostor:
         self.received_messages.append(message)
         if header.needs_ack and not isinstance(message, self.unacknowledged_types):
             wall_time_ms = round((self._cluster.wall_time + self.clock_offset_s) * 1000)
-            self.send_message([header.sender], Ack(header.counter, wall_time_ms))
+            epoch = self.epoch and compute_epoch_id(self.epoch)
+            self.send_message([header.sender], Ack(header.counter, wall_time_ms, epoch=epoch))
 
 
 class Signers:

@@ -3,6 +3,7 @@
 import pytest
 
 from quakemesh.mesh.consensus import driver
+from quakemesh.mesh.consensus.core import replica
 from quakemesh.mesh.liveness.local_health import TIMEOUT_S_MIN
 from quakemesh.protocol import wire
 from quakemesh.simulation.scenario import KillFault, OfflineFault, QuakeSpec
@@ -50,6 +51,7 @@ def test_restarted_signer_gives_the_other_side_an_emergency_certificate():
 
 def test_virtual_run_catches_a_member_that_votes_straight_after_its_restart(monkeypatch):
     monkeypatch.setattr(driver, "RETENTION_S", 0.0)
+    monkeypatch.setattr(replica, "has_caught_up", lambda confirmations: True)
     _, verdict = run_signer_restart_on_the_other_side()
     assert list(verdict.violation_counts) == ["two_regular_ids"]
 

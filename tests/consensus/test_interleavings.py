@@ -22,6 +22,7 @@ CONFIGURATIONS = {
     "rival successors": lambda: configurations.build_rival_reconfigurations((0, 1)),
     "split successors": configurations.build_split_reconfiguration_vote,
     "forgotten successor": configurations.build_restart_after_reconfiguration,
+    "long outage": configurations.build_outage_beyond_every_timer,
     "quake and successor": configurations.build_quake_during_reconfiguration,
     "emergency epochs": configurations.build_overlapping_emergency_epochs,
     "emergency and regular": configurations.build_emergency_beside_a_regular_id,
@@ -62,6 +63,12 @@ MUTATIONS = {
         ("forgotten promise", Leader._can_admit_members, "== len(self.epoch.members)", ">= 2"),
     "an epoch that may have ended admits nobody":
         ("forgotten successor", Leader._can_admit_members, "self.unfinished_reconfiguration", "None"),
+    "waiting does not end a recovery":
+        ("long outage", Replica.end_recovery, "has_caught_up(confirmations)", "True"),
+    "a recovery needs more than a majority of the witnesses":
+        ("long outage", quorum.has_caught_up, "3 * sum", "4 * sum"),
+    "a majority of the witnesses learns of a successor":
+        ("long outage", quorum.may_replace_member, "2 * sum", "4 * sum"),
     "a vote for a successor is stored":
         ("rival successors", Acceptor._cast_vote, "request.reconfiguration", "None"),
     "a leader finishes a reconfiguration":

@@ -170,9 +170,10 @@ def test_chain_accepts_each_change_once_and_in_order():
     first, second = sign_epoch_change(INITIAL_EPOCH, EPOCH_1), sign_epoch_change(EPOCH_1, EPOCH_2)
     fork = sign_epoch_change(INITIAL_EPOCH, Epoch(1, (0, 1, 2, 3, 9)))
     results = [chain.add_change(change) for change in (second, first, first, fork, second)]
-    assert results == [False, True, False, False, True]
+    assert results == [False, True, False, True, True]
     assert chain.current == EPOCH_2
-    assert fork.successor not in chain
+    assert chain.rival_changes == [fork]
+    assert chain.is_retired(fork.successor)
     assert [chain.get_changes_after(number) for number in range(4)] == [[first, second], [second], [], []]
 
 

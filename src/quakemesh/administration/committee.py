@@ -27,6 +27,9 @@ def select_initial_epoch(catalog_url: str, previous: Roster, candidate: Roster) 
         return previous.initial_epoch
     chain = fetch_epoch_chain(catalog_url, previous)
     kept_members = [member for member in chain.current.members if member not in revoked_indexes]
+    if chain.is_forked and previous.is_upgrade_finished:
+        # Only the members know which branch they follow.
+        return select_new_committee(previous, candidate)
     if len(chain.current.members) - len(kept_members) >= 2 and previous.is_upgrade_finished:
         return select_new_committee(previous, candidate, kept_members)
     for change in reversed(chain.changes):

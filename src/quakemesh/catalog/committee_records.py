@@ -10,11 +10,12 @@ from quakemesh.catalog.review.windows import queue_windows
 from quakemesh.catalog.roster_archive import select_past_roster
 from quakemesh.catalog.roster_history import was_ever_quorum, was_recent_quorum
 from quakemesh.errors import VerificationError
-from quakemesh.protocol.alerts import Certificate, EpochChange
+from quakemesh.protocol.alerts import Certificate, Epoch, EpochChange
 from quakemesh.protocol.certificates import UnknownEpochError, has_authority, verify_certificate
 from quakemesh.protocol.delivery import began_in_shadow_mode
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.roster import Roster
+from quakemesh.protocol.upload import EPOCH_CHANGE_COUNT_MAX, Upload
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 
@@ -25,6 +26,7 @@ class CommitteeRecords:
         self._connection = connection
         self._roster = roster
         self._change_numbers = event_store.select_epoch_numbers(connection)
+        self._unknown_epochs: set[Epoch] = set()
 
     @property
     def trust_version(self) -> int:
@@ -34,14 +36,30 @@ class CommitteeRecords:
     def list_chain_ends(self) -> tuple[int, ...]:
         """Return the number of each known epoch for whose successor no change is stored."""
         appointed_epochs = (*self._roster.root_epochs, self._roster.initial_epoch)
-        numbers = self._change_numbers | {epoch.number for epoch in appointed_epochs}
-        return tuple(sorted(number for number in numbers if number + 1 not in self._change_numbers))
+        change_numbers = set(self._change_numbers)
+        numbers = change_numbers | {epoch.number for epoch in appointed_epochs}
+        return tuple(sorted(number for number in numbers if number + 1 not in change_numbers))
+
+    def find_branch_end(self, upload: Upload) -> int | None:
+        """Return the epoch number after which the sender of the applied `upload` may have unknown changes.
+
+        If it follows another branch, successive uploads lead back to the fork, and then to that branch's end.
+        """
+        epochs = [change.successor for change in upload.epoch_changes]
+        if epochs and epochs[0] not in self._chain:
+            # The next upload ends with the same change, so one that never verifies is not requested again.
+            return max(0, epochs[0].number - EPOCH_CHANGE_COUNT_MAX)
+        numbers = [epoch.number for epoch in epochs[-1:] if epoch in self._chain]
+        for certificate in upload.certificates:
+            if certificate.epoch in self._unknown_epochs:
+                numbers.append(max(0, certificate.epoch.number - 1))
+        return min(numbers, default=None)
 
     def add_epoch_change(self, change: EpochChange, sender_index: int) -> bool:
         if self._roster.is_revoked(sender_index) or not self._chain.add_change(change):
             return False  # Every node keeps every change, so a revoked one need not be believed.
         event_store.insert_epoch_change(self._connection, change)
-        self._change_numbers.add(change.successor.number)
+        self._change_numbers.append(change.successor.number)
         return True
 
     def add_certificate(self, certificate: Certificate, sender_index: int, now: float) -> bool:
@@ -67,6 +85,8 @@ class CommitteeRecords:
         roster = self._roster
         if any(pick.node_index >= len(roster) for pick in certificate.alert.evidence):
             raise UnknownEpochError(f"roster version {roster.version} lacks a node of the evidence")
+        if not certificate.epoch.emergency and certificate.epoch not in self._chain:
+            self._unknown_epochs.add(certificate.epoch)
         verify_certificate(self._chain, certificate)
         if has_authority(roster, certificate):
             return

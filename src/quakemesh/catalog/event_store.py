@@ -143,17 +143,18 @@ def link_events(connection: sa.Connection, ids: Collection[str], now: float) -> 
 
 def select_epoch_changes(connection: sa.Connection, after_number: int) -> list[EpochChange]:
     table = schema.epoch_changes
-    statement = sa.select(table.c.change).where(table.c.number > after_number).order_by(table.c.number)
+    statement = sa.select(table.c.change).where(table.c.number > after_number).order_by(*table.primary_key)
     return [msgspec.msgpack.decode(data, type=EpochChange) for data in connection.scalars(statement)]
 
 
-def select_epoch_numbers(connection: sa.Connection) -> set[int]:
-    return set(connection.scalars(sa.select(schema.epoch_changes.c.number)))
+def select_epoch_numbers(connection: sa.Connection) -> list[int]:
+    """A number occurs once for each branch of a forked chain."""
+    return list(connection.scalars(sa.select(schema.epoch_changes.c.number)))
 
 
 def insert_epoch_change(connection: sa.Connection, change: EpochChange) -> None:
     row = (change.successor.number, msgspec.msgpack.encode(change))
-    insert_rows(connection, schema.epoch_changes, ("number", "change"), [row], replace=True)
+    insert_rows(connection, schema.epoch_changes, ("number", "change"), [row])
 
 
 def _select_by_ids(connection: sa.Connection, ids: Collection[str]) -> list[Event]:

@@ -99,16 +99,21 @@ class _Transaction:
         insert_sensing_gaps(self._connection, self._sensing_gaps)
         chain_ends = self._committee_records.list_chain_ends()
         return {
-            index: Receipt(
-                status.cursor,
-                chain_ends[-1],
-                self._time_ms,
-                index in stale_indexes,
-                chain_ends[:-1],
-                is_revoked=self._roster.is_revoked(index),
-            )
+            index: self._build_receipt(status, uploads[index], index in stale_indexes, chain_ends)
             for index, status in statuses.items()
         }
+
+    def _build_receipt(
+        self, status: NodeStatus, upload: Upload, is_stale: bool, chain_ends: tuple[int, ...]
+    ) -> Receipt:
+        *numbers, last_number = chain_ends
+        is_revoked = self._roster.is_revoked(status.node_index)
+        number = None if is_stale or is_revoked else self._committee_records.find_branch_end(upload)
+        if number is not None and number < last_number:
+            numbers = sorted({*numbers, number})
+        return Receipt(
+            status.cursor, last_number, self._time_ms, is_stale, tuple(numbers), is_revoked=is_revoked
+        )
 
     def _apply_upload(self, status: NodeStatus, upload: Upload, invalid_picks: Set[Pick]) -> NodeStatus:
         """Return the node's new status."""

@@ -78,7 +78,7 @@ epoch_changes = sa.Table(
     "epoch_changes",
     metadata,
     sa.Column("number", sa.BigInteger, primary_key=True, autoincrement=False),
-    sa.Column("change", sa.LargeBinary, nullable=False),
+    sa.Column("change", sa.LargeBinary, primary_key=True),
 )
 
 certificates = sa.Table(

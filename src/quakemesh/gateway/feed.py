@@ -34,9 +34,10 @@ class KeysUpdate(msgspec.Struct, frozen=True):
 
 
 class EpochsUpdate(msgspec.Struct, frozen=True):
-    """The whole chain."""
+    """The whole chain. `rival_changes` are those of the branches that it does not follow."""
 
     changes: tuple[EpochChange, ...]
+    rival_changes: tuple[EpochChange, ...] = ()
 
 
 class StatusUpdate(msgspec.Struct, frozen=True):
@@ -81,6 +82,7 @@ class FeedState:
         self.load: LoadUpdate | None = None
         self.silent_test: SilentTestState | None = None
         self.epoch_changes: tuple[EpochChange, ...] = ()
+        self.rival_changes: tuple[EpochChange, ...] = ()
         self.history = History()
         self._can_warn_until = 0.0
 
@@ -112,7 +114,7 @@ class FeedState:
             case KeysUpdate():
                 self.keys = update
             case EpochsUpdate():
-                self.epoch_changes = update.changes
+                self.epoch_changes, self.rival_changes = update.changes, update.rival_changes
             case StatusUpdate():
                 self._can_warn_until = time.monotonic() + STATUS_TIMEOUT_S if update.can_warn else 0.0
                 self.status = update
@@ -131,7 +133,7 @@ class FeedState:
         """Return the updates that bring an empty `FeedState` to this state."""
         return [
             *(update for update in (self.keys, self.silent_test) if update is not None),
-            EpochsUpdate(self.epoch_changes),
+            EpochsUpdate(self.epoch_changes, self.rival_changes),
             msgspec.structs.replace(self.status, can_warn=self.can_warn),
             *self.history.deliveries,
             *self.history.explanations.values(),

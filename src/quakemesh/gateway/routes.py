@@ -130,7 +130,8 @@ class _Handlers:
             after = int(request.query.get("after", "0"))
         except ValueError:
             raise web.HTTPBadRequest(text="after: expected an epoch number") from None
-        changes = [change for change in self._state.epoch_changes if change.successor.number > after]
+        branches = self._state.rival_changes if "rivals" in request.query else self._state.epoch_changes
+        changes = [change for change in branches if change.successor.number > after]
         body = msgspec.msgpack.encode(changes[: api.EPOCH_PAGE_SIZE])
         return web.Response(body=body, content_type=_MSGPACK_TYPE)
 

@@ -122,7 +122,7 @@ class MeshSource(Source):
                 self._past_certificates.clear()  # The previous roster may have withheld them wrongly.
                 coverage = compute_coverage(roster)
             if roster.version != roster_version or not self._is_chain_published:
-                publish(EpochsUpdate(tuple(chain.changes)))
+                publish(EpochsUpdate(tuple(chain.changes), tuple(chain.rival_changes)))
             roster_version, self._is_chain_published = roster.version, True
             can_warn = endpoint.node.is_committee_reachable() and self.can_detect
             publish(

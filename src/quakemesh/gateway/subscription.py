@@ -24,9 +24,9 @@ from quakemesh.gateway.history import History, PastDelivery
 from quakemesh.gateway.network_clock import NetworkClock, get_uptime_s
 from quakemesh.gateway.trust import TrustStore
 from quakemesh.mesh.effects import Delivery
-from quakemesh.protocol.alerts import Certificate, EpochChange
-from quakemesh.protocol.certificates import UnknownEpochError
+from quakemesh.protocol.alerts import Certificate, Epoch, EpochChange
 from quakemesh.protocol.delivery import DeliveryFilter
+from quakemesh.protocol.epoch_chain import UnknownPredecessorError
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.key_chain import NetworkKeyError
 from quakemesh.protocol.silent_test import SilentTestProof
@@ -264,16 +264,14 @@ class Subscription:
                 self._history.explanations[event.explanation.event_id] = event
                 self._on_update(event)
             case SilentTestProof() if event.test_id not in self._recent_test_ids:
+                await self._load_epoch(url, event.epoch)
                 self._trust.verify_test_proof(event)
                 self._recent_test_ids.append(event.test_id)
                 self._on_update(event)
 
     async def _accept_certificate(self, url: str, certificate: Certificate) -> None:
-        try:
-            self._trust.verify_certificate(certificate)
-        except UnknownEpochError:
-            await self._load_epochs(url, certificate.epoch.number)
-            self._trust.verify_certificate(certificate)
+        await self._load_epoch(url, certificate.epoch)
+        self._trust.verify_certificate(certificate)
         await self._queue.put((certificate, time.time()))
 
     async def _load_keys(self, url: str, heartbeat: api.Heartbeat) -> None:
@@ -283,12 +281,36 @@ class Subscription:
         if heartbeat.epoch_number > self._trust.epoch_number:
             await self._load_epochs(url, heartbeat.epoch_number)
 
+    async def _load_epoch(self, url: str, epoch: Epoch) -> None:
+        if self._trust.is_epoch_missing(epoch):
+            await self._load_epochs(url, epoch.number)
+        if self._trust.is_epoch_missing(epoch):
+            await self._load_all_branches(url)
+
     async def _load_epochs(self, url: str, epoch_number: int) -> None:
-        while (previous_number := self._trust.find_known_number(epoch_number)) < epoch_number:
-            body = await self._download(url, f"{api.EPOCHS_PATH}?after={previous_number}")
-            self._trust.add_epoch_changes(msgspec.msgpack.decode(body, type=list[EpochChange]))
-            if self._trust.find_known_number(epoch_number) == previous_number:
-                raise VerificationError(f"the gateway has no epoch change after epoch {previous_number}")
+        try:
+            await self._load_changes_after(url, self._trust.find_known_number(epoch_number))
+        except UnknownPredecessorError:
+            await self._load_all_branches(url)
+
+    async def _load_all_branches(self, url: str) -> None:
+        await self._load_changes_after(url, 0)
+        self._trust.add_epoch_changes(await self._download_changes(url, "rivals"), is_followed=False)
+
+    async def _load_changes_after(self, url: str, epoch_number: int) -> None:
+        while True:
+            self._trust.add_epoch_changes(
+                changes := await self._download_changes(url, f"after={epoch_number}")
+            )
+            if len(changes) < api.EPOCH_PAGE_SIZE:
+                return
+            if (last_number := self._trust.find_known_number(changes[-1].successor.number)) <= epoch_number:
+                raise VerificationError(f"the gateway has no epoch change after epoch {epoch_number}")
+            epoch_number = last_number
+
+    async def _download_changes(self, url: str, query: str) -> list[EpochChange]:
+        body = await self._download(url, f"{api.EPOCHS_PATH}?{query}")
+        return msgspec.msgpack.decode(body, type=list[EpochChange])
 
     async def _download(self, url: str, path: str) -> bytes:
         body = bytearray()

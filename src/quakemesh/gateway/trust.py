@@ -5,7 +5,7 @@ import re
 
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway.feed import EpochsUpdate, KeysUpdate, PublishUpdate
-from quakemesh.protocol.alerts import Certificate, EpochChange
+from quakemesh.protocol.alerts import Certificate, Epoch, EpochChange
 from quakemesh.protocol.certificates import verify_public_certificate
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.explanations import SignedExplanation, verify_explanation
@@ -46,6 +46,11 @@ class TrustStore:
         assert self._chain is not None
         return self._chain.find_known_number(epoch_number)
 
+    def is_epoch_missing(self, epoch: Epoch) -> bool:
+        """Return whether further epoch changes can make `epoch` verifiable."""
+        chain = self._chain
+        return not (chain is None or epoch.emergency or epoch in chain or chain.is_root_number(epoch.number))
+
     def verify_network_key(self, offered_key: bytes) -> None:
         """`offered_key` is a gateway's first network key, which only a directory links to the pinned one."""
         if self._directory is not None and offered_key != self._directory.key_chain.first_key:
@@ -76,13 +81,16 @@ class TrustStore:
             )
         )
 
-    def add_epoch_changes(self, changes: list[EpochChange]) -> None:
+    def add_epoch_changes(self, changes: list[EpochChange], is_followed: bool = True) -> None:
+        """`is_followed` means that the gateway follows the branch of `changes`, so this store does too."""
         assert self._chain is not None
         try:
             for change in changes:
                 self._chain.add_change(change)
+                if is_followed and self._chain.can_follow(change.successor):
+                    self._chain.follow_branch(change.successor)
         finally:
-            self._on_update(EpochsUpdate(tuple(self._chain.changes)))
+            self._on_update(EpochsUpdate(tuple(self._chain.changes), tuple(self._chain.rival_changes)))
 
     def verify_explanation(self, explanation: SignedExplanation, now: float) -> None:
         if self._directory is None:

@@ -101,6 +101,7 @@ class MeshNode:
             phase,
             events,
             effects,
+            rng,
             routes,
             self._clock_monitor,
             self._handle_events_changed,
@@ -253,9 +254,10 @@ class MeshNode:
             self._member.replace_roster(roster)
             self._links.replace_roster(roster)
             self._path_timer.start()
-            self.chain.replace_keys(roster)
-            self._routes.handle_roster_changed()
-            self._roles.handle_roster_changed()
+            with self._gossip.track_chain():
+                self.chain.replace_keys(roster)
+                self._routes.handle_roster_changed()
+                self._roles.handle_roster_changed()
             self._reporter.resend_reports()
             self._gossip.handle_roster_changed()
             self._roster_exchange.handle_roster_changed()

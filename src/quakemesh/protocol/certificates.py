@@ -123,8 +123,7 @@ def verify_public_certificate(chain: EpochChain, certificate: Certificate) -> No
 def _verify_votes(chain: EpochChain, certificate: Certificate) -> None:
     epoch = certificate.epoch
     if not epoch.emergency and epoch not in chain:
-        is_contradicted = chain.find_known_number(epoch.number) == epoch.number
-        error_type = VerificationError if is_contradicted else UnknownEpochError
+        error_type = VerificationError if chain.is_root_number(epoch.number) else UnknownEpochError
         raise error_type(f"epoch {epoch.number} with members {epoch.members} is not in the signed chain")
     if any(vote.node_index >= len(chain.keys) for vote in certificate.votes):
         raise UnknownEpochError(f"epoch {epoch.number} with members {epoch.members} has an unknown voter")

@@ -21,6 +21,7 @@ from quakemesh.protocol.alerts import (
     Vote,
     Votes,
 )
+from quakemesh.protocol.epoch_chain import EpochId
 from quakemesh.protocol.orders import SignedOrder
 from quakemesh.protocol.picks import NodeIndex, Pick, SafeInteger, TimeMs
 from quakemesh.protocol.topology import CELL_SIZE_MAX
@@ -63,6 +64,8 @@ class Ack(_Record, frozen=True, tag=1):
     backlog_ms: int = 0
     summary_interval_ms: int = 0
     roster_version: int = 0
+    epoch: EpochId | None = None
+    """The sender's current epoch."""
 
 
 class Heartbeat(_Record, frozen=True, tag=2):

@@ -20,6 +20,7 @@ REPLICA_COUNT = 3
 CELL_SIZE_MAX = 48
 DISTRICT_SIZE_MAX = 1536
 COMMITTEE_CANDIDATE_COUNT = 128
+WITNESS_COUNT = 30
 _COVERAGE_RATIO = 1.6
 _GRID_DEPTH_MAX = 50  # 25 bisections per axis resolve about one meter.
 
@@ -128,6 +129,11 @@ class Topology:
         cells = self._node_cells[members].astype(np.int64)
         domains = (cells, np.array(self._cell_districts)[cells])
         return self._rank_members(members, _COMMITTEE_POINT, domains, COMMITTEE_CANDIDATE_COUNT)
+
+    @property
+    def witnesses(self) -> Ranking:
+        """The nodes that confirm a committee's epoch, and that are told of its successor at once."""
+        return self.committee_ranking[:WITNESS_COUNT]
 
     def _rank_aggregators(self, cell: int) -> Ranking:
         return self._rank_members(self.cell_members[cell], _AGGREGATOR_POINT, [])

@@ -24,6 +24,7 @@ from quakemesh.mesh.consensus.verification import (
     verify_records,
     verify_request,
 )
+from quakemesh.mesh.consensus.witnesses import Witnesses
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
@@ -67,6 +68,7 @@ class Driver:
         quorum: QuorumMonitor,
         routes: Routes,
         events: EventTable,
+        witnesses: Witnesses,
     ) -> None:
         self._member = member
         self._planner = planner
@@ -74,6 +76,7 @@ class Driver:
         self._channel = channel
         self._detector = detector
         self._events = events
+        self._witnesses = witnesses
         self._replica = Replica(member.node_index, Acceptor(boot_id, member.chain.current))
         self._election = Election(self._replica, clock, detector, quorum, routes)
         self._merger = ArchiveMerger(member, clock, channel, events)
@@ -201,15 +204,23 @@ class Driver:
             replica.change_epoch(self._member.chain.current)
             self._election.forget_leader()
             self._epoch_time = now
-        recovery_s = RETENTION_S if self._member.roster.is_upgrade_finished else _UPGRADE_RECOVERY_S
-        if not replica.acceptor.is_voter and now - self._epoch_time >= recovery_s:
-            self._execute_outputs(replica.end_recovery())
+        if not replica.acceptor.is_voter and replica.node_index in replica.acceptor.epoch.members:
+            self._execute_outputs(self._continue_recovery(now - self._epoch_time))
         if now - self._expiry_time >= RETENTION_S:
             replica.acceptor.records.expire_records()
             self._expiry_time = now
         for request in list(replica.leader.rounds.values()) if replica.leader else ():
             if self._events.has_certificate(request):
                 replica.finish_round(request.alert.event_id)
+
+    def _continue_recovery(self, elapsed_s: float) -> list[Output]:
+        if not self._member.roster.is_upgrade_finished:
+            return self._replica.end_recovery([True]) if elapsed_s >= _UPGRADE_RECOVERY_S else []
+        return (
+            self._replica.end_recovery(self._witnesses.poll_confirmations())
+            if elapsed_s >= RETENTION_S
+            else []
+        )
 
     def _update_leadership(self, is_quake_waiting: bool) -> None:
         leader = self._replica.leader

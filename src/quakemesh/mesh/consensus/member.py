@@ -8,6 +8,7 @@ from quakemesh.mesh.consensus.known_events import build_known_event
 from quakemesh.mesh.consensus.monitoring import CommitteeMonitor
 from quakemesh.mesh.consensus.proposals import ProposalTable
 from quakemesh.mesh.consensus.reconfiguration import EndorsementTable
+from quakemesh.mesh.consensus.witnesses import Witnesses
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
@@ -66,7 +67,8 @@ class CommitteeMember(RoleMachine):
         self._events = events
         self._routes = routes
         self._planner = EventPlanner(member.roster.stations)
-        self._endorsements = EndorsementTable(member, activation.clock, detector, probes, routes)
+        witnesses = Witnesses(member, activation.clock, channel, detector, events)
+        self._endorsements = EndorsementTable(member, activation.clock, detector, probes, routes, witnesses)
         self._driver = Driver(
             member,
             rng.getrandbits(53),
@@ -77,6 +79,7 @@ class CommitteeMember(RoleMachine):
             quorum,
             routes,
             events,
+            witnesses,
         )
         self._monitor = CommitteeMonitor(member, activation.clock, detector, quorum, phase, routes)
         self._step_timer = activation.create_timer(self._run_step)

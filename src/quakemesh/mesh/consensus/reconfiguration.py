@@ -1,6 +1,8 @@
 """Replaces a failed committee member once a majority has independently chosen the same successor."""
 
 from quakemesh.mesh.clock import Clock
+from quakemesh.mesh.consensus.core.quorum import may_replace_member
+from quakemesh.mesh.consensus.witnesses import Witnesses
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.local_member import LocalMember
@@ -23,12 +25,14 @@ class EndorsementTable:
         detector: FailureDetector,
         probes: ProbeScheduler,
         routes: Routes,
+        witnesses: Witnesses,
     ) -> None:
         self._member = member
         self._clock = clock
         self._detector = detector
         self._probes = probes
         self._routes = routes
+        self._witnesses = witnesses
         self._endorsements: dict[int, tuple[float, Endorsement]] = {}
 
     def build_endorsement(self) -> Endorsement | None:
@@ -47,6 +51,8 @@ class EndorsementTable:
             members.remove(unreachable[-1])
             candidates = self._probe_reachable_candidates(members)
         if not candidates or not route.are_replicas_confirmed(_ENDORSEMENT_AGE_S_MAX):
+            return None
+        if not may_replace_member(self._witnesses.poll_confirmations()):
             return None
         successor = Epoch(epoch.number + 1, (*members, candidates[0]))
         return Endorsement(

@@ -122,8 +122,13 @@ class Tally:
             certificate = Certificate(request.alert, request.epoch, request.ballot, votes)
             self._channel.send(self._member.node_index, Announcement(Role.COMMITTEE, certificate))
         else:
-            successor = request.reconfiguration.successor
-            peers = (*request.epoch.members, *successor.members, *self._member.roster.gateway_indexes)
+            successor, roster = request.reconfiguration.successor, self._member.roster
+            peers = (
+                *request.epoch.members,
+                *successor.members,
+                *roster.gateway_indexes,
+                *roster.topology.witnesses,
+            )
             update = EpochUpdate((EpochChange(successor, request.ballot, votes),))
             self._channel.broadcast(dict.fromkeys(peers), EpochUpdate, update)
         return True

@@ -1,6 +1,8 @@
 """Receives, verifies and stores certificates."""
 
-from collections.abc import Callable, Iterable, Sequence
+import contextlib
+import random
+from collections.abc import Callable, Iterator, Sequence
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.clock_monitor import ClockMonitor
@@ -11,6 +13,7 @@ from quakemesh.mesh.dissemination.archive_server import POLL_INTERVAL_S, Archive
 from quakemesh.mesh.dissemination.deliverer import Deliverer
 from quakemesh.mesh.dissemination.emergency_trust import EmergencyTrust
 from quakemesh.mesh.dissemination.event_table import EventTable, is_superseded
+from quakemesh.mesh.dissemination.fork_resolver import ForkResolver
 from quakemesh.mesh.dissemination.relay import Relay
 from quakemesh.mesh.dissemination.repair import Repair
 from quakemesh.mesh.dissemination.table_entry import TableEntry
@@ -23,8 +26,9 @@ from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Scheduler
-from quakemesh.protocol.alerts import Certificate, EpochChange, has_regular_majority
+from quakemesh.protocol.alerts import Certificate, Epoch, EpochChange, has_regular_majority
 from quakemesh.protocol.certificates import UnknownEpochError, has_authority, verify_certificate
+from quakemesh.protocol.epoch_chain import UnknownPredecessorError
 from quakemesh.protocol.messages import (
     Accepted,
     Announcement,
@@ -55,6 +59,7 @@ class Gossip:
         phase: PhaseTracker,
         events: EventTable,
         effects: EffectQueue,
+        rng: random.Random,
         routes: Routes,
         clock_monitor: ClockMonitor,
         on_events_changed: Callable[[], None],
@@ -79,6 +84,10 @@ class Gossip:
         self._archive_timer = scheduler.create_timer(self._synchronize_archive)
         events.archive.on_added = self._handle_record_archived
         self._repair = Repair(member, scheduler.clock, channel, detector, events)
+        self._fork_resolver = ForkResolver(
+            member, scheduler, detector.health, probes, self._repair, rng, self._follow_branch
+        )
+        channel.on_peer_epoch = self._fork_resolver.handle_peer_epoch
         self._gateway_tally = Tally(member, channel, detector, events)
         self._on_events_changed = on_events_changed
         self._on_epoch_changed = on_epoch_changed
@@ -96,8 +105,7 @@ class Gossip:
             case Inventory():
                 self._repair.handle_inventory(sender, message)
             case EpochUpdate():
-                if self._add_epoch_changes(message.changes):
-                    self._repair.send_inventory(sender)
+                self._add_epoch_changes(sender, message.changes)
 
     def handle_votes(self, sender: int, accepted: Accepted) -> None:
         """Assemble a certificate at a gateway, one hop sooner than a committee member can send it."""
@@ -129,6 +137,15 @@ class Gossip:
 
         timer = self._scheduler.create_timer(announce_certificate)
         timer.start(_RESTORE_DELAY_S)
+
+    @contextlib.contextmanager
+    def track_chain(self) -> Iterator[None]:
+        """Store and apply the changes that the chain begins to follow within this context."""
+        previous_changes = set(self._member.chain.changes)
+        yield
+        if changes := [change for change in self._member.chain.changes if change not in previous_changes]:
+            self._effects.pending.epoch_changes += changes
+            self._on_epoch_changed()
 
     def handle_roster_changed(self) -> None:
         for entry in self._events:
@@ -171,15 +188,28 @@ class Gossip:
             self._archive_server.notify_committee()
             self._archive_reader.poll_sources()
 
-    def _add_epoch_changes(self, changes: Iterable[EpochChange]) -> bool:
-        """Extend the chain, and return whether it grew."""
-        has_grown = False
+    def _add_epoch_changes(self, sender: int, changes: Sequence[EpochChange]) -> None:
+        """Extend the chain, and ask `sender` for the changes that precede or follow `changes`."""
+        chain, has_grown = self._member.chain, False
         for change in changes:
-            if self._member.chain.add_change(change):
-                has_grown = True
-                self._effects.pending.epoch_changes.append(change)
-                self._on_epoch_changed()
-        return has_grown
+            try:
+                with self.track_chain():
+                    has_grown |= chain.add_change(change)
+            except UnknownPredecessorError:
+                if change is changes[0]:
+                    self._repair.request_predecessors(sender, change.successor)
+                raise
+        if has_grown and chain.is_rival(last_epoch := changes[-1].successor):
+            self._repair.request_epochs(sender, last_epoch.number)
+            self._fork_resolver.review_epoch(last_epoch)
+        elif has_grown:
+            self._repair.send_inventory(sender)
+
+    def _follow_branch(self, peer: int, epoch: Epoch) -> None:
+        with self.track_chain():
+            self._member.chain.follow_branch(epoch)
+        # The live certificates of that branch have been refused so far.
+        self._repair.send_inventory(peer)
 
     def _handle_announcement(self, sender: int, announcement: Announcement) -> None:
         certificate = announcement.certificate
@@ -261,9 +291,12 @@ class Gossip:
         try:
             verify_certificate(self._member.chain, certificate)
         except UnknownEpochError:
-            self._repair.request_epochs(sender, epoch.number)
+            is_missing = not epoch.emergency and epoch not in self._member.chain
+            self._repair.request_epochs(sender, epoch.number - is_missing)
             return False
         now = self._clock.wall
+        if alert.is_live(now):
+            self._fork_resolver.review_epoch(epoch)
         if max(alert.issued_time, alert.expiry_time) > now + 2 * PICK_AGE_S_MAX or (
             self._member.chain.is_retired(epoch) and alert.is_live(now)
         ):

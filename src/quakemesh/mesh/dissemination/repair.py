@@ -15,6 +15,7 @@ from quakemesh.mesh.dissemination.event_table import EventTable, is_superseded
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.local_member import LocalMember
+from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.messages import EPOCH_CHANGE_COUNT_MAX, EpochUpdate, Heartbeat, Inventory, Role
 
 _EXCHANGE_INTERVAL_S = 0.4
@@ -39,6 +40,7 @@ class Repair:
         self._detector = detector
         self._events = events
         self._request_times: LRUCache[tuple[int, int], float] = LRUCache(_CACHE_SIZE)
+        self._search_times: LRUCache[tuple[int, Epoch], float] = LRUCache(_CACHE_SIZE)
         self._response_times: LRUCache[int, float] = LRUCache(_CACHE_SIZE)
 
     def compare_digest(self, sender: int, heartbeat: Heartbeat) -> None:
@@ -64,11 +66,20 @@ class Repair:
             self._channel.send_reliably(peer, Inventory, inventory)
 
     def request_epochs(self, peer: int, epoch_number: int) -> None:
-        """Ask for the changes that lead to `epoch_number`. The acknowledgement shows a later roster."""
-        inventory = Inventory(
-            self._member.chain.find_known_number(epoch_number), self._events.list_inventory(), True
-        )
+        """Ask for the changes after the last known epoch up to `epoch_number`.
+
+        The acknowledgement shows a later roster.
+        """
+        if not self._member.chain.list_epochs(epoch_number):
+            epoch_number = self._member.chain.find_known_number(epoch_number)
+        inventory = Inventory(epoch_number, self._events.list_inventory(), True)
         self._channel.send_reliably(peer, Inventory, inventory)
+
+    def request_predecessors(self, peer: int, epoch: Epoch) -> None:
+        """Ask for the changes before that of `epoch`. A `peer` that lacks them repeats its answer."""
+        if self._get_elapsed_s(self._search_times.get((peer, epoch))) >= _EXCHANGE_INTERVAL_S:
+            self._search_times[peer, epoch] = self._clock.monotonic
+            self.request_epochs(peer, epoch.number - 1 - EPOCH_CHANGE_COUNT_MAX)
 
     def handle_inventory(self, sender: int, inventory: Inventory) -> None:
         if changes := self._member.chain.get_changes_after(inventory.epoch_number)[:EPOCH_CHANGE_COUNT_MAX]:

@@ -12,6 +12,7 @@ from quakemesh.mesh.liveness.local_health import ATTEMPT_COUNT, TIMEOUT_S_MIN
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.mesh.transport.links import PEER_COUNT_MAX, Links
+from quakemesh.protocol.epoch_chain import EpochId, compute_epoch_id
 from quakemesh.protocol.messages import Ack, Announcement, Heartbeat, Message, Ping
 from quakemesh.protocol.roster import Address
 
@@ -39,6 +40,7 @@ class _Transmission:
 @dataclass(slots=True)
 class _Path:
     relay: int | None = None
+    peer_epoch: EpochId | None = None
     transmissions: dict[int, _Transmission] = field(default_factory=dict)
     """The recent unacknowledged datagrams, by counter."""
 
@@ -67,6 +69,7 @@ class Channel:
         self.on_received: Callable[[int, float], None] = lambda peer, outage_s: None
         """Called after each datagram, with the time for which its sender had been suspected."""
         self.on_roster_version: Callable[[int, int], None] = lambda peer, roster_version: None
+        self.on_peer_epoch: Callable[[int, EpochId], None] = lambda peer, epoch_id: None
         self.on_missed: Callable[[int, int], None] = lambda peer, miss_count: None
 
     def send(self, peer: int, message: Message) -> None:
@@ -102,6 +105,10 @@ class Channel:
     def has_relay(self, peer: int) -> bool:
         return self._get_path(peer).relay is not None
 
+    def get_peer_epoch(self, peer: int) -> EpochId | None:
+        """Return the `epoch` of the latest acknowledgement from `peer`."""
+        return self._get_path(peer).peer_epoch
+
     def penalize_peer(self, peer: int) -> None:
         self._links.penalize_peer(peer)
 
@@ -132,7 +139,8 @@ class Channel:
         health = self._detector.health
         backlog_ms, interval_ms = math.ceil(health.backlog_s * 1000), round(health.summary_interval_s * 1000)
         wall_time_ms = round(self._clock.host_wall * 1000)
-        ack = Ack(counter, wall_time_ms, backlog_ms, interval_ms, self._member.roster.version)
+        epoch = compute_epoch_id(self._member.chain.current)
+        ack = Ack(counter, wall_time_ms, backlog_ms, interval_ms, self._member.roster.version, epoch)
         self._links.send_message(peer, ack, needs_ack=False, via=self._links.received_via)
 
     def _reserve_uplink(self, message: Message) -> float:
@@ -167,6 +175,7 @@ class Channel:
         if (transmission := path.transmissions.pop(ack.counter, None)) is None:
             return
         message, sent_time = transmission.message, transmission.sent_time
+        path.peer_epoch = ack.epoch
         if self._links.received_via is None:
             path.relay = None
             self._links.confirm_address(peer, source)
@@ -183,6 +192,8 @@ class Channel:
             self._complete_transmission(peer, transmission)
         if isinstance(message, Announcement):
             self.on_announced(peer, message)
+        elif ack.epoch is not None and isinstance(message, Heartbeat | Ping):
+            self.on_peer_epoch(peer, ack.epoch)
 
     def _complete_transmission(self, peer: int, acknowledged: _Transmission) -> None:
         pending = self._pending[peer]

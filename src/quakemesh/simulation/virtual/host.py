@@ -161,7 +161,8 @@ class VirtualHost:
             self.stored_certificates[certificate.alert.event_id] = certificate
 
     def _record_effects(self, effects: Effects) -> None:
-        self.stored_changes += effects.epoch_changes
+        changes = {item.successor.number: item for item in (*self.stored_changes, *effects.epoch_changes)}
+        self.stored_changes = [changes[number] for number in sorted(changes)]
         for certificate in effects.certificates_to_upload:
             store = partial(self._store_certificate, self.node, certificate)
             self._network.schedule_call(self._network.now + _WRITE_DELAY_S, store)

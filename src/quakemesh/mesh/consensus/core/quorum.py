@@ -13,3 +13,13 @@ def is_decided(epoch: Epoch, voters: Collection[int]) -> bool:
     """
     vote_count = sum(member in voters for member in epoch.members)
     return vote_count >= (len(epoch.members) if epoch.emergency else epoch.majority)
+
+
+def may_replace_member(confirmations: Collection[bool]) -> bool:
+    """`confirmations` has one item for each witness. Those that confirm the epoch learn of its successor."""
+    return 2 * sum(confirmations) > len(confirmations)
+
+
+def has_caught_up(confirmations: Collection[bool]) -> bool:
+    """Return whether the confirming witnesses overlap every majority, with a margin for lost disks."""
+    return 3 * sum(confirmations) > 2 * len(confirmations)

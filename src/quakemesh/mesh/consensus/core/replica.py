@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from quakemesh.mesh.consensus.core.acceptor import Acceptor
 from quakemesh.mesh.consensus.core.leader import Leader
 from quakemesh.mesh.consensus.core.outputs import Output, Send, VoteRequest
+from quakemesh.mesh.consensus.core.quorum import has_caught_up
 from quakemesh.mesh.consensus.core.records import build_records, claims_quake
 from quakemesh.protocol.alerts import Alert, Ballot, Epoch
 from quakemesh.protocol.messages import (
@@ -44,8 +45,13 @@ class Replica:
         self.acceptor.is_voter &= self.node_index in epoch.members
         self.leader, self._known_boot_ids = None, {}
 
-    def end_recovery(self) -> list[Output]:
-        """Become a voter unaided. The caller asserts that all which this member forgot has expired."""
+    def end_recovery(self, confirmations: Collection[bool]) -> list[Output]:
+        """Become a voter without the other members. The caller asserts that forgotten ballots have expired.
+
+        A forgotten successor never expires, so each witness is asked to confirm that it knows of none.
+        """
+        if not has_caught_up(confirmations):
+            return []
         self.acceptor.is_voter = self.node_index in self.acceptor.epoch.members
         return self._add_own_promise(self.leader) if self.leader else []
 

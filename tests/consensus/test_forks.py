@@ -1,0 +1,95 @@
+"""A lost disk does not fork the epoch chain, and a chain that has forked converges."""
+
+from itertools import pairwise
+
+import pytest
+
+from quakemesh.protocol.alerts import Epoch
+from quakemesh.protocol.epoch_chain import EpochChain
+from quakemesh.protocol.messages import Announcement, EpochUpdate, Role
+from quakemesh.protocol.roster import Roster, build_roster
+from quakemesh.simulation.scenario import KillFault, QuakeSpec
+from support.mesh.harness import ScriptedCluster
+from support.mesh.impostor import StolenKeys
+from support.protocol.signing import sign_certificate, sign_epoch_change
+
+
+def build_branch(cluster, members, length):
+    epochs = [cluster.roster.initial_epoch, *(Epoch(number + 1, tuple(members)) for number in range(length))]
+    return [sign_epoch_change(*pair, get_key=cluster.plan.derive_key) for pair in pairwise(epochs)]
+
+
+def get_current_epochs(cluster, members=None):
+    return {cluster.get_node(member).chain.current for member in members or cluster.members}
+
+
+@pytest.mark.parametrize(
+    ("node_count", "east_count", "wiped_count"), [(14, 6, 1), (13, 6, 1), (14, 10, 1), (14, 6, 3)]
+)
+def test_lost_disks_and_a_staged_return_of_power_decide_no_second_successor(
+    node_count, east_count, wiped_count
+):
+    """The east misses the replacement of its two members, and later runs alone with the wiped ones."""
+    cluster = ScriptedCluster(290, [QuakeSpec(280, magnitude=5.5)], node_count=node_count, layout="district")
+    others = [node for node in cluster.nodes if node not in cluster.committee]
+    east, wiped = cluster.committee[3:] + others[: east_count - 2], cluster.committee[:wiped_count]
+    cluster.add_fault(KillFault(at_s=5, duration_s=76), east)
+    cluster.add_fault(KillFault(at_s=80, duration_s=1, disk="wiped"), wiped + cluster.gateways)
+    cluster.add_fault(KillFault(at_s=80, duration_s=190), set(cluster.nodes) - {*east, *wiped})
+    cluster.start_sensors()
+    cluster.assert_promises()
+    assert cluster.get_warning_counts() == {1}
+    assert len(get_current_epochs(cluster)) == 1
+
+
+@pytest.mark.parametrize(
+    ("node_count", "first_count", "lengths"),
+    [(14, 7, (2, 2)), (14, 4, (9, 6)), (14, 13, (1, 3)), (120, 60, (2, 3))],
+)
+def test_fork_on_disk_converges_and_stays_resolved_after_a_restart(node_count, first_count, lengths):
+    cluster = ScriptedCluster(40, [QuakeSpec(30, magnitude=5.5)], node_count=node_count, layout="district")
+    for side, length in zip((cluster.nodes[:first_count], cluster.nodes[first_count:]), lengths, strict=True):
+        members = list(dict.fromkeys(side + cluster.nodes))[:5]
+        for node in side:
+            cluster.hosts[node].stored_changes = build_branch(cluster, members, length)
+    cluster.start_sensors()
+    cluster.run_until(29)
+    (epoch,) = get_current_epochs(cluster)
+    assert {violation.kind for violation in cluster.run_to_convergence().violations} == {"forked_chain"}
+    assert cluster.get_warning_counts() == {1}
+    for node in cluster.nodes:
+        cluster.restart_member(node)
+    assert get_current_epochs(cluster) == {epoch}
+
+
+def test_keys_of_a_past_epoch_cannot_make_members_follow_a_longer_branch():
+    cluster = ScriptedCluster()
+    for host in cluster.hosts:
+        host.stored_changes = changes = build_branch(cluster, cluster.committee, 1)
+    cluster.run_until(8)
+    keys = StolenKeys(cluster)
+    forged_changes = build_branch(cluster, keys.members[:5], 4)
+    epoch = forged_changes[-1].successor
+    for impostor in keys.impostors:
+        impostor.epoch = epoch
+    for _ in range(8):
+        keys.broadcast_message(EpochUpdate(tuple(forged_changes)))
+        cluster.run_for(1)
+        certificate = sign_certificate(keys.forge_alert(), epoch, get_key=cluster.plan.derive_key)
+        keys.broadcast_message(Announcement(Role.MEMBER, certificate))
+    assert all(epoch in cluster.get_node(member).chain for member in keys.honest_members)
+    assert get_current_epochs(cluster, keys.honest_members) == {changes[-1].successor}
+    assert cluster.history.receipts == []
+
+
+def test_appointment_of_a_rival_epoch_selects_its_whole_branch():
+    cluster = ScriptedCluster(node_count=14)
+    first, second = build_branch(cluster, range(5), 4), build_branch(cluster, range(5, 10), 3)
+    chain = EpochChain(cluster.roster)
+    chain.restore_changes(first + second)
+    assert (chain.changes, chain.rival_changes, chain.is_forked) == (first, second, True)
+    members = list(map(cluster.roster.get_member, cluster.members))
+    data = build_roster(cluster.plan.derive_key("network"), members, 2, second[1].successor)
+    chain.replace_keys(Roster(data, cluster.plan.network_key))
+    assert (chain.changes, chain.rival_changes, chain.is_forked) == (second, first, False)
+    assert chain.current == second[-1].successor
