@@ -129,3 +129,18 @@ def test_newcomer_brings_a_roster_across_missed_key_rotations(rotation_count, is
     outdated_offer = RosterOffer(FIRST.version, FIRST.digest, FIRST.signature)
     datagrams = send_message(nodes[NEWCOMER], RECEIVER, outdated_offer).datagrams
     assert exchange_datagrams(nodes, datagrams) == (roster.data if is_genuine else b"")
+
+
+def test_replayed_request_gets_no_answer():
+    server, client = start_node(SECOND, 0), start_node(FIRST, RECEIVER)
+    (request,) = send_message(client, 0, OFFER).datagrams
+    answers = [server.receive_datagram(request.payload, SOURCE, INSTANT).datagrams for _ in range(3)]
+    assert list(map(bool, answers)) == [True, False, False]
+    assert server.counters["dropped.replayed"] == 2
+
+
+def test_roster_datagrams_of_one_peer_are_rate_limited():
+    node = start_node(SECOND, RECEIVER)
+    for _ in range(700):
+        send_message(node, 0, OFFER)
+    assert node.counters["dropped.rate_limited"] == 100

@@ -42,7 +42,12 @@ _HEADER = struct.Struct(f"<cI{PUBLIC_KEY_BYTES}s")
 _BlockIndex = Annotated[int, Meta(ge=MANIFEST_INDEX, lt=BLOCK_COUNT_MAX)]
 
 
-class RosterOffer(msgspec.Struct, frozen=True, array_like=True, tag=0):
+class _Message(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
+    counter: Annotated[int, Meta(ge=0)] | None = None
+    """The last field, for the replay window. Release 0.2 and a restored server send none."""
+
+
+class RosterOffer(_Message, frozen=True, tag=0):
     """The sender's roster. Only members know its `digest` and `signature`, which so prove membership."""
 
     version: SafeInteger
@@ -64,12 +69,12 @@ class RosterOffer(msgspec.Struct, frozen=True, array_like=True, tag=0):
         return chain
 
 
-class BlockRequest(msgspec.Struct, frozen=True, array_like=True, tag=1):
+class BlockRequest(_Message, frozen=True, tag=1):
     version: SafeInteger
     block_indexes: Annotated[tuple[_BlockIndex, ...], Meta(max_length=REQUESTED_BLOCK_COUNT_MAX)]
 
 
-class BlockFragment(msgspec.Struct, frozen=True, array_like=True, tag=2):
+class BlockFragment(_Message, frozen=True, tag=2):
     """Fragment `index` of the `count` that make up one compressed block."""
 
     version: SafeInteger

@@ -3,10 +3,11 @@
 from typing import NamedTuple
 
 from cachetools import LRUCache
+from msgspec.structs import replace
 from nacl.signing import SigningKey
 
 from quakemesh.errors import VerificationError
-from quakemesh.mesh.transport.link_table import LinkTable
+from quakemesh.mesh.transport.link_table import Link, LinkTable, create_rate_limit
 from quakemesh.mesh.transport.token_bucket import TokenBucket
 from quakemesh.protocol import roster_datagrams
 from quakemesh.protocol.roster import Address
@@ -32,7 +33,11 @@ class RosterChannel:
     def __init__(self, table: LinkTable, key: SigningKey) -> None:
         self._table = table
         self._key = key
-        self._link_keys: LRUCache[bytes, bytes] = LRUCache(_KEY_COUNT_MAX)
+        # Keyed by membership: anyone can claim a new index, and must not evict a member's replay window.
+        self._links: dict[bool, LRUCache[bytes, Link]] = {
+            is_member: LRUCache(_KEY_COUNT_MAX) for is_member in (False, True)
+        }
+        self._counter = 0
         self._derivation_budget = TokenBucket(_DERIVATION_RATE_PER_S, _DERIVATION_BURST)
 
     def send_to_member(self, peer: int, message: RosterMessage) -> None:
@@ -49,20 +54,34 @@ class RosterChannel:
 
     def send_to_contact(self, contact: Contact, message: RosterMessage) -> None:
         table, public_key = self._table, bytes(self._key.verify_key)
+        # The time of the first datagram is the session number.
+        self._counter = (self._counter or table.clock.wall_ms % 2**31 << 32) + 1
+        message = replace(message, counter=self._counter)
         payload = roster_datagrams.encode_datagram(contact.link_key, table.node_index, public_key, message)
         table.send_payload(contact.peer, contact.address, payload, type(message).__name__)
 
-    def receive_datagram(self, payload: bytes, source: Address) -> tuple[Contact, RosterMessage]:
-        """Raise VerificationError unless the sender is a member, or claims an index beyond the roster."""
+    def receive_datagram(self, payload: bytes, source: Address) -> tuple[Contact, RosterMessage] | None:
+        """Return None for a replay, or beyond the sender's rate limit.
+
+        Raises VerificationError unless the sender is a member, or claims an index beyond the roster.
+        """
         roster = self._table.roster
         sender, public_key = roster_datagrams.decode_sender(payload)
         if sender < len(roster) and public_key != roster.get_public_key(sender):
             raise VerificationError(f"member {sender} does not have the key {public_key.hex()}")
-        link_key = self._link_keys.get(public_key) or self._derive_key(public_key)
-        message = roster_datagrams.decode_message(link_key, payload)
-        self._link_keys[public_key] = link_key
+        links = self._links[sender < len(roster)]
+        link = links.get(public_key) or Link(
+            sender, self._derive_key(public_key), None, 0, create_rate_limit()
+        )
+        message = roster_datagrams.decode_message(link.key, payload)
+        links[public_key] = link
+        if message.counter is not None and not link.register_counter(message.counter):
+            self._table.counters["dropped.replayed"] += 1
+            return None
+        if not self._table.take_token(link):
+            return None
         network_key = public_key if public_key in roster.key_chain.keys else None
-        return Contact(sender, link_key, source, network_key), message
+        return Contact(sender, link.key, source, network_key), replace(message, counter=None)
 
     def _derive_key(self, public_key: bytes) -> bytes:
         if not self._derivation_budget.take_token(self._table.clock.monotonic):

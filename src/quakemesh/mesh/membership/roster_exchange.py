@@ -100,7 +100,9 @@ class RosterExchange:
 
     def receive_datagram(self, payload: bytes, source: Address) -> None:
         try:
-            contact, message = self._channel.receive_datagram(payload, source)
+            if (received := self._channel.receive_datagram(payload, source)) is None:
+                return
+            contact, message = received
             match message:
                 case RosterOffer() if contact.network_key is not None:
                     self._channel.send_reply(contact, RosterOffer.from_roster(self._table.roster))

@@ -31,6 +31,10 @@ _REPLAY_MASK = (1 << _REPLAY_WINDOW) - 1
 _SESSION_SHIFT = 32
 
 
+def create_rate_limit() -> TokenBucket:
+    return TokenBucket(_MESSAGE_RATE_PER_S, _MESSAGE_BURST)
+
+
 @dataclass(slots=True)
 class Link:
     """The high half of a counter is a random session number, so a restart is not taken for a replay."""
@@ -133,7 +137,7 @@ class LinkTable:
             self.links.move_to_end(sender)
             return link
         # Deriving a key costs a hundred tag checks, so failed attempts are limited for each source.
-        bucket = self._failing_sources.get(source) or TokenBucket(_MESSAGE_RATE_PER_S, _MESSAGE_BURST)
+        bucket = self._failing_sources.get(source) or create_rate_limit()
         if not bucket.has_token(self.clock.monotonic):
             raise VerificationError(f"refused sender {sender} at {source}")
         try:
@@ -175,8 +179,7 @@ class LinkTable:
         key = wire.derive_link_key(self._private_key, self.roster.get_public_key(peer))
         self.counters["computed.link_key"] += 1
         counter = self._rng.getrandbits(_SESSION_SHIFT - 1) << _SESSION_SHIFT
-        bucket = TokenBucket(_MESSAGE_RATE_PER_S, _MESSAGE_BURST)
-        return Link(peer, key, self.roster.get_address(peer), counter, bucket)
+        return Link(peer, key, self.roster.get_address(peer), counter, create_rate_limit())
 
     def _store_link(self, link: Link) -> Link:
         self.links[link.peer] = link
