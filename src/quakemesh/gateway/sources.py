@@ -125,10 +125,11 @@ class MeshSource(Source):
                 publish(EpochsUpdate(tuple(chain.changes), tuple(chain.rival_changes)))
             roster_version, self._is_chain_published = roster.version, True
             can_warn = endpoint.node.is_committee_reachable() and self.can_detect
+            clock_offset_s = endpoint.node.compute_clock_offset_s(endpoint.read_clock())
             publish(
                 StatusUpdate(
                     can_warn,
-                    endpoint.node.clock_offset_s or 0.0,
+                    clock_offset_s or 0.0,
                     roster.is_shadow_mode,
                     coverage,
                     roster.is_upgrade_finished,
@@ -144,7 +145,7 @@ class MeshSource(Source):
 
     def _publish_past_alerts(self, endpoint: MeshEndpoint, publish: PublishUpdate) -> None:
         """The mesh delivers no version of an event that had expired when this process first received it."""
-        if (clock_offset_s := endpoint.node.clock_offset_s) is None:
+        if (clock_offset_s := endpoint.node.compute_clock_offset_s(endpoint.read_clock())) is None:
             return
         now = endpoint.read_clock().wall + clock_offset_s
         certificates = {

@@ -18,7 +18,7 @@ from quakemesh.http.listener import build_bind_error
 from quakemesh.member.address_store import maintain_addresses, read_peer_addresses
 from quakemesh.member.environment import Environment
 from quakemesh.member.reachability_monitor import ReachabilityMonitor
-from quakemesh.mesh.clock import Instant
+from quakemesh.mesh.clock import STEP_CHECK_INTERVAL_S, Instant
 from quakemesh.mesh.effects import Datagram, Effects
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.protocol.alerts import EpochChange
@@ -129,7 +129,7 @@ class MeshEndpoint(asyncio.DatagramProtocol):
             self._transport.sendto(datagram.payload, datagram.address)
 
     def _schedule_timer(self) -> None:
-        deadline = self.node.get_next_deadline()
+        deadline = min(self.node.get_next_deadline(), self._get_monotonic_time() + STEP_CHECK_INTERVAL_S)
         if self._timer is not None:
             if self._timer_deadline <= deadline:
                 return

@@ -1,6 +1,7 @@
 """The time as the state machines see it: a monotonic clock, and a wall clock checked against peers."""
 
 import math
+from collections.abc import Callable
 
 from msgspec import Struct
 
@@ -8,6 +9,9 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 CLOCK_TOLERANCE_S = 0.25
 """A smaller error is left to NTP, which measures it better than the mesh can."""
+
+STEP_CHECK_INTERVAL_S = 1.0
+"""A runtime calls `run_timers` at least this often, so that an idle node notices a step of its clock."""
 
 _FUTURE_TOLERANCE_S = 1.0
 _STEP_S_MIN = 0.5
@@ -27,6 +31,11 @@ class Instant(Struct, frozen=True, gc=False):
 class _Sample(Struct, frozen=True, gc=False):
     received_time: float
     wall_minus_monotonic: float
+    tolerance_s: float
+    """The round trip, but at least `CLOCK_TOLERANCE_S`."""
+
+    def agrees_with(self, wall_minus_monotonic: float) -> bool:
+        return abs(self.wall_minus_monotonic - wall_minus_monotonic) <= self.tolerance_s
 
 
 class Clock:
@@ -42,28 +51,38 @@ class Clock:
         self.correction_s = 0.0
         self.wall = 0.0
         self._samples: dict[int, _Sample] = {}
-        self._consensus: float | None = None
+        self._consensus: _Sample | None = None
         self._host_offset_s = self._offset_s = -math.inf
+        self.on_step: Callable[[], None] = lambda: None
+        """Called after a step of the host's clock or a peer's. The other peers' may have stepped too."""
+        self.on_dissent: Callable[[], None] = lambda: None
+        """Called after a sample that disagrees with the corrected clock."""
 
     def advance(self, now: Instant) -> bool:
         """Set the time, and return whether the host's or the corrected wall clock has stepped back."""
         self.monotonic, self.host_wall = now.monotonic, now.wall
-        error_s = self.measured_offset_s or 0.0
-        self.correction_s = error_s if abs(error_s) > CLOCK_TOLERANCE_S else 0.0
+        is_wrong = self._consensus is not None and not self._consensus.agrees_with(now.wall - now.monotonic)
+        self.correction_s = (is_wrong and self.compute_offset_s(now)) or 0.0
         self.wall = now.wall + self.correction_s
         host_offset_s, offset_s = now.wall - now.monotonic, self.wall - now.monotonic
         host_step_s, step_s = host_offset_s - self._host_offset_s, offset_s - self._offset_s
         self._host_offset_s, self._offset_s = host_offset_s, offset_s
+        if abs(host_step_s) > _STEP_S_MIN and self._samples:
+            self.on_step()
         return host_step_s < -_STEP_S_MIN or step_s < -_STEP_S_MIN
 
     @property
     def measured_offset_s(self) -> float | None:
         """The peers' time minus the host's, or None if too few peers agree."""
-        return None if self._consensus is None else self.monotonic + self._consensus - self.host_wall
+        return self.compute_offset_s(Instant(self.monotonic, self.host_wall))
 
     @property
     def wall_ms(self) -> int:
         return max(0, round(self.wall * 1000))
+
+    def compute_offset_s(self, now: Instant) -> float | None:
+        consensus = self._consensus
+        return None if consensus is None else now.monotonic + consensus.wall_minus_monotonic - now.wall
 
     def is_fresh(self, arrival_time: float) -> bool:
         """Return whether a pick with `arrival_time` may contribute to a live alert."""
@@ -77,26 +96,51 @@ class Clock:
         """Return whether a peer disagrees with the host, and the recent samples are too few to decide."""
         own, samples = self.host_wall - self.monotonic, self._samples.values()
         recent_count = sum(self.monotonic - sample.received_time < _SAMPLE_RENEWAL_S for sample in samples)
-        return recent_count < _DECISIVE_SAMPLE_COUNT and any(
-            abs(sample.wall_minus_monotonic - own) > CLOCK_TOLERANCE_S for sample in samples
+        return recent_count < _DECISIVE_SAMPLE_COUNT and not all(
+            sample.agrees_with(own) for sample in samples
         )
 
+    def list_sampled_peers(self) -> list[int]:
+        return list(self._samples)
+
+    def has_dissenting_peer(self) -> bool:
+        """Return whether a peer disagrees with the corrected clock."""
+        return not all(sample.agrees_with(self._offset_s) for sample in self._samples.values())
+
     def add_sample(self, peer: int, peer_wall: float, round_trip_s: float) -> None:
-        if round_trip_s > CLOCK_TOLERANCE_S:
+        value = peer_wall + round_trip_s / 2 - self.monotonic
+        sample = _Sample(self.monotonic, value, max(CLOCK_TOLERANCE_S, round_trip_s))
+        if round_trip_s > CLOCK_TOLERANCE_S and not self._needs_slow_sample(peer, sample):
             return
-        self._samples.pop(peer, None)
-        self._samples[peer] = _Sample(self.monotonic, peer_wall + round_trip_s / 2 - self.monotonic)
+        previous = self._samples.pop(peer, None)
+        self._samples[peer] = sample
         if len(self._samples) > _SAMPLE_COUNT_MAX:
             del self._samples[next(iter(self._samples))]
         self._update_consensus()
+        if not sample.agrees_with(self._offset_s):
+            self.on_dissent()
+            if previous is not None and abs(value - previous.wall_minus_monotonic) > _STEP_S_MIN:
+                self.on_step()
+
+    def _needs_slow_sample(self, peer: int, sample: _Sample) -> bool:
+        """Return whether `sample` shows an error, or renews a correction for which `peer` has no other."""
+        previous = self._samples.get(peer)
+        is_renewal = previous is None or self.monotonic - previous.received_time > _SAMPLE_AGE_S_MAX / 2
+        return not sample.agrees_with(self._offset_s) or (is_renewal and bool(self.correction_s))
 
     def _update_consensus(self) -> None:
         cutoff = self.monotonic - _SAMPLE_AGE_S_MAX
         self._samples = {
             peer: sample for peer, sample in self._samples.items() if sample.received_time > cutoff
         }
-        values = sorted(sample.wall_minus_monotonic for sample in self._samples.values())
-        median = values[len(values) // 2]
-        agreeing_count = sum(abs(value - median) <= CLOCK_TOLERANCE_S for value in values)
+        samples = sorted(self._samples.values(), key=lambda sample: sample.wall_minus_monotonic)
+        median = samples[len(samples) // 2]
+        agreeing = [
+            sample
+            for sample in samples
+            if sample.agrees_with(median.wall_minus_monotonic)
+            or median.agrees_with(sample.wall_minus_monotonic)
+        ]
+        most_precise = min(median, *agreeing, key=lambda sample: sample.tolerance_s)
         # The host's own clock counts as one vote against.
-        self._consensus = median if 2 * agreeing_count > len(values) + 1 else None
+        self._consensus = most_precise if 2 * len(agreeing) > len(samples) + 1 else None

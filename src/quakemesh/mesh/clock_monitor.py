@@ -2,6 +2,7 @@
 
 import random
 from collections.abc import Callable
+from functools import partial
 
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.mesh.dissemination.event_table import EventTable
@@ -9,10 +10,15 @@ from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, LocalMember
 from quakemesh.mesh.timers import Scheduler
+from quakemesh.mesh.transport.token_bucket import TokenBucket
 from quakemesh.protocol.messages import Heartbeat, Role
 
 _PROBE_COUNT = 8
 _PROBE_INTERVAL_S_MIN = HEARTBEAT_INTERVAL_S / 3
+_RETRY_INTERVAL_S = 0.5
+_RETRY_COUNT = 6
+# Clocks that one event steps do not step at the same instant.
+_RENEWAL_DELAY_S = 0.2
 
 
 class ClockMonitor:
@@ -38,17 +44,43 @@ class ClockMonitor:
         self._correction_s = 0.0
         self._probe_timer = scheduler.create_timer(self._probe_peers)
         self._review_timer = scheduler.create_timer(self._review_samples)
+        self._retry_timer = scheduler.create_timer(self._retry_probe)
+        self._retry_budget = TokenBucket(1 / _PROBE_INTERVAL_S_MIN, _RETRY_COUNT)
+        self._contradicting_time = 0.0
+        self._renewal_timer = scheduler.create_timer(self._renew_samples)
+        self._clock.on_step = partial(self._renewal_timer.start, _RENEWAL_DELAY_S)
+        self._clock.on_dissent = self.schedule_review
 
     def schedule_review(self) -> None:
         """Call after sending heartbeats, whose acknowledgements are the clock's samples."""
         self._review_timer.start(self._detector.health.timeout_s / 2)
 
-    def request_samples(self) -> None:
+    def request_samples(self, issued_time: float) -> None:
+        """Call when the `issued_time` of a live certificate contradicts the clock."""
+        self._contradicting_time = issued_time
         self._probe_timer.start_throttled(_PROBE_INTERVAL_S_MIN)
+        self._retry_timer.start(_RETRY_INTERVAL_S)
+
+    def _retry_probe(self) -> None:
+        """Most peers of one sample can share this node's error, and the alert expires before the next."""
+        is_doubtful = not self._clock.is_fresh(self._contradicting_time) and self._clock.has_dissenting_peer()
+        if is_doubtful and self._retry_budget.take_token(self._clock.monotonic):
+            self._retry_timer.start(_RETRY_INTERVAL_S)
+            self._probe_peers()
 
     def _probe_peers(self) -> None:
         # Neighbors can share a wrong time after a power cut, so ask nodes from all over the network.
-        for peer in self._rng.choices(range(len(self._member.roster)), k=_PROBE_COUNT):
+        self._send_heartbeats(self._rng.choices(range(len(self._member.roster)), k=_PROBE_COUNT))
+
+    def _renew_samples(self) -> None:
+        """If all clocks have stepped, the old samples would keep this node on a time that no host has."""
+        if self._retry_budget.take_token(self._clock.monotonic):
+            self._send_heartbeats(self._clock.list_sampled_peers())
+        else:
+            self._renewal_timer.start(_RETRY_INTERVAL_S)
+
+    def _send_heartbeats(self, peers: list[int]) -> None:
+        for peer in peers:
             self._channel.send_reliably(
                 peer, Heartbeat, self._member.build_heartbeat(self._events.digest, Role.MEMBER)
             )
@@ -60,4 +92,4 @@ class ClockMonitor:
             self._correction_s = clock.correction_s
             self._on_corrected()
         if clock.is_disputed() and clock.monotonic - self._probe_timer.last_run_time > _PROBE_INTERVAL_S_MIN:
-            self.request_samples()
+            self._probe_timer.start()

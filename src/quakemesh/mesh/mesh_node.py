@@ -134,6 +134,10 @@ class MeshNode:
         """The peers' time minus the host's, or None if it is unknown."""
         return self._clock.measured_offset_s
 
+    def compute_clock_offset_s(self, now: Instant) -> float | None:
+        """Like `clock_offset_s`, but also right if the host's clock has stepped since the last input."""
+        return self._clock.compute_offset_s(now)
+
     def list_trusted_certificates(self) -> list[Certificate]:
         """Include those that arrived too late to be delivered."""
         return [entry.certificate for entry in self._events if entry.is_trusted]
@@ -191,12 +195,16 @@ class MeshNode:
         self._detector.health.has_unread_datagrams = has_unread_datagrams
         while True:
             try:
+                self._drain_loopback()
                 if not self._scheduler.run_next_timer():
                     return self._finish_input()
             except VerificationError:
                 # A deferred message proved invalid.
                 self.counters["dropped.invalid"] += 1
-            self._drain_loopback()
+            except Exception:
+                # The next call returns the effects of the timers that have run.
+                self._lag_timer.start()
+                raise
 
     def receive_datagram(self, payload: bytes, source: Address, now: Instant) -> Effects:
         self._begin_input(now)

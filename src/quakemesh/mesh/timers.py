@@ -8,6 +8,8 @@ from collections.abc import Callable
 
 from quakemesh.mesh.clock import Clock
 
+_RETRY_DELAY_S = 1.0
+
 
 class Scheduler:
     def __init__(self, clock: Clock, rng: random.Random) -> None:
@@ -43,7 +45,12 @@ class Scheduler:
         timer = heapq.heappop(self._heap)[2]
         timer.deadline = math.inf
         timer.last_run_time = self.clock.monotonic
-        timer.callback()
+        try:
+            timer.callback()
+        except Exception:
+            # A periodic job starts its own timer, and may have failed before that.
+            timer.start(_RETRY_DELAY_S)
+            raise
         return True
 
 

@@ -218,7 +218,7 @@ class Gossip:
                 self._handle_duplicate(entry, announcement)
             return
         if not announcement.is_expired and not self._clock.is_fresh(certificate.alert.issued_time):
-            self._clock_monitor.request_samples()
+            self._clock_monitor.request_samples(certificate.alert.issued_time)
         if self._verify_certificate(sender, certificate):
             self._store_certificate(sender, announcement)
 

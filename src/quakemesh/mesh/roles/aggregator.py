@@ -239,7 +239,14 @@ class Aggregator(RoleMachine):
         now = self._clock.monotonic
         repetition_s = _REPETITION_AFTER_WARNING_S if self._phase.current is Phase.WARNED else _REPETITION_S
         cutoff = -math.inf if self._is_polled() else now - repetition_s
-        recent = [pick for pick in picks if pick.published_time >= cutoff and pick.expiry_time > now]
+        recent = [
+            pick
+            for pick in picks
+            if pick.published_time >= cutoff
+            and pick.expiry_time > now
+            # After a forward step of the clocks, the time in an old record can decode as a fresh one.
+            and self._clock.is_fresh(pick.report.pick.arrival_time)
+        ]
         # In the datagram, two offline nodes take no more space than one observation.
         count_max = OBSERVATION_COUNT_MAX - math.ceil(len(self._list_offline_nodes()) / 2)
         return sorted(recent, key=lambda pick: pick.updated_time)[-count_max:]

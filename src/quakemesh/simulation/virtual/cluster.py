@@ -136,14 +136,15 @@ class VirtualCluster:
         return counters
 
     def _omit_events_of_revoked_members(self) -> History:
-        """An ID that only revoked nodes received has never reached the network, and cannot be merged."""
+        """A version that only revoked nodes received has never reached the network, and cannot be merged."""
         receipts = self.history.receipts
-        event_ids = {
-            item.alert.event_id
+        versions = {
+            (item.alert.event_id, item.alert.version)
             for item in receipts
             if item.received_time < self._revocation_times.get(item.receiver_id, math.inf)
         }
-        return replace(self.history, receipts=[item for item in receipts if item.alert.event_id in event_ids])
+        receipts = [item for item in receipts if (item.alert.event_id, item.alert.version) in versions]
+        return replace(self.history, receipts=receipts)
 
     def _report_output(self, node_index: int, output: PickerOutput) -> None:
         host = self.hosts[node_index]
@@ -177,7 +178,7 @@ class VirtualCluster:
         return (member for member in fault.members if member < len(self.hosts))
 
     def _step_clock(self, member: int, offset_s: float) -> None:
-        self.hosts[member].clock_offset_s += offset_s
+        self.hosts[member].step_clock(offset_s)
 
     def _arm_outage(self, member: int, spec: KillFault | PauseFault) -> None:
         def handle_sent(datagram: Datagram) -> None:

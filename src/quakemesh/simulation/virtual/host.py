@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from nacl.signing import SigningKey
 
 from quakemesh.errors import VerificationError
-from quakemesh.mesh.clock import Instant
+from quakemesh.mesh.clock import STEP_CHECK_INTERVAL_S, Instant
 from quakemesh.mesh.effects import Datagram, Effects
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.protocol.alerts import Certificate, EpochChange
@@ -85,6 +85,12 @@ class VirtualHost:
         inputs, self._paused_inputs = self._paused_inputs, []
         for node_input in [*inputs, self._call_timers]:
             self.apply_input(node_input)
+
+    def step_clock(self, offset_s: float) -> None:
+        """Of a real endpoint's periodic calls of `run_timers`, only the one after a step has an effect."""
+        self.clock_offset_s += offset_s
+        check_time = self._network.now + STEP_CHECK_INTERVAL_S
+        self._network.schedule_call(check_time, partial(self.apply_input, self._call_timers))
 
     def replace_roster(self, roster: Roster) -> None:
         if roster.version > self._roster.version:

@@ -1,0 +1,51 @@
+"""Wrong clocks on slow links, shared by many nodes, or stepped on all hosts at once."""
+
+import pytest
+
+from quakemesh.mesh.clock import Clock, Instant
+from quakemesh.simulation.scenario import ClockFault, QuakeSpec
+from support.mesh.harness import FIRST_P_S, ScriptedCluster
+
+
+@pytest.mark.parametrize("round_trip_s", [0.3, 0.8])
+@pytest.mark.parametrize("offset_s", [-600, 600])
+def test_node_with_a_wrong_clock_on_a_slow_link_is_warned(round_trip_s, offset_s):
+    cluster = ScriptedCluster(node_count=20)
+    node = cluster.ordinary_nodes[0]
+    cluster.network.receivers[node] = lambda *datagram: cluster.schedule_call(
+        cluster.network.now + round_trip_s, cluster.hosts[node].receive_datagram, *datagram
+    )
+    cluster.add_fault(ClockFault(at_s=0, offset_s=offset_s), [node])
+    cluster.start_sensors()
+    cluster.run_until(FIRST_P_S + 4)
+    assert cluster.get_warning_counts() == {1}
+
+
+@pytest.mark.parametrize("offset_s", [0, 600])
+def test_queue_in_one_direction_does_not_move_a_clock(offset_s):
+    clock, now = Clock(), Instant(10, 1000)
+    for peers, round_trip_s in ((range(3), 0.0), (range(9), 4.0)):
+        for peer in peers:
+            clock.advance(now)
+            clock.add_sample(peer, now.wall + offset_s, round_trip_s)
+    clock.advance(now)
+    assert clock.wall == now.wall + offset_s
+
+
+@pytest.mark.parametrize("seed", range(1, 7))
+def test_nodes_that_share_a_wrong_clock_are_warned(seed):
+    cluster = ScriptedCluster(node_count=60, seed=seed)
+    cluster.add_fault(ClockFault(at_s=0, offset_s=3600), cluster.ordinary_nodes[:18])
+    cluster.start_sensors()
+    cluster.run_until(FIRST_P_S + 4)
+    assert cluster.get_warning_counts() == {1}
+
+
+@pytest.mark.parametrize("offset_s", [-60, 5, 60])
+@pytest.mark.parametrize("gap_s", [2, 5, 14])
+def test_quake_just_after_a_step_of_all_clocks_alerts_in_time(offset_s, gap_s):
+    cluster = ScriptedCluster(46, [QuakeSpec(40, magnitude=5.5)], node_count=20)
+    cluster.add_fault(ClockFault(at_s=40 - gap_s, offset_s=offset_s), cluster.nodes)
+    cluster.start_sensors()
+    cluster.assert_promises()
+    assert cluster.get_warning_counts() == {1}
