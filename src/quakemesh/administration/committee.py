@@ -1,8 +1,11 @@
 """Chooses the committee epoch that a roster version anchors, its `initial_epoch`."""
 
+import contextlib
 from collections.abc import Sequence
 
+from quakemesh.administration.network import NetworkSettings
 from quakemesh.errors import InputError, VerificationError
+from quakemesh.gateway.api import EPOCHS_PATH
 from quakemesh.http.client import send_request
 from quakemesh.protocol.alerts import COMMITTEE_SIZE, Epoch, EpochChange
 from quakemesh.protocol.decoding import decode_untrusted
@@ -12,7 +15,7 @@ from quakemesh.protocol.roster_transfer import ROSTER_BYTES_MAX, ROSTER_EPOCHS_P
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 
 
-def select_initial_epoch(catalog_url: str, previous: Roster, candidate: Roster) -> Epoch:
+def select_initial_epoch(settings: NetworkSettings, previous: Roster, candidate: Roster) -> Epoch:
     """Carry the anchor over, but advance it past every epoch change that a revoked member signed.
 
     After the anchor, a change with two revoked voters is refused. The catalog may still lack one that the
@@ -25,7 +28,11 @@ def select_initial_epoch(catalog_url: str, previous: Roster, candidate: Roster) 
     revoked_indexes = set(filter(candidate.is_revoked, range(len(candidate))))
     if revoked_indexes.isdisjoint(old_indexes):
         return previous.initial_epoch
-    chain = fetch_epoch_chain(catalog_url, previous)
+    chain = fetch_epoch_chain(settings.catalog_url, previous)
+    # A gateway learns of a change at once, and the catalog only with a node's next upload.
+    for url in settings.gateway_urls:
+        with contextlib.suppress(OSError, VerificationError):
+            _fetch_changes(f"{url.rstrip('/')}{EPOCHS_PATH}?after={previous.initial_epoch.number}", chain)
     kept_members = [member for member in chain.current.members if member not in revoked_indexes]
     if chain.is_forked and previous.is_upgrade_finished:
         # Only the members know which branch they follow.
@@ -48,12 +55,16 @@ def select_new_committee(previous: Roster, candidate: Roster, kept_members: Sequ
 def fetch_epoch_chain(catalog_url: str, roster: Roster) -> EpochChain:
     chain = EpochChain(roster)
     try:
-        response = send_request(catalog_url.rstrip("/") + ROSTER_EPOCHS_PATH, None, ROSTER_BYTES_MAX)
-        for change in decode_untrusted(response, list[EpochChange], "list of epoch changes"):
-            chain.add_change(change)
+        _fetch_changes(catalog_url.rstrip("/") + ROSTER_EPOCHS_PATH, chain)
     except (OSError, VerificationError) as error:
         raise InputError(
             f"a revocation needs the committee's history from the catalog at "
             f"{catalog_url}: {error}; start the catalog and publish again"
         ) from error
     return chain
+
+
+def _fetch_changes(url: str, chain: EpochChain) -> None:
+    response = send_request(url, None, ROSTER_BYTES_MAX)
+    for change in decode_untrusted(response, list[EpochChange], "list of epoch changes"):
+        chain.add_change(change)
