@@ -17,3 +17,8 @@ live and the page does not, and the replay decides. Ends are recorded.
 **Test:** `test_delayed_heartbeats_do_not_set_the_clock_back`,
 `test_live_alert_sounds_after_a_forward_step_of_the_clock`,
 `test_finished_alarm_does_not_return_with_a_slow_gateway_clock`
+
+**After review:** The tester of this fix (a model) found two regressions. A phone that woke offline resumed its
+countdown, and a slow request let a fast phone's clock count as a sample. Without a connection the page now uses the
+wall clock with the last offset, and only the gateway's times are samples. It also found that no test covered the expiry
+check any more; one does again.

@@ -11,4 +11,7 @@ a slow file no longer mixes two releases either.
 
 **Cost:** On a slow link, a new release or setting takes effect one reload later.
 
-**Test:** `test_page_reloads_from_its_cache_while_a_response_body_stalls`
+**Test:** `test_page_reloads_from_its_cache_while_response_bodies_stall`
+
+**After review:** The tester of this fix (a model) found that a stalled update held all six connections, so the stream
+could not open. An update now uses two, has a timeout, and is shared between navigations.

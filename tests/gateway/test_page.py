@@ -348,14 +348,23 @@ async def test_finished_alarm_does_not_return_with_a_slow_gateway_clock(page, ne
     assert await take_outputs(page) == ALARM_OUTPUTS
 
 
-async def test_page_reloads_from_its_cache_while_a_response_body_stalls(page, gateway):
+async def test_alarm_ends_during_a_sleep_without_a_connection(page, network, gateway):
+    await set_up_page(page, gateway.url)
+    gateway.publish(network.issue_alert(magnitude=7.0))
+    await expect(page.get_by_role("alertdialog")).to_be_visible()
+    await gateway.stop()
+    await page.evaluate("() => { const { now } = Date; Date.now = () => now() + 600_000; }")
+    await expect(page.get_by_role("alertdialog")).to_be_hidden()
+
+
+async def test_page_reloads_from_its_cache_while_response_bodies_stall(page, gateway):
     async def forward_request(request):
         async with aiohttp.request("GET", gateway.url + request.path_qs) as upstream:
             response = web.StreamResponse(headers={"Content-Type": upstream.content_type})
             await response.prepare(request)
             async for chunk in upstream.content.iter_any():
                 await response.write(chunk)
-        if request.path == "/view.js":
+        if request.path.endswith(".js") and request.path != "/service-worker.js":
             await is_responsive.wait()
         return response
 
@@ -365,8 +374,9 @@ async def test_page_reloads_from_its_cache_while_a_response_body_stalls(page, ga
         await set_up_page(page, str(proxy.make_url("/")))
         await page.evaluate("navigator.serviceWorker.ready")
         is_responsive.clear()
-        await page.reload()
-        await expect(page.locator("#settings")).to_be_visible()
+        await page.goto("about:blank")
+        await page.goto(str(proxy.make_url("/")))
+        await expect(page.locator("#status")).to_contain_text("Connected")
         is_responsive.set()
         await page.close()
 

@@ -32,6 +32,9 @@ RUN_SEQUENCES = """async (sequences) => {
       if (explanation) recordExplanation(warnings, explanation);
       if (action === "reload") warnings = JSON.parse(JSON.stringify(warnings));
       const dismissed = action === "dismiss" ? selectDismissedAlarms(warnings, context) : [];
+      if (action === "dismiss" && dismissed[0] !== selectAlarm(warnings, context).warning) {
+        throw new Error("Dismiss did not close the alarm on the screen");
+      }
       for (const warning of dismissed) warning.isDismissed = true;
       const { warning, soundEndTime } = selectAlarm(warnings, context);
       const { notice, history } = selectCards(warnings, context);
@@ -49,8 +52,8 @@ RUN_STREAM = """async (steps) => {
     constructor() { super(); source = this; }
     close() { this.dispatchEvent = () => {}; }
   };
-  Date.now = performance.now = () => timeMs;
-  const onAlert = () => errorsS.push(stream.clock.getOffsetS());
+  [Date.now, performance.now] = [() => timeMs + 8000, () => timeMs];
+  const onAlert = (_, { isExpired }) => isExpired || errorsS.push(stream.clock.getOffsetS() + 8);
   const stream = new GatewayStream(["."], false, { getPosition() {}, onStatus() {}, onAlert });
   stream.connect();
   for (const [type, sentS, receivedS] of steps) {
@@ -191,8 +194,10 @@ async def test_any_sequence_of_events_shows_only_what_is_true(page, gateway):  #
         ([("connect", 5, 5), ("status", 5, 11), ("alert", 12, 12)], [0]),
         ([("status", 15, 30), ("status", 16, 30), ("status", 17, 30), ("alert", 30, 30)], [0]),
         ([("status", 15, 110), ("status", 30, 110), ("status", 45, 110), ("alert", 50, 110)], []),
+        ([("alert", 1, 35)], []),
+        ([("connect", 1, 1), ("status", -109, 11), ("alert", -108, 12)], [-120]),
     ],
-    ids=["late first reply", "short pause", "long pause"],
+    ids=["late first reply", "short pause", "long pause", "expiry in transit", "slow request"],
 )
 async def test_delayed_heartbeats_do_not_set_the_clock_back(page, gateway, steps, expected_errors_s):  # noqa: F811
     await page.goto(gateway.url)

@@ -21,7 +21,6 @@ const state = {
   locationError: null,
   push: loadValue("push") ?? "off",
   warnings: loadValue("warnings") ?? [],
-  clock: null,
   clockOffsetS: loadValue("clockOffsetS") ?? 0,
   // An alarm that is restored by a reload stays silent until a tap or another alarm.
   isMuted: true,
@@ -53,17 +52,17 @@ async function fetchSettings() {
 function getContext() {
   // A gateway that cannot warn may not have corrected its clock yet.
   const stream = streams.find(({ heartbeat }) => heartbeat?.can_warn) ?? streams.find(({ heartbeat }) => heartbeat);
-  state.clock = stream?.clock ?? state.clock;
-  state.clockOffsetS = state.clock?.getOffsetS() ?? state.clockOffsetS;
+  if (stream && !stream.clock.hasStepped()) state.clockOffsetS = stream.clock.getOffsetS();
   return { now: Date.now() / 1000 + state.clockOffsetS, position: state.position, settings };
 }
 
 /** An end is recorded, so that a clock that goes back cannot repeat an alarm. */
 function finishAlarms(now) {
-  for (const warning of state.warnings) {
-    if (now >= warning.soundEndTime) warning.soundEndTime = 0;
-    if (now >= getDisplayEndTime(warning)) warning.isFinished = true;
-  }
+  const silenced = state.warnings.filter(({ soundEndTime }) => soundEndTime && now >= soundEndTime);
+  const finished = state.warnings.filter((warning) => !warning.isFinished && now >= getDisplayEndTime(warning));
+  for (const warning of silenced) warning.soundEndTime = 0;
+  for (const warning of finished) warning.isFinished = true;
+  if (silenced.length + finished.length > 0) saveValue("warnings", state.warnings);
 }
 
 /** The only function that decides what the resident sees and hears. */
@@ -96,7 +95,7 @@ function commitWarnings() {
 }
 
 function handleStatus() {
-  commitWarnings();
+  renderPage();
   saveValue("clockOffsetS", state.clockOffsetS);
 }
 

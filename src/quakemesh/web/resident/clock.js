@@ -8,7 +8,7 @@ const getWallOffsetS = () => Date.now() / 1000 - getMonotonicTime();
 
 export class GatewayClock {
   /** Each `offsetS` is the gateway's time minus the monotonic time. Delay only lowers it. */
-  #samples = [{ time: getMonotonicTime(), offsetS: getWallOffsetS() }];
+  #samples = [];
   #requestTime = null;
   #wallOffsetS = 0;
 
@@ -32,8 +32,9 @@ export class GatewayClock {
     if (this.#requestTime === null) {
       this.#samples = this.#samples.filter((sample) => time - sample.time < SAMPLE_LIFETIME_S);
     } else {
-      // The reply was sent after the request, which also bounds the offset from above.
-      this.#samples = [{ time, offsetS: Math.min(this.#getBestOffsetS(), gatewayTime - this.#requestTime) }];
+      // The reply was sent after the request, which can refute the earlier estimate.
+      const offsetS = this.#getBestOffsetS();
+      this.#samples = offsetS <= gatewayTime - this.#requestTime ? [{ time, offsetS }] : [];
     }
     this.#samples.push({ time, offsetS: gatewayTime - time });
     this.#requestTime = null;

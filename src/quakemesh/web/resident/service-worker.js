@@ -5,20 +5,39 @@ import { getCurrentAlert, mergeAlert, raiseAlarm } from "./warnings.js";
 
 const CACHE_NAME = "resident";
 const NETWORK_TIMEOUT_MS = 3000;
+const UPDATE_TIMEOUT_MS = 120_000;
+// A browser has six connections for each host, and the alert stream must not wait for one.
+const UPDATE_CONNECTION_COUNT = 2;
 const HISTORY_KEY = "push-warnings";
 const CLOCK_TIMEOUT_MS = 1000;
 
+let cacheUpdate = null;
+
 async function cachePage() {
-  const settings = await (await fetch("settings.json")).json();
-  await (await caches.open(CACHE_NAME)).addAll(["./", "settings.json", ...settings.files]);
+  const [signal, responses] = [AbortSignal.timeout(UPDATE_TIMEOUT_MS), new Map()];
+  async function downloadFile(url) {
+    const response = await fetch(url, { signal });
+    if (!response.ok) throw new Error(`${url} has status ${response.status}`);
+    responses.set(url, response.clone());
+    return response.text();
+  }
+  const urls = ["./", ...JSON.parse(await downloadFile("settings.json")).files];
+  const downloads = Array.from({ length: UPDATE_CONNECTION_COUNT }, async () => {
+    while (urls.length > 0) await downloadFile(urls.pop());
+  });
+  await Promise.all(downloads);
+  const cache = await caches.open(CACHE_NAME);
+  await Promise.all([...responses].map(([url, response]) => cache.put(url, response)));
 }
 
 /** A navigation replaces the whole cache or none of it, because the modules of two releases do not work together. */
 async function fetchWithFallback(event) {
   if (event.request.mode === "navigate") {
-    const update = cachePage().catch(console.warn);
-    event.waitUntil(update);
-    await Promise.race([update, new Promise((resolve) => setTimeout(resolve, NETWORK_TIMEOUT_MS))]);
+    cacheUpdate ??= cachePage()
+      .catch(console.warn)
+      .finally(() => (cacheUpdate = null));
+    event.waitUntil(cacheUpdate);
+    await Promise.race([cacheUpdate, new Promise((resolve) => setTimeout(resolve, NETWORK_TIMEOUT_MS))]);
   }
   return (await caches.match(event.request, { ignoreSearch: true })) ?? fetch(event.request);
 }
