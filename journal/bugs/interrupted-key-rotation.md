@@ -15,3 +15,6 @@ new key alone, which is useless if the rotation never commits.
 
 **Test:** `tests/administration/test_interruptions.py`, which interrupts the command at every fsync and rename, as a
 kill and as a full disk
+
+**After review:** The tester of this fix (a model) found that a rotation which then failed had cancelled the codes
+silently. The command now says so at once.

@@ -11,3 +11,7 @@
 **Cost:** None known.
 
 **Test:** `test_stations_as_people_save_them`, `test_repeated_optional_column_is_refused`
+
+**After review:** The tester of this fix (a model) found that an unclosed quote in the header now swallowed up to 99
+rows. A name that contains a whole row is refused. Strict parsing alone would miss a quote that a later row happens to
+close. Test: `test_unclosed_quote_in_the_header_drops_no_row`.

@@ -25,3 +25,9 @@ restore also skips indexes.
 
 **Test:** `tests/administration/test_restore.py`; the open case is
 `test_revocation_returns_with_the_only_member_that_has_it`.
+
+**After review:** The tester of this fix (a model) found three gaps. A later roster that the organizer copied in was
+taken for an interrupted publication and never merged, which put a live network back in shadow mode. Whole entries were
+merged, which lost a new move. Nothing was recovered without a pending change. The registry now keeps the roster that it
+has merged, merges by field, and the registrar asks every 20 s. Tests:
+`test_roster_that_is_copied_in_after_the_restore_is_merged`, `test_registrar_catches_up_without_a_pending_change`.

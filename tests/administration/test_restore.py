@@ -7,13 +7,15 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from quakemesh.administration.registrar import run_registrar
 from quakemesh.errors import InputError
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.member.endpoint import open_endpoint
 from quakemesh.member.environment import Environment
 from quakemesh.node.config import NodeConfig
-from support.administration.organizer import NODE_IDS, PASSPHRASE_INPUT
+from support.administration.organizer import NODE_IDS, PASSPHRASE_INPUT, run_server
 from support.ports import find_free_port
+from support.waiting import wait_until
 
 
 @pytest.fixture
@@ -64,6 +66,35 @@ async def test_newer_roster_of_a_member_is_adopted(organizer, old_files, is_memb
     assert roster.is_revoked(5) and roster.is_shadow_mode
     assert roster.quarantined_indexes.tolist() == [1, 2]
     assert roster.initial_epoch == lost_roster.initial_epoch
+
+
+@pytest.mark.parametrize("has_pending_change", [True, False])
+def test_roster_that_is_copied_in_after_the_restore_is_merged(organizer, old_files, has_pending_change):
+    organizer.run_command("set-address", "home-1", f"127.0.0.1:{find_free_port()}")
+    organizer.run_command("mode", "shadow", "--yes")
+    lost_roster = organizer.publish_roster()
+    newest_file = delete_server(organizer)
+    organizer.restore_backup(*old_files)
+    shutil.copy(newest_file, organizer.directory)
+    if not has_pending_change:
+        organizer.publish_roster()
+        assert "Shadow mode" in organizer.run_command("list")
+    position = ("--latitude=37.8", "--longitude=-122.2", "--elevation-m=0")
+    organizer.run_command("move", "home-1", "--site", "school", *position)
+    roster = organizer.publish_roster()
+    assert roster.is_shadow_mode and roster.get_address(1) == lost_roster.get_address(1)
+    assert roster.get_member(1).station.site_id == "school"
+    assert "interrupted" not in organizer.run_command("history")
+
+
+async def test_registrar_catches_up_without_a_pending_change(organizer, old_files):
+    organizer.register_members("home-6")
+    lost_version = organizer.publish_roster().version
+    delete_server(organizer)
+    organizer.restore_backup(*old_files)
+    network = organizer.network
+    async with run_member(organizer), run_server(run_registrar(network), network.settings.registrar.url):
+        await wait_until(lambda: organizer.read_roster().version == lost_version)
 
 
 def test_version_is_not_reused_if_no_member_answers(organizer, old_files):

@@ -145,3 +145,10 @@ def test_repeated_optional_column_is_refused(write_file):
     header = PICK_HEADER.replace("\n", ",received_time,Received Time\n")
     with pytest.raises(InputError, match="row 1: the header repeats column received_time"):
         read_picks(write_file(header + "a,1,2027-01-01T00:00:00.000Z,0.1,0.9,,\n"), {"a": 0})
+
+
+@pytest.mark.parametrize("note", ["", '"quoted"', '5 inches"'])
+def test_unclosed_quote_in_the_header_drops_no_row(write_file, note):
+    rows = "".join(f"n{index},s,1,2,3,{note if index == 9 else ''}\n" for index in range(150))
+    with pytest.raises(InputError, match="row 1: a quote in the header is not closed"):
+        read_stations(write_file(STATION_HEADER.replace("\n", ',"Notes\n') + rows))

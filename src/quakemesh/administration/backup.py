@@ -27,8 +27,6 @@ from quakemesh.protocol.roster import Roster, read_roster
 _MAGIC = b"QMBACKUP1"
 PASSPHRASE_LENGTH_MIN = 12
 _PENDING_KEY_NAME = "pending key"
-_SKIPPED_VERSION_COUNT = 1000
-"""A week of the registrar's publications, which only members that are offline may have."""
 
 
 class _File(msgspec.Struct, frozen=True):
@@ -91,7 +89,7 @@ def restore_backup(
                     network.replace_signing_key(
                         select_signing_key(roster.key_chain, keys), bytes(roster.data)
                     )
-                registry.save_version_min(roster.version + _SKIPPED_VERSION_COUNT)
+                registry.save_restored_roster(roster)
             registry.log_action(f"restore a backup with roster version {registry.get_published_version()}")
             if not keeps_codes:
                 cancel_unused_codes(registry)

@@ -6,6 +6,7 @@ import logging
 import os
 import shutil
 from collections.abc import Iterator
+from functools import lru_cache
 from pathlib import Path
 from typing import Annotated
 from urllib.parse import urlsplit
@@ -76,14 +77,17 @@ class Network:
         self.settings = read_toml(directory / SETTINGS_FILE_NAME, NetworkSettings)
         self.roster_file = directory / ROSTER_FILE_NAME
         self.registry_file = directory / REGISTRY_FILE_NAME
+        self._read_cached_roster = lru_cache(maxsize=1)(lambda _inode, _modified_time: self.read_roster())
 
     @contextlib.contextmanager
     def open_registry(self, actor: str | None = None) -> Iterator[Registry]:
         """`actor` is the name for the action log, by default that of the person who runs this process."""
         with open_registry(self.registry_file, actor or get_login_name()) as registry:
             # Only the commands that need the roster report a missing or damaged one.
-            with contextlib.suppress(InputError):
-                self._record_interrupted_publication(registry, self.read_roster())
+            with contextlib.suppress(InputError, OSError):
+                status = self.roster_file.stat()
+                roster = self._read_cached_roster(status.st_ino, status.st_mtime_ns)
+                self._record_interrupted_publication(registry, roster)
             yield registry
 
     def log_urgent_action(self, description: str) -> None:
@@ -96,7 +100,7 @@ class Network:
 
     def _record_interrupted_publication(self, registry: Registry, roster: Roster) -> None:
         """The roster file is replaced before the registry commits."""
-        if roster.version > registry.get_published_version():
+        if roster.version > registry.get_published_version() and roster.version >= registry.get_version_min():
             registry.record_publication(roster.version, roster.current_key, has_changes=True)
             description = describe_publication(roster.version, roster.key_chain)
             registry.save_action(Action(self.roster_file.stat().st_mtime, "(interrupted)", description))

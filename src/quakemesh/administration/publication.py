@@ -32,8 +32,7 @@ def publish_roster(
     is_changed = reset_committee or finish_upgrade or registry.has_unpublished_changes()
     if previous is not None and previous.catalog_key is not None and not is_changed:
         return None
-    if previous is not None:
-        previous = _catch_up_after_restore(network, registry, previous)
+    previous = catch_up_after_restore(network, registry)
     key = network.read_signing_key()
     key_chain = KeyChain(bytes(key.verify_key)) if previous is None else previous.key_chain
     version, content = _build_next_roster(
@@ -49,8 +48,7 @@ def publish_roster(
 
 def publish_new_key(network: Network, registry: Registry, key: SigningKey) -> None:
     """Replace the signing key with `key`, and publish the roster version that announces it."""
-    previous = _read_previous_roster(network, registry) or network.read_roster()
-    previous = _catch_up_after_restore(network, registry, previous)
+    previous = catch_up_after_restore(network, registry) or network.read_roster()
     key_chain = previous.key_chain.append_key(network.read_signing_key(), bytes(key.verify_key))
     version, content = _build_next_roster(network, registry, previous, key, key_chain)
     registry.record_publication(version, key_chain.current_key)
@@ -58,16 +56,26 @@ def publish_new_key(network: Network, registry: Registry, key: SigningKey) -> No
     network.replace_signing_key(key, content)
 
 
-def _catch_up_after_restore(network: Network, registry: Registry, previous: Roster) -> Roster:
-    """Return the roster to continue. A source that was down during the restore may have a later one."""
-    if previous.version >= registry.get_version_min():
+def catch_up_after_restore(network: Network, registry: Registry) -> Roster | None:
+    """Return the roster to continue. Until its first publication, a restored server seeks a later one."""
+    previous = _read_previous_roster(network, registry)
+    if previous is None or previous.version >= registry.get_version_min():
         return previous
-    newest = fetch_newest_roster(previous, [network.read_signing_key()], network.settings.catalog_url)
-    if newest is not previous:
-        adopt_roster(registry, newest, base=previous)
+    base = Roster(registry.get_restored_roster(), previous.network_key)
+    known = max(base, previous, key=lambda roster: roster.version)
+    newest = fetch_newest_roster(known, [network.read_signing_key()], network.settings.catalog_url)
+    if newest is not base:
+        has_changes = registry.has_unpublished_changes()
+        adopt_roster(registry, newest, base)
+        registry.save_restored_roster(newest)
+        registry.record_publication(previous.version, previous.current_key, has_changes)
         registry.log_action(f"recover roster version {newest.version}, which the restore lacked")
+        # The registry must have the members of a roster before the file does.
         registry.commit_changes()
-    return max(newest, network.read_roster(), key=lambda roster: roster.version)
+    if network.read_roster().version < newest.version:
+        registry.record_publication(newest.version, newest.current_key, has_changes=True)
+        network.write_roster(bytes(newest.data))
+    return network.read_roster()
 
 
 def _build_next_roster(

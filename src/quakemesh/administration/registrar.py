@@ -4,6 +4,7 @@ It is the only server that reads the network's signing key, which is why it is n
 """
 
 import asyncio
+import itertools
 import logging
 import socket
 from urllib.parse import urlsplit
@@ -16,7 +17,7 @@ from quakemesh.administration.enrollment_protocol import ENROLLMENT_PATH, MESSAG
 from quakemesh.administration.invitations import redeem_code
 from quakemesh.administration.monitoring import add_monitoring
 from quakemesh.administration.network import Network
-from quakemesh.administration.publication import publish_roster
+from quakemesh.administration.publication import catch_up_after_restore, publish_roster
 from quakemesh.administration.reachability import apply_address_report, select_public_host, send_port_probes
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.http.server import serve_application
@@ -25,6 +26,7 @@ from quakemesh.protocol.reachability import ADDRESS_REPORT_PATH, PORT_PROBE_PATH
 
 _ACTOR = "registrar"
 _POLL_INTERVAL_S = 2.0
+_POLLS_PER_CATCH_UP = 10
 _DNS_CACHE_S = 300.0
 _NETWORK = web.AppKey("network", Network)
 
@@ -100,10 +102,10 @@ async def _refuse_invalid_request(request: web.Request, handler: Handler) -> web
 
 async def _publish_periodically(network: Network) -> None:
     interval_s = network.settings.registrar.publication_interval_s
-    while True:
+    for poll_index in itertools.count():
         delay_s = interval_s
         try:
-            version = await asyncio.to_thread(_publish_changes, network)
+            version = await asyncio.to_thread(_publish_changes, network, poll_index)
         except (InputError, OSError) as error:
             logger.error("cannot publish the roster: %s", error)
         else:
@@ -114,11 +116,13 @@ async def _publish_periodically(network: Network) -> None:
         await asyncio.sleep(delay_s)
 
 
-def _publish_changes(network: Network) -> int | None:
+def _publish_changes(network: Network, poll_index: int) -> int | None:
     with network.open_registry(_ACTOR) as registry:
         # The first version fixes the first committee, so it waits for enough members to fill one.
         if registry.get_published_version() == 0:
             members = registry.list_roster_members()
             if sum(not (member.is_gateway or member.is_revoked) for member in members) < COMMITTEE_SIZE:
                 return None
+        if poll_index % _POLLS_PER_CATCH_UP == 0 and not registry.has_unpublished_changes():
+            catch_up_after_restore(network, registry)
         return publish_roster(network, registry)

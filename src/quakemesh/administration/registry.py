@@ -12,11 +12,13 @@ from pathlib import Path
 import msgspec
 
 from quakemesh.errors import InputError
-from quakemesh.protocol.roster import Address, Member
+from quakemesh.protocol.roster import Address, Member, Roster
 from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
 from quakemesh.seismology.types import Station
 
 _LOCK_TIMEOUT_S = 30.0
+_SKIPPED_VERSION_COUNT = 1000
+"""A week of the registrar's publications, which after a restore only offline members may have."""
 _SCHEMA = """
 CREATE TABLE members (
     node_id TEXT PRIMARY KEY,
@@ -164,8 +166,16 @@ class Registry:
         """Return the lowest roster version that may be published after the last restore, or 0."""
         return self._select_integer("SELECT coalesce(max(value), 0) FROM flags WHERE name = 'version_min'")
 
-    def save_version_min(self, version: int) -> None:
-        self._connection.execute("REPLACE INTO flags VALUES ('version_min', ?)", (version,))
+    def get_restored_roster(self) -> bytes:
+        """Return the latest roster whose content was recovered after the last restore."""
+        (content,) = self._connection.execute(
+            "SELECT value FROM flags WHERE name = 'restored_roster'"
+        ).fetchone()
+        return bytes(content)
+
+    def save_restored_roster(self, roster: Roster) -> None:
+        rows = {"version_min": roster.version + _SKIPPED_VERSION_COUNT, "restored_roster": bytes(roster.data)}
+        self._connection.executemany("REPLACE INTO flags VALUES (?, ?)", rows.items())
 
     def get_published_version(self) -> int:
         """Return 0 before the first publication."""

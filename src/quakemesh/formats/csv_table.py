@@ -158,6 +158,9 @@ def _read_header(
                 column_indexes.setdefault(_normalize_column_name(cell), []).append(index)
             missing = [column for column in required_columns if column not in column_indexes]
             if not missing:
+                wrapped_lines = [line for cell in cells for line in cell.splitlines()[1:]]
+                if any(line.count(separator) >= len(required_columns) - 1 for line in wrapped_lines):
+                    raise InputError(f"{path}, row {row_number}: a quote in the header is not closed")
                 table = _Table(path, separator, row_number, column_indexes, len(cells))
                 return table, chain(remaining_lines, lines)
             if len(missing) < len(closest_missing):

@@ -11,7 +11,6 @@ from quakemesh.formats.timestamps import parse_time
 
 _UNKNOWN_DEPTH_KM = 10.0
 _QUAKE_TYPES = (
-    None,
     "earthquake",
     "not reported",
     "induced or triggered event",
@@ -62,11 +61,15 @@ def read_reference_quakes(path: Path) -> list[ReferenceQuake]:
         raise InputError(f"{path}: expected QuakeML or USGS GeoJSON: {error}") from error
 
 
+def _is_quake(event_type: str | None) -> bool:
+    return not event_type or event_type.strip().lower() in _QUAKE_TYPES
+
+
 def _parse_geojson(text: str) -> list[tuple[float, ...]]:
     rows: list[tuple[float, ...]] = []
     for feature in msgspec.json.decode(text, type=_FeatureCollection).features:
         properties, (longitude, latitude, depth_km) = feature.properties, feature.geometry.coordinates
-        if properties.mag is not None and properties.status != "deleted" and properties.type in _QUAKE_TYPES:
+        if properties.mag is not None and properties.status != "deleted" and _is_quake(properties.type):
             depth_km = _UNKNOWN_DEPTH_KM if depth_km is None else depth_km
             rows.append((properties.time / 1000, latitude, longitude, depth_km, properties.mag))
     return rows
@@ -79,8 +82,7 @@ def _parse_quakeml(text: str) -> list[tuple[float, ...]]:
     rows: list[tuple[float, ...]] = []
     for event in parameters.iterfind("{*}event"):
         origin, magnitude = _find_preferred(event, "origin"), _find_preferred(event, "magnitude")
-        event_type = event.findtext("{*}type", "").strip().lower() or None
-        if origin is not None and magnitude is not None and event_type in _QUAKE_TYPES:
+        if origin is not None and magnitude is not None and _is_quake(event.findtext("{*}type")):
             time, latitude, longitude, depth_m = (
                 _get_value(origin, name) for name in ("time", "latitude", "longitude", "depth")
             )

@@ -66,6 +66,8 @@ def rotate_key(
         # Whoever copied the signing key could also copy the secrets of the codes.
         code_count = 0 if keeps_codes else cancel_unused_codes(registry)
         registry.commit_changes()
+        if code_count:
+            print(f"Unused codes cancelled: {code_count}. `quakemesh network invite` issues new ones.")
         publish_new_key(network, registry, key)
     try:
         write_backup(network, backup_file, passphrase)
@@ -75,8 +77,6 @@ def rotate_key(
     print(f"Published roster version {roster.version} with the new key {roster.current_key.hex()}")
     print("Members follow within 6 minutes.")
     print(f"Wrote {backup_file}. Keep it away from this machine. Earlier backups can no longer be restored.")
-    if code_count:
-        print(f"Unused codes cancelled: {code_count}. Next: `quakemesh network invite --output codes.csv`.")
 
 
 def _prompt_new_passphrase() -> str:

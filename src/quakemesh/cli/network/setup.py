@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from quakemesh.administration.network import Network, create_network
-from quakemesh.administration.publication import publish_roster
+from quakemesh.administration.publication import catch_up_after_restore, publish_roster
 from quakemesh.cli.network.options import Directory, IsConfirmed
 from quakemesh.formats.timestamps import format_time
 from quakemesh.service import run_service
@@ -43,6 +43,8 @@ def publish_changes(
     """Sign the next roster version now, without waiting for the registrar."""
     network = Network(directory)
     with network.open_registry() as registry:
+        if not registry.has_unpublished_changes():
+            catch_up_after_restore(network, registry)
         version = publish_roster(network, registry, reset_committee)
         if version is None:
             print(f"Nothing has changed since roster version {registry.get_published_version()}.")
