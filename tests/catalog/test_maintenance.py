@@ -4,6 +4,7 @@ import contextlib
 import gzip
 import itertools
 import time
+import tracemalloc
 
 import pytest
 import sqlalchemy as sa
@@ -12,6 +13,7 @@ from alembic.migration import MigrationContext
 from msgspec.structs import asdict, replace
 
 from quakemesh.catalog import archive, schema
+from quakemesh.catalog.backup import write_backup
 from quakemesh.catalog.database import Database, create_sqlite_engine, open_database, upgrade_schema
 from quakemesh.catalog.pick_store import PickQuery, select_picks
 from quakemesh.errors import InputError
@@ -201,3 +203,17 @@ def test_pick_that_joins_an_event_during_an_archive_run_stays(tmp_path, database
         )
         assert len(database.read(select_picks, PickQuery(event_id="e1"))) == 4
     assert files == dict.fromkeys((tmp_path / "archive").iterdir(), 1) != {}
+
+
+def test_backup_from_postgresql_does_not_hold_all_recordings_in_memory(tmp_path, postgresql_server):
+    config = Network(tmp_path, database_url=postgresql_server.create_database()).config
+    row_count, row_bytes = 600, 100_000
+    rows = f"SELECT generate_series(1, {row_count}), 'e1', 0, 1, 1, repeat('x', {row_bytes})::bytea"
+    with open_database(config) as database:
+        database.write(sa.Connection.exec_driver_sql, f"INSERT INTO recordings {rows}")
+        tracemalloc.start()
+        try:
+            write_backup(database, tmp_path / "backup")
+            assert tracemalloc.get_traced_memory()[1] < row_count * row_bytes / 2
+        finally:
+            tracemalloc.stop()

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+from pathlib import Path
 
 import aiohttp
 import pytest
@@ -30,6 +31,9 @@ class Server:
     async def get_large_response(self, _request):
         return web.Response(body=bytes(LARGE_RESPONSE_BYTES))
 
+    async def raise_error(self, _request):
+        raise RuntimeError
+
     async def send_bytes(self, data):
         reader, writer = await asyncio.open_connection("127.0.0.1", self.port)
         self._stack.callback(writer.close)
@@ -54,7 +58,12 @@ async def server(monkeypatch):
     with contextlib.ExitStack() as stack:
         server, application = Server(stack), web.Application(client_max_size=BODY_BYTES_MAX)
         application.add_routes(
-            [web.route("*", "/", server.echo_url), web.get("/large", server.get_large_response)]
+            [
+                web.route("*", "/", server.echo_url),
+                web.get("/large", server.get_large_response),
+                web.get("/error", server.raise_error),
+                web.static("/files", Path(__file__).parent),
+            ]
         )
         async with serve_application(application, "127.0.0.1", server.port):
             yield server
@@ -104,6 +113,8 @@ async def test_unread_response_is_evicted_above_the_memory_limit(server, monkeyp
         (b"Host: [::1]:8480", 200),
         *((b"Host: " + host, 400) for host in (b"[", b"a:b", b"a:99999", b"\xff", b"a:-1", b"")),
         (b"Host: a\r\nContent-Encoding: gzip", 415),
+        (b"Host: a\r\nConnection: close\r\nExpect: \xe9", 417),
+        pytest.param(b"Host: a\r\nCookie: " + b"a" * 9000, 200, id="large cookie"),
     ],
 )
 async def test_header_validation(server, headers, expected_status):
@@ -119,3 +130,17 @@ async def test_oversized_body_is_refused_before_it_is_sent(server):
 async def test_port_in_use_is_reported_with_its_cause(server):
     with pytest.raises(InputError, match=rf"127\.0\.0\.1:{server.port}: Address already in use; stop"):
         listener.bind_socket("127.0.0.1", server.port)
+
+
+@pytest.mark.parametrize(
+    ("target", "expected_status"),
+    [(b"/a b", 400), (b"/files/" + b"a" * 300, 404), (b"/error", 500)],
+    ids=["malformed", "long name", "error"],
+)
+async def test_only_a_server_error_is_logged_and_without_the_clients_address(
+    server, caplog, target, expected_status
+):
+    reader = await server.send_bytes(b"GET %b HTTP/1.1\r\nHost: a\r\n\r\n" % target)
+    assert int((await read_until_closed(reader)).split()[1]) == expected_status
+    assert len(caplog.records) == (expected_status == 500)
+    assert "127.0.0.1" not in caplog.text

@@ -1,23 +1,28 @@
-"""Records the files that release 0.1.0 stores, and what that release reads from them, in an archive.
+"""Records the files that a release stores, and what that release reads from them, in an archive.
 
 It runs a pilot of real processes with the release's own code and test harness. In a checkout of the release:
 
     PYTHONPATH=. ./run python PATH/TO/record_files.py OUTPUT.tar.xz
 
+This version is for release 0.2.0. The commit that added an earlier archive has the version that made it.
 The keys in the archive belong to that pilot alone.
 """
 
 import asyncio
+import hashlib
 import json
 import sys
 import tarfile
 import tempfile
+import time
 from pathlib import Path
 
 import aiohttp
-from quakemesh.node.address_store import read_peer_addresses
+from nacl.signing import SigningKey
 
+from quakemesh.member.address_store import read_peer_addresses
 from quakemesh.node.pick_log import PickLog
+from quakemesh.upgrade.repository import sign_release
 from support.administration.organizer import NODE_IDS, PASSPHRASE_INPUT, Organizer
 from support.administration.pilot import Pilot
 from support.catalog.commands import run_quakemesh
@@ -26,11 +31,16 @@ from support.waiting import wait_until
 
 GATEWAY_TOKEN = "gateway-token-of-the-pilot"
 EVENTS_PATH = "/v1/events?include_drills=true&include_merged=true"
+WAVEFORMS_PATH = "/fdsnws/dataselect/1/query?start=2020-01-01&end=2100-01-01"
 
 
 class SirenPilot(Pilot):
     async def start_nodes(self, node_ids):
+        roster = self.organizer.read_roster()
         for node_id in node_ids:
+            if node_id != roster.get_node_id(roster.initial_epoch.members[0]):  # Samples do not compress.
+                path = self.organizer.root / node_id / "node.toml"
+                path.write_text("records_waveforms = false\n" + path.read_text())
             append_text(self.organizer.root / node_id / "node.toml", '[siren]\ncommand = ["true"]\n')
         await super().start_nodes(node_ids)
 
@@ -49,10 +59,21 @@ async def send_request(organizer, path, token="", method="GET", body=None):
         return await response.read()
 
 
+async def record_shadow_quake(organizer, pilot):
+    """Return its event ID."""
+    organizer.run_command("mode", "shadow", standard_input="y\n")
+    organizer.run_command("publish")
+    await pilot.wait_for_roster([*NODE_IDS[:7], "gateway"])
+    pilot._origin_time = time.time()
+    await asyncio.sleep(120)
+    organizer.run_command("mode", "live", standard_input="y\n")
+    organizer.run_command("publish")
+    await pilot.wait_for_roster([*NODE_IDS[:7], "gateway"])
+    return json.loads(await send_request(organizer, EVENTS_PATH))["events"][0]["event_id"]
+
+
 async def operate_network(organizer, pilot):
     """Cause every kind of stored record, and return the ID of a committee member."""
-    await pilot.start(NODE_IDS[:7])
-    await pilot.start_subscriber()
     await pilot.play_quake()
     await pilot.send_order("cancel", (await pilot.send_drill()).stdout.split()[1])
     await asyncio.sleep(20)  # The last versions and the associators' snapshots follow the alert.
@@ -85,11 +106,22 @@ async def record_files(root):
     append_text(organizer.directory / "catalog.toml", f'gateway_token = "{GATEWAY_TOKEN}"\n')
     pilot = SirenPilot(organizer)
     try:
+        await pilot.start(NODE_IDS[:7])
+        await pilot.start_subscriber()
+        shadow_id = await record_shadow_quake(organizer, pilot)
         member_id = await operate_network(organizer, pilot)
+        await wait_until(lambda: len(list((root / member_id).rglob("*.delivered"))) == 2, 600)
+        (wheel_file := root / "quakemesh-90.0-py3-none-any.whl").touch()
+        sign_release(
+            organizer.directory / "catalog/releases", [SigningKey.generate()], wheel_file, wheel_file
+        )
+        run_catalog_command(organizer, "start-rollout", "90.0")
+        run_catalog_command(organizer, "roll-back")
         token = run_catalog_command(organizer, "add-operator", "operator")
         events = json.loads(await send_request(organizer, EVENTS_PATH))["events"]
         paths = [EVENTS_PATH, "/v1/picks", *(f"/v1/events/{event['event_id']}" for event in events)]
         responses = {path: json.loads(await send_request(organizer, path, token)) for path in paths}
+        waveforms = await send_request(organizer, WAVEFORMS_PATH, token)
     finally:
         await pilot.stop()
     code = organizer.invite_member(NODE_IDS[7])
@@ -102,6 +134,8 @@ async def record_files(root):
     expected = {
         "operator_token": token,
         "responses": responses,
+        "shadow_ids": [shadow_id],
+        "waveforms_sha256": hashlib.sha256(waveforms).hexdigest(),
         "unused_code": code,
         "history": organizer.run_command("history"),
         "node_id": member_id,

@@ -1,8 +1,9 @@
-"""The files that release 0.1.0 stored open whole. `record_files.py` made the archive."""
+"""The files that each release stored open whole. `record_files.py` made the archives."""
 
 import asyncio
 import contextlib
 import csv
+import hashlib
 import json
 import tarfile
 from pathlib import Path
@@ -19,10 +20,12 @@ from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.server import run_catalog
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.gateway.config import GatewayConfig
+from quakemesh.http.client import send_request
 from quakemesh.member.address_store import read_peer_addresses
 from quakemesh.member.uploader import Uploader
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.pick_log import PickLog
+from quakemesh.node.recording_files import RecordingFiles
 from quakemesh.node.siren_history import SirenHistory
 from quakemesh.protocol.keys import read_signing_key
 from quakemesh.protocol.roster import read_roster
@@ -35,12 +38,13 @@ from tests.catalog.nodes import start_node
 
 GATEWAY_TOKEN = "gateway-token-of-the-pilot"
 EVENTS_PATH = "/v1/events?include_drills=true&include_merged=true"
+WAVEFORMS_PATH = "/fdsnws/dataselect/1/query?start=2020-01-01&end=2100-01-01"
 
 
-@pytest.fixture
-def expected(tmp_path):
+@pytest.fixture(params=["0.1.0", "0.2.0"])
+def expected(tmp_path, request):
     """Unpack the files in `tmp_path`, and return what the release read from them."""
-    with tarfile.open(Path(__file__).with_name("0.1.0.tar.xz")) as archive:
+    with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
     return json.loads((tmp_path / "expected.json").read_text())
 
@@ -80,6 +84,15 @@ async def assert_catalog_is_whole(config, expected, output_directory):
         for path, response in expected["responses"].items():
             assert_contains(await fetch_json(path, expected["operator_token"]), response)
         assert await fetch_json("/v1/push-subscriptions", GATEWAY_TOKEN) == [["a" * 32, "{}"]]
+        events = (await fetch_json(EVENTS_PATH, expected["operator_token"]))["events"]
+        assert [event["event_id"] for event in events if event["shadow_mode"]] == expected.get(
+            "shadow_ids", []
+        )
+        if "waveforms_sha256" in expected:  # Recordings and rollouts came with release 0.2.0.
+            url, token = f"http://127.0.0.1:{config.port}{WAVEFORMS_PATH}", expected["operator_token"]
+            waveforms = await asyncio.to_thread(send_request, url, None, 2**20, token=token)
+            assert hashlib.sha256(waveforms).hexdigest() == expected["waveforms_sha256"]
+            assert run_catalog_command(config, "rollout-status") == "Release 90.0: stopped"
     quake = next(event for event in expected["responses"][EVENTS_PATH]["events"] if not event["drill"])
     run_catalog_command(config, "export-event", quake["event_id"], output_directory)
     assert quake["event_id"] in (output_directory / "issued.jsonl").read_text()
@@ -135,7 +148,9 @@ async def test_members_read_their_settings_roster_peers_and_siren_history(expect
     history = SirenHistory(node.data_directory)
     await history.load_deliveries()
     sounded_ids = {delivery.certificate.alert.event_id for delivery in history.deliveries}
-    assert sounded_ids == {event_id for event_id, _ in expected["versions"]}
+    assert sounded_ids == {event_id for event_id, _ in expected["versions"]} - {
+        *expected.get("shadow_ids", ())
+    }
 
 
 async def test_pick_log_refills_an_empty_catalog(expected, tmp_path):
@@ -157,3 +172,16 @@ async def test_pick_log_refills_an_empty_catalog(expected, tmp_path):
         for event_id, version in expected["versions"]:
             event = await fetch_json(f"/v1/events/{event_id}", token)
             assert version in [item["version"] for item in event["versions"]]
+
+
+@pytest.mark.parametrize("expected", ["0.2.0"], indirect=True)
+def test_node_reads_its_recordings(expected, tmp_path):
+    files = RecordingFiles(tmp_path / "node/data")
+    files.mark_all_pending()
+    durations_s = {
+        event_id: round(sum(segment.duration_s for segment in files.read_recording(event_id).segments))
+        for event_id in files.list_pending_ids()
+    }
+    events = expected["responses"][EVENTS_PATH]["events"]
+    assert durations_s.keys() == {event["event_id"] for event in events if not event["drill"]}
+    assert min(durations_s.values()) >= 75

@@ -191,3 +191,9 @@ def test_restore_pauses_the_rollout_and_a_rollback_reaches_nodes_that_the_backup
             assert database.write(request_lease, network, 0, release) is None
             run_catalog_command(config, "roll-back", *arguments)
             assert database.write(request_lease, network, 0, release).release is None
+
+
+def test_lease_from_when_the_clock_was_ahead_expires(connection, network):
+    request_lease(connection, network, 0, now=time.time() + 1000 * LEASE_S)
+    assert "has not reported" in rollout.select_failures(connection)[0]
+    rollout.start_rollout(connection, "2.0", time.time())

@@ -23,6 +23,14 @@ from quakemesh.errors import InputError
 from quakemesh.formats.atomic_file import stage_replacement
 
 _COPY_ROW_COUNT = 10_000
+# A roster can take megabytes, and a row of the other tables here hundreds of kilobytes.
+_LARGE_ROW_COUNTS = {
+    "rosters": 2,
+    "roster_deltas": 2,
+    "recordings": 32,
+    "liveness_snapshots": 32,
+    "unverified_records": 32,
+}
 _COPY_ERRORS = (sa.exc.DBAPIError, sqlite3.Error, alembic.util.CommandError, OSError)
 
 
@@ -114,7 +122,8 @@ def _copy_tables(
 
 
 def _copy_rows(target: sa.Connection, source: sa.Connection, table: sa.Table) -> None:
-    result = source.execute(sa.select(table).execution_options(yield_per=_COPY_ROW_COUNT))
+    row_count = _LARGE_ROW_COUNTS.get(table.name, _COPY_ROW_COUNT)
+    result = source.execute(sa.select(table).execution_options(yield_per=row_count))
     for rows in result.partitions():
         insert_rows(target, table, table.c.keys(), rows)
 

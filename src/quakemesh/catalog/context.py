@@ -8,6 +8,7 @@ from aiohttp import web
 from cachetools import TTLCache
 from prometheus_client import CollectorRegistry, ProcessCollector
 
+from quakemesh.catalog.audit_log import OperatorAction
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.database import ArgumentsT, Database, ResultT
 from quakemesh.catalog.health_check import HealthCheck
@@ -30,6 +31,7 @@ class Catalog:
             _RECENT_ACTION_COUNT_MAX, _RECENT_ACTION_AGE_S_MAX
         )
         """The operator names and requests that the audit log already has."""
+        self.unsaved_actions: list[OperatorAction] = []
         self.registry = CollectorRegistry()
         ProcessCollector(registry=self.registry)
 

@@ -1,18 +1,18 @@
 """Bearer tokens of operators and gateways. The database holds only digests."""
 
-import contextlib
 import hashlib
 import logging
 import re
 import secrets
-from ipaddress import IPv6Address, ip_address
+import time
 
 import sqlalchemy as sa
 from aiohttp import web
 
-from quakemesh.catalog.audit_log import insert_action
-from quakemesh.catalog.context import CATALOG
+from quakemesh.catalog.audit_log import OperatorAction, insert_actions
+from quakemesh.catalog.context import CATALOG, Catalog
 from quakemesh.catalog.database import DATABASE_ERRORS
+from quakemesh.catalog.private_channel import require_private_channel
 from quakemesh.catalog.schema import operators
 from quakemesh.errors import InputError
 
@@ -20,6 +20,7 @@ DIGEST_CHALLENGE = 'Digest realm="FDSN", qop="auth", nonce="0"'
 """FDSN clients know only this scheme. They pass the token as the user name, and any password."""
 
 _CONFIGURED_OPERATOR_NAME = "(operator_token)"
+_UNSAVED_ACTION_COUNT_MAX = 10_000
 
 logger = logging.getLogger(__name__)
 
@@ -46,7 +47,7 @@ def select_operator_names(connection: sa.Connection) -> list[str]:
 
 async def require_operator(request: web.Request, challenge: str = "Bearer") -> str:
     """Return the name of the operator whose bearer token `request` carries, or raise HTTP 401."""
-    _require_private_channel(request)
+    require_private_channel(request)
     name = await _find_operator(request)
     if name is None:
         raise web.HTTPUnauthorized(
@@ -61,33 +62,30 @@ async def _record_request(request: web.Request, name: str) -> None:
     """Log the request. A repeated read, such as a poll or a further page, is logged once an hour."""
     catalog = request.app[CATALOG]
     action = f"{request.method} {request.rel_url.without_query_params('after')}"
-    if request.method in ("GET", "HEAD") and (name, action) in catalog.recent_actions:
-        return
-    catalog.recent_actions[name, action] = None
-    logger.info("operator=%r action=%r", name, action)
-    # On a full disk the console must still work. The line above is then the only record.
-    with contextlib.suppress(*DATABASE_ERRORS):
-        await catalog.write(insert_action, name, action)
+    if request.method not in ("GET", "HEAD") or (name, action) not in catalog.recent_actions:
+        catalog.recent_actions[name, action] = None
+        logger.info("operator=%r action=%r", name, action)
+        catalog.unsaved_actions.append(OperatorAction(time.time(), name, action))
+        await save_actions(catalog)
+
+
+async def save_actions(catalog: Catalog) -> None:
+    """On a full disk the console must still work, so the actions then wait for a later call."""
+    actions, catalog.unsaved_actions = catalog.unsaved_actions, []
+    try:
+        if actions:
+            await catalog.write(insert_actions, actions)
+    except DATABASE_ERRORS:
+        catalog.unsaved_actions = (actions + catalog.unsaved_actions)[:_UNSAVED_ACTION_COUNT_MAX]
 
 
 def require_gateway(request: web.Request) -> None:
     """Raise HTTP 401 unless `request` carries the configured `gateway_token`."""
-    _require_private_channel(request)
+    require_private_channel(request)
     if not _has_token(request, request.app[CATALOG].config.gateway_token):
         raise web.HTTPUnauthorized(
             headers={"WWW-Authenticate": "Bearer"},
             text="expected the catalog's gateway_token as bearer token",
-        )
-
-
-def _require_private_channel(request: web.Request) -> None:
-    """A token, and what it gives access to, must not cross the internet in clear text."""
-    address = ip_address(request.remote or "::1")
-    if isinstance(address, IPv6Address):
-        address = address.ipv4_mapped or address
-    if address.is_global and request.headers.get("X-Forwarded-Proto") != "https":
-        raise web.HTTPForbidden(
-            text="plain HTTP from the internet would expose the token; use an SSH tunnel or an HTTPS proxy"
         )
 
 

@@ -89,7 +89,7 @@ def count_states(connection: sa.Connection) -> Counter[str]:
 
 
 def select_failures(connection: sa.Connection) -> dict[int, str]:
-    is_overdue = (rollout_nodes.c.state == "upgrading") & (rollout_nodes.c.lease_time < time.time() - LEASE_S)
+    is_overdue = (rollout_nodes.c.state == "upgrading") & ~_build_lease_condition(time.time())
     rows = connection.execute(
         sa.select(rollout_nodes).where(rollout_nodes.c.failure.is_not(None) | is_overdue)
     )
@@ -164,8 +164,13 @@ def _may_upgrade(
     return counts["upgrading"] - (state == "upgrading") < stage_size
 
 
+def _build_lease_condition(now: float) -> sa.ColumnElement[bool]:
+    """A lease that was granted while the clock was far ahead has expired too."""
+    return sa.func.abs(rollout_nodes.c.lease_time - now) < LEASE_S
+
+
 def _select_lease_holders(connection: sa.Connection, now: float) -> set[int]:
-    is_held = rollout_nodes.c.state.in_(_STATES_AFTER_SUCCESS) & (rollout_nodes.c.lease_time > now - LEASE_S)
+    is_held = rollout_nodes.c.state.in_(_STATES_AFTER_SUCCESS) & _build_lease_condition(now)
     return set(connection.scalars(sa.select(rollout_nodes.c.node_index).where(is_held)))
 
 

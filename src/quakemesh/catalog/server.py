@@ -29,6 +29,7 @@ from quakemesh.catalog.console.routes import add_console_routes
 from quakemesh.catalog.context import CATALOG, Catalog
 from quakemesh.catalog.database import DATABASE_ERRORS, open_database
 from quakemesh.catalog.disk_reserve import allocate_reserve
+from quakemesh.catalog.operators import save_actions
 from quakemesh.catalog.review.supervisor import supervise_review
 from quakemesh.catalog.roster_archive import select_newest_roster
 from quakemesh.catalog.roster_file import RosterFile
@@ -39,6 +40,7 @@ from quakemesh.protocol.upload import CLEAR_TEXT_UPLOAD_PATH, UPLOAD_PATH
 
 _ROSTER_POLL_INTERVAL_S = 2.0
 _RESERVE_INTERVAL_S = 3600.0
+_AUDIT_RETRY_INTERVAL_S = 2.0
 
 logger = logging.getLogger(__name__)
 
@@ -63,6 +65,7 @@ async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef
             tasks.create_task(uploads.run_commits())
             tasks.create_task(_watch_roster(catalog, roster_file, uploads))
             tasks.create_task(_maintain_reserve(config))
+            tasks.create_task(_retry_audit_log(catalog))
             tasks.create_task(supervise_review(config))
 
 
@@ -115,3 +118,9 @@ async def _maintain_reserve(config: CatalogConfig) -> None:
     while True:
         await asyncio.to_thread(allocate_reserve, config)
         await asyncio.sleep(_RESERVE_INTERVAL_S)
+
+
+async def _retry_audit_log(catalog: Catalog) -> None:
+    while True:
+        await asyncio.sleep(_AUDIT_RETRY_INTERVAL_S)
+        await save_actions(catalog)

@@ -1,18 +1,34 @@
 """The aiohttp setup of the catalog, the registrar and the gateway."""
 
 import contextlib
+import errno
+import logging
 import re
 import traceback
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 from typing import cast
 
 from aiohttp import hdrs, web
+from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from quakemesh.http.listener import Connection, serve_connections
 
 _SHUTDOWN_TIMEOUT_S = 1.0
 _HOST_PATTERN = re.compile(r"([\w.~-]+|\[[0-9A-Fa-f:.]+\])(:\d*)?", re.ASCII)
+_HEAD_LINE_BYTES_MAX = 16 * 1024
+
+
+def _anonymize_record(record: logging.LogRecord) -> bool:
+    """aiohttp logs the client's address with each error, and each malformed request with its content."""
+    if record.msg == "Error handling request from %s":
+        record.msg, record.args = "error handling a request", ()
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
+
+
+logger = logging.getLogger(__name__)
+logger.addFilter(_anonymize_record)
 
 
 @contextlib.asynccontextmanager
@@ -21,11 +37,18 @@ async def open_server(application: web.Application) -> AsyncIterator[web.Server]
     application.middlewares.append(_validate_request)
     # No access log: the servers keep no record of who connects.
     runner = web.AppRunner(
-        application, access_log=None, auto_decompress=False, shutdown_timeout=_SHUTDOWN_TIMEOUT_S
+        application,
+        access_log=None,
+        logger=logger,
+        auto_decompress=False,
+        max_line_size=_HEAD_LINE_BYTES_MAX,
+        max_field_size=_HEAD_LINE_BYTES_MAX,
+        shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
     )
     await runner.setup()
     try:
         assert runner.server is not None
+        runner.server.request_handler = partial(_validate_expectation, runner.server.request_handler)
         yield runner.server
     finally:
         await runner.cleanup()
@@ -46,6 +69,20 @@ async def _validate_request(request: web.Request, handler: Handler) -> web.Strea
     if request.headers.get(hdrs.CONTENT_ENCODING, "identity") != "identity":
         raise web.HTTPUnsupportedMediaType(text="Content-Encoding is not supported")
     await _read_body(request)
+    try:
+        return await handler(request)
+    except OSError as error:
+        if error.errno == errno.ENAMETOOLONG:  # From aiohttp's static files.
+            raise web.HTTPNotFound from error
+        raise
+
+
+async def _validate_expectation(
+    handler: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]], request: web.BaseRequest
+) -> web.StreamResponse:
+    """aiohttp echoes an unknown Expect header before any middleware runs, and fails unless it is UTF-8."""
+    if not request.headers.get(hdrs.EXPECT, "").isascii():
+        raise web.HTTPExpectationFailed
     return await handler(request)
 
 

@@ -55,7 +55,11 @@ async def test_no_public_response_holds_a_members_position_site_address_or_picks
     [
         ("127.0.0.1", {}, True),
         ("::ffff:192.168.1.2", {}, True),
-        ("44.1.2.3", {"X-Forwarded-Proto": "https"}, True),
+        ("44.1.2.3", {"X-Forwarded-Proto": "https"}, False),
+        ("127.0.0.1", {"X-Forwarded-Proto": "https"}, True),
+        ("127.0.0.1", {"X-Forwarded-Proto": "http"}, False),
+        ("127.0.0.1", {"Forwarded": "for=44.1.2.3;proto=https"}, True),
+        ("127.0.0.1", {"Forwarded": "for=44.1.2.3;proto=http"}, False),
         ("44.1.2.3", {}, False),
         ("::ffff:44.1.2.3", {}, False),
     ],

@@ -12,6 +12,7 @@ from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.health import Health
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.ground_motion import predict_shaking
+from quakemesh.simulation.city import generate_city_in_area
 from support.catalog.network import GRID_STATIONS, OPERATOR_TOKEN, ORIGIN_TIME, SOLUTION, Network
 
 PUBLIC_PATHS = {"/console/status", "/console/coverage", "/console/events/{event_id}/warnings"}
@@ -231,3 +232,28 @@ async def test_warning_map_keeps_the_areas_of_its_time(sqlite_network):
     network.members[8:] = [replace(member, is_revoked=True) for member in network.members[8:]]
     await network.publish_roster()
     assert await network.fetch_json(path, OPERATOR_TOKEN) == expected
+
+
+async def test_unknown_parameter_is_refused(sqlite_network):
+    paths = [route.path.format(event_id="first", node_index=0) for route in api.routes]
+    for path in (*paths, "/v1/coverage", "/v1/feeds/all_day.geojson"):
+        status, body = await sqlite_network.send_request(f"{path}?minmagnitude=7", token=OPERATOR_TOKEN)
+        assert (status, b"minmagnitude" in body) == (400, True), path
+
+
+async def test_quarantine_counts_as_lost_coverage(tmp_path):
+    network = Network(tmp_path, generate_city_in_area(30, 400, seed=1).stations)
+    network.ingest_health(range(30), Health())
+    async with network.serve_catalog():
+        assert not (await network.fetch_json("/v1/coverage"))["has_coverage_outage"]
+        for index in network.roster.stations.longitude.argsort()[10:]:
+            network.members[index] = replace(network.members[index], is_quarantined=True)
+        await network.publish_roster()
+        assert (await network.fetch_json("/v1/coverage"))["has_coverage_outage"]
+        assert (await network.fetch_json("/console/problems", OPERATOR_TOKEN))["covered_area_count"]
+
+
+def test_report_from_when_the_clock_was_ahead_does_not_keep_a_node_online(tmp_path):
+    network = Network(tmp_path)
+    network.ingest_health(range(12), Health())
+    assert len(survey_network(network, time.time() - 86_400).problems["offline"]) == 12

@@ -14,6 +14,7 @@ from quakemesh.catalog.review.windows import WINDOW_S, Window
 from quakemesh.formats.atomic_file import replace_file
 from quakemesh.protocol.health import Health, SilentTestReport
 from quakemesh.protocol.roster import build_roster
+from quakemesh.protocol.roster_header import RosterTimeline
 from quakemesh.seismology.classification.decision_rule import Verdict
 from quakemesh.seismology.detector import Rejection
 from quakemesh.simulation.city import generate_city, generate_city_in_area
@@ -275,3 +276,49 @@ async def test_only_an_operator_can_download_the_replay_files(page, sqlite_netwo
         await page.get_by_role("button", name="Download the replay files").click()
     with zipfile.ZipFile(await (await download_info.value).path()) as archive:
         assert len(archive.read("picks.csv").splitlines()) == 5
+
+
+async def test_readiness_is_never_green_without_a_way_to_warn_or_a_current_report(page, tmp_path):
+    network = Network(tmp_path)
+    async with network.serve_catalog():
+        await page.goto(f"{network.url}/#token={OPERATOR_TOKEN}")
+        for health, expected_text, expected_class in (
+            (Health(), "no node reports a working siren", "is-failed"),
+            (Health(has_siren=True), "only 12 sirens can warn", "is-warning"),
+            (Health(has_siren=True, siren_failure="exited"), "12 of 12 sirens failed", "is-failed"),
+        ):
+            for node_index in range(12):
+                await network.upload_records(node_index, health=health)
+            await expect(page.get_by_text(expected_text)).to_have_class(expected_class)
+        network.members[11] = replace(network.members[11], is_gateway=True)
+        network.write_roster()
+        await expect(page.get_by_text("node-11: no silent test")).to_have_class("is-failed")
+        await expect(page.locator("#readiness .is-ok")).to_have_count(2)
+    await expect(page.locator("#readiness .is-ok")).to_have_count(0)
+
+
+async def test_refused_sign_in_gives_its_cause_and_leaves_the_public_page_usable(page, sqlite_network):
+    await page.set_extra_http_headers({"X-Forwarded-Proto": "http"})
+    await page.goto(f"{sqlite_network.url}/#token={OPERATOR_TOKEN}")
+    await expect(page.locator("#sign-in-error")).to_contain_text("would expose the token")
+    await expect(page.locator("#summary")).to_have_text("0 of 12 nodes working")
+    await expect(page.locator("#connection-error")).to_be_hidden()
+
+
+async def test_quake_of_shadow_mode_is_not_shown_as_a_warning_after_going_live(page, sqlite_network):
+    network = sqlite_network
+    await network.publish_roster(timeline=RosterTimeline(mode_change_times=(0, SOLUTION.origin_time + 60)))
+    await network.upload_records(0, certificates=[network.build_certificate("first")])
+    await page.goto(f"{network.url}/#event=first")
+    await expect(page.locator("#event-summary")).to_contain_text("nobody was warned")
+    await expect(page.locator("#map-note")).to_contain_text("would have given")
+    await expect(page.locator("#event-panel")).not_to_contain_text("Alert")
+
+
+async def test_open_popup_shows_a_revocation(page, sqlite_network):
+    await page.goto(f"{sqlite_network.url}/#token={OPERATOR_TOKEN}")
+    await page.get_by_role("button", name="Offline").click()
+    await page.get_by_role("button", name="node-11").click()
+    sqlite_network.members[11] = replace(sqlite_network.members[11], is_revoked=True)
+    sqlite_network.write_roster()
+    await expect(page.locator(".leaflet-popup")).to_contain_text("Revoked")

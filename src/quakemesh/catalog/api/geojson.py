@@ -5,7 +5,9 @@ from collections.abc import Sequence
 from typing import Any
 
 from aiohttp import web
+from msgspec.structs import astuple
 
+from quakemesh.catalog.api.parameters import Parameters, parse_parameters
 from quakemesh.catalog.context import CATALOG
 from quakemesh.catalog.event_store import EventQuery, select_events
 from quakemesh.catalog.events import Event
@@ -16,9 +18,14 @@ _PERIODS_S = {"hour": 3600, "day": 86_400, "week": 7 * 86_400, "month": 30 * 86_
 routes = web.RouteTableDef()
 
 
+class _FeedParameters(Parameters, frozen=True):
+    magnitude: str
+    period: str
+
+
 @routes.get(r"/v1/feeds/{magnitude:all|[0-9]\.[0-9]}_{period:hour|day|week|month}.geojson")
 async def get_feed(request: web.Request) -> web.Response:
-    magnitude, period = request.match_info["magnitude"], request.match_info["period"]
+    magnitude, period = astuple(parse_parameters(request, _FeedParameters))
     query = EventQuery(
         {
             "origin_time": (time.time() - _PERIODS_S[period], None),

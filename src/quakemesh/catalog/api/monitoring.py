@@ -9,6 +9,7 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, generate_latest
 
 from quakemesh.catalog import schema
+from quakemesh.catalog.api.parameters import Parameters, parse_parameters
 from quakemesh.catalog.console.snapshot import SNAPSHOTS, Snapshot
 from quakemesh.catalog.context import CATALOG
 from quakemesh.catalog.database import DATABASE_ERRORS
@@ -31,6 +32,7 @@ async def get_health(request: web.Request) -> web.Response:
 
 @routes.get(COVERAGE_PATH)
 async def get_coverage_summary(request: web.Request) -> web.Response:
+    parse_parameters(request, Parameters)
     snapshot = await request.app[SNAPSHOTS].get_snapshot()
     summary = CoverageSummary(
         node_count=len(snapshot.survey.roster.sensor_indexes),

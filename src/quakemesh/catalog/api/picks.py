@@ -55,7 +55,15 @@ async def export_picks(request: web.Request) -> web.StreamResponse:
     await response.prepare(request)
     await response.write(encode_csv_rows([PICK_COLUMNS]))
     while picks := await catalog.read(select_picks, query):
-        await response.write(encode_pick_columns(*build_pick_columns(picks, catalog.get_node_id)))
+        try:
+            await require_operator(request)
+            columns = build_pick_columns(picks, catalog.get_node_id)
+        except web.HTTPError:
+            # The status has been sent, so only a broken connection can show that the file is incomplete.
+            if request.transport is not None:
+                request.transport.abort()
+            break
+        await response.write(encode_pick_columns(*columns))
         query = dataclasses.replace(query, after=picks[-1].pick_id)
     return response
 

@@ -56,6 +56,7 @@ class _PickParameters(Parameters, frozen=True):
 
 @routes.get("/console/status")
 async def get_status(request: web.Request) -> web.Response:
+    parse_parameters(request, Parameters)
     catalog = request.app[CATALOG]
     events = await catalog.read(select_events, EventQuery(limit=_RECENT_EVENT_COUNT))
     return _build_response(
@@ -105,6 +106,7 @@ async def get_event_warnings(request: web.Request) -> web.Response:
 
 @routes.get("/console/operator")
 async def get_operator(request: web.Request) -> web.Response:
+    parse_parameters(request, Parameters)
     return _build_response(name=await require_operator(request))
 
 
@@ -123,6 +125,7 @@ async def list_event_arrivals(request: web.Request) -> web.Response:
 
 @routes.get("/console/nodes")
 async def list_nodes(request: web.Request) -> web.Response:
+    parse_parameters(request, Parameters)
     await require_operator(request)
     roster = request.app[CATALOG].roster
     return _build_response(
@@ -132,12 +135,16 @@ async def list_nodes(request: web.Request) -> web.Response:
 
 @routes.get("/console/problems")
 async def list_problems(request: web.Request) -> web.Response:
+    parse_parameters(request, Parameters)
     await require_operator(request)
     snapshot = await request.app[SNAPSHOTS].get_snapshot()
     return _build_response(
         problems=snapshot.survey.problems,
         partitions=snapshot.partitions,
+        area_count=len(snapshot.detailed_grid.areas),
+        covered_area_count=snapshot.covered_area_count,
         lost_area_count=snapshot.lost_area_count,
+        working_siren_count=snapshot.survey.count_working_sirens(),
         has_coverage_outage=snapshot.has_coverage_outage,
         gateways=[
             _describe_gateway(snapshot.survey, index) for index in snapshot.survey.roster.gateway_indexes
@@ -147,6 +154,7 @@ async def list_problems(request: web.Request) -> web.Response:
 
 @routes.get("/console/rejected-clusters")
 async def list_rejected_clusters(request: web.Request) -> web.Response:
+    parse_parameters(request, Parameters)
     await require_operator(request)
     return _build_response(
         clusters=await request.app[CATALOG].read(select_rejected_clusters, _RECENT_CLUSTER_COUNT)
@@ -164,6 +172,7 @@ async def get_node(request: web.Request) -> web.Response:
     return _build_response(
         contact_time=status and status.contact_time_ms / 1000,
         health=status and status.health,
+        is_revoked=survey.roster.is_revoked(node_index),
         problems=[problem for problem, node_indexes in survey.problems.items() if node_index in node_indexes],
         findings=survey.list_findings(node_index),
         pick_count=survey.pick_counts.get(node_index, 0),

@@ -72,6 +72,11 @@ class HealthSurvey(msgspec.Struct, frozen=True):
         """The nodes that can contribute to a quorum, and whose siren has not failed."""
         return np.setdiff1d(self.sensing_indexes, self.problems["siren"], assume_unique=True)
 
+    def count_working_sirens(self) -> int:
+        online_indexes = np.setdiff1d(self.roster.sensor_indexes, self.problems["offline"]).tolist()
+        reports = (self.statuses[index].health or _UNKNOWN_HEALTH for index in online_indexes)
+        return sum(bool(health.has_siren) and health.siren_failure is None for health in reports)
+
     def list_findings(self, node_index: int) -> list[str]:
         """Return the measurements behind the node's problems."""
         status = self.statuses.get(node_index)
@@ -100,7 +105,7 @@ def survey_health(
     reports = {}
     for node_index in node_indexes:
         status = statuses.get(node_index)
-        if status is None or now - status.contact_time_ms / 1000 > offline_timeout_s:
+        if status is None or abs(now - status.contact_time_ms / 1000) > offline_timeout_s:
             problems["offline"].append(node_index)
             continue
         if pick_counts.get(node_index, 0) > pick_count_max:

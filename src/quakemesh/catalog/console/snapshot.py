@@ -42,15 +42,19 @@ class Snapshot(msgspec.Struct, frozen=True):
     public_grid: Grid
     detailed_grid: Grid
     lost_area_count: int
-    """The areas of `detailed_grid` that would have better coverage if every node worked."""
+    """The areas of `detailed_grid` that would have better coverage if every node worked and counted."""
     partitions: list[Partition]
     cpu_time_s: float
     """The cost of building it. Elapsed time would overstate that, and freeze the page, during a quake."""
 
     @property
+    def covered_area_count(self) -> int:
+        return sum(area.coverage != "none" for area in self.detailed_grid.areas)
+
+    @property
     def has_coverage_outage(self) -> bool:
-        covered_count = sum(area.coverage != "none" for area in self.detailed_grid.areas)
-        return self.lost_area_count > _LOST_PER_COVERED_AREA_MAX * covered_count
+        covered_count = self.covered_area_count
+        return not covered_count or self.lost_area_count > _LOST_PER_COVERED_AREA_MAX * covered_count
 
 
 class SnapshotCache:
@@ -97,11 +101,8 @@ SNAPSHOTS = web.AppKey("console snapshots", SnapshotCache)
 
 @lru_cache(maxsize=1)
 def _compute_best_areas(roster: Roster) -> frozenset[Area]:
-    """A quarantine is the operator's own decision, so it does not count as a loss."""
-    working_indexes = np.setdiff1d(roster.sensor_indexes, roster.quarantined_indexes)
-    return frozenset(
-        compute_coverage(roster.stations, roster.sensor_indexes, working_indexes, DETAILED_AREA_DEGREES)
-    )
+    node_indexes = roster.sensor_indexes
+    return frozenset(compute_coverage(roster.stations, node_indexes, node_indexes, DETAILED_AREA_DEGREES))
 
 
 def _describe_partition(survey: HealthSurvey, node_indexes: list[int]) -> Partition:

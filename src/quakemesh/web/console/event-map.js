@@ -46,6 +46,7 @@ const OBSERVED_MODE = {
     { limit: Infinity, label: "3 m/s² or more", color: "#ffffff" },
   ],
 };
+const SHADOW_MODE_NOTE = "Nobody was warned: these are the times that a live network would have given. ";
 const AREA_OPACITY = 0.9;
 const BACKGROUND_AREA_STYLE = { color: "#56677a", opacity: 0.15 };
 
@@ -86,7 +87,8 @@ export class EventMap {
       ),
     );
     renderChildren("map-modes", ...buttons);
-    renderChildren("map-note", mode.note);
+    const isHypothetical = this.#warnings.shadow_mode;
+    renderChildren("map-note", isHypothetical && mode === WARNING_MODE ? SHADOW_MODE_NOTE : "", mode.note);
     renderChildren(
       "legend",
       createElement("strong", {}, mode.label),
@@ -96,7 +98,7 @@ export class EventMap {
       ...(isObserved
         ? BACKGROUND_AREA_STYLE
         : { color: findClass(mode.classes, mode.getAreaValue(area)).color, opacity: AREA_OPACITY }),
-      label: describeArea(area),
+      label: describeArea(area, isHypothetical),
     }));
     this.#pointLayer.setGroups(isObserved ? this.#groupNodesByAmplitude() : [], this.#network.nodeSpacing);
   }
@@ -124,7 +126,8 @@ function findClass(classes, value) {
   return classes.find(({ limit }) => value < limit);
 }
 
-function describeArea({ warning_s, intensity }) {
-  const warning = warning_s > 0 ? `${warning_s.toFixed(1)} s of warning` : "No warning";
+function describeArea({ warning_s, intensity }, isHypothetical) {
+  const prefix = isHypothetical ? "Not warned (shadow mode); would have had " : "";
+  const warning = warning_s > 0 ? `${prefix}${warning_s.toFixed(1)} s of warning` : "No warning";
   return `${warning}, predicted intensity ${intensity.toFixed(1)}`;
 }

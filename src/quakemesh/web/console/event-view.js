@@ -102,7 +102,8 @@ function renderSummary(event, evidenceNodes) {
   if (evidenceNodes.length)
     descriptions["Quorum sites"] = [...new Set(evidenceNodes.map((node) => node.site_id))].sort().join(", ");
   const title = createElement("h2", {}, formatMagnitude(event), createBadge(event));
-  renderChildren("event-summary", title, createDescriptionList(descriptions));
+  const notes = event.shadow_mode ? [createNote("The network was in shadow mode, so nobody was warned.")] : [];
+  renderChildren("event-summary", title, ...notes, createDescriptionList(descriptions));
 }
 
 function renderVersions(event) {
@@ -119,7 +120,7 @@ function renderVersions(event) {
           formatMagnitude(version),
           `${version.depth_km.toFixed(1)} km`,
           formatCount(version.site_count),
-          classifyEvent(version).label + (version.emergency ? " (in a partition)" : ""),
+          classifyEvent({ ...version, shadow_mode: event.shadow_mode }).label + (version.emergency ? " (in a partition)" : ""),
         ]),
       );
     return createElement(

@@ -32,5 +32,6 @@ export function classifyEvent(event) {
   if (event.drill) return { label: "Drill", className: "kind-drill" };
   if (event.status === "merged") return { label: "Merged", className: "" };
   if (event.source === "backlog") return { label: "No alert", className: "" };
+  if (event.shadow_mode) return { label: "Shadow mode", className: "" };
   return { label: "Alert", className: "kind-alert" };
 }

@@ -6,7 +6,7 @@ import { formatCount, formatQuantity } from "./format.js";
 import { openNodePopup } from "./node-popup.js";
 import { PointLayer } from "./point-layer.js";
 import { PROBLEM_STYLES } from "./problem-styles.js";
-import { renderReadiness } from "./readiness.js";
+import { renderReadiness, renderUnknownReadiness } from "./readiness.js";
 
 export const NODE_STYLE = { label: "Node", color: "#6f93b3" };
 
@@ -38,12 +38,16 @@ export class NodePanel {
     // The buttons of a previous panel look the same but call that panel.
     renderChildren("problems");
     renderChildren("node-list");
+    renderUnknownReadiness();
     pollTask(() => this.#refreshProblems(), PROBLEM_INTERVAL_MS, signal);
   }
 
   async #refreshProblems() {
     const { network, signal } = this.#view;
-    const report = await fetchJson("console/problems", { signal });
+    const report = await fetchJson("console/problems", { signal }).catch((error) => {
+      renderUnknownReadiness();
+      throw error;
+    });
     const { problems } = report;
     renderReadiness(report, network);
     if (this.#drawnNodes === network.nodes && JSON.stringify(problems) === JSON.stringify(this.#problems))

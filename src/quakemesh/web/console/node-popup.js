@@ -33,7 +33,8 @@ export function openNodePopup({ map, network }, nodeId) {
   pollTask(refreshDetails, DETAILS_INTERVAL_MS, controller.signal);
 }
 
-function describeProblems({ problems }) {
+function describeProblems({ problems, is_revoked }) {
+  if (is_revoked) return [createNote("Revoked. This node is no longer a member of the network.")];
   return problems.map((problem) => {
     const { label, advice } = PROBLEM_STYLES[problem];
     return createNote(`${label}. ${advice}`);

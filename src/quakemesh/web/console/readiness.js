@@ -1,4 +1,4 @@
-// Whether the network could warn now: its coverage, its partitions and the gateways' silent tests.
+// Whether the network could warn now: its coverage, partitions and sirens, and the gateways' silent tests.
 
 import { createElement, createSwatch, getElement, renderChildren } from "./dom.js";
 import { formatCount, formatQuantity, formatTime } from "./format.js";
@@ -6,15 +6,25 @@ import { formatCount, formatQuantity, formatTime } from "./format.js";
 // A gateway reports at least once a minute.
 const GATEWAY_TIMEOUT_S = 180;
 const USUAL_OFFLINE_SHARE_MAX = 0.1;
+const FAILED_SIREN_SHARE_MAX = 0.25;
 const STATE_COLORS = { ok: "#40c057", warning: "#f59f00", failed: "#ff5252" };
 
 /** `report` is the response of `console/problems`. */
 export function renderReadiness(report, network) {
-  const checks = [
-    describeCoverage(report, network.coverage.areas),
+  renderChecks([
+    ...(network.isShadowMode ? [["warning", "Shadow mode: a quake would warn nobody."]] : []),
+    describeCoverage(report),
     ...describePartitions(report.partitions, report.problems.offline.length, network.coverage.node_count),
-    ...report.gateways.map((gateway) => describeSilentTest(gateway, network.getTime())),
-  ];
+    ...describeSirens(report),
+    ...describeGateways(report, network.getTime()),
+  ]);
+}
+
+export function renderUnknownReadiness() {
+  renderChecks([["warning", "Unknown: there is no current report from the catalog."]]);
+}
+
+function renderChecks(checks) {
   getElement("readiness").hidden = false;
   renderChildren(
     "readiness-checks",
@@ -24,12 +34,25 @@ export function renderReadiness(report, network) {
   );
 }
 
-function describeCoverage({ lost_area_count, has_coverage_outage }, areas) {
-  const coveredCount = areas.filter((area) => area.coverage !== "none").length;
-  const text = `A quorum in ${formatCount(coveredCount)} of ${formatQuantity(areas.length, "area")}.`;
-  if (!lost_area_count) return [coveredCount ? "ok" : "failed", text];
-  const loss = `Coverage lost in ${formatCount(lost_area_count)}, where nodes are not working.`;
-  return [has_coverage_outage ? "failed" : "warning", `${text} ${loss}`];
+function describeCoverage({ area_count, covered_area_count, lost_area_count, has_coverage_outage }) {
+  const state = has_coverage_outage ? "failed" : lost_area_count ? "warning" : "ok";
+  const text = `A quorum in ${formatCount(covered_area_count)} of ${formatQuantity(area_count, "area")}.`;
+  const loss = `Coverage lost in ${formatCount(lost_area_count)}, where nodes are quarantined or not working.`;
+  return [state, lost_area_count ? `${text} ${loss}` : text];
+}
+
+function describeSirens({ problems, working_siren_count }) {
+  const failedCount = problems.siren.length;
+  const sirenCount = failedCount + working_siren_count;
+  const state = failedCount > FAILED_SIREN_SHARE_MAX * sirenCount ? "failed" : "warning";
+  return failedCount ? [[state, `${formatCount(failedCount)} of ${formatQuantity(sirenCount, "siren")} failed.`]] : [];
+}
+
+function describeGateways({ gateways, working_siren_count }, now) {
+  if (gateways.length) return gateways.map((gateway) => describeSilentTest(gateway, now));
+  return working_siren_count
+    ? [["warning", `No gateway: only ${formatQuantity(working_siren_count, "siren")} can warn.`]]
+    : [["failed", "No gateway, and no node reports a working siren."]];
 }
 
 function describePartitions(partitions, offlineCount, nodeCount) {
@@ -45,7 +68,7 @@ function describePartitions(partitions, offlineCount, nodeCount) {
 }
 
 function describeSilentTest({ node_id, contact_time, silent_test }, now) {
-  if (!silent_test) return ["warning", `${node_id}: no silent test reported yet.`];
+  if (!silent_test) return ["failed", `${node_id}: no silent test reported yet.`];
   if (now - contact_time > GATEWAY_TIMEOUT_S)
     return ["failed", `${node_id}: no report since ${formatTime(contact_time)}.`];
   const timeOfDay = formatTime(silent_test.time_ms / 1000).replace(/^\S+ /, "");

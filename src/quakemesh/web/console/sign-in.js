@@ -4,6 +4,7 @@ import { fetchJson, getToken, setToken } from "./api.js";
 import { getElement } from "./dom.js";
 
 const HEADER_VALUE_PATTERN = /^[ -~]+$/;
+const INVALID_TOKEN_MESSAGE = "That token is wrong or was revoked.";
 
 export function getFragmentParameter(name) {
   return new URLSearchParams(location.hash.slice(1)).get(name);
@@ -22,10 +23,11 @@ export function takeTokenFromUrl() {
 /** Set up the sign-in controls and return whether the visitor is an operator. */
 export async function authenticateVisitor() {
   const dialog = getElement("sign-in-dialog");
-  const isOperator = Boolean(getToken()) && (await isTokenValid());
-  if (getToken() && !isOperator) {
+  const refusal = getToken() && (await findRefusal());
+  const isOperator = Boolean(getToken()) && !refusal;
+  if (refusal) {
     setToken("");
-    getElement("sign-in-error").textContent = "That token is wrong or was revoked.";
+    getElement("sign-in-error").textContent = refusal;
     dialog.showModal();
   }
   if (!isSecureContext) {
@@ -43,13 +45,15 @@ export async function authenticateVisitor() {
   return isOperator;
 }
 
-async function isTokenValid() {
-  if (!HEADER_VALUE_PATTERN.test(getToken())) return false;
+/** Return why the token cannot be used, or null. */
+async function findRefusal() {
+  if (!HEADER_VALUE_PATTERN.test(getToken())) return INVALID_TOKEN_MESSAGE;
   try {
     await fetchJson("console/operator");
-    return true;
+    return null;
   } catch (error) {
-    if (error.status === 401) return false;
+    if (error.status === 401) return INVALID_TOKEN_MESSAGE;
+    if (error.status === 403) return `The catalog refused the sign-in: ${error.message}.`;
     throw error;
   }
 }
