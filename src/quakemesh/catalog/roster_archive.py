@@ -121,7 +121,7 @@ def _split_roster(roster: Roster) -> _RosterDelta:
 def _rebuild_roster(connection: sa.Connection, version: int, network_key: bytes) -> Roster:
     statement = sa.select(_COLUMNS.delta).where(_COLUMNS.version >= version).order_by(_COLUMNS.version.desc())
     members: dict[int, tuple[bytes, bytes]] = {}
-    for delta in map(_DELTA_DECODER.decode, connection.scalars(statement)):
+    for delta in map(_DELTA_DECODER.decode, connection.scalars(statement.execution_options(yield_per=16))):
         members |= delta.members
     records, ids = zip(*(members[index] for index in range(delta.member_count)), strict=True)
     return Roster(b"".join((delta.header, *records, *ids, delta.signature)), network_key)

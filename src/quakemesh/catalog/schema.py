@@ -152,6 +152,14 @@ review_windows = sa.Table(
     sa.Column("changed_time", sa.Double, nullable=False),
 )
 
+# The highest `pick_id` that existed when the stored review of each window read its picks.
+reviewed_windows = sa.Table(
+    "reviewed_windows",
+    metadata,
+    sa.Column("window_index", sa.BigInteger, primary_key=True, autoincrement=False),
+    sa.Column("last_pick_id", sa.BigInteger, nullable=False),
+)
+
 push_subscriptions = sa.Table(
     "push_subscriptions",
     metadata,

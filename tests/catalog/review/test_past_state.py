@@ -115,6 +115,27 @@ def test_delayed_review_does_not_overwrite_a_newer_one(network, monkeypatch, age
     assert review_events(network, ORIGIN_TIME + age_s) == [WHOLE_EVENT]
 
 
+@pytest.mark.parametrize("is_overtaken", [False, True])
+def test_review_of_a_window_that_keeps_changing_is_stored_unless_overtaken(
+    network, monkeypatch, is_overtaken
+):
+    picks, replay_picks = build_picks(network), reviewer._replay_picks
+    network.ingest_records(picks[:3] if is_overtaken else picks[:-1])
+
+    def replay_during_uploads(*arguments):
+        monkeypatch.undo()
+        if is_overtaken:
+            network.ingest_records(picks[:-1])
+            network.review_picks()
+        network.ingest_records(picks[-1:])
+        return replay_picks(*arguments)
+
+    monkeypatch.setattr(reviewer, "_replay_picks", replay_during_uploads)
+    with open_database(network.config) as database:
+        reviewer.Reviewer(database).review_due_windows(network.roster, time.time() + 60)
+        assert len(database.read(select_events, EventQuery(include_cancelled=False))) == 1
+
+
 def test_late_pick_from_before_a_window_boundary_joins_its_event(network):
     first_pick, *other_picks = build_picks(network, -ARRIVAL_TIMES.min() % WINDOW_S + 0.15)
     network.ingest_records(other_picks)

@@ -11,7 +11,13 @@ import sqlalchemy as sa
 from quakemesh.catalog.decision_store import select_event_roster
 from quakemesh.catalog.event_store import EventQuery, select_events
 from quakemesh.catalog.node_store import SensingGap, select_sensing_gaps
-from quakemesh.catalog.pick_store import PickQuery, StoredPick, build_event_pick_query, select_picks
+from quakemesh.catalog.pick_store import (
+    PickQuery,
+    StoredPick,
+    build_event_pick_query,
+    select_last_pick_id,
+    select_picks,
+)
 from quakemesh.catalog.review.windows import REPLAY_LEAD_S, REPLAY_TAIL_S, Window
 from quakemesh.catalog.roster_archive import (
     merge_stations,
@@ -28,6 +34,7 @@ _PICKER_WARM_UP_S = 3.0
 
 @dataclasses.dataclass(frozen=True)
 class ReplayInput:
+    last_pick_id: int
     roster: Roster
     stations: StationTable
     node_indexes: IndexArray
@@ -76,7 +83,15 @@ def select_replay_input(
         _list_liveness_changes([gap for gap in gaps if gap.node_index in nodes], picks, start_time, end_time)
     )
     untrusted_picks = select_picks(connection, dataclasses.replace(query, after_revocation=True))
-    return ReplayInput(roster, stations, np.array(sorted(nodes), np.int64), liveness, picks, untrusted_picks)
+    return ReplayInput(
+        select_last_pick_id(connection),
+        roster,
+        stations,
+        np.array(sorted(nodes), np.int64),
+        liveness,
+        picks,
+        untrusted_picks,
+    )
 
 
 def _list_liveness_changes(

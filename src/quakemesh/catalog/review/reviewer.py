@@ -24,8 +24,8 @@ from quakemesh.catalog.review.station_findings import StationReview
 from quakemesh.catalog.review.windows import (
     REPLAY_PICK_COUNT_MAX,
     Window,
+    claim_window,
     dequeue_window,
-    is_review_current,
     select_due_windows,
 )
 from quakemesh.catalog.roster_archive import select_roster_version
@@ -44,7 +44,7 @@ logger = logging.getLogger(__name__)
 
 
 class _StaleReviewError(Exception):
-    """The window has changed, or has been reviewed by another process, since its picks were read."""
+    """Another process has reviewed the window since its picks were read."""
 
 
 class Reviewer:
@@ -114,7 +114,7 @@ class Reviewer:
             function: Callable[[sa.Connection, *ArgumentsT], ResultT], *arguments: *ArgumentsT
         ) -> ResultT:
             def run_function(connection: sa.Connection) -> ResultT:
-                if not is_review_current(connection, window, now):
+                if not claim_window(connection, window, replay_input.last_pick_id):
                     raise _StaleReviewError
                 return function(connection, *arguments)
 

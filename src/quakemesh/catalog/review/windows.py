@@ -6,7 +6,7 @@ from typing import NamedTuple
 import sqlalchemy as sa
 
 from quakemesh.catalog.database import insert_rows
-from quakemesh.catalog.schema import review_windows
+from quakemesh.catalog.schema import review_windows, reviewed_windows
 from quakemesh.seismology.tracking.solutions import get_onset
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Solution
 
@@ -66,14 +66,19 @@ def select_due_windows(
     return [Window(row.window_index, row.changed_time) for row in rows]
 
 
-def is_review_current(connection: sa.Connection, window: Window, now: float) -> bool:
-    """Return whether a review of `window` that began at `now` may still write its results.
+def claim_window(connection: sa.Connection, window: Window, last_pick_id: int) -> bool:
+    """Let a review of the picks up to `last_pick_id` write its results, unless a newer one has done so.
 
-    Another process may have reviewed newer picks. A preview needs only that a final review will follow it.
+    Later picks alone are no obstacle: they can arrive more often than a large review completes.
     """
-    statement = sa.select(review_windows.c.changed_time).filter_by(window_index=window.window_index)
-    changed_time: float | None = connection.scalar(statement)
-    return changed_time == window.changed_time if window.is_settled(now) else changed_time is not None
+    key = {"window_index": window.window_index}
+    changed_time = connection.scalar(sa.select(review_windows.c.changed_time).filter_by(**key))
+    reviewed_pick_id = connection.scalar(sa.select(reviewed_windows.c.last_pick_id).filter_by(**key)) or 0
+    if changed_time is None or (changed_time != window.changed_time and last_pick_id < reviewed_pick_id):
+        return False
+    row = (window.window_index, last_pick_id)
+    insert_rows(connection, reviewed_windows, reviewed_windows.c.keys(), [row], replace=True)
+    return True
 
 
 def dequeue_window(connection: sa.Connection, window: Window) -> None:

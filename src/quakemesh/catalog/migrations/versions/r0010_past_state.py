@@ -1,4 +1,4 @@
-"""Add the earlier roster versions and sensing gaps, and mark the events of shadow mode."""
+"""Add the earlier roster versions, sensing gaps and reviews, and mark the events of shadow mode."""
 
 import msgspec
 import sqlalchemy as sa
@@ -22,6 +22,11 @@ def upgrade() -> None:
         sa.Column("end_time_ms", sa.BigInteger, primary_key=True),
         sa.Column("node_index", sa.BigInteger, primary_key=True),
         sa.Column("start_time_ms", sa.BigInteger, nullable=False),
+    )
+    op.create_table(
+        "reviewed_windows",
+        sa.Column("window_index", sa.BigInteger, primary_key=True, autoincrement=False),
+        sa.Column("last_pick_id", sa.BigInteger, nullable=False),
     )
     op.add_column("nodes", sa.Column("fault_time_ms", sa.BigInteger, nullable=False, server_default="0"))
     _mark_shadow_events(op.get_bind())
