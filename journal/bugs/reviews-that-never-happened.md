@@ -9,6 +9,7 @@ the queue for good. A client that polled with `updatedafter` could miss an event
 `updated_time` was the start of the review, which can be minutes before its write.
 
 **Fix:** A pick queues every window whose replay includes it. A failed window stays queued and is tried again after 10
-minutes. `updated_time` is taken under the write lock.
+minutes. `updated_time` is taken under the write lock. A query with
+`updatedafter` waits for a write that is under way.
 
-**Test:** `tests/catalog/review/test_past_state.py`.
+**Test:** `tests/catalog/review/test_past_state.py` and `tests/catalog/api/test_fdsn.py`.

@@ -5,10 +5,13 @@ import re
 import time
 
 import pytest
+import sqlalchemy as sa
 from msgspec.structs import replace
 from obspy import UTCDateTime
 from obspy.core import event as obspy_events
 
+from quakemesh.catalog import schema
+from quakemesh.catalog.database import open_database
 from quakemesh.errors import InputError
 from quakemesh.formats.reference_catalog import ReferenceQuake, read_reference_quakes
 from quakemesh.protocol.health import Health
@@ -145,3 +148,19 @@ def test_network_without_a_working_node_gets_no_report(tmp_path):
     with pytest.raises(InputError, match="no node is working"):
         run_catalog_command(Network(tmp_path).config, "go-live-report", tmp_path / "report.html")
     assert not list(tmp_path.glob("*report*"))
+
+
+async def test_quake_that_was_missed_in_an_archived_period_is_listed(sqlite_network, tmp_path):
+    network, start_time = sqlite_network, time.time() - 40 * 86_400
+    await network.upload_records(0, picks=[network.build_pick(0, start_time)])
+    with open_database(network.config) as database:
+        database.write(
+            sa.Connection.execute, schema.picks.update().values(received_time_ms=round(start_time * 1000))
+        )
+    assert "Archived 1 picks" in run_catalog_command(network.config, "archive", tmp_path / "archive")
+    write_geojson(
+        tmp_path / "usgs.json",
+        [ReferenceQuake(start_time + 900, SOLUTION.latitude, SOLUTION.longitude, 8.0, 5.0)],
+    )
+    page, _ = await run_report(network, range(12), "--reference", tmp_path / "usgs.json")
+    assert "missed: 1" in page

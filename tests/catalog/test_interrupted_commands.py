@@ -36,6 +36,7 @@ class Trial:
         self.network = network = Network(directory)
         picks = [network.build_pick(index % 12) for index in range(pick_count)]
         network.ingest_records(picks, [network.build_certificate("e1")])
+        network.review_picks()
         with open_database(network.config) as database:
             database.write(sa.Connection.execute, schema.picks.update().values(received_time_ms=0))
             database.write(operators.add_operator, "former")

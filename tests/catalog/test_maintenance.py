@@ -155,7 +155,9 @@ async def test_restore_does_not_revive_a_revoked_token(tmp_path):
 
 
 def test_row_of_every_table_survives_a_round_trip_between_both_databases(tmp_path, postgresql_server):
-    sqlite_config = Network(tmp_path).config
+    network = Network(tmp_path)
+    network.ingest_records()
+    sqlite_config = network.config
     postgresql_config = replace(sqlite_config, database_url=postgresql_server.create_database())
     values = {int: 2**40 + 1, float: 2**40 + 0.1, str: "é '%s\" ?", bytes: bytes(range(256)), bool: True}
     rows = {
@@ -190,9 +192,10 @@ def test_pick_stored_while_the_clock_was_ahead_does_not_stop_the_archive(tmp_pat
 def test_pick_that_joins_an_event_during_an_archive_run_stays(tmp_path, database_url, monkeypatch):
     network, write_file = Network(tmp_path, database_url=database_url), archive._write_file
     certificate = network.build_certificate("e1")
-    network.ingest_records([*certificate.alert.evidence, network.build_pick(9, 1000)], [certificate])
+    network.ingest_records([*certificate.alert.evidence, network.build_pick(9, 1000)])
 
     def write_file_during_review(*arguments):
+        network.ingest_records(certificates=[certificate])
         network.review_picks()
         return write_file(*arguments)
 
@@ -217,3 +220,16 @@ def test_backup_from_postgresql_does_not_hold_all_recordings_in_memory(tmp_path,
             assert tracemalloc.get_traced_memory()[1] < row_count * row_bytes / 2
         finally:
             tracemalloc.stop()
+
+
+async def test_data_of_another_network_are_neither_served_nor_restored(tmp_path):
+    network = Network(tmp_path)
+    network.ingest_records([network.build_pick(0)])
+    run_catalog_command(network.config, "backup", tmp_path / "backup")
+    new_network = Network(tmp_path)
+    with pytest.raises(InputError, match="needs an empty database"):
+        async with new_network.serve_catalog():
+            pass
+    config = replace(new_network.config, data_directory=tmp_path / "new")
+    with pytest.raises(InputError, match="needs an empty database"):
+        run_catalog_command(config, "restore", tmp_path / "backup")

@@ -12,7 +12,7 @@ import pytest
 
 from quakemesh import __version__
 from quakemesh.protocol.keys import write_signing_key
-from quakemesh.upgrade import installation
+from quakemesh.upgrade import installation, node_service
 from quakemesh.upgrade.agent import UpgradeAgent
 from quakemesh.upgrade.repository import sign_release
 from support.catalog.commands import run_catalog_command
@@ -145,3 +145,29 @@ async def test_second_run_does_not_disturb_a_trial(network, machine):
     trial_end.set()
     assert await asyncio.gather(first_run, second_run) == ["90.0", "90.0"]
     assert "upgraded: 1" in get_status(network)
+
+
+@pytest.mark.parametrize("failing_step", ["restart_node", "wait_until_stable"])
+async def test_failed_rollback_keeps_the_node_running_and_is_retried(network, machine, failing_step):
+    await machine.run_agent()
+    setattr(machine.service, failing_step, Mock(side_effect=[TimeoutError("no answer"), None, None]))
+    for expected_release, expected_text in (
+        ("90.0", "node-0 failed: no answer"),
+        (__version__, "reverted: 1"),
+    ):
+        run_catalog_command(network.config, "roll-back")
+        assert await machine.run_agent() == expected_release
+        assert expected_text in get_status(network)
+
+
+async def test_node_that_was_reinstalled_by_hand_upgrades_again(machine):
+    await machine.run_agent()
+    machine.installation.select_previous_release()
+    assert await machine.run_agent() == "90.0"
+
+
+def test_status_command_that_hangs_counts_as_a_stopped_node(tmp_path, monkeypatch):
+    monkeypatch.setattr(node_service, "_COMMAND_TIMEOUT_S", 0.1)
+    (program := tmp_path / "quakemesh").write_text("#!/bin/sh\nexec sleep 60\n")
+    program.chmod(0o755)
+    assert node_service.NodeService(program, tmp_path / "node.toml", ["true"], 0, 0).run_checks() == {}

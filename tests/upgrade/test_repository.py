@@ -71,3 +71,19 @@ async def test_new_repository_works_when_copied_over_one_with_a_rotated_key(repo
     shutil.copytree(tmp_path / "new", repository.directory, dirs_exist_ok=True)
     shutil.copy(tmp_path / "new/root.json", tmp_path / "node")
     assert (await repository.download_wheel("3.0")).exists()
+
+
+async def test_release_that_is_signed_in_a_restored_directory_is_accepted(repository, tmp_path):
+    shutil.copytree(repository.directory, tmp_path / "backup")
+    repository.sign_release("2.0", KEYS[0])
+    await repository.download_wheel("2.0")
+    shutil.copytree(tmp_path / "backup", repository.directory, dirs_exist_ok=True)
+    repository.sign_release("3.0", KEYS[0])
+    assert (await repository.download_wheel("3.0")).exists()
+
+
+async def test_missing_wheel_does_not_replace_the_key(repository, tmp_path):
+    wheel_file, requirements_file = build_wheel(tmp_path, "2.0")
+    with pytest.raises(FileNotFoundError):
+        sign_release(repository.directory, KEYS, tmp_path / "dist" / wheel_file.name, requirements_file)
+    repository.sign_release("2.0", KEYS[0])

@@ -197,3 +197,11 @@ def test_lease_from_when_the_clock_was_ahead_expires(connection, network):
     request_lease(connection, network, 0, now=time.time() + 1000 * LEASE_S)
     assert "has not reported" in rollout.select_failures(connection)[0]
     rollout.start_rollout(connection, "2.0", time.time())
+
+
+def test_failed_rollback_is_retried_after_a_day(connection, network):
+    rollout.start_rollback(connection)
+    lease = request_lease(connection, network, 0, release="2.0")
+    rollout.record_result(connection, 0, LeaseResult(lease.lease_id, "the node does not run"), "2.0")
+    assert request_lease(connection, network, 0, release="2.0", now=2 * LEASE_S) is None
+    assert request_lease(connection, network, 0, release="2.0", now=25 * LEASE_S).release is None

@@ -1,24 +1,29 @@
 """Moves old picks from the database to compressed picks files."""
 
+import contextlib
 import csv
 import gzip
 import hashlib
 import itertools
+import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import sqlalchemy as sa
 
 from quakemesh.catalog import schema
-from quakemesh.catalog.database import Database, insert_rows, is_disk_full
+from quakemesh.catalog.database import DATABASE_ERRORS, Database, insert_rows, is_disk_full
 from quakemesh.catalog.pick_export import build_pick_columns, encode_csv_rows, encode_pick_columns
 from quakemesh.catalog.pick_store import (
     PickQuery,
     StoredPick,
+    build_unassociated_condition,
     get_fingerprint,
     select_last_pick_id,
     select_picks,
 )
+from quakemesh.catalog.review.reviewer import Reviewer
+from quakemesh.catalog.review.windows import DEBOUNCE_S
 from quakemesh.errors import report_file_errors
 from quakemesh.formats.atomic_file import lock_directory, replace_file
 from quakemesh.formats.picks_csv import PICK_COLUMNS
@@ -43,6 +48,7 @@ def archive_picks(
     output_directory.mkdir(parents=True, exist_ok=True)
     with lock_directory(output_directory):
         yield from _resolve_pending_files(database, output_directory)
+        _complete_reviews(database, roster)
         after, last_pick_id = 0, database.read(select_last_pick_id)
         while after < last_pick_id:
             picks, next_after = database.read(_select_batch, after, int(before_day), pick_count_max)
@@ -59,6 +65,27 @@ def archive_picks(
                     next_after, pick_count_max = after, len(picks) // 2
                 yield from _resolve_pending_files(database, output_directory)
             after = next_after
+
+
+def select_archived_period(connection: sa.Connection) -> tuple[float, float] | None:
+    """Return when the first archived pick was received, and the end of the last archived day."""
+    column = schema.archived_batches.c.received_time_ms
+    first_time_ms, last_time_ms = connection.execute(
+        sa.select(sa.func.min(column), sa.func.max(column))
+    ).one()
+    return (
+        None
+        if first_time_ms is None
+        else (first_time_ms / 1000, (last_time_ms // _DAY_MS + 1) * _DAY_MS / 1000)
+    )
+
+
+def _complete_reviews(database: Database, roster: Roster) -> None:
+    """The catalog may be stopped or behind. The picks of a window that stays queued are not archived."""
+    reviewer = Reviewer(database)
+    with contextlib.suppress(*DATABASE_ERRORS):
+        while reviewer.review_due_windows(roster, time.time() + DEBOUNCE_S):
+            pass
 
 
 def _select_batch(
@@ -124,8 +151,8 @@ def _write_file(roster: Roster, output_directory: Path, picks: Sequence[StoredPi
 def _delete_picks(connection: sa.Connection, picks: Sequence[StoredPick]) -> bool:
     """Delete all of `picks`, or return False if the review or another run has taken any of them."""
     columns = schema.picks.c
-    is_selected = columns.pick_id.between(picks[0].pick_id, picks[-1].pick_id) & ~sa.exists().where(
-        schema.event_picks.c.pick_id == columns.pick_id
+    is_selected = (
+        columns.pick_id.between(picks[0].pick_id, picks[-1].pick_id) & build_unassociated_condition()
     )
     if set(connection.scalars(sa.select(columns.pick_id).where(is_selected))) != {
         item.pick_id for item in picks
@@ -135,4 +162,5 @@ def _delete_picks(connection: sa.Connection, picks: Sequence[StoredPick]) -> boo
     connection.execute(schema.picks.delete().where(is_selected))
     keys = sorted((item.pick.node_index, item.pick.sequence, get_fingerprint(item.pick)) for item in picks)
     insert_rows(connection, schema.archived_picks, schema.archived_picks.c.keys(), keys)
+    insert_rows(connection, schema.archived_batches, ("received_time_ms",), [(picks[0].received_time_ms,)])
     return True

@@ -1,6 +1,7 @@
 """The state that the catalog's request handlers and background tasks share."""
 
 import asyncio
+import time
 from collections.abc import Callable
 
 import sqlalchemy as sa
@@ -17,6 +18,7 @@ from quakemesh.protocol.upload_encryption import CatalogKeys
 
 _RECENT_ACTION_COUNT_MAX = 4096
 _RECENT_ACTION_AGE_S_MAX = 3600.0
+_BARRIER_INTERVAL_S = 0.1
 
 
 class Catalog:
@@ -32,6 +34,8 @@ class Catalog:
         )
         """The operator names and requests that the audit log already has."""
         self.unsaved_actions: list[OperatorAction] = []
+        self._barrier_lock = asyncio.Lock()
+        self._barrier_time = 0.0
         self.registry = CollectorRegistry()
         ProcessCollector(registry=self.registry)
 
@@ -52,6 +56,17 @@ class Catalog:
     ) -> ResultT:
         """Run `Database.write` in a thread."""
         return await asyncio.to_thread(lambda: self.database.write(function, *arguments))
+
+    async def wait_for_writers(self) -> None:
+        """Return once every write that began before this call has ended.
+
+        Callers share the write lock, and take it at a limited rate, so that they cannot delay the uploads.
+        """
+        call_time = time.monotonic()
+        async with self._barrier_lock:
+            if self._barrier_time < call_time:
+                await asyncio.sleep(self._barrier_time + _BARRIER_INTERVAL_S - time.monotonic())
+                self._barrier_time = await self.write(lambda _: time.monotonic())
 
 
 CATALOG = web.AppKey("catalog", Catalog)

@@ -10,6 +10,7 @@ import sqlalchemy as sa
 from quakemesh.catalog import schema
 from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.pick_blocks import index_picks, select_id_ranges
+from quakemesh.catalog.review.windows import build_queued_condition
 from quakemesh.protocol.picks import Pick
 
 PICK_PAGE_SIZE_MAX = 10_000
@@ -52,7 +53,7 @@ class PickQuery:
     after_revocation: bool | None = None
     """Select only, or leave out, the picks that a node uploaded when its key was already revoked."""
     unassociated: bool = False
-    """Select only picks that belong to no event."""
+    """Select only picks that belong to no event, and wait for no review."""
 
 
 @dataclass(frozen=True)
@@ -119,7 +120,7 @@ def select_picks(connection: sa.Connection, query: PickQuery) -> list[StoredPick
         )
         statement = statement.where(is_late if query.after_revocation else ~is_late)
     if query.unassociated:
-        statement = statement.where(~sa.exists().where(schema.event_picks.c.pick_id == table.c.pick_id))
+        statement = statement.where(build_unassociated_condition())
     picks: list[StoredPick] = []
     for id_range in id_ranges:
         if id_range[-1] > query.after and len(picks) != query.limit:
@@ -128,6 +129,12 @@ def select_picks(connection: sa.Connection, query: PickQuery) -> list[StoredPick
             rows = connection.execute(statement.where(is_in_range).order_by(table.c.pick_id).limit(limit))
             picks += [StoredPick(pick_id, Pick(*fields), time_ms) for pick_id, time_ms, *fields in rows.all()]
     return picks
+
+
+def build_unassociated_condition() -> sa.ColumnElement[bool]:
+    columns = schema.picks.c
+    is_associated = sa.exists().where(schema.event_picks.c.pick_id == columns.pick_id)
+    return ~is_associated & ~build_queued_condition(columns.arrival_time_ms)
 
 
 def build_event_pick_query(event_id: str) -> sa.Select[int]:

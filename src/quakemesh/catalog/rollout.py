@@ -32,7 +32,7 @@ _PASSES_PER_FAILURE_MIN = 10
 """In a large network some trials fail for other reasons, such as a power cut."""
 _STATES_AFTER_SUCCESS = {"upgrading": "upgraded", "skipped": "upgraded", "reverting": "reverted"}
 _INSTALLED_STATES = ("upgrading", "skipped", "upgraded")
-_UPGRADABLE_STATES = (None, "upgrading", "skipped", "deferred", "reverting", "reverted", "revert_failed")
+_REVERT_RETRY_DELAY_S = 86_400
 _NO_RESULT = "it asked again without reporting its last attempt; its disk may be full"
 _NO_REPORT = "it has not reported its trial; if it is offline for another reason, repeat `start-rollout`"
 
@@ -128,6 +128,8 @@ def plan_lease(
         release = None
     elif rollout is not None and _may_upgrade(connection, rollout, state, report):
         release = rollout.release
+    elif is_withdrawn and state == "revert_failed" and _is_retry_due(connection, node_index, now):
+        release = None
     else:
         return None
     holders = _select_lease_holders(connection, now) - {node_index}
@@ -152,10 +154,15 @@ def _select_state(connection: sa.Connection, node_index: int) -> str | None:
     return state
 
 
+def _is_retry_due(connection: sa.Connection, node_index: int, now: float) -> bool:
+    statement = sa.select(rollout_nodes.c.lease_time).filter_by(node_index=node_index)
+    return bool(abs(now - connection.execute(statement).scalar_one()) > _REVERT_RETRY_DELAY_S)
+
+
 def _may_upgrade(
     connection: sa.Connection, rollout: Rollout, state: str | None, report: RolloutReport
 ) -> bool:
-    if rollout.is_rolled_back or rollout.is_paused or state not in _UPGRADABLE_STATES:
+    if rollout.is_rolled_back or rollout.is_paused or state == "failed":
         return False
     if Version(report.release) >= Version(rollout.release):
         return False

@@ -9,9 +9,10 @@ import msgspec
 import numpy as np
 import sqlalchemy as sa
 
-from quakemesh.catalog.schema import roster_deltas
-from quakemesh.errors import VerificationError
+from quakemesh.catalog.schema import roster_deltas, rosters
+from quakemesh.errors import InputError, VerificationError
 from quakemesh.protocol.roster import Roster
+from quakemesh.protocol.roster_header import decode_header
 from quakemesh.seismology.types import StationTable
 
 
@@ -43,6 +44,15 @@ def archive_roster(connection: sa.Connection, roster: Roster, now: float) -> Non
     connection.execute(
         roster_deltas.insert().values((roster.version, start_time, msgspec.msgpack.encode(whole)))
     )
+
+
+def require_same_network(connection: sa.Connection, roster: Roster) -> None:
+    """The node indexes in another network's database would name the wrong members."""
+    if (stored_key := _select_network_key(connection)) not in (None, roster.network_key.hex()):
+        raise InputError(
+            f"the data belong to network {stored_key}, and the roster to {roster.network_key.hex()}; "
+            "a new network needs an empty database"
+        )
 
 
 def select_newest_roster(connection: sa.Connection, roster: Roster) -> Roster:
@@ -103,6 +113,14 @@ def select_quarantined_nodes(past_roster: Roster, current_roster: Roster, node_i
 
 def _select_newest_version(connection: sa.Connection) -> int:
     return connection.scalar(sa.select(sa.func.max(_COLUMNS.version))) or 0
+
+
+def _select_network_key(connection: sa.Connection) -> str | None:
+    if delta := connection.scalar(sa.select(_COLUMNS.delta).order_by(_COLUMNS.version).limit(1)):
+        content: bytes | None = _DELTA_DECODER.decode(delta).header
+    else:
+        content = connection.scalar(sa.select(rosters.c.data).limit(1))
+    return decode_header(memoryview(content))[0].key_chain.first_key.hex() if content else None
 
 
 def _split_roster(roster: Roster) -> _RosterDelta:

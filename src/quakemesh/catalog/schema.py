@@ -54,6 +54,13 @@ archived_picks = sa.Table(
     sqlite_with_rowid=False,
 )
 
+# When the first pick of each archive file was received.
+archived_batches = sa.Table(
+    "archived_batches",
+    metadata,
+    sa.Column("received_time_ms", sa.BigInteger, primary_key=True, autoincrement=False),
+)
+
 nodes = sa.Table(
     "nodes",
     metadata,

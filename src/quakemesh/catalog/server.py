@@ -31,7 +31,7 @@ from quakemesh.catalog.database import DATABASE_ERRORS, open_database
 from quakemesh.catalog.disk_reserve import allocate_reserve
 from quakemesh.catalog.operators import save_actions
 from quakemesh.catalog.review.supervisor import supervise_review
-from quakemesh.catalog.roster_archive import select_newest_roster
+from quakemesh.catalog.roster_archive import require_same_network, select_newest_roster
 from quakemesh.catalog.roster_file import RosterFile
 from quakemesh.catalog.roster_history import record_roster
 from quakemesh.http.server import serve_application
@@ -49,6 +49,7 @@ async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef
     """Serve the catalog until cancelled. `extra_routes` are those of an embedding program."""
     roster_file = RosterFile(config)
     with open_database(config) as database:
+        database.read(require_same_network, roster_file.roster)
         roster_file.roster = database.read(select_newest_roster, roster_file.roster)
         with contextlib.suppress(*DATABASE_ERRORS):  # The next commit of uploads records it too.
             database.write(record_roster, roster_file.roster, round(time.time() * 1000))

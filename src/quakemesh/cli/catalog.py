@@ -23,7 +23,7 @@ from quakemesh.catalog.database import DATABASE_ERRORS, Database, open_database
 from quakemesh.catalog.disk_reserve import release_reserve
 from quakemesh.catalog.event_export import select_event_records, write_event_files
 from quakemesh.catalog.node_store import select_node_statuses
-from quakemesh.catalog.roster_archive import select_newest_roster
+from quakemesh.catalog.roster_archive import require_same_network, select_newest_roster
 from quakemesh.catalog.server import run_catalog
 from quakemesh.cli.network.options import refuse_existing_file
 from quakemesh.errors import InputError, report_file_errors
@@ -165,6 +165,8 @@ def restore_database(
     notices = []
 
     def amend_copy(connection: sa.Connection) -> None:
+        if config.roster_file.exists():
+            require_same_network(connection, read_roster(config.roster_file, config.network_key))
         _insert_command(connection, f"restore {backup_file}")
         for name in [] if keeps_operators else operators.select_operator_names(connection):
             operators.revoke_operator(connection, name)
@@ -306,7 +308,9 @@ def _insert_command(connection: sa.Connection, command: str) -> None:
 
 
 def _read_newest_roster(config: CatalogConfig, database: Database) -> Roster:
-    return database.read(select_newest_roster, read_roster(config.roster_file, config.network_key))
+    roster = read_roster(config.roster_file, config.network_key)
+    database.read(require_same_network, roster)
+    return database.read(select_newest_roster, roster)
 
 
 def _read_config(context: typer.Context, config_file: Path | None) -> CatalogConfig:

@@ -76,7 +76,7 @@ class UpgradeAgent:
         if lease.release is None:
             with contextlib.suppress(OSError):  # A full disk must not keep a withdrawn release running.
                 self._save_result(LeaseResult(lease.lease_id, _INTERRUPTED_ROLLBACK))
-            self._roll_back()
+            self._leave_withdrawn_release()
             return
         self._save_result(LeaseResult(lease.lease_id, _INTERRUPTED_INSTALLATION, is_retryable=True))
         deadline = time.monotonic() + INSTALL_TIMEOUT_S
@@ -98,6 +98,16 @@ class UpgradeAgent:
         self._installation.select_previous_release()
         self._service.restart_node()
 
+    def _leave_withdrawn_release(self) -> None:
+        """If the previous release does not start, the node stays as it was, and the catalog can retry."""
+        try:
+            self._roll_back()
+            self._service.wait_until_stable(set())
+        except _STEP_ERRORS:
+            self._installation.undo_rollback()
+            self._service.restart_node()
+            raise
+
     def _save_result(self, result: LeaseResult) -> None:
         replace_file(self._result_file, msgspec.json.encode(result), mode=0o600)
 
@@ -105,13 +115,15 @@ class UpgradeAgent:
         if not self._result_file.exists():
             return
         result = msgspec.json.decode(self._result_file.read_bytes(), type=LeaseResult)
-        if result.failure in (_INTERRUPTED, _INTERRUPTED_ROLLBACK):
-            failure = f"rolled back: {_INTERRUPTED}" if result.failure == _INTERRUPTED else None
-            result = LeaseResult(result.lease_id, failure)
-            try:
+        try:
+            if result.failure == _INTERRUPTED:
                 self._roll_back()
-            except _STEP_ERRORS as error:
-                result = _build_failure(result.lease_id, error)
+                result = LeaseResult(result.lease_id, f"rolled back: {_INTERRUPTED}")
+            elif result.failure == _INTERRUPTED_ROLLBACK:
+                self._leave_withdrawn_release()
+                result = LeaseResult(result.lease_id, None)
+        except _STEP_ERRORS as error:
+            result = _build_failure(result.lease_id, error)
         self._report_result(result)
 
     def _report_result(self, result: LeaseResult) -> None:

@@ -63,6 +63,11 @@ class Installation:
     def select_previous_release(self) -> None:
         self._replace_link(self._current, self._previous.resolve(strict=True))
 
+    def undo_rollback(self) -> None:
+        """Select the release that `select_previous_release` has left, unless it has been removed."""
+        for environment in set(self._releases.glob("*")) - {self._previous.resolve()}:
+            self.select_release(environment.name)
+
     def _replace_link(self, link: Path, target: Path) -> None:
         temporary_link = link.with_suffix(".new")
         temporary_link.unlink(missing_ok=True)

@@ -25,13 +25,16 @@ class NodeService:
     def run_checks(self) -> dict[str, bool]:
         """Return whether each check passes, by name. The release's code runs as the node's user."""
         owner = self.config_file.parent.stat()
-        result = subprocess.run(
-            [self.program, "node", "status", "--config", self.config_file],
-            capture_output=True,
-            timeout=_COMMAND_TIMEOUT_S,
-            user=owner.st_uid,
-            group=owner.st_gid,
-        )
+        try:
+            result = subprocess.run(
+                [self.program, "node", "status", "--config", self.config_file],
+                capture_output=True,
+                timeout=_COMMAND_TIMEOUT_S,
+                user=owner.st_uid,
+                group=owner.st_gid,
+            )
+        except subprocess.TimeoutExpired:
+            return {}  # A release that hangs must not prevent its own rollback.
         rows = re.findall(rb"^(\w+) +(ok|PROBLEM) ", result.stdout, re.MULTILINE)
         return {name.decode(): verdict == b"ok" for name, verdict in rows}
 

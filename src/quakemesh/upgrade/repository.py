@@ -4,6 +4,7 @@ One key holds all four roles. It stays on the organizer's own computer, so a bre
 control over the hosts' machines.
 """
 
+import time
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -36,13 +37,20 @@ def sign_release(
     except InvalidWheelFilename as error:
         raise InputError(str(error)) from error
     signers = [CryptoSigner(Ed25519PrivateKey.from_private_bytes(bytes(key))) for key in keys]
+    contents = {
+        f"{release}/{wheel_file.name}": wheel_file.read_bytes(),
+        get_requirements_path(release): requirements_file.read_bytes(),
+    }
     (directory / release).mkdir(parents=True, exist_ok=True)
     _update_root(directory, signers)
-    wheel = _copy_target(wheel_file, directory, f"{release}/{wheel_file.name}")
-    requirements = _copy_target(requirements_file, directory, get_requirements_path(release))
+    for target_path, content in contents.items():
+        replace_file(directory / target_path, content, mode=0o644)
+    wheel, requirements = (TargetFile.from_data(*item) for item in contents.items())
     requirements.unrecognized_fields["custom"] = {"wheel": wheel.path}
     timestamp_file = directory / "timestamp.json"
     version = Metadata.from_file(str(timestamp_file)).signed.version + 1 if timestamp_file.exists() else 1
+    # Nodes refuse a version that they have seen, and `directory` may have been restored from a backup.
+    version = max(version, time.time_ns() // 1_000_000)
     expires = datetime.now(UTC) + _RELEASE_LIFETIME
     targets = Targets(version, expires=expires, targets={item.path: item for item in (wheel, requirements)})
     snapshot = Snapshot(version, expires=expires, meta={"targets.json": MetaFile(version)})
@@ -70,11 +78,6 @@ def download_release(url: str, root_file: Path, release: str, output_directory: 
     except (DownloadError, RepositoryError) as error:
         raise VerificationError(f"cannot download and verify release {release}: {error}") from error
     return wheel_file, requirements_file
-
-
-def _copy_target(source_file: Path, directory: Path, target_path: str) -> TargetFile:
-    replace_file(directory / target_path, source_file.read_bytes(), mode=0o644)
-    return TargetFile.from_file(target_path, str(source_file))
 
 
 def _update_root(directory: Path, signers: Sequence[CryptoSigner]) -> None:

@@ -1,5 +1,6 @@
 import asyncio
 import io
+import threading
 import time
 from pathlib import Path
 
@@ -11,7 +12,10 @@ from obspy.clients.fdsn import Client
 from obspy.clients.fdsn.header import FDSNNoDataException
 
 from quakemesh.catalog.api import fdsn
+from quakemesh.catalog.database import open_database
+from quakemesh.catalog.event_store import insert_certificate
 from support.catalog.network import GRID_STATIONS, OPERATOR_TOKEN, ORIGIN_TIME, SOLUTION
+from support.waiting import TIMEOUT_S, wait_until
 
 QUERY_PATH = "/fdsnws/event/1/query"
 SCHEMA_DIRECTORY = Path(__file__).parents[4] / "shared/data/schemas"
@@ -133,3 +137,22 @@ async def test_public_endpoints_reveal_no_position_site_or_private_pick(sqlite_n
         status, body = await sqlite_network.send_request(path)
         assert status == 200
         assert [value for value in private_values if value.encode() in body] == [], path
+
+
+async def test_poll_for_updates_includes_a_change_that_was_being_committed(network):
+    certificate, path = network.build_certificate("e1"), "/fdsnws/event/1/query?format=text"
+    is_written, may_commit = threading.Event(), threading.Event()
+
+    def write_slowly(connection):
+        insert_certificate(connection, certificate, time.time())
+        is_written.set()
+        may_commit.wait(TIMEOUT_S)
+
+    with open_database(network.config) as writer:
+        write = asyncio.create_task(asyncio.to_thread(writer.write, write_slowly))
+        await wait_until(is_written.is_set)
+        poll = asyncio.create_task(network.send_request(f"{path}&updatedafter=2020-01-01"))
+        statuses = [(await network.send_request(path))[0] for _ in range(5)]
+        may_commit.set()
+        await write
+    assert (statuses, (await poll)[0]) == ([204] * 5, 200)

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from quakemesh.catalog import ingest
+from quakemesh.catalog.archive import archive_picks
 from quakemesh.catalog.database import open_database
 from quakemesh.catalog.event_store import EventQuery, select_events
 from quakemesh.catalog.node_store import select_node_statuses
@@ -186,3 +187,13 @@ def test_silence_counts_only_if_the_node_was_sensing_during_the_quake(
     arrivals = list(enumerate(compute_p_arrival_times(city, QUAKE).tolist()))
     network.ingest_records([network.build_pick(*arrival) for arrival in arrivals[::20]])
     assert len(review_events(network)) == expected_event_count
+
+
+@pytest.mark.parametrize("does_review_fail", [False, True])
+def test_archive_takes_no_pick_from_a_pending_review(network, tmp_path, monkeypatch, does_review_fail):
+    network.ingest_records(build_picks(network))
+    with open_database(network.config) as database, monkeypatch.context() as patch:
+        if does_review_fail:
+            patch.setattr(reviewer, "_replay_picks", Mock(side_effect=MemoryError))
+        assert not list(archive_picks(database, network.roster, tmp_path / "archive", time.time() + 86_400))
+    assert review_events(network) == [WHOLE_EVENT]

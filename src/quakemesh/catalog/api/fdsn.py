@@ -55,6 +55,9 @@ async def query_events(request: web.Request) -> web.Response:
         await require_operator(request)
         if parameters.eventid is None:
             raise web.HTTPBadRequest(text="includearrivals needs eventid")
+    if parameters.updatedafter is not None:
+        # An uncommitted change has an earlier time than this request, so the client's next would miss it.
+        await catalog.wait_for_writers()
     events = await catalog.read(_select_matching_events, parameters)
     if not events:
         return web.Response(status=int(parameters.nodata))

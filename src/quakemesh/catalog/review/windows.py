@@ -20,7 +20,7 @@ REPLAY_PICK_COUNT_MAX = 300_000
 """Above this, a replay takes the shortest possible interval. It holds about 0.7 kB per pick."""
 
 _SETTLING_S = PICK_AGE_S_MAX + 15.0
-_DEBOUNCE_S = 2.0
+DEBOUNCE_S = 2.0
 
 
 class Window(NamedTuple):
@@ -53,13 +53,22 @@ def queue_windows(connection: sa.Connection, arrival_times: Iterable[float], now
     insert_rows(connection, review_windows, Window._fields, rows, replace=True)
 
 
+def build_queued_condition(arrival_time_ms: sa.ColumnElement[int]) -> sa.ColumnElement[bool]:
+    """Return the condition that the replay of a queued window includes `arrival_time_ms`."""
+    first_index, last_index = (
+        (arrival_time_ms + round(offset_s * 1000)) // (WINDOW_S * 1000)
+        for offset_s in (-REPLAY_TAIL_S, REPLAY_LEAD_S)
+    )
+    return sa.exists().where(review_windows.c.window_index.between(first_index, last_index))
+
+
 def select_due_windows(
     connection: sa.Connection, now: float, limit: int, skipped_indexes: Collection[int] = ()
 ) -> list[Window]:
     """Return, newest first, the windows that have begun, except settled ones that backlog is changing."""
     start_time = review_windows.c.window_index * WINDOW_S
     is_recent = start_time + WINDOW_S > int(now - _SETTLING_S)
-    is_quiet = sa.func.abs(review_windows.c.changed_time - now) >= _DEBOUNCE_S
+    is_quiet = sa.func.abs(review_windows.c.changed_time - now) >= DEBOUNCE_S
     statement = sa.select(review_windows).where(start_time <= int(now), is_recent | is_quiet)
     statement = statement.where(review_windows.c.window_index.not_in(skipped_indexes))
     rows = connection.execute(statement.order_by(review_windows.c.window_index.desc()).limit(limit))

@@ -7,6 +7,7 @@ import numpy as np
 import sqlalchemy as sa
 from msgspec.structs import replace
 
+from quakemesh.catalog.archive import select_archived_period
 from quakemesh.catalog.console.node_health import HealthSurvey
 from quakemesh.catalog.event_store import EventQuery, select_events
 from quakemesh.catalog.events import Event
@@ -50,14 +51,19 @@ def select_network_record(
     sensor_noise = [(health and health.noise_m_s2) or _UNREPORTED_NOISE_M_S2 for health in reports]
     events = select_events(connection, EventQuery(include_drills=False, descending=False))
     first_times = [item.received_time_ms / 1000 for item in select_picks(connection, PickQuery(limit=1))]
-    start_time = min([now, *first_times, *(event.solution.origin_time for event in events)])
+    archive_start_time, archive_end_time = select_archived_period(connection) or (now, 0.0)
+    start_time = min(
+        [now, archive_start_time, *first_times, *(event.solution.origin_time for event in events)]
+    )
     return NetworkRecord(
         survey,
         [survey.roster.get_member(index).station for index in node_indexes],
         np.maximum(sensor_noise, NOISE_FLOOR_M_S2),
         [
             _select_segment(connection, node_indexes, time)
-            for time in _draw_quiet_times(rng, events, max(start_time, now - _NOISE_AGE_S_MAX), now)
+            for time in _draw_quiet_times(
+                rng, events, max(start_time, archive_end_time, now - _NOISE_AGE_S_MAX), now
+            )
         ],
         events,
         start_time,

@@ -1,4 +1,4 @@
-"""Add the earlier roster versions, sensing gaps and reviews, and mark the events of shadow mode."""
+"""Add past roster versions, sensing gaps, reviews and archive runs, and mark the events of shadow mode."""
 
 import msgspec
 import sqlalchemy as sa
@@ -27,6 +27,10 @@ def upgrade() -> None:
         "reviewed_windows",
         sa.Column("window_index", sa.BigInteger, primary_key=True, autoincrement=False),
         sa.Column("last_pick_id", sa.BigInteger, nullable=False),
+    )
+    op.create_table(
+        "archived_batches",
+        sa.Column("received_time_ms", sa.BigInteger, primary_key=True, autoincrement=False),
     )
     op.add_column("nodes", sa.Column("fault_time_ms", sa.BigInteger, nullable=False, server_default="0"))
     _mark_shadow_events(op.get_bind())
