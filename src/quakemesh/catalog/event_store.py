@@ -7,6 +7,7 @@ from itertools import islice
 from typing import Literal
 
 import msgspec
+import numpy as np
 import sqlalchemy as sa
 from msgspec.structs import replace
 
@@ -22,11 +23,20 @@ _EVENT_DECODER = msgspec.msgpack.Decoder(Event)
 
 RangeColumn = Literal["origin_time", "latitude", "longitude", "depth_km", "magnitude", "updated_time"]
 
+_PUBLISHED_DECIMAL_COUNTS = {
+    "origin_time": 3,
+    "latitude": 4,
+    "longitude": 4,
+    "depth_km": 1,
+    "magnitude": 2,
+    "updated_time": 3,
+}
+
 
 @dataclass(frozen=True)
 class EventQuery:
     ranges: Mapping[RangeColumn, tuple[float | None, float | None]] = field(default_factory=dict)
-    """Inclusive minimum and maximum by column. None is unbounded."""
+    """Inclusive minimum and maximum by column, of the rounded value that is published. None is unbounded."""
     include_merged: bool = False
     include_cancelled: bool = True
     include_drills: bool = True
@@ -42,9 +52,9 @@ def select_events(connection: sa.Connection, query: EventQuery) -> list[Event]:
     statement = sa.select(events.c.state)
     for name, (minimum, maximum) in query.ranges.items():
         if minimum is not None:
-            statement = statement.where(events.c[name] >= minimum)
+            statement = statement.where(events.c[name] >= _convert_minimum(name, minimum))
         if maximum is not None:
-            statement = statement.where(events.c[name] <= maximum)
+            statement = statement.where(events.c[name] <= -_convert_minimum(name, -maximum))
     if not query.include_merged:
         statement = statement.where(sa.exists().where(event_ids.c.surviving_id == events.c.event_id))
     if not query.include_cancelled:
@@ -55,6 +65,12 @@ def select_events(connection: sa.Connection, query: EventQuery) -> list[Event]:
     with connection.scalars(statement.order_by(order, events.c.event_id)) as states:
         matches = filter(query.predicate, map(_EVENT_DECODER.decode, states))
         return list(islice(matches, query.offset, query.offset + query.limit))
+
+
+def _convert_minimum(name: RangeColumn, minimum: float) -> float:
+    """Return the lowest stored value that is published as `minimum` or more."""
+    scale = 10.0 ** _PUBLISHED_DECIMAL_COUNTS[name]
+    return float(np.ceil(round(minimum * scale, 2)) - 0.5) / scale
 
 
 def find_event(connection: sa.Connection, event_id: str) -> Event | None:

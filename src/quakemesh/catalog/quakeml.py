@@ -67,7 +67,7 @@ def _add_solution(event: Element, name: str, solution: Solution, creation_time: 
     _add_text(origin, "latitude/value", f"{solution.latitude:.4f}")
     _add_text(origin, "longitude/value", f"{solution.longitude:.4f}")
     depth = SubElement(origin, "depth")
-    _add_text(depth, "value", f"{solution.depth_km * 1000:.0f}")
+    _add_text(depth, "value", f"{round(solution.depth_km, 1) * 1000:.0f}")
     _add_text(depth, "uncertainty", f"{solution.depth_uncertainty_km * 1000:.0f}")
     horizontal_uncertainty_m = solution.horizontal_uncertainty_km * 1000
     _add_text(origin, "originUncertainty/horizontalUncertainty", f"{horizontal_uncertainty_m:.0f}")

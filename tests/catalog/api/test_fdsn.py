@@ -156,3 +156,19 @@ async def test_poll_for_updates_includes_a_change_that_was_being_committed(netwo
         may_commit.set()
         await write
     assert (statuses, (await poll)[0]) == ([204] * 5, 200)
+
+
+@pytest.mark.parametrize("offset", [-0.00004, 0.00004])
+async def test_bounds_apply_to_the_published_values(sqlite_network, offset):
+    names = ("origin_time", "latitude", "longitude", "depth_km", "magnitude")
+    solution = replace(SOLUTION, **{name: getattr(SOLUTION, name) + offset for name in names})
+    await sqlite_network.upload_records(
+        0, certificates=[sqlite_network.build_certificate("e1", solution=solution)]
+    )
+    event = await sqlite_network.fetch_json("/v1/events/e1")
+    query = "&".join(
+        f"{bound}{name.removesuffix('_km')}={event[name]}" for name in names[1:] for bound in ("min", "max")
+    )
+    query += f"&starttime={event['origin_time']}&endtime={event['origin_time']}"
+    for text, expected_status in ((query, 200), ("minmagnitude=4.501", 204), ("maxmagnitude=4.499", 204)):
+        assert (await sqlite_network.send_request(f"{QUERY_PATH}?{text}"))[0] == expected_status

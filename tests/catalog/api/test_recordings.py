@@ -1,6 +1,8 @@
 import asyncio
+import io
 
 import numpy as np
+import obspy
 import pytest
 from msgspec.structs import replace
 from obspy import UTCDateTime
@@ -49,6 +51,20 @@ async def test_obspy_reads_overlapping_recordings_as_one_trace_with_an_operator_
     assert (await network.send_request(f"{QUERY_PATH}&sta=5", token=OPERATOR_TOKEN))[0] == 204
     monkeypatch.setattr(dataselect, "RESPONSE_BYTES_MAX", 300_000)
     assert (await network.send_request(QUERY_PATH, token=OPERATOR_TOKEN))[0] == 413
+
+
+async def test_samples_with_jittered_times_are_all_served(sqlite_network):
+    network = sqlite_network
+    await network.upload_records(0, certificates=[network.build_certificate("e1")])
+    segments = tuple(
+        Segment(ORIGIN_TIME + index / 20 + index % 2 * 0.02, 100, SAMPLES[5 * index :][:5].tobytes())
+        for index in range(40)
+    )
+    await asyncio.to_thread(
+        network.create_uploader(0).send_request, RECORDINGS, Recording("e1", 1.0, segments)
+    )
+    _, body = await network.send_request(f"{QUERY_PATH}&channel=HNZ", token=OPERATOR_TOKEN)
+    assert sum(map(len, obspy.read(io.BytesIO(body)))) == 200
 
 
 async def test_public_map_has_the_median_of_areas_with_three_sites(network):

@@ -77,8 +77,8 @@ def _encode_waveforms(connection: sa.Connection, parameters: _QueryParameters) -
         raise web.HTTPRequestEntityTooLarge(RESPONSE_BYTES_MAX, byte_count, text=message)
     traces = MS3TraceList()
     for node_index, node_keys in groupby(keys, lambda key: key[0]):
-        segments = (segment for key in node_keys for segment in select_segments(connection, *key))
-        for segment in _remove_overlaps(segments, parameters.starttime, parameters.endtime):
+        recordings = (select_segments(connection, *key) for key in node_keys)
+        for segment in _remove_overlaps(recordings, parameters.starttime, parameters.endtime):
             _add_channels(traces, str(node_index), segment, parameters.channel)
     return b"".join(traces.generate(encoding=DataEncoding.FLOAT32, format_version=2))
 
@@ -87,12 +87,17 @@ def _is_match(code: str, patterns: str) -> bool:
     return any(fnmatchcase(code, pattern.strip().upper()) for pattern in patterns.split(","))
 
 
-def _remove_overlaps(segments: Iterable[Segment], start_time: float, end_time: float) -> Iterator[Segment]:
-    """The recordings of two quakes in quick succession share samples."""
-    for segment in sorted(segments, key=lambda item: item.start_time):
-        if (part := segment.select_interval(start_time, end_time)).data:
-            start_time = part.end_time - 0.5 / part.sample_rate_hz
-            yield part
+def _remove_overlaps(
+    recordings: Iterable[list[Segment]], start_time: float, end_time: float
+) -> Iterator[Segment]:
+    """The recordings of two quakes in quick succession share samples.
+
+    Within one recording every sample is distinct, even if jittered timestamps make its segments overlap.
+    """
+    for segments in sorted(recordings, key=lambda items: items[0].start_time):
+        parts = [part for item in segments if (part := item.select_interval(start_time, end_time)).data]
+        yield from parts
+        start_time = max([start_time, *(part.end_time - 0.5 / part.sample_rate_hz for part in parts)])
 
 
 def _add_channels(traces: MS3TraceList, station_code: str, segment: Segment, patterns: str) -> None:

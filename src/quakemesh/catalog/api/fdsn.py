@@ -102,7 +102,7 @@ def _select_matching_events(connection: sa.Connection, parameters: QueryParamete
 
 def _is_match(event: Event, parameters: QueryParameters) -> bool:
     """Apply the conditions that are not a range of one column. A box may cross the antimeridian."""
-    latitude, longitude = event.solution.latitude, event.solution.longitude
+    latitude, longitude = round(event.solution.latitude, 4), round(event.solution.longitude, 4)
     west, east = parameters.minlongitude, parameters.maxlongitude
     distance_km = float(compute_distance_km(parameters.latitude, parameters.longitude, latitude, longitude))
     event_types = (parameters.eventtype or "earthquake").lower().split(",")
