@@ -7,7 +7,7 @@ from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
 from quakemesh.protocol.roster import Member
 from quakemesh.protocol.upload import UPLOAD_PATH, UPLOADS, Cursor, LivenessSnapshot, Upload
 from quakemesh.seismology.types import Station
-from support.catalog.network import OPERATOR_TOKEN, ORIGIN_TIME
+from support.catalog.network import OPERATOR_TOKEN, ORIGIN_TIME, Network
 
 
 async def test_repeated_picks_are_stored_once(network):
@@ -140,3 +140,12 @@ async def test_node_of_the_first_release_still_uploads_in_clear_text(sqlite_netw
     assert UPLOADS.decode_response(body).cursor.upload_count == 1
     assert await sqlite_network.fetch_pick_keys() == sqlite_network.get_pick_keys([pick])
     assert await sqlite_network.fetch_ingest_count("upload", "clear_text") == 1
+
+
+async def test_stale_receipt_tells_when_the_cursor_last_advanced(tmp_path):
+    network = Network(tmp_path)
+    upload, receipts = network.encode_records(0), []
+    for _ in range(2):
+        async with network.serve_catalog():
+            receipts.append((await network.post_upload(upload))[1])
+    assert receipts[1].is_stale and receipts[1].cursor_time_ms == receipts[0].time_ms < receipts[1].time_ms

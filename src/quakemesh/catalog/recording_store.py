@@ -33,11 +33,20 @@ def insert_recording(
         msgspec.msgpack.encode(segments),
     )
     insert_rows(connection, recordings, recordings.c.keys(), [row])
-    statement = sa.select(recordings.c.event_id, _BYTE_COUNT).where(
+    statement = sa.select(recordings.c.event_id, recordings.c.peak_acceleration, _BYTE_COUNT).where(
         recordings.c.node_index == node_index, _BYTE_COUNT > 0
     )
-    rows = connection.execute(statement.order_by(recordings.c.peak_acceleration.desc().nulls_last())).all()
-    for (event_id, _), total in zip(rows, accumulate(row.byte_count for row in rows), strict=True):
+    rows = list(connection.execute(statement))
+    if sum(row.byte_count for row in rows) <= node_bytes_max:
+        return True
+
+    def measure_strength(event_id: str) -> float:
+        return Recording(
+            event_id, None, tuple(select_segments(connection, node_index, event_id))
+        ).measure_strength()
+
+    rows.sort(key=lambda row: row.peak_acceleration or measure_strength(row.event_id), reverse=True)
+    for (event_id, *_), total in zip(rows, accumulate(row.byte_count for row in rows), strict=True):
         if total > node_bytes_max:
             connection.execute(
                 recordings.update().filter_by(node_index=node_index, event_id=event_id).values(segments=None)

@@ -91,6 +91,16 @@ async def test_peak_of_a_quarantined_site_stays_hidden_after_its_node_is_replace
         assert len((await network.fetch_json("/v1/events/e1/shaking"))["areas"]) == expected_area_count
 
 
+async def test_recording_without_a_peak_is_ranked_by_its_samples(tmp_path, database_url):
+    network = Network(tmp_path, database_url=database_url, waveform_gib_max=12 * 250_000 / 2**30)
+    network.ingest_records(certificates=list(map(network.build_certificate, "abc")))
+    async with network.serve_catalog():
+        for event_id, peak in (("a", None), ("b", 0.5), ("c", 9)):
+            await upload_recording(network, 0, event_id, peak)
+    with open_database(network.config) as database:
+        assert database.read(select_byte_counts, 0, 2e9).keys() == {(0, "a"), (0, "c")}
+
+
 async def test_node_that_exceeds_its_share_keeps_its_strongest_recordings(tmp_path, database_url):
     network = Network(tmp_path, database_url=database_url, waveform_gib_max=12 * 250_000 / 2**30)
     network.ingest_records(certificates=list(map(network.build_certificate, "abc")))

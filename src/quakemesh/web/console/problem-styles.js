@@ -20,7 +20,7 @@ export const PROBLEM_STYLES = {
   calibration: {
     label: "Miscalibrated",
     color: "#e8590c",
-    advice: "Its gravity or noise is implausible. Ask the host to run quakemesh sensor check.",
+    advice: "Its gravity or noise is implausible, or its samples have gaps. Ask the host to run quakemesh sensor check.",
   },
   cloned: {
     label: "Cloned",
