@@ -5,6 +5,7 @@ import csv
 import gzip
 import hashlib
 import itertools
+import math
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -82,9 +83,11 @@ def select_archived_period(connection: sa.Connection) -> tuple[float, float] | N
 
 def _complete_reviews(database: Database, roster: Roster) -> None:
     """The catalog may be stopped or behind. The picks of a window that stays queued are not archived."""
-    reviewer = Reviewer(database)
+    reviewer, statement = Reviewer(database), sa.select(sa.func.max(schema.review_windows.c.changed_time))
+    # A window is not settled by time in which the catalog received nothing: its certificates may be due.
+    now = min(time.time(), database.read(lambda connection: connection.scalar(statement)) or math.inf)
     with contextlib.suppress(*DATABASE_ERRORS):
-        while reviewer.review_due_windows(roster, time.time() + DEBOUNCE_S):
+        while reviewer.review_due_windows(roster, now + 2 * DEBOUNCE_S):
             pass
 
 

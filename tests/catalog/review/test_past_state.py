@@ -197,3 +197,11 @@ def test_archive_takes_no_pick_from_a_pending_review(network, tmp_path, monkeypa
             patch.setattr(reviewer, "_replay_picks", Mock(side_effect=MemoryError))
         assert not list(archive_picks(database, network.roster, tmp_path / "archive", time.time() + 86_400))
     assert review_events(network) == [WHOLE_EVENT]
+
+
+def test_archive_does_not_settle_a_window_whose_certificates_may_be_due(network, tmp_path, monkeypatch):
+    monkeypatch.setattr(ingest, "time", Mock(time=lambda: ORIGIN_TIME + 20))
+    network.ingest_records(build_picks(network))
+    with open_database(network.config) as database:
+        assert not list(archive_picks(database, network.roster, tmp_path / "archive", time.time()))
+        assert database.read(select_events, EventQuery()) == []
