@@ -112,7 +112,13 @@ class _Transaction:
         if number is not None and number < last_number:
             numbers = sorted({*numbers, number})
         return Receipt(
-            status.cursor, last_number, self._time_ms, is_stale, tuple(numbers), is_revoked=is_revoked
+            status.cursor,
+            last_number,
+            self._time_ms,
+            is_stale,
+            tuple(numbers),
+            is_revoked=is_revoked,
+            cursor_time_ms=status.contact_time_ms or None,
         )
 
     def _apply_upload(self, status: NodeStatus, upload: Upload, invalid_picks: Set[Pick]) -> NodeStatus:
