@@ -36,7 +36,7 @@ from support.ports import find_free_port
 from support.seismology.signals import Signal
 from support.waiting import TIMEOUT_S, cancel_task, wait_until
 from tests.cluster.commands import run_command
-from tests.node.loopback import NODE_COUNT, write_network
+from tests.node.loopback import MEMBERS, NODE_COUNT, write_network
 
 HEALTHY = Health(
     clock_offset_s=0.01, sensor_state="ok", reachable_peer_count=3, is_disk_ok=True, backlog_count=0
@@ -258,6 +258,7 @@ async def test_health_and_metrics_follow_the_checks(configs):
             session.get("/health") as health,
             session.get("/metrics") as metrics,
         ):
+            assert MEMBERS[0].station.node_id not in await health.text()
             families = {
                 family.name: family for family in text_string_to_metric_families(await metrics.text())
             }

@@ -46,7 +46,8 @@ def _build_response(request: bytes, status: NodeStatus) -> tuple[HTTPStatus, str
     if request.startswith(b"GET /metrics "):
         return HTTPStatus.OK, CONTENT_TYPE_LATEST, generate_latest(_StatusMetrics(status))
     if request.startswith(b"GET /health "):
-        checks = check_status(status)
+        # The endpoint needs no authentication, and a node ID can name a household.
+        checks = check_status(msgspec.structs.replace(status, node_id="this node"))
         has_problem = any(check.advice for check in checks)
         report = {
             "status": "problem" if has_problem else "ok",
