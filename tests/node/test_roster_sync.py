@@ -112,6 +112,23 @@ async def test_rosters_apply_during_a_disk_fault_and_the_latest_is_saved_after_i
         await wait_until(lambda: config.roster_file.read_bytes() == rosters[-1])
 
 
+@pytest.mark.parametrize("is_disk_ok", [True, False])
+async def test_older_foreign_and_forked_rosters_are_refused_on_any_disk(
+    network, config, monkeypatch, caplog, is_disk_ok
+):
+    keys = [network.signing_key, *(SigningKey.generate() for _ in range(5))]
+    config.roster_file.write_bytes((current := sign_rotated_roster(network.members, keys[:3])).data)
+    fork = sign_rotated_roster(network.members, [keys[0], *keys[3:]])
+    if not is_disk_ok:
+        monkeypatch.setattr(roster_sync, "stage_replacement", Mock(side_effect=OSError("read-only")))
+    async with follow_rosters(config, None) as endpoint:
+        for data in (network.roster.data, build_roster(keys[5], network.members, 99), fork.data):
+            await endpoint.received_rosters.put([bytes(data)])
+        await wait_until(lambda: caplog.text.count("refused a peer's roster") == 3)
+        assert endpoint.node.roster.digest == current.digest
+    assert config.roster_file.read_bytes() == current.data
+
+
 async def test_damaged_file_on_an_unwritable_disk_is_replaced_in_memory(network, config, monkeypatch):
     config.roster_file.write_bytes(b"damaged")
     monkeypatch.setattr(roster_sync, "_SAVE_RETRY_INTERVAL_S", 0.01)

@@ -148,6 +148,8 @@ class _RosterUpdater:
         """Write a roster that is only in memory as soon as the disk allows it."""
         while await self._is_unsaved.wait():
             await asyncio.sleep(_SAVE_RETRY_INTERVAL_S)
+            if self._lock.locked():
+                continue  # The file may already hold the next roster.
             roster = self._endpoint.node.roster
             write = self._start_write(
                 partial(replace_file, self._config.roster_file, bytes(roster.data), 0o600)
