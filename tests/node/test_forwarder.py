@@ -14,7 +14,7 @@ from quakemesh.node.pick_log import PickLog
 from quakemesh.protocol.upload import Cursor, LivenessSnapshot, Receipt
 from support.catalog.network import Network
 from support.waiting import TIMEOUT_S, wait_until
-from tests.catalog.nodes import deliver_picks, start_node
+from tests.catalog.nodes import FAST_SCHEDULE, deliver_picks, start_node
 
 
 @pytest.fixture
@@ -58,6 +58,22 @@ async def test_snapshot_too_large_for_the_uplink_is_kept_and_blocks_no_pick(netw
     await deliver_picks(uploader, tmp_path / "node", [])
     assert await has_picks(101)
     assert await network.fetch_ingest_count("snapshot", "stored") == 2
+
+
+async def test_snapshot_is_retried_after_an_outage_without_waiting_for_a_health_report(network, tmp_path):
+    with contextlib.closing(PickLog(tmp_path / "node")) as log:
+        log.append_records([LivenessSnapshot(1, ())])
+    errors = [ConnectionResetError()]
+
+    def post_after_outage(url, body):
+        if errors:
+            raise errors.pop()
+        return send_request(url, body)
+
+    uploader = dataclasses.replace(network.create_uploader(0), post=post_after_outage)
+    await deliver_picks(
+        uploader, tmp_path / "node", [], schedule=dataclasses.replace(FAST_SCHEDULE, health_interval_s=1e9)
+    )
 
 
 @pytest.mark.parametrize("method_name", ["read_receipt", "append_records", "read_batch", "save_receipt"])

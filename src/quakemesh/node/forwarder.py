@@ -27,8 +27,8 @@ from quakemesh.waiting import wait_for_event
 
 _HEALTH_CHECKS_PER_REPORT = 5
 _BATCH_BYTES_MIN = 2048
-# A request must arrive within 15 s, so a batch twice the size of one this fast has a margin of two.
-_FAST_UPLOAD_S = 3.75
+# A request must arrive within 15 s, so a batch grows only until it takes this long.
+_UPLOAD_DURATION_S_MAX = 10.0
 
 logger = logging.getLogger(__name__)
 
@@ -128,11 +128,13 @@ class _Session:
                 reader.record_failure(batch, error)
                 await asyncio.sleep(self._draw_retry_delay(error))
                 continue
-            reader.record_receipt(batch, receipt, time.monotonic() - start_time)
+            reader.record_receipt(receipt, time.monotonic() - start_time)
             if self._is_catalog_restored:
                 self._is_catalog_restored = False
                 await on_catalog_restored()
             await recorder.save_receipt(receipt)
+            if (blocked_s := reader.get_blocked_duration_s()) is not None:
+                await asyncio.sleep(schedule.draw_retry_delay(blocked_s, 0.0))
             changes = _select_missing_changes(recorder, receipt)
             has_further_changes = changes and changes[0] not in upload.epoch_changes
             if not (receipt.is_stale or batch.remaining_count or has_further_changes):
@@ -199,16 +201,22 @@ class _BatchReader:
         self._recorder = recorder
         self._byte_count_max = BATCH_BYTES_MAX
         self._is_reading_ahead = False
-        self._read_entry_id: int | None = None
+        self._latest_batch = Batch(None)
         self._sent_ahead_entry_id: int | None = None
+        self._blocked_time = 0.0
 
     async def read_batch(self, cursor_entry_id: int | None) -> Batch:
         after_entry_id = self._sent_ahead_entry_id if self._is_reading_ahead else cursor_entry_id
-        batch = await self._recorder.read_batch(after_entry_id, self._byte_count_max)
-        self._read_entry_id = batch.last_entry_id
-        return (
-            replace(batch, last_entry_id=cursor_entry_id, snapshots=()) if self._is_reading_ahead else batch
-        )
+        self._latest_batch = batch = await self._recorder.read_batch(after_entry_id, self._byte_count_max)
+        if not self._is_reading_ahead:
+            return batch
+        backlog_count = await self._recorder.count_backlog() or 1
+        return replace(batch, last_entry_id=cursor_entry_id, snapshots=(), remaining_count=backlog_count)
+
+    def get_blocked_duration_s(self) -> float | None:
+        """Return how long a snapshot has been failing, if the next batch would try it again."""
+        is_retry = self._sent_ahead_entry_id is not None and not self._is_reading_ahead
+        return time.monotonic() - self._blocked_time if is_retry else None
 
     def record_failure(self, batch: Batch, error: Exception) -> None:
         if _get_retry_after(error) or isinstance(getattr(error, "reason", None), ConnectionRefusedError):
@@ -216,14 +224,15 @@ class _BatchReader:
         self._byte_count_max = max(_BATCH_BYTES_MIN, batch.byte_count // 2)
         if len(batch.snapshots) == 1 and not (batch.picks or batch.certificates):
             self._is_reading_ahead = True
-            self._sent_ahead_entry_id = self._sent_ahead_entry_id or batch.last_entry_id
+            if self._sent_ahead_entry_id is None:
+                self._sent_ahead_entry_id, self._blocked_time = batch.last_entry_id, time.monotonic()
 
-    def record_receipt(self, batch: Batch, receipt: Receipt, duration_s: float) -> None:
-        if duration_s < _FAST_UPLOAD_S:
-            self._byte_count_max = min(BATCH_BYTES_MAX, 2 * self._byte_count_max)
+    def record_receipt(self, receipt: Receipt, duration_s: float) -> None:
+        growth = max(1.0, _UPLOAD_DURATION_S_MAX / max(duration_s, _UPLOAD_DURATION_S_MAX / 2))
+        self._byte_count_max = min(BATCH_BYTES_MAX, round(growth * self._byte_count_max))
         was_sent_ahead = self._is_reading_ahead and not receipt.is_stale
-        self._sent_ahead_entry_id = self._read_entry_id if was_sent_ahead else None
-        self._is_reading_ahead = was_sent_ahead and batch.remaining_count > 0
+        self._sent_ahead_entry_id = self._latest_batch.last_entry_id if was_sent_ahead else None
+        self._is_reading_ahead = was_sent_ahead and self._latest_batch.remaining_count > 0
 
 
 def _select_missing_changes(recorder: Recorder, receipt: Receipt) -> tuple[EpochChange, ...]:
