@@ -37,6 +37,7 @@ create_account() {
 /opt/quakemesh/bin/pip install --quiet --force-reinstall --no-deps "$package"
 # The node runs this release until an unattended upgrade replaces the link.
 ln -sfn /opt/quakemesh /opt/quakemesh/current
+ln -sfn /opt/quakemesh /opt/quakemesh/previous
 install -m 755 -t /usr/local/bin "$deploy_directory/quakemesh"
 
 if [ "$role" = server ]; then

@@ -15,3 +15,7 @@ version of `root.json`. The agent checks the consent and locks its directory. A 
 listed and retried, but does not count. `upgrade sign` replaces its files atomically.
 
 **Test:** `tests/upgrade/test_agent.py` and `tests/upgrade/test_repository.py`.
+
+**Follow-up:** A tester of the fix (a model) showed that a failed download by pip still withdrew a release, and that any failed
+upgrade erased the node's previous release. An installation failure now counts only while no node has upgraded, and `previous`
+changes only after a successful trial. That takes the space of a third environment during an upgrade.

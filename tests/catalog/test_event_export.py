@@ -186,3 +186,14 @@ async def test_backlog_of_the_largest_snapshots_reaches_the_catalog(network, tmp
         assert database.read(select_snapshots, ORIGIN_TIME, ORIGIN_TIME + 1) == [
             (0, item) for item in snapshots
         ]
+
+
+@pytest.mark.xfail(reason="an export lacks the instants at which the associator evaluated", strict=False)
+def test_unaided_replay_repeats_the_first_alert_of_a_sparse_network(export_run):
+    faults = [KillFault(at_s=5, share=0.85)]
+    cluster = ScriptedCluster(
+        25, [QuakeSpec(FIRST_P_S)], seed=7111, node_count=100, layout="citywide", faults=faults
+    )
+    cluster.start_sensors()
+    directory = export_run(cluster)
+    assert_same_decision(directory, *replay_export(directory))

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from quakemesh.catalog import operators, rollout, schema
 from quakemesh.catalog.database import open_database
+from quakemesh.catalog.disk_reserve import allocate_reserve
 from quakemesh.catalog.pick_store import PickQuery, select_picks
 from quakemesh.errors import InputError
 from quakemesh.upgrade.repository import sign_release
@@ -157,3 +158,14 @@ async def test_command_works_although_the_catalogs_disk_is_full(tmp_path, comman
             with fill_disk(disk):
                 output = run_catalog_command(trial.config, *trial.arguments)
             trial.check_result(output)
+
+
+def test_commands_on_a_full_disk_do_not_use_up_the_reserve(tmp_path):
+    trial = Trial(tmp_path, "archive")
+    with mount_small_disk(tmp_path / "catalog", 8) as disk:
+        trial.reset_files()
+        allocate_reserve(trial.config)
+        expected_bytes = (disk / "reserved-space").stat().st_size
+        with fill_disk(disk):
+            run_catalog_command(trial.config, "history")
+        assert (disk / "reserved-space").stat().st_size == expected_bytes

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import shutil
+import subprocess
 import sys
 import threading
 from pathlib import Path
@@ -11,7 +12,10 @@ from unittest.mock import Mock
 import pytest
 
 from quakemesh import __version__
+from quakemesh.catalog import rollout
+from quakemesh.catalog.database import open_database
 from quakemesh.protocol.keys import write_signing_key
+from quakemesh.protocol.rollout import LeaseResult, RolloutReport
 from quakemesh.upgrade import installation, node_service
 from quakemesh.upgrade.agent import UpgradeAgent
 from quakemesh.upgrade.repository import sign_release
@@ -171,3 +175,32 @@ def test_status_command_that_hangs_counts_as_a_stopped_node(tmp_path, monkeypatc
     (program := tmp_path / "quakemesh").write_text("#!/bin/sh\nexec sleep 60\n")
     program.chmod(0o755)
     assert node_service.NodeService(program, tmp_path / "node.toml", ["true"], 0, 0).run_checks() == {}
+
+
+async def test_failed_installation_of_a_proven_release_is_retried_once_and_then_daily(
+    network, machine, install_packages
+):
+    with open_database(network.config) as database:
+        lease = database.write(rollout.grant_lease, network.roster, 1, RolloutReport("0.1", True), 0)
+        database.write(rollout.record_result, 1, LeaseResult(lease.lease_id, None))
+    install_packages.side_effect = subprocess.SubprocessError("pip: no connection")
+    for _ in range(3):
+        await machine.run_agent()
+    assert install_packages.call_count == 2
+    assert "rolling out" in get_status(network) and "node-0 failed: pip" in get_status(network)
+
+
+@pytest.mark.parametrize("fails_in_trial", [False, True])
+async def test_failed_upgrade_keeps_the_way_back_from_the_running_release(
+    network, machine, install_packages, fails_in_trial
+):
+    await machine.run_agent()
+    offer_release(network, "91.0")
+    run_catalog_command(network.config, "start-rollout", "91.0")
+    (machine.service.wait_until_stable if fails_in_trial else install_packages).side_effect = [
+        TimeoutError("failed"),
+        None,
+    ]
+    assert await machine.run_agent() == "90.0"
+    run_catalog_command(network.config, "roll-back", "90.0")
+    assert await machine.run_agent() == __version__

@@ -13,8 +13,11 @@ RESERVE_FILE_NAME = "reserved-space"
 _RESERVE_BYTES_MIN, _RESERVE_BYTES_MAX = 2**20, 64 * 2**20
 
 
-def allocate_reserve(config: CatalogConfig) -> None:
-    """Reserve as much as the database takes, within the limits, and at most half of the available space."""
+def allocate_reserve(config: CatalogConfig, released_bytes: int = 0) -> None:
+    """Reserve as much as the database takes, within the limits, and at most half of the available space.
+
+    Up to `released_bytes` are taken back in any case, or each command would halve the reserve.
+    """
     path = config.data_directory / RESERVE_FILE_NAME
     # Without the reserve, or without a SQLite file, the catalog works all the same.
     with contextlib.suppress(OSError):
@@ -22,7 +25,7 @@ def allocate_reserve(config: CatalogConfig) -> None:
         with path.open("ab") as file:
             available_bytes = shutil.disk_usage(path).free + file.tell()
             byte_count = min(_RESERVE_BYTES_MIN + database_bytes, _RESERVE_BYTES_MAX, available_bytes // 2)
-            os.posix_fallocate(file.fileno(), 0, byte_count)
+            os.posix_fallocate(file.fileno(), 0, max(byte_count, min(released_bytes, available_bytes)))
 
 
 @contextlib.contextmanager
@@ -31,8 +34,8 @@ def release_reserve(config: CatalogConfig) -> Iterator[None]:
     path = config.data_directory / RESERVE_FILE_NAME
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(OSError):
-            if shutil.disk_usage(path).free < path.stat().st_size:
+            if shutil.disk_usage(path).free < (reserve_bytes := path.stat().st_size):
                 # Unlike a deletion, this keeps the file's owner.
                 os.truncate(path, 0)
-                stack.callback(allocate_reserve, config)
+                stack.callback(allocate_reserve, config, reserve_bytes)
         yield

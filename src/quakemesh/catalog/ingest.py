@@ -43,9 +43,12 @@ logger = logging.getLogger(__name__)
 
 
 def ingest_uploads(
-    database: Database, roster: Roster, uploads: Mapping[int, Upload]
+    database: Database, roster: Roster, uploads: Mapping[int, Upload], reachable_time: float = 0.0
 ) -> tuple[dict[int, Receipt], OutcomeCounts]:
-    """Commit `uploads`, given by node index, and return their receipts."""
+    """Commit `uploads`, given by node index, and return their receipts.
+
+    The catalog has been taking uploads without an interruption since `reachable_time`.
+    """
     # Picks are verified before the write lock is taken, so several catalog processes verify in parallel.
     invalid_picks = {
         node_index: {pick for pick in upload.picks if not _is_valid_pick(roster, node_index, pick)}
@@ -53,7 +56,7 @@ def ingest_uploads(
     }
 
     def apply_uploads(connection: sa.Connection) -> tuple[dict[int, Receipt], OutcomeCounts]:
-        transaction = _Transaction(connection, roster)
+        transaction = _Transaction(connection, roster, reachable_time)
         return transaction.apply_uploads(uploads, invalid_picks), transaction.counts
 
     return database.write(apply_uploads)
@@ -68,7 +71,8 @@ def _is_valid_pick(roster: Roster, sender_index: int, pick: Pick) -> bool:
 
 
 class _Transaction:
-    def __init__(self, connection: sa.Connection, roster: Roster) -> None:
+    def __init__(self, connection: sa.Connection, roster: Roster, reachable_time: float) -> None:
+        self._reachable_time_ms = round(reachable_time * 1000)
         self.counts: OutcomeCounts = Counter()
         self._connection = connection
         self._roster = roster
@@ -125,7 +129,7 @@ class _Transaction:
         """Return the node's new status."""
         node_index = status.node_index
         if not self._roster.is_revoked(node_index):
-            status, gaps = apply_report(status, upload.health, self._time_ms)
+            status, gaps = apply_report(status, upload.health, self._time_ms, self._reachable_time_ms)
             self._sensing_gaps += gaps
         elif (restricted_upload := self._restrict_revoked_upload(node_index, upload)) is not None:
             upload = restricted_upload

@@ -14,6 +14,7 @@ from quakemesh.protocol.upload import HEALTH_INTERVAL_S, Cursor
 
 _COLUMN_NAMES = ("node_index", "contact_time_ms", "health", "fault_time_ms", "upload_count", "entry_id")
 _TIME_MS_MAX = 2**62
+_FAULT_REPORT_DELAY_MS_MAX = 60_000
 _HEALTH_DECODER = msgspec.msgpack.Decoder(Health | None)
 
 
@@ -37,14 +38,24 @@ class SensingGap(NamedTuple):
 
 
 def apply_report(
-    status: NodeStatus, health: Health | None, time_ms: int
+    status: NodeStatus, health: Health | None, time_ms: int, reachable_time_ms: int
 ) -> tuple[NodeStatus, list[SensingGap]]:
-    """Return the status after a report at `time_ms`, and the gap that this report ends, if any."""
-    start_time_ms = status.contact_time_ms if status.is_sensing else status.fault_time_ms
+    """Return the status after a report at `time_ms`, and the gap that this report ends, if any.
+
+    A node does not know when it lost power, and a gap that is too long lets noise pass as a quake. So one
+    begins only when a report was overdue although the catalog was reachable, as since `reachable_time_ms`.
+    """
     updated = replace(status, contact_time_ms=time_ms, health=health, fault_time_ms=0)
+    boot_time_ms = 0 if health is None or health.uptime_s is None else time_ms - 1000 * health.uptime_s
+    due_time_ms = max(status.contact_time_ms, reachable_time_ms) + round(HEALTH_INTERVAL_S * 1000)
+    if not status.is_sensing or not status.contact_time_ms:
+        start_time_ms = status.fault_time_ms
+    elif due_time_ms < boot_time_ms:
+        start_time_ms = due_time_ms
+    else:
+        start_time_ms = max(status.contact_time_ms, boot_time_ms, time_ms - _FAULT_REPORT_DELAY_MS_MAX)
     if not updated.is_sensing:
         return replace(updated, fault_time_ms=start_time_ms), []
-    boot_time_ms = 0 if health is None or health.uptime_s is None else time_ms - 1000 * health.uptime_s
     end_time_ms = boot_time_ms if status.is_sensing else time_ms
     has_gap = start_time_ms < end_time_ms
     return updated, [SensingGap(status.node_index, start_time_ms, end_time_ms)] if has_gap else []

@@ -32,7 +32,8 @@ _PASSES_PER_FAILURE_MIN = 10
 """In a large network some trials fail for other reasons, such as a power cut."""
 _STATES_AFTER_SUCCESS = {"upgrading": "upgraded", "skipped": "upgraded", "reverting": "reverted"}
 _INSTALLED_STATES = ("upgrading", "skipped", "upgraded")
-_REVERT_RETRY_DELAY_S = 86_400
+_FAILURE_STATES = ("failed", "revert_failed", "deferred", "postponed")
+_RETRY_DELAY_S = 86_400
 _NO_RESULT = "it asked again without reporting its last attempt; its disk may be full"
 _NO_REPORT = "it has not reported its trial; if it is offline for another reason, repeat `start-rollout`"
 
@@ -62,8 +63,9 @@ def start_rollback(connection: sa.Connection, release: str | None = None) -> Non
         if (rollout := find_rollout(connection)) is None:
             raise InputError("no rollout has been started; name the release to withdraw")
         release = rollout.release
-    insert_rows(connection, withdrawn_releases, ("release",), [(release,)])
-    connection.execute(rollout_nodes.delete().filter_by(state="revert_failed"))
+    _withdraw_release(connection, release)
+    statement = rollout_nodes.update().where(rollout_nodes.c.state.in_(_FAILURE_STATES))
+    connection.execute(statement.values(lease_time=rollout_nodes.c.lease_time - _RETRY_DELAY_S))
 
 
 def pause_rollout(connection: sa.Connection) -> str | None:
@@ -107,13 +109,13 @@ def record_result(
     if state == "reverted" and release in select_withdrawn_releases(connection):
         failure = failure or "it has no earlier release that is not withdrawn; run `install.sh` there"
     if failure is not None:
-        state = "revert_failed" if state == "reverted" else "deferred" if result.is_retryable else "failed"
+        state = "revert_failed" if state == "reverted" else _classify_failure(connection, node_index, result)
     connection.execute(
         rollout_nodes.update().filter_by(node_index=node_index).values(state=state, failure=failure)
     )
-    counts = count_states(connection)
-    if state == "failed" and counts["upgraded"] < _PASSES_PER_FAILURE_MIN * counts["failed"]:
-        start_rollback(connection)
+    counts, rollout = count_states(connection), find_rollout(connection)
+    if rollout and state == "failed" and counts["upgraded"] < _PASSES_PER_FAILURE_MIN * counts["failed"]:
+        _withdraw_release(connection, rollout.release)
 
 
 def plan_lease(
@@ -121,15 +123,17 @@ def plan_lease(
 ) -> Lease | None:
     """Return the lease that the sender of `report` can have now, without granting it."""
     rollout, state = find_rollout(connection), _select_state(connection, node_index)
-    # A node that could not leave a withdrawn release tries the upgrade instead, and that result must stay.
-    has_tried_upgrade = state == "failed" and rollout is not None and report.release != rollout.release
-    is_withdrawn = report.release in select_withdrawn_releases(connection)
-    if is_withdrawn and state != "revert_failed" and not has_tried_upgrade:
+    has_failed_recently = state in _FAILURE_STATES and not _is_retry_due(connection, node_index, now)
+    # A node that could not leave a withdrawn release tries the upgrade instead, until its retry is due.
+    has_kept_failed_release = state == "failed" and rollout is not None and report.release == rollout.release
+    if report.release in select_withdrawn_releases(connection) and (
+        has_kept_failed_release or not has_failed_recently
+    ):
         release = None
+    elif state == "postponed" and has_failed_recently:
+        return None
     elif rollout is not None and _may_upgrade(connection, rollout, state, report):
         release = rollout.release
-    elif is_withdrawn and state == "revert_failed" and _is_retry_due(connection, node_index, now):
-        release = None
     else:
         return None
     holders = _select_lease_holders(connection, now) - {node_index}
@@ -143,7 +147,11 @@ def grant_lease(
 ) -> Lease | None:
     if (lease := plan_lease(connection, roster, node_index, report, now)) is not None:
         state = "reverting" if lease.release is None else "upgrading"
-        failure = _NO_RESULT if _select_state(connection, node_index) == state else None
+        failure = (
+            _NO_RESULT
+            if _select_state(connection, node_index) == state
+            else _select_failure(connection, node_index)
+        )
         row = (node_index, state, lease.lease_id, now, failure)
         insert_rows(connection, rollout_nodes, rollout_nodes.c.keys(), [row], replace=True)
     return lease
@@ -154,9 +162,27 @@ def _select_state(connection: sa.Connection, node_index: int) -> str | None:
     return state
 
 
+def _select_failure(connection: sa.Connection, node_index: int) -> str | None:
+    failure: str | None = connection.scalar(
+        sa.select(rollout_nodes.c.failure).filter_by(node_index=node_index)
+    )
+    return failure
+
+
+def _classify_failure(connection: sa.Connection, node_index: int, result: LeaseResult) -> str:
+    """A node that fails twice in a row waits a day, because each attempt can download the whole release."""
+    if result.is_retryable or (result.is_installation_failure and count_states(connection)["upgraded"]):
+        return "postponed" if _select_failure(connection, node_index) else "deferred"
+    return "failed"
+
+
+def _withdraw_release(connection: sa.Connection, release: str) -> None:
+    insert_rows(connection, withdrawn_releases, ("release",), [(release,)])
+
+
 def _is_retry_due(connection: sa.Connection, node_index: int, now: float) -> bool:
     statement = sa.select(rollout_nodes.c.lease_time).filter_by(node_index=node_index)
-    return bool(abs(now - connection.execute(statement).scalar_one()) > _REVERT_RETRY_DELAY_S)
+    return bool(abs(now - connection.execute(statement).scalar_one()) >= _RETRY_DELAY_S)
 
 
 def _may_upgrade(

@@ -36,6 +36,8 @@ class LeaseResult(msgspec.Struct, frozen=True):
     failure: Annotated[str, msgspec.Meta(max_length=FAILURE_LENGTH_MAX, pattern=r"\A[ -~]*\Z")] | None
     is_retryable: bool = False
     """The failure says nothing about the release, which the node never tried."""
+    is_installation_failure: bool = False
+    """If another node has installed the release, the cause is this node's disk or connection."""
 
 
 class RolloutReport(msgspec.Struct, frozen=True):

@@ -4,6 +4,7 @@ import contextlib
 import logging
 import subprocess
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -31,6 +32,10 @@ _INTERRUPTED_ROLLBACK = "the machine or the agent stopped during the rollback"
 _STEP_ERRORS = (OSError, VerificationError, subprocess.SubprocessError)
 
 logger = logging.getLogger(__name__)
+
+
+class _InstallationError(OSError):
+    """The release was not installed, and so never ran."""
 
 
 class _MeshSettings(msgspec.Struct, frozen=True):
@@ -74,38 +79,49 @@ class UpgradeAgent:
 
     def _use_lease(self, lease: Lease, required_checks: set[str]) -> None:
         if lease.release is None:
+            self._installation.mark_fallback()
             with contextlib.suppress(OSError):  # A full disk must not keep a withdrawn release running.
                 self._save_result(LeaseResult(lease.lease_id, _INTERRUPTED_ROLLBACK))
             self._leave_withdrawn_release()
             return
-        self._save_result(LeaseResult(lease.lease_id, _INTERRUPTED_INSTALLATION, is_retryable=True))
+        try:
+            self._prepare_trial(lease.lease_id, lease.release)
+        except (OSError, subprocess.SubprocessError) as error:
+            raise _InstallationError(str(error)) from error
+        with self._fall_back_on_error():
+            self._installation.select_release(lease.release)
+            self._service.restart_node()
+            self._service.wait_until_stable(required_checks)
+            self._installation.confirm_upgrade()
+
+    def _prepare_trial(self, lease_id: int, release: str) -> None:
+        self._installation.mark_fallback()
+        self._save_result(LeaseResult(lease_id, _INTERRUPTED_INSTALLATION, is_retryable=True))
         deadline = time.monotonic() + INSTALL_TIMEOUT_S
-        self._installation.install_release(self._url + RELEASES_PATH, lease.release)
+        self._installation.install_release(self._url + RELEASES_PATH, release)
         if time.monotonic() > deadline:
             raise TimeoutError(f"the installation took over {INSTALL_TIMEOUT_S:.0f} s of the lease")
         if not self._installation.has_consent():
             raise VerificationError("the host withdrew the consent during the installation")
-        self._save_result(LeaseResult(lease.lease_id, _INTERRUPTED))
-        try:
-            self._installation.select_release(lease.release)
-            self._service.restart_node()
-            self._service.wait_until_stable(required_checks)
-        except _STEP_ERRORS:
-            self._roll_back()
-            raise
+        self._save_result(LeaseResult(lease_id, _INTERRUPTED))
 
     def _roll_back(self) -> None:
-        self._installation.select_previous_release()
+        self._installation.select_fallback()
         self._service.restart_node()
 
     def _leave_withdrawn_release(self) -> None:
         """If the previous release does not start, the node stays as it was, and the catalog can retry."""
-        try:
-            self._roll_back()
-            self._service.wait_until_stable(set())
-        except _STEP_ERRORS:
-            self._installation.undo_rollback()
+        with self._fall_back_on_error():
+            self._installation.select_previous_release()
             self._service.restart_node()
+            self._service.wait_until_stable(set())
+
+    @contextlib.contextmanager
+    def _fall_back_on_error(self) -> Iterator[None]:
+        try:
+            yield
+        except _STEP_ERRORS:
+            self._roll_back()
             raise
 
     def _save_result(self, result: LeaseResult) -> None:
@@ -153,4 +169,9 @@ class UpgradeAgent:
 
 def _build_failure(lease_id: int, error: Exception) -> LeaseResult:
     failure = str(error).encode("unicode_escape").decode()[-FAILURE_LENGTH_MAX:]
-    return LeaseResult(lease_id, failure, is_retryable=isinstance(error, VerificationError))
+    return LeaseResult(
+        lease_id,
+        failure,
+        is_retryable=isinstance(error, VerificationError),
+        is_installation_failure=isinstance(error, _InstallationError),
+    )

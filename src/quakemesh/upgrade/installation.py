@@ -2,7 +2,8 @@
 
 `directory` is the environment that `install.sh` made. The agent always runs from it, so a bad release cannot
 break the rollback. Each later release has an environment in `releases`, and the node runs the one to which
-the link `current` points.
+the link `current` points. `previous` is the release before that, and `fallback` the one that ran when the
+latest lease began.
 """
 
 import shutil
@@ -26,6 +27,7 @@ class Installation:
         self.directory = directory.resolve()
         self._releases = self.directory / "releases"
         self._current, self._previous = self.directory / "current", self.directory / "previous"
+        self._fallback = self.directory / "fallback"
         self.program = self._current / "bin" / "quakemesh"
 
     def has_consent(self) -> bool:
@@ -36,8 +38,9 @@ class Installation:
         return environment.name if environment.parent == self._releases else __version__
 
     def install_release(self, repository_url: str, release: str) -> None:
-        """Install `release` beside the current one, which becomes the previous one. Delete all others."""
-        self._replace_link(self._previous, self._current.resolve())
+        """Install `release` beside the current and the previous one. Delete all others."""
+        if self._previous.resolve() == self._releases / release:  # After an installation by hand.
+            self._replace_link(self._previous, self._current.resolve())
         self.remove_unused_releases()
         with tempfile.TemporaryDirectory() as download_directory:
             wheel_file, requirements_file = download_release(
@@ -63,10 +66,14 @@ class Installation:
     def select_previous_release(self) -> None:
         self._replace_link(self._current, self._previous.resolve(strict=True))
 
-    def undo_rollback(self) -> None:
-        """Select the release that `select_previous_release` has left, unless it has been removed."""
-        for environment in set(self._releases.glob("*")) - {self._previous.resolve()}:
-            self.select_release(environment.name)
+    def mark_fallback(self) -> None:
+        self._replace_link(self._fallback, self._current.resolve())
+
+    def select_fallback(self) -> None:
+        self._replace_link(self._current, self._fallback.resolve(strict=True))
+
+    def confirm_upgrade(self) -> None:
+        self._replace_link(self._previous, self._fallback.resolve(strict=True))
 
     def _replace_link(self, link: Path, target: Path) -> None:
         temporary_link = link.with_suffix(".new")

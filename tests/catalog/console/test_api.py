@@ -257,3 +257,16 @@ def test_report_from_when_the_clock_was_ahead_does_not_keep_a_node_online(tmp_pa
     network = Network(tmp_path)
     network.ingest_health(range(12), Health())
     assert len(survey_network(network, time.time() - 86_400).problems["offline"]) == 12
+
+
+@pytest.mark.xfail(reason="the catalog does not learn which nodes received an alert", strict=True)
+async def test_side_of_a_partition_without_an_alert_has_no_warning_time(sqlite_network):
+    network = sqlite_network
+    for node_index in (2, 3, 6, 7, 10, 11):
+        await network.upload_records(node_index, health=Health(is_committee_reachable=False))
+    epoch, solution = Epoch(0, (0, 1, 4), emergency=True), replace(SOLUTION, origin_time=time.time())
+    await network.upload_records(
+        0, certificates=[network.build_certificate("west", epoch=epoch, solution=solution)]
+    )
+    areas = (await network.fetch_json("/console/events/west/warnings"))["areas"]
+    assert {area["longitude"] for area in areas if area["warning_s"] is None} == {-122.075}

@@ -10,7 +10,7 @@ from quakemesh.catalog import ingest
 from quakemesh.catalog.archive import archive_picks
 from quakemesh.catalog.database import open_database
 from quakemesh.catalog.event_store import EventQuery, select_events
-from quakemesh.catalog.node_store import select_node_statuses
+from quakemesh.catalog.node_store import select_node_statuses, select_sensing_gaps
 from quakemesh.catalog.pick_store import count_event_picks
 from quakemesh.catalog.review import reviewer
 from quakemesh.catalog.review.windows import WINDOW_S
@@ -166,7 +166,18 @@ def test_update_time_is_that_of_the_write_and_not_of_the_reviews_start(network):
     [
         pytest.param({-600: Health(), 3600: Health(uptime_s=9000)}, 0, id="without Wi-Fi"),
         pytest.param({-600: Health(), 3600: Health(uptime_s=60)}, 1, id="without power"),
-        pytest.param({-20: Health(), 90: Health(uptime_s=60)}, 1, id="restarting"),
+        pytest.param({-20: Health(), 90: Health(uptime_s=60)}, 0, id="restarted just after"),
+        pytest.param(
+            {-20: Health(), 25: Health(uptime_s=1, sensor_state="absent"), 40: Health(uptime_s=16)},
+            0,
+            id="restarted just after, with a slow sensor",
+        ),
+        pytest.param(
+            {-20: Health(), 3600: Health(uptime_s=60)},
+            1,
+            id="power lost just before",
+            marks=pytest.mark.xfail(reason="no report says when a node lost power", strict=True),
+        ),
         pytest.param({-600: Health(), 90: Health(uptime_s=110)}, 0, id="just started"),
         pytest.param({-600: Health(sensor_state="absent"), 3600: Health()}, 1, id="repaired later"),
         pytest.param({200: Health(), 3600: Health(sensor_state="absent")}, 0, id="broken later"),
@@ -205,3 +216,15 @@ def test_archive_does_not_settle_a_window_whose_certificates_may_be_due(network,
     with open_database(network.config) as database:
         assert not list(archive_picks(database, network.roster, tmp_path / "archive", time.time()))
         assert database.read(select_events, EventQuery()) == []
+
+
+async def test_restart_during_an_outage_of_the_catalog_does_not_erase_earlier_silence(tmp_path, monkeypatch):
+    network = Network(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr(ingest, "time", Mock(time=lambda: ORIGIN_TIME - 600))
+        async with network.serve_catalog():
+            await network.upload_records(0)
+    async with network.serve_catalog():
+        await network.upload_records(0, health=Health(uptime_s=60))
+    with open_database(network.config) as database:
+        assert database.read(select_sensing_gaps, {0}, ORIGIN_TIME, ORIGIN_TIME) == []

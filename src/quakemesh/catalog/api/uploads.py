@@ -18,7 +18,7 @@ from quakemesh.catalog.context import Catalog
 from quakemesh.catalog.database import DATABASE_ERRORS
 from quakemesh.catalog.ingest import ingest_uploads
 from quakemesh.errors import VerificationError
-from quakemesh.protocol.upload import UPLOADS, Receipt, Upload
+from quakemesh.protocol.upload import HEALTH_INTERVAL_S, UPLOADS, Receipt, Upload
 
 # A cost is work in units of one signature verification.
 NODE_COST_BURST = 20_000
@@ -69,6 +69,7 @@ class UploadService:
         self._upload_queued = asyncio.Event()
         self._commit: concurrent.futures.Future[dict[int, Receipt]] | None = None
         self._commit_start_time = 0.0
+        self._reachable_time = self._stored_time = 0.0
         registry = catalog.registry
         self._outcomes = Counter(
             "quakemesh_catalog_ingest", "Uploads and their records.", ["kind", "outcome"], registry=registry
@@ -132,9 +133,13 @@ class UploadService:
         return bool(concurrent.futures.wait([self._commit], max(0.0, timeout_s)).done)
 
     def _ingest_group(self, uploads: dict[int, Upload]) -> dict[int, Receipt]:
+        if abs((now := time.time()) - self._stored_time) > HEALTH_INTERVAL_S:
+            self._reachable_time = now
         try:
             with self._commit_seconds.time():
-                receipts, counts = ingest_uploads(self._catalog.database, self._catalog.roster, uploads)
+                receipts, counts = ingest_uploads(
+                    self._catalog.database, self._catalog.roster, uploads, self._reachable_time
+                )
         except Exception as error:
             # Whatever the cause, nothing was acknowledged, so the nodes retry.
             is_unexpected = not isinstance(error, DATABASE_ERRORS)
@@ -142,6 +147,7 @@ class UploadService:
                 "commit failed: upload_count=%d error=%r", len(uploads), error, exc_info=is_unexpected
             )
             return {}
+        self._stored_time = now
         for labels, count in counts.items():
             self._outcomes.labels(*labels).inc(count)
         return receipts
