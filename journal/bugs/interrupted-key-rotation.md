@@ -17,4 +17,4 @@ new key alone, which is useless if the rotation never commits.
 kill and as a full disk
 
 **After review:** The tester of this fix (a model) found that a rotation which then failed had cancelled the codes
-silently. The command now says so at once.
+silently. Pending changes are now published first (`test_rotation_that_cannot_publish_keeps_the_codes`).

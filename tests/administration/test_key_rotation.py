@@ -68,3 +68,13 @@ def test_interrupted_rotation_loses_no_key(organizer, first_roster, monkeypatch,
     organizer.rotate_key("last.backup", "--keep-codes")
     assert len(organizer.read_roster().key_chain.rotations) == 2 * is_roster_written + 1
     assert "1 invited" in organizer.run_command("list")
+
+
+def test_rotation_that_cannot_publish_keeps_the_codes(organizer):
+    organizer.register_members(*NODE_IDS[:6])
+    organizer.publish_roster()
+    organizer.invite_member("home-7")
+    organizer.run_command("revoke", "home-0")
+    with pytest.raises(InputError, match="start the catalog"):
+        organizer.rotate_key("new.backup")
+    assert "1 invited" in organizer.run_command("list")

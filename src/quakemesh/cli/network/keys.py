@@ -9,7 +9,7 @@ from nacl.signing import SigningKey
 from quakemesh.administration.backup import PASSPHRASE_LENGTH_MIN, restore_backup, write_backup
 from quakemesh.administration.invitations import cancel_unused_codes
 from quakemesh.administration.network import Network
-from quakemesh.administration.publication import publish_new_key
+from quakemesh.administration.publication import publish_new_key, publish_roster
 from quakemesh.cli.network.options import Directory, refuse_existing_file
 from quakemesh.errors import InputError
 
@@ -63,6 +63,7 @@ def rotate_key(
     key = SigningKey.generate()
     write_backup(network, backup_file, passphrase, pending_key=key)
     with network.open_registry() as registry:
+        publish_roster(network, registry)  # A pending change must fail before any code is cancelled.
         # Whoever copied the signing key could also copy the secrets of the codes.
         code_count = 0 if keeps_codes else cancel_unused_codes(registry)
         registry.commit_changes()
