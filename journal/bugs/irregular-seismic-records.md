@@ -7,6 +7,7 @@
   type was not checked; ObsPy only warns.
 - **Fix:** Older records are skipped while live ones arrive. The axes follow from the channels present, and are aligned
   to the vertical. Text, a failed check and an impossible time or rate are refused with a rate-limited warning.
-- **Cost:** A real backward step of a SeedLink station's clock costs 10 s of samples at 100 Hz. A miniSEED file with a
-  failed check is refused.
+- **Tried and failed:** Taking any latest record as live. A reviewer (a model) showed that one from the future then hid the
+  next 10 s, so a live record must continue another.
+- **Cost:** A real backward step of a SeedLink station's clock costs 10 s of samples at 100 Hz.
 - **Test:** `tests/node/sensors/test_irregular_streams.py`.

@@ -160,3 +160,19 @@ def test_seedlink_follows_a_station_whose_clock_has_stepped_back():
     decoder.decode_blocks(encode_records(), monotonic_time=0)
     blocks = decoder.decode_blocks(encode_records(start_time=START_TIME - 3600), monotonic_time=11)
     assert np.array_equal(join_samples(blocks), COUNTS)
+
+
+@pytest.mark.parametrize("axes", ["E", "ENZ"])
+def test_seedlink_record_from_the_future_does_not_hide_the_next_ones(axes):
+    decoder = seedlink.RecordDecoder(SeedLinkConfig("127.0.0.1", "XX", "HOME", 1.0))
+    decoder.decode_blocks(encode_records(), monotonic_time=0)
+    decoder.decode_blocks(encode_records(axes=axes, start_time=START_TIME + 3600), monotonic_time=1)
+    blocks = decoder.decode_blocks(encode_records(start_time=START_TIME + 11), monotonic_time=2)
+    assert np.array_equal(join_samples(blocks), COUNTS)
+
+
+def test_file_loses_only_the_record_whose_integrity_check_fails(tmp_path, caplog):
+    records = encode_records(counts=COUNTS[:, :500]) + build_unusable_records("integrity")
+    (path := tmp_path / "record.mseed").write_bytes(records)
+    assert np.array_equal(join_samples(read_miniseed_blocks(path, "HOME", 1.0, 1.0)), COUNTS[:, :500])
+    assert "integrity" in caplog.text

@@ -35,21 +35,33 @@ def import_obspy() -> ModuleType:
         raise InputError(f"miniSEED and SeedLink need ObsPy ({error}): install quakemesh[seismic]") from error
 
 
-def decode_traces(data: bytes) -> list[Any]:
-    """Return the ObsPy traces of miniSEED `data` in order of time. Raises `ValueError` if it is malformed."""
-    obspy = import_obspy()
+def decode_traces(data: bytes, warning_log: WarningLog | None = None) -> list[Any]:
+    """Return the ObsPy traces of miniSEED `data` in order of time. Raises `ValueError` if it is malformed.
+
+    With `warning_log`, a record that fails its integrity check is skipped instead.
+    """
+    import_obspy()
     try:
         with warnings.catch_warnings(action="ignore"):
             # ObsPy only warns of a failed Steim check, and returns the wrong samples.
             warnings.filterwarnings("error", ".*integrity check")
-            traces = [
-                trace for run in _join_records(data) for trace in obspy.read(io.BytesIO(run), format="MSEED")
-            ]
+            traces = [trace for run in _join_records(data) for trace in _decode_run(bytes(run), warning_log)]
     except Exception as error:  # ObsPy raises the base class for several kinds of malformed input.
         raise ValueError(f"invalid miniSEED: {error}") from error
     if not traces:
         raise ValueError("invalid miniSEED: no data record")
     return sorted(traces, key=lambda trace: trace.stats.starttime)
+
+
+def _decode_run(run: bytes, warning_log: WarningLog | None) -> list[Any]:
+    try:
+        return list(import_obspy().read(io.BytesIO(run), format="MSEED"))
+    except Warning as error:
+        if warning_log is None:
+            raise
+        warning_log.log_warning(error)
+    records = [record for _, record in _split_records(run) if record != run]
+    return [trace for record in records for trace in _decode_run(record, warning_log)]
 
 
 def _join_records(data: bytes) -> list[bytearray]:
@@ -108,8 +120,9 @@ def read_miniseed_blocks(
     """
     with report_file_errors(path):
         data = path.read_bytes()
+    warning_log = WarningLog(str(path))
     try:
-        traces = decode_traces(data)
+        traces = decode_traces(data, warning_log)
     except ValueError as error:
         raise InputError(f"{path}: {error}") from error
     instruments = sorted({trace.id[:-1] for trace in traces if is_accelerometer_channel(trace.stats.channel)})
@@ -123,7 +136,7 @@ def read_miniseed_blocks(
             f"{path}: station {station_code!r} matches {len(matches)} accelerometers; "
             f"the file has {', '.join(matches or instruments) or 'none'}"
         )
-    aligner, warning_log, spans = ChannelAligner(counts_per_m_s2), WarningLog(str(path)), []
+    aligner, spans = ChannelAligner(counts_per_m_s2), []
     for trace in traces:
         try:
             spans += align_trace(aligner, trace) if trace.id[:-1] == matches[0] else []

@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import math
 import time
+from collections import defaultdict, deque
 from functools import partial
 from typing import Any
 
@@ -14,6 +15,7 @@ from quakemesh.node.sensors.channels import ChannelAligner, is_accelerometer_cha
 from quakemesh.node.sensors.config import SeedLinkConfig
 from quakemesh.node.sensors.feed import BlockStream, WarningLog, stream_with_reconnect
 from quakemesh.node.sensors.miniseed import align_trace, decode_traces, import_obspy
+from quakemesh.seismology.picking.picker import GAP_S_MAX
 from quakemesh.seismology.types import SampleBlock
 
 HANDSHAKE_TIMEOUT_S = 10.0
@@ -24,6 +26,7 @@ _HEADER_SIZE = 8
 _RECORD_SIZE = 512
 _RECORD_SAMPLE_COUNT_MAX = 721
 _TRANSPORT_JITTER_S = 3.0
+_SERIES_COUNT_MAX = 8
 
 
 def compute_record_timeout_s(sample_rate_hz: float) -> float:
@@ -37,8 +40,12 @@ class RecordDecoder:
     def __init__(self, config: SeedLinkConfig) -> None:
         self._location = config.location
         self._aligner = ChannelAligner(config.counts_per_m_s2)
+        self._end_times: defaultdict[str, deque[float]] = defaultdict(lambda: deque(maxlen=_SERIES_COUNT_MAX))
         self._latest_times: dict[str, tuple[float, float]] = {}
-        """The start and the monotonic time of receipt of each channel's latest record."""
+        """The start and the monotonic time of receipt of each channel's latest record that continued another.
+
+        A single misdated record thus cannot make the correct ones look old.
+        """
 
     def decode_blocks(self, record: bytes, monotonic_time: float) -> list[SampleBlock]:
         """Raises `ValueError` for a record that is skipped."""
@@ -58,7 +65,10 @@ class RecordDecoder:
             raise ValueError(f"ignored a backfilled record of {trace.id} from {stats.starttime}")
         blocks = align_trace(self._aligner, trace)
         if is_accelerometer_channel(stats.channel):
-            self._latest_times[stats.channel] = stats.starttime.timestamp, monotonic_time
+            end_times, start_time = self._end_times[stats.channel], stats.starttime.timestamp
+            if not end_times or any(abs(start_time - end_time) <= GAP_S_MAX for end_time in end_times):
+                self._latest_times[stats.channel] = start_time, monotonic_time
+            end_times.append(stats.endtime.timestamp + stats.delta)
         return blocks
 
 
