@@ -1,10 +1,13 @@
 """What late subscribers, restarted gateways and the organizer's commands learn of earlier alerts."""
 
 import asyncio
+import tarfile
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import aiohttp
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -247,3 +250,15 @@ def test_step_of_the_hosts_clock_does_not_move_the_time_before_the_next_status(m
     state.apply_update(StatusUpdate(True))
     monkeypatch.setattr(time, "time", lambda: get_true_time() + step_s)
     assert state.get_time() == pytest.approx(get_true_time(), abs=10)
+
+
+async def test_history_of_release_0_2_is_restored_whole(tmp_path):
+    with tarfile.open(Path(__file__).parents[1] / "released/0.2.0.tar.xz") as archive:
+        (name,) = (name for name in archive.getnames() if name.endswith("member.history.msgpack"))
+        (path := tmp_path / "history").write_bytes(archive.extractfile(name).read())
+    state = FeedState()
+    reader = asyncio.create_task(HistoryFile(path, state, state.apply_update).run())
+    await wait_until(lambda: state.history.deliveries)
+    await cancel_task(reader)
+    tables = (state.history.deliveries, state.history.explanations, state.history.withheld)
+    assert list(map(len, tables)) == list(map(len, msgspec.msgpack.decode(path.read_bytes())))

@@ -9,9 +9,11 @@ from collections import Counter
 import aiohttp
 import aiomqtt
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from quakemesh.gateway.config import MqttConfig, NtfyConfig
-from quakemesh.gateway.history import RestoredDelivery
+from quakemesh.gateway.history import PastDelivery, RestoredDelivery, RestoredExplanation
 from quakemesh.gateway.outputs import mqtt, ntfy, standby
 from support.gateway.network import LATITUDE, LONGITUDE
 from support.gateway.tcp_proxy import open_tcp_proxy
@@ -217,9 +219,24 @@ class TestNtfy:
     async def test_restored_cancellation_that_the_cache_has_lost_is_silent(
         self, network, server, start_gateways
     ):
+        restored = RestoredDelivery(network.issue_alert(status="cancelled").certificate, "a")
         (gateway,) = await start_gateways(server.build_config())
-        gateway.publish(RestoredDelivery(network.issue_alert(status="cancelled").certificate, "a"))
+        explanation = network.explain_alert(en="Since corrected.")
+        gateway.publish(RestoredExplanation(explanation.explanation, explanation.signature))
+        await asyncio.sleep(0.2)
+        gateway.publish(restored)
+        gateway.publish(PastDelivery(network.issue_alert("new", status="cancelled").certificate, "new"))
+        assert await wait_for_ids(server, 1, priority=3) == ["new"]
         assert await wait_for_ids(server, 1, priority=2) == ["a"]
+
+    @pytest.mark.xfail(reason="a gateway cannot tell that the server exempts it", raises=AssertionError)
+    async def test_replacements_of_12_topics_are_scheduled_at_once(self, network, server, start_gateways):
+        topics = [f"area{index}" for index in range(12)]
+        (gateway,) = await start_gateways(server.build_config(topics))
+        gateway.publish(network.issue_alert())
+        await wait_for_ids(server, 12, topics=topics)
+        await asyncio.sleep(2)
+        assert len(await server.list_ids(priority=2, topics=topics)) == 12
 
     async def test_alarm_of_a_gateway_that_died_is_replaced(self, server, start_gateways, monkeypatch):
         monkeypatch.setattr(ntfy, "REPLACEMENT_DELAY_S", 0)
@@ -313,3 +330,48 @@ async def test_connection_that_the_broker_never_acknowledges_is_closed(start_gat
     ):
         await start_gateway(mqtt=(MqttConfig("127.0.0.1", LATITUDE, LONGITUDE, port=port),))
         await wait_until(is_closed.is_set)
+
+
+async def test_write_only_topic_does_not_double_the_alarms_of_another(
+    network, start_program, start_gateways, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("NTFY_AUTH_FILE", str(tmp_path / "users.db"))
+    monkeypatch.setenv("NTFY_AUTH_ACCESS", "*:operator:write-only")
+    await (server := Ntfy(start_program, tmp_path)).start()
+    gateways = await start_gateways(server.build_config(["area", "operator"]))
+    async with aiohttp.request("GET", f"http://127.0.0.1:{server.port}/operator/auth") as response:
+        assert response.status == 403
+    headers = {"Priority": "5", "Sequence-ID": "a", "Title": "Earthquake"}
+    async with aiohttp.request("POST", f"http://127.0.0.1:{server.port}/area", headers=headers):
+        await asyncio.sleep(1)
+    gateways[0].publish(network.issue_alert())
+    assert await list_alarms_before_drills(network, server, gateways) == ["a"]
+
+
+async def test_stream_returns_after_status_404_and_limits_repeats_after_status_500(
+    network, start_gateway, monkeypatch
+):
+    async def handle_request(request):
+        if request.method == "POST":
+            sequence_ids.append(request.headers["Sequence-ID"])
+            event = {"event": "message", "sequence_id": sequence_ids[-1], "title": request.headers["Title"]}
+            await stream.write(json.dumps(event).encode() + b"\n")
+            return web.Response(status=500)
+        if request.path_qs != "/area/json":
+            return web.Response()
+        if statuses:
+            return web.Response(status=statuses.pop())
+        await stream.prepare(request)
+        await stream.write(b'{"event": "open"}\n')
+        await wait_until(lambda: "b" in sequence_ids)
+        return stream
+
+    monkeypatch.setattr("quakemesh.gateway.outputs.ntfy_server._READ_RETRY_DELAY_S", 0.5)
+    stream, statuses, sequence_ids = web.StreamResponse(), [404], []
+    async with RawTestServer(handle_request) as server:
+        gateway = await start_gateway(ntfy=(NtfyConfig(str(server.make_url("/area")), LATITUDE, LONGITUDE),))
+        await wait_until(lambda: stream.prepared)
+        for event_id in "ab":
+            gateway.publish(network.issue_alert(event_id, status="cancelled"))
+        await wait_until(lambda: "b" in sequence_ids)
+    assert sequence_ids.count("a") == 2

@@ -16,6 +16,7 @@ from quakemesh.gateway.config import MqttConfig, NtfyConfig, WebhookConfig
 from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery, RestoredDelivery
 from quakemesh.gateway.notices import OperatorNotice
 from quakemesh.gateway.outputs import output, standby
+from quakemesh.gateway.outputs.webhook import WebhookOutput
 from support.gateway.network import LATITUDE, LONGITUDE, Network
 from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, cancel_task, wait_until
@@ -415,3 +416,15 @@ async def test_real_quake_is_posted_before_a_drill(network, start_gateway, start
     gateway.publish(network.issue_alert("drill", drill=True))
     gateway.publish(network.issue_alert("real"))
     assert json.loads((await receiver.wait_for_requests(2))[0].body)["event_id"] == "real"
+
+
+async def test_live_alert_does_not_wait_for_a_timeout_that_has_grown(network, start_receiver, exit_stack):
+    receiver = await start_receiver()
+    receiver.is_responsive.clear()
+    webhook = WebhookOutput(WebhookConfig(receiver.url, SECRET))
+    exit_stack.push_async_callback(cancel_task, asyncio.create_task(webhook.run()))
+    await asyncio.sleep(0)
+    webhook._timeout_s = 2 * TIMEOUT_S
+    for count, status in enumerate(("cancelled", "active"), start=1):
+        webhook.publish_update(network.issue_alert(status, status=status))
+        assert json.loads((await receiver.wait_for_requests(count))[-1].body)["status"] == status

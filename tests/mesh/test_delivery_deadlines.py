@@ -1,7 +1,11 @@
 """What a member's runtime learns about the expiry of each version."""
 
-import pytest
+from types import SimpleNamespace
 
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.member.alarm import Alarm
 from quakemesh.mesh.clock import Instant
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.protocol.messages import Announcement, Role
@@ -54,3 +58,26 @@ def test_cancellation_of_an_earlier_boots_warning_reaches_the_runtime(node):
     effects = announce_alert(node, cancellation, Instant(60.0, NOW + 60), is_expired=True)
     assert effects.deliveries == []
     assert [certificate.alert for certificate in effects.undelivered_certificates] == [cancellation]
+
+
+@pytest.mark.parametrize(("age_s", "expected_action"), [(22, "sound"), (31, None)])
+def test_alarm_follows_the_deadline_from_the_mesh(node, monkeypatch, age_s, expected_action):
+    first = build_alert()
+    announce_alert(node, first, Instant(20.0, NOW + 20))
+    update = build_alert(version=compute_next_version(first.version, "active"))
+    (delivery,) = announce_alert(node, update, Instant(age_s, NOW + age_s), 2).deliveries
+    monkeypatch.setattr("quakemesh.mesh.effects.time", SimpleNamespace(monotonic=lambda: age_s))
+    alarm = Alarm(first.solution.latitude, first.solution.longitude, alarm_intensity=1)
+    assert alarm.select_action(delivery) == expected_action
+
+
+def test_update_that_was_issued_after_its_expiry_is_expired_on_a_slow_clock(node):
+    first = build_alert()
+    announce_alert(node, first, Instant(1.0, NOW + 1))
+    version, issued_time_ms = (
+        compute_next_version(first.version, "active"),
+        round(first.expiry_time + 1) * 1000,
+    )
+    update = replace(first, version=version, issued_time_ms=issued_time_ms, linked_event_ids=("other",))
+    (delivery,) = announce_alert(node, update, Instant(2.0, NOW + 2), 2).deliveries
+    assert delivery.deadline < 2.0

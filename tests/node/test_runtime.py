@@ -163,6 +163,7 @@ def test_mode_at_the_first_version_applies_to_the_whole_warning(tmp_path, modes,
     runtime.endpoint, runtime.siren, runtime.waveforms = Mock(), Mock(), Mock()
     for is_shadow_mode, event_ids in zip(modes, (["first"], ["first", "later"]), strict=True):
         runtime.endpoint.node.roster.publication_time = 0.0
+        runtime.endpoint.node.roster.timeline.mode_change_times = ()
         runtime.endpoint.node.roster.was_shadow_mode.return_value = is_shadow_mode
         runtime.handle_effects(Effects(deliveries=list(map(network.issue_alert, event_ids))))
     assert [call.args[0].warning_id for call in runtime.siren.handle_delivery.mock_calls] == expected_ids

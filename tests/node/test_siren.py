@@ -241,3 +241,27 @@ async def test_timeout_kills_the_children_of_the_command(tmp_path):
 def test_missing_program_is_refused_at_start_up(tmp_path):
     with pytest.raises(InputError, match="not an executable"):
         Siren(SirenConfig((str(tmp_path / "absent"),)), SCHOOL, SirenHistory(tmp_path))
+
+
+async def test_alarm_that_is_cancelled_while_it_waits_does_not_sound(tmp_path):
+    network = Network()
+    async with open_siren(tmp_path) as siren:
+        siren.handle_delivery(network.issue_alert("a", drill=True))
+        await wait_until(lambda: not siren._tasks)
+        for event_id, status in (("a", "cancelled"), ("b", "active"), ("b", "cancelled")):
+            siren.handle_delivery(network.issue_alert(event_id, drill=True, status=status))
+        await wait_until(lambda: not siren._tasks)
+    assert "sound b 1" not in await wait_for_commands(tmp_path, 3)
+
+
+async def test_deferred_cancellation_does_not_stop_a_later_drill(tmp_path):
+    network = Network()
+    async with open_siren(tmp_path) as siren:
+        for fields in ({"event_id": "real"}, {"drill": True}, {"drill": True, "status": "cancelled"}):
+            siren.handle_delivery(network.issue_alert(**fields))
+        await asyncio.sleep(0.6)
+        siren.handle_delivery(network.issue_alert("later", drill=True))
+        await wait_for_commands(tmp_path, 3)
+        siren._activations[0].start_time -= 3600
+        await asyncio.sleep(0.5)
+        assert "cancel a 1" not in await wait_for_commands(tmp_path, 3)

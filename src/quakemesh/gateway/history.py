@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from typing import ClassVar
 
 import msgspec
 from cachetools import FIFOCache
@@ -25,6 +26,12 @@ class PastDelivery(Delivery, frozen=True):
 
 class RestoredDelivery(PastDelivery, frozen=True):
     """A version from the history file. The source may yet prove it live."""
+
+
+class RestoredExplanation(SignedExplanation, frozen=True):
+    """From the history file. Sending it again could undo a correction that this gateway has missed."""
+
+    is_news: ClassVar[bool] = False
 
 
 class WithheldAlert(msgspec.Struct, frozen=True):

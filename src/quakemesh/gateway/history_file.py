@@ -10,7 +10,7 @@ import msgspec
 from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.formats.atomic_file import replace_file
 from quakemesh.gateway.feed import FeedState, PublishUpdate, Update
-from quakemesh.gateway.history import RestoredDelivery, WithheldAlert
+from quakemesh.gateway.history import RestoredDelivery, RestoredExplanation, WithheldAlert
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import SignedExplanation
 
@@ -57,4 +57,4 @@ class HistoryFile:
         for delivery in deliveries:
             self._publish(RestoredDelivery(delivery.certificate, delivery.warning_id))
         for explanation in explanations:
-            self._publish(explanation)
+            self._publish(RestoredExplanation(explanation.explanation, explanation.signature))

@@ -114,12 +114,15 @@ class MeshSource(Source):
 
     async def _publish_updates(self, endpoint: MeshEndpoint, publish: PublishUpdate) -> None:
         roster_version = coverage = None
+        unexpired: list[Delivery] = []
         while True:
             self._has_effects.clear()
             roster, chain = endpoint.node.roster, endpoint.node.chain
             if roster.version != roster_version:
                 publish(build_keys_update(roster))
-                self._past_certificates.clear()  # The previous roster may have withheld them wrongly.
+                # The previous roster may have withheld these wrongly.
+                self._past_certificates.clear()
+                self._deliveries[:0], unexpired = unexpired, []
                 coverage = compute_coverage(roster)
             if roster.version != roster_version or not self._is_chain_published:
                 publish(EpochsUpdate(tuple(chain.changes), tuple(chain.rival_changes)))
@@ -135,6 +138,7 @@ class MeshSource(Source):
                     roster.is_upgrade_finished,
                 )
             )
+            unexpired = [item for item in (*unexpired, *self._deliveries) if not item.is_expired]
             while self._deliveries:
                 publish(self._deliveries.pop(0))
             self._publish_past_alerts(endpoint, publish)

@@ -26,7 +26,11 @@ from quakemesh.node.siren import Siren
 from quakemesh.node.siren_history import SirenHistory
 from quakemesh.node.upload_slot import UploadSlot
 from quakemesh.node.waveform_service import WaveformService
-from quakemesh.protocol.delivery import REMEMBERED_EVENT_COUNT_MAX, began_in_shadow_mode
+from quakemesh.protocol.delivery import (
+    REMEMBERED_EVENT_COUNT_MAX,
+    began_after_shadow_mode,
+    began_in_shadow_mode,
+)
 from quakemesh.protocol.health import NOISE_M_S2_LIMIT, UPSTREAM_PEER_COUNT_MAX, Health
 from quakemesh.protocol.upload import Receipt
 from quakemesh.seismology.types import SampleBlock
@@ -130,6 +134,7 @@ class NodeRuntime:
         # A warning's first version is live, so the time is at most its expiry.
         is_shadow_quake = began_in_shadow_mode(node.roster, alert, now=alert.expiry_time)
         is_withheld = self._is_warning_withheld.setdefault(delivery.warning_id, is_shadow_quake)
+        is_withheld = is_withheld and not began_after_shadow_mode(node.roster, alert)
         if not is_withheld or alert.drill or alert.status == "cancelled":
             siren.set_station(node.roster.get_member(node.node_index).station)
             siren.handle_delivery(delivery)

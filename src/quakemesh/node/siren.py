@@ -30,7 +30,8 @@ _logger = logging.getLogger(__name__)
 
 _ACTIVATION_COUNT_MAX = 64
 _POLL_INTERVAL_S = 0.1
-_CANCEL_COMMAND_WAIT_S_MAX = 0.5
+_COMMAND_WAIT_S_MAX = 0.5
+"""A command gets this long to take effect before the opposite one starts."""
 
 Command = Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
 """A program and its arguments. No shell is involved."""
@@ -146,7 +147,9 @@ class Siren:
     async def _sound_alert(self, delivery: Delivery, cancel_tasks: set[asyncio.Task[None]]) -> None:
         if cancel_tasks:
             # A `cancel_command` that has just started would stop this alarm too.
-            await asyncio.wait(cancel_tasks, timeout=_CANCEL_COMMAND_WAIT_S_MAX)
+            await asyncio.wait(cancel_tasks, timeout=_COMMAND_WAIT_S_MAX)
+            if any(item.delivery is delivery and item.is_cancelled for item in self._activations):
+                return
         variables = self._build_variables(delivery)
         if delivery.is_expired:
             self._mark_cancelled(delivery)
@@ -184,11 +187,14 @@ class Siren:
         If a later false alarm has taken the siren over, it counts only for the lifetime of an alert.
         """
         alert, cancelled_alert = activation.delivery.certificate.alert, cancellation.certificate.alert
-        if alert.drill or activation.is_cancelled:
-            return False
-        if activation.task is not None and not activation.task.done():
-            return True
         start_time, duration_s = activation.start_time, self._config.timeout_s
+        is_running = activation.task is not None and not activation.task.done()
+        # A cancellation that has been deferred must not stop a drill that began meanwhile.
+        is_later = not activation.is_restored and start_time > received_time + _COMMAND_WAIT_S_MAX
+        if activation.is_cancelled or (alert.drill and not is_later):
+            return is_running and time.monotonic() < start_time + 2 * _COMMAND_WAIT_S_MAX
+        if is_running:
+            return True
         if activation.is_restored:
             start_time = min(start_time, received_time - (cancelled_alert.issued_time - alert.issued_time))
         if not cancelled_alert.drill and cancelled_alert.solution.origin_time > alert.solution.origin_time:

@@ -1,6 +1,6 @@
 """The organizer's explanation of an alert to residents, signed with the network's key."""
 
-from typing import Annotated
+from typing import Annotated, ClassVar
 
 import msgspec
 from nacl.signing import SigningKey
@@ -40,13 +40,17 @@ class Explanation(msgspec.Struct, frozen=True):
 class SignedExplanation(msgspec.Struct, frozen=True):
     explanation: Explanation
     signature: Signature
+    is_news: ClassVar[bool] = True
+    """Whether a gateway's outputs send it."""
 
     def replaces(self, other: "SignedExplanation | None") -> bool:
         return other is None or self.explanation.issued_time_ms > other.explanation.issued_time_ms
 
 
 class RenewedExplanation(SignedExplanation, frozen=True):
-    """An earlier explanation, signed again after a rotation of the key. It is no news to a resident."""
+    """An earlier explanation, signed again after a rotation of the key."""
+
+    is_news: ClassVar[bool] = False
 
     def replaces(self, other: SignedExplanation | None) -> bool:
         return (

@@ -48,6 +48,7 @@ class _Sequence:
     """Monotonic."""
     body_times: dict[str, float] = field(default_factory=dict)
     """The Unix time at which each text last appeared."""
+    uncached_titles: set[str] = field(default_factory=set)
     is_own: bool = False
     is_replaced: bool = False
     is_cancelled: bool = False
@@ -76,6 +77,7 @@ class NtfyOutput(HttpOutput):
         self.topic = self._url.name
         self._config = config
         self._server = server
+        self._start_time = time.monotonic()
         self._standby = Standby()
         self._sequences: FIFOCache[str, _Sequence] = FIFOCache(EVENT_COUNT_MAX)
         self._unsent_markers: list[str] = []
@@ -153,11 +155,13 @@ class NtfyOutput(HttpOutput):
         if message.action == "sound":
             await self._publish_alarm(message, wording)
         else:
+            age_s = self._state.get_time() - delivery.certificate.alert.issued_time
+            predates_process = age_s > time.monotonic() - self._start_time
             async with self._replacement_lock:
                 for sequence_id in self._list_missing_ids(message, wording.title):
                     # If the cache has lost the alarm, it may have lost an earlier process's cancellation too.
                     has_alarm = self._sequences.get(sequence_id, _Sequence()).alarm is not None
-                    may_repeat = isinstance(delivery, PastDelivery) and not has_alarm
+                    may_repeat = isinstance(delivery, PastDelivery) and predates_process and not has_alarm
                     priority = _SILENT_PRIORITY if may_repeat else _CANCELLATION_PRIORITY
                     await self._publish_message(sequence_id, wording, priority)
         if not self._standby.is_primary:
@@ -285,7 +289,10 @@ class NtfyOutput(HttpOutput):
             self._is_outcome_unknown = True
             if isinstance(error, aiohttp.ClientResponseError):
                 # The server streams a message even if it then fails to cache it, and iPhones need the cache.
-                if error.status == HTTPStatus.INTERNAL_SERVER_ERROR:
+                # Other phones sound at each attempt, so only one more is made.
+                titles = self._sequences.setdefault(sequence_id, _Sequence()).uncached_titles
+                if error.status == HTTPStatus.INTERNAL_SERVER_ERROR and wording.title not in titles:
+                    titles.add(wording.title)
                     self._uncached_key = (sequence_id, wording.title)
                 self._is_outcome_unknown = error.status != HTTPStatus.SERVICE_UNAVAILABLE
             raise

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 import time
 from collections.abc import Iterator
+from http import HTTPStatus
 from typing import Protocol
 
 import aiohttp
@@ -19,9 +21,8 @@ from quakemesh.gateway.connector import create_connector
 from quakemesh.gateway.history import EVENT_COUNT_MAX
 from quakemesh.gateway.outputs.output import (
     REQUEST_TIMEOUT_S,
-    TEMPORARY_STATUSES,
     describe_error,
-    is_rate_limit,
+    get_error_status,
 )
 from quakemesh.seismology.tracking.solutions import Onset
 
@@ -89,7 +90,7 @@ class RequestBudget:
             yield
         except REQUEST_ERRORS as error:
             self._full_time -= _REPLENISH_INTERVAL_S
-            if is_rate_limit(error):
+            if get_error_status(error) == HTTPStatus.TOO_MANY_REQUESTS:
                 self._is_exempt, self._refusal_time = False, time.monotonic()
                 self._full_time = self._refusal_time + _BURST_REQUEST_COUNT * _REPLENISH_INTERVAL_S
             raise
@@ -111,6 +112,8 @@ class NtfyServer:
         """Those of the alarms that any gateway has sent, by sequence ID."""
         self.is_streaming = False
         self._is_refused = False
+        self._unreadable_topics: set[str] = set()
+        self._has_checked_access = False
         self._poll_task: asyncio.Task[None] | None = None
 
     async def run(self) -> None:
@@ -124,9 +127,14 @@ class NtfyServer:
                 try:
                     await self._read_stream()
                 except REQUEST_ERRORS as error:
-                    self._is_refused = (
-                        isinstance(error, aiohttp.ClientResponseError)
-                        and error.status not in TEMPORARY_STATUSES
+                    if (
+                        get_error_status(error) == HTTPStatus.FORBIDDEN
+                        and await self._omit_unreadable_topics()
+                    ):
+                        continue
+                    self._is_refused = get_error_status(error) in (
+                        HTTPStatus.UNAUTHORIZED,
+                        HTTPStatus.FORBIDDEN,
                     )
                     if (reason := describe_error(error)) != logged_reason or self.is_streaming:
                         _logger.warning("ntfy %s: cannot read the topics: %s", self.base_url.origin(), reason)
@@ -145,6 +153,27 @@ class NtfyServer:
         if self._poll_task is None or self._poll_task.done():
             self._poll_task = self._tasks.create_task(self._dispatch_cached_events())
         await asyncio.wait([self._poll_task], timeout=_POLL_WAIT_S_MAX)
+
+    async def _omit_unreadable_topics(self) -> bool:
+        """Return whether some topics can be read. The server refuses a subscription for any one of them."""
+
+        async def is_unreadable(topic: str) -> bool:
+            try:
+                async with await self._request_path(topic, "auth"):
+                    return False
+            except REQUEST_ERRORS as error:
+                return get_error_status(error) == HTTPStatus.FORBIDDEN
+
+        topics = list({reader.topic for reader in self.readers})
+        if self._has_checked_access or len(topics) == 1:
+            return False
+        self._has_checked_access = True
+        unreadable = set(itertools.compress(topics, await asyncio.gather(*map(is_unreadable, topics))))
+        self._unreadable_topics = unreadable if len(unreadable) < len(topics) else set()
+        _logger.warning(
+            "ntfy %s: cannot read %d of %d topics", self.base_url.origin(), len(unreadable), len(topics)
+        )
+        return bool(self._unreadable_topics)
 
     async def _dispatch_cached_events(self) -> None:
         with contextlib.suppress(*REQUEST_ERRORS):
@@ -170,14 +199,17 @@ class NtfyServer:
                     has_gap = time.monotonic() > self._event_time + REPLAY_DURATION_S
                     for reader in self.readers:
                         reader.handle_history([item for item in events if _is_for(reader, item)], has_gap)
-                    self.is_streaming, self._is_refused = True, False
+                    self.is_streaming, self._is_refused, self._has_checked_access = True, False, False
                 else:
                     self._dispatch_event(event, is_cached=False)
                 self._event_time = time.monotonic()
 
     async def _request_events(self, **query: str) -> aiohttp.ClientResponse:
-        topics = ",".join(dict.fromkeys(reader.topic for reader in self.readers))
-        url = self.base_url.joinpath(topics, "json").with_query({**self.base_url.query, **query})
+        topics = {reader.topic for reader in self.readers} - self._unreadable_topics
+        return await self._request_path(",".join(sorted(topics)), "json", **query)
+
+    async def _request_path(self, *segments: str, **query: str) -> aiohttp.ClientResponse:
+        url = self.base_url.joinpath(*segments).with_query({**self.base_url.query, **query})
         with self.budget.count_request():
             return await self._session.get(url, allow_redirects=False, raise_for_status=True)
 

@@ -23,7 +23,7 @@ from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery, RestoredDel
 from quakemesh.gateway.notices import Notice, OperatorNotice, build_explanation_notice, build_operator_notice
 from quakemesh.member.alarm import Alarm, AlarmAction
 from quakemesh.mesh.effects import Delivery
-from quakemesh.protocol.explanations import RenewedExplanation, SignedExplanation
+from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.waiting import wait_for_event
 
 _logger = logging.getLogger(__name__)
@@ -33,6 +33,7 @@ TEMPORARY_STATUSES = {HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS, 
 
 _SLOW_REQUEST_TIMEOUT_S = 15.0
 _ATTEMPTS_PER_TURN = 3
+_BACKOFF_STATUSES = (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.INTERNAL_SERVER_ERROR)
 _RETRY_DELAY_S_MIN = 0.1
 _RETRY_DELAY_S_MAX = 5.0
 _RECONNECTION_DELAY_S_MAX = 0.4
@@ -96,7 +97,7 @@ class Output(ABC):
                 self._queue_message((action, cause.warning_id), Message(cause, action))
             if self._sends_versions and self._state.history.is_newest(update):
                 self._queue_message(("version", update.certificate.alert.event_id), Message(update))
-        elif isinstance(update, SignedExplanation) and not isinstance(update, RenewedExplanation):
+        elif isinstance(update, SignedExplanation) and update.is_news:
             self._queue_notice(build_explanation_notice(update.explanation))
         elif isinstance(update, OperatorNotice) and self._notifies_operator:
             self._queue_notice(build_operator_notice(update))
@@ -111,7 +112,7 @@ class Output(ABC):
                     _logger.warning("%s: %s; retrying", self._name, describe_error(errors.exceptions[0]))
                     log_time = time.monotonic()
                 has_action = any(isinstance(item, Message) and item.action for item in self._queue.values())
-                if has_action and not is_rate_limit(errors.exceptions[0]):
+                if has_action and get_error_status(errors.exceptions[0]) not in _BACKOFF_STATUSES:
                     self._retry_delay_s = min(self._retry_delay_s, _RECONNECTION_DELAY_S_MAX)
             self._drop_expired_messages()
             await wait_for_event(self._has_new_message, self._retry_delay_s)
@@ -174,6 +175,14 @@ class Output(ABC):
 
 
 class HttpOutput(Output):
+    def __init__(
+        self, name: str, config: OutputConfig, *, sends_versions: bool, alarm: Alarm | None = None
+    ) -> None:
+        super().__init__(name, config, sends_versions=sends_versions, alarm=alarm)
+        self._timeout_s = REQUEST_TIMEOUT_S
+        self._open_requests: dict[asyncio.Timeout, float] = {}
+        """The start time of each, on the event loop's clock."""
+
     @abstractmethod
     async def _send_alert(self, message: Message) -> None: ...
 
@@ -181,28 +190,37 @@ class HttpOutput(Output):
     async def _send_notice(self, notice: Notice) -> None: ...
 
     async def run(self) -> None:
-        self._timeout_s = REQUEST_TIMEOUT_S
         async with aiohttp.ClientSession(connector=create_connector()) as self._session:
             await super().run()
 
     async def _run_connection(self) -> None:
-        await self._send_messages(
-            lambda item: self._send_notice(item) if isinstance(item, Notice) else self._send_alert(item)
-        )
+        await self._send_messages(self._send_message)
+
+    def _queue_message(self, key: tuple[str, str], message: Message | Notice) -> None:
+        """A live alert waits for an open request no longer than `REQUEST_TIMEOUT_S`."""
+        super()._queue_message(key, message)
+        if key in self._queue and any(_rank_message(message, self._state.get_time())):
+            self._timeout_s = REQUEST_TIMEOUT_S
+            for timeout, start_time in self._open_requests.items():
+                if not timeout.expired():
+                    timeout.reschedule(start_time + REQUEST_TIMEOUT_S)
+
+    async def _send_message(self, message: Message | Notice) -> None:
+        await (self._send_notice(message) if isinstance(message, Notice) else self._send_alert(message))
 
     async def _send_request(self, method: str, url: str, headers: Mapping[str, str], body: bytes) -> bool:
         """Return whether the server accepted the request. Raise if another attempt could succeed."""
         # The timeout follows a slow server, which would otherwise get each message again and again.
-        timeout, start_time = (
-            aiohttp.ClientTimeout(self._timeout_s, sock_connect=REQUEST_TIMEOUT_S),
-            time.monotonic(),
-        )
+        loop, timeout = asyncio.get_running_loop(), asyncio.timeout(self._timeout_s)
+        connection_timeout = aiohttp.ClientTimeout(sock_connect=REQUEST_TIMEOUT_S)
+        self._open_requests[timeout] = loop.time()
         try:
-            response = await self._session.request(
-                method, url, headers=headers, data=body, allow_redirects=False, timeout=timeout
-            )
+            async with timeout:
+                response = await self._session.request(
+                    method, url, headers=headers, data=body, allow_redirects=False, timeout=connection_timeout
+                )
         finally:
-            duration_s = time.monotonic() - start_time
+            duration_s = loop.time() - self._open_requests.pop(timeout)
             self._timeout_s = max(REQUEST_TIMEOUT_S, min(2 * duration_s, _SLOW_REQUEST_TIMEOUT_S))
         async with response:
             if response.status in TEMPORARY_STATUSES:
@@ -212,8 +230,8 @@ class HttpOutput(Output):
             return response.status < HTTPStatus.MULTIPLE_CHOICES
 
 
-def is_rate_limit(error: BaseException) -> bool:
-    return isinstance(error, aiohttp.ClientResponseError) and error.status == HTTPStatus.TOO_MANY_REQUESTS
+def get_error_status(error: BaseException) -> int | None:
+    return error.status if isinstance(error, aiohttp.ClientResponseError) else None
 
 
 def describe_error(error: BaseException) -> str:

@@ -29,7 +29,6 @@ from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import (
     EXPLANATION_LIFETIME_S,
     Explanation,
-    RenewedExplanation,
     SignedExplanation,
 )
 
@@ -65,7 +64,7 @@ class PushSender:
         self._state.apply_update(update)
         if isinstance(update, Delivery):
             self._queue_alert(update, self._alarms)
-        elif isinstance(update, SignedExplanation) and not isinstance(update, RenewedExplanation):
+        elif isinstance(update, SignedExplanation) and update.is_news:
             self._queue_explanation(update.explanation, self._alarms)
 
     async def run(self, on_ready: Callable[[], object]) -> None:
@@ -193,7 +192,8 @@ class PushSender:
             if delivery.certificate.alert.issued_time > start_time:
                 self._queue_alert(delivery, [area])
         for signed in self._state.history.explanations.values():
-            self._queue_explanation(signed.explanation, [area])
+            if signed.is_news:
+                self._queue_explanation(signed.explanation, [area])
 
     def _log_outcomes(self) -> None:
         for origin, service in self._services.items():

@@ -1,0 +1,19 @@
+# The repairs of sirens and outputs had faults of their own
+
+Found by the tester who reviewed them (a model). Tests are in `tests/node/test_siren.py` and
+`tests/gateway/test_output*.py`.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A siren sounded after its cancellation | It had waited for an earlier `cancel_command` | It checks again after the wait |
+| A deferred cancellation stopped a later drill | Only real alarms held it | Later drills do too |
+| A live alert waited 14.5 s for a webhook | The timeout had grown | A live alert cuts open requests to 3 s |
+| One write-only ntfy topic doubled all alarms | It failed the shared subscription | Unreadable topics are found and left out |
+| Status 404 from a proxy doubled alarms | It stopped reading for 10 minutes | Only 401 and 403 do |
+| A full ntfy disk gave 51 cancellations in 20 s | Each streamed message got status 500, and was retried | One retry, for iPhones |
+| A new cancellation was silent after a restart | It was taken for a repeat | Only those from before the start are |
+| A restart undid an explanation's correction | The stored text was sent again | Outputs skip restored explanations |
+
+**Open.** With about 10 to 30 topics, a gateway cannot tell that ntfy exempts it, and schedules replacements over a minute
+or more. If the only gateway dies then, the rest are never sent. ntfy 2.21 answers exempt and limited senders alike, and
+probing the limit would use the requests that alarms need. The deferral stays, because the old behaviour lost alarms.
