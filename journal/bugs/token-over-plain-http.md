@@ -16,3 +16,8 @@ The sign-in dialog shows the refusal.
 
 **Test:** `tests/catalog/api/test_proxies.py`, with nginx, and the refused sign-in in
 `tests/catalog/console/test_page.py`.
+
+**Still open:** A tester of the fix (a model) passed a token in clear text through a proxy that sets no header, and through a
+second proxy that passes on the first one's scheme. Their headers equal those of an SSH tunnel and of two HTTPS proxies, so
+refusing them would refuse those too. `test_proxies.py` has both, marked as expected to fail. Plain HTTP through a proxy that
+omits `X-Forwarded-For` is refused even from a private client, whose address is then unknown.

@@ -19,7 +19,7 @@ PUBLIC, PRIVATE = "11.0.0.1", "10.0.0.2"
 SET_SCHEME = "proxy_set_header X-Forwarded-Proto $scheme;"
 APPEND_SCHEME = 'proxy_set_header X-Forwarded-Proto "$http_x_forwarded_proto, $scheme";'
 # Each proxy takes HTTP on its port, and HTTPS on the next.
-LOCAL, REMOTE, ACROSS_INTERNET, WITHOUT_SCHEME, APPENDING, CHAINED = range(80, 92, 2)
+LOCAL, REMOTE, ACROSS_INTERNET, WITHOUT_SCHEME, APPENDING, CHAINED, CLEAR_TEXT_EDGE, BARE = range(80, 96, 2)
 CLIENT_SCRIPT = """
 import http.client, json, ssl, sys
 for source, port, is_https, headers in json.load(sys.stdin):
@@ -45,19 +45,30 @@ def write_nginx_config(directory, catalog_url):
         WITHOUT_SCHEME: target,
         APPENDING: f"{target} {APPEND_SCHEME}",
         CHAINED: f"proxy_pass https://127.0.0.1:{APPENDING + 1}; {SET_SCHEME}",
+        CLEAR_TEXT_EDGE: f"proxy_pass http://127.0.0.1:{WITHOUT_SCHEME}; {SET_SCHEME} proxy_bind {PUBLIC};",
     }
     servers = "".join(
         f"server {{ listen {port}; listen {port + 1} ssl; location / {{ {directives} "
         "proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for; } }"
         for port, directives in proxies.items()
     )
+    servers += f"server {{ listen {BARE}; location / {{ {target} }} }}"
     (directory / "nginx.conf").write_text(
         "daemon off; master_process off; pid nginx.pid; error_log stderr; events {} "
         f"http {{ access_log off; ssl_certificate proxy.pem; ssl_certificate_key proxy.pem; {servers} }}"
     )
 
 
-async def test_token_is_accepted_only_if_no_hop_exposes_it(tmp_path):
+@pytest.mark.parametrize(
+    "is_hop_hidden",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(reason="no header reports the clear-text hop", strict=True)
+        ),
+    ],
+)
+async def test_token_is_accepted_only_if_no_hop_exposes_it(tmp_path, is_hop_hidden):
     if reason := find_missing_requirement() or (NGINX is None and "nginx is not installed"):
         pytest.skip(reason)
     network = Network(tmp_path)
@@ -74,6 +85,8 @@ async def test_token_is_accepted_only_if_no_hop_exposes_it(tmp_path):
         *((PUBLIC, port, False, forged) for port in (network.config.port, LOCAL, APPENDING)),
         (PUBLIC, ACROSS_INTERNET + 1, True, plain),
     ]
+    if is_hop_hidden:
+        refused = [(PUBLIC, BARE, False, plain), (PUBLIC, CLEAR_TEXT_EDGE + 1, True, plain)]
 
     async def fetch_statuses():
         command = (sys.executable, "-c", CLIENT_SCRIPT, tmp_path / "authority.pem")
