@@ -1,7 +1,7 @@
 # The repairs of sirens and outputs had faults of their own
 
 Found by the tester who reviewed them (a model). Tests are in `tests/node/test_siren.py` and
-`tests/gateway/test_output*.py`.
+`tests/gateway/` (`test_output*.py`, `test_shadow_times.py`).
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -13,6 +13,8 @@ Found by the tester who reviewed them (a model). Tests are in `tests/node/test_s
 | A full ntfy disk gave 51 cancellations in 20 s | Each streamed message got status 500, and was retried | One retry, for iPhones |
 | A new cancellation was silent after a restart | It was taken for a repeat | Only those from before the start are |
 | A restart undid an explanation's correction | The stored text was sent again | Outputs skip restored explanations |
+| An outdated roster published a shadow-mode quake | Past alerts overtook the new roster | They wait up to 60 s for one that a peer has |
+| An outdated roster withheld a live warning | It was offered only once | A new roster offers it again |
 
 **Open.** With about 10 to 30 topics, a gateway cannot tell that ntfy exempts it, and schedules replacements over a minute
 or more. If the only gateway dies then, the rest are never sent. ntfy 2.21 answers exempt and limited senders alike, and

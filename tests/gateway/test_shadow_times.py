@@ -1,7 +1,8 @@
 """Receivers that did not run when a quake began take its mode from the roster."""
 
+import asyncio
 import time
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
@@ -11,11 +12,13 @@ from quakemesh.gateway.server import _must_withhold
 from quakemesh.gateway.sources import MeshSource
 from quakemesh.member.endpoint import MeshConfig
 from quakemesh.member.environment import Environment
-from quakemesh.mesh.effects import Effects
+from quakemesh.mesh.clock import Instant
+from quakemesh.mesh.effects import Delivery, Effects
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.runtime import NodeRuntime
 from quakemesh.protocol.roster import Roster, build_roster
 from quakemesh.protocol.roster_header import RosterTimeline
+from support.waiting import cancel_task, wait_until
 
 
 @pytest.mark.parametrize(
@@ -47,3 +50,23 @@ def test_new_gateway_and_siren_follow_the_mode_at_the_origin_time(
     runtime.endpoint, runtime.siren = endpoint, Mock()
     runtime.handle_effects(Effects(deliveries=[delivery]))
     assert runtime.siren.handle_delivery.called != is_hidden
+
+
+async def test_new_roster_precedes_past_alerts_and_offers_live_ones_again(network, tmp_path):
+    source = MeshSource(MeshConfig(network.network_key, tmp_path, tmp_path), None, Environment())
+    past, live, updates = network.issue_alert("past", age_s=60), network.issue_alert("live"), []
+    node = MagicMock(roster=network.roster, is_roster_outdated=True)
+    node.compute_clock_offset_s.return_value = 0.0
+    node.list_trusted_certificates.return_value = [past.certificate]
+    endpoint = Mock(node=node, read_clock=lambda: Instant(time.monotonic(), time.time()))
+
+    def list_event_ids():
+        return [update.warning_id for update in updates if isinstance(update, Delivery)]
+
+    source._handle_effects(Effects(deliveries=[live]))
+    task = asyncio.create_task(source._publish_updates(endpoint, updates.append))
+    assert await wait_until(list_event_ids) == ["live"]
+    network.add_member()
+    node.roster, node.is_roster_outdated = network.roster, False
+    await wait_until(lambda: list_event_ids() == ["live", "live", "past"])
+    await cancel_task(task)

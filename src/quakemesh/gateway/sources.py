@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from abc import ABC, abstractmethod
 
 from quakemesh.errors import VerificationError
@@ -31,6 +32,8 @@ from quakemesh.protocol.roster import Roster
 from quakemesh.waiting import wait_for_event
 
 _logger = logging.getLogger(__name__)
+
+_ROSTER_WAIT_S_MAX = 60.0
 
 
 def build_keys_update(roster: Roster) -> KeysUpdate:
@@ -72,6 +75,7 @@ class MeshSource(Source):
         self._deliveries: list[Delivery] = []
         self._past_certificates: set[Certificate] = set()
         self._is_chain_published = False
+        self._roster_deadline = math.inf
         self._has_effects = asyncio.Event()
 
     async def run(self, publish: PublishUpdate) -> None:
@@ -151,6 +155,14 @@ class MeshSource(Source):
         """The mesh delivers no version of an event that had expired when this process first received it."""
         if (clock_offset_s := endpoint.node.compute_clock_offset_s(endpoint.read_clock())) is None:
             return
+        # The roster that is on its way may show that they began in shadow mode.
+        monotonic_time = endpoint.read_clock().monotonic
+        if not endpoint.node.is_roster_outdated:
+            self._roster_deadline = math.inf
+        else:
+            self._roster_deadline = min(self._roster_deadline, monotonic_time + _ROSTER_WAIT_S_MAX)
+            if monotonic_time < self._roster_deadline:
+                return
         now = endpoint.read_clock().wall + clock_offset_s
         certificates = {
             item for item in endpoint.node.list_trusted_certificates() if not item.alert.is_live(now)

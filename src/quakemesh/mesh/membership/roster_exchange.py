@@ -53,6 +53,7 @@ class RosterExchange:
         rng: random.Random,
         on_downloaded: Callable[[list[Block]], None],
     ) -> None:
+        self.peer_version_max = 0
         self._table = table
         self._rng = rng
         self._on_downloaded = on_downloaded
@@ -71,6 +72,7 @@ class RosterExchange:
 
     def handle_peer_version(self, peer: int, roster_version: int) -> None:
         """A `roster_version` of 0 comes from a release that exchanges no rosters."""
+        self.peer_version_max = max(self.peer_version_max, roster_version)
         if roster_version and roster_version != self._table.roster.version:
             self._send_offer(peer)
 
