@@ -9,5 +9,8 @@
 - **Fix:** polarization absorbs a wave only while the known quake can still shake. From 15 s on, nothing absorbs a wave whose median peak is eight
   times that of the known quake. Three of the 400 remain: horizontal waves 14 to 29 s after a poorly located quake, and not much stronger than its S
   wave could be.
+- **Regression:** a reviewing tester (a model) found that the S wave of a quake 130 to 220 km away then got a second ID, in 16 of 24 cases. A small network puts
+  such a source far too near. A horizontal wave with the moveout of that S wave is now absorbed for 36 s, unless it is eight times as strong. Of 40 quakes 60 to
+  220 km away, 4 have a second ID, as before both changes. With that and the new coda weights, 1 of the 400 pairs fails.
 - **Cost:** none in `identity`: of 400 single real and simulated quakes, the same 8 have a second ID.
 - **Test:** the tests of a shallow quake and of an expiring alert in `tests/seismology/test_identity.py`.

@@ -129,28 +129,71 @@ def test_picks_of_a_leading_burst_do_not_lower_the_threshold(spacing_km, expecte
     assert context.threshold_age_s == pytest.approx(expected_s, abs=1e-3)
 
 
-def count_event_ids(stations, signals):
+def list_alerts(stations, signals):
     picks = sort_picks(
         pick
         for node, signal in enumerate(signals)
         for pick in pick_blocks(node, signal.build_blocks(5, ORIGIN_TIME - 5))
     )
-    return len({alert.event_id for alert in replay_picks(stations, picks)})
+    return list(replay_picks(stations, picks))
 
 
-def build_signals(stations, source_km, peak, seed):
-    """Return a short P and S wave at each node. The origin is at 5 s."""
-    signals, arrivals = [], sorted(observe_wave(stations, source_km), key=lambda item: item.node_index)
-    for item in arrivals:
+def count_event_ids(stations, signals):
+    return len({alert.event_id for alert in list_alerts(stations, signals)})
+
+
+def add_quake(signals, stations, source_km, peak, seed, delay_s=0.0, p_shares=(0.5, 1.0)):
+    """Add a short P and S wave. `p_shares` are the horizontal and the vertical share of `peak` in P."""
+    for item in observe_wave(stations, source_km):
         key, travel_s = 1000 * seed + item.node_index, item.arrival_time - ORIGIN_TIME
-        signal = Signal(25, seed=key)
-        p_wave = WavePacket(5 + travel_s, 0.5 * peak, peak, 8.0, 0.4, 0.3, 0.5, 1.3, key)
-        s_wave = WavePacket(5 + 1.71 * travel_s, 2.2 * peak, 0.9 * peak, 4.0, 0.4, 0.3, 0.6, 1.4, key + 500)
-        signal.samples += p_wave.compute_acceleration(signal.times) + s_wave.compute_acceleration(
-            signal.times
-        )
-        signals.append(signal)
+        signal, origin_s = signals[item.node_index], 5 + delay_s
+        for packet in (
+            WavePacket(origin_s + travel_s, *(peak * np.array(p_shares)), 8.0, 0.4, 0.3, 0.5, 1.3, key),
+            WavePacket(
+                origin_s + 1.71 * travel_s, 2.2 * peak, 0.9 * peak, 4.0, 0.4, 0.3, 0.6, 1.4, key + 500
+            ),
+        ):
+            signal.samples += packet.compute_acceleration(signal.times)
     return signals
+
+
+def build_signals(stations, source_km, peak, seed, duration_s=25, **options):
+    signals = [Signal(duration_s, seed=1000 * seed + node) for node in range(len(stations.latitude))]
+    return add_quake(signals, stations, source_km, peak, seed, **options)
+
+
+@pytest.mark.parametrize("distance_km", [170.0, 220.0])
+def test_s_wave_of_a_regional_quake_gets_no_second_id(distance_km):
+    stations = draw_stations(12, side_km=14)
+    for seed in range(4):
+        assert (
+            count_event_ids(stations, build_signals(stations, (distance_km, 0.0, 10.0), 0.3, seed, 75)) == 1
+        )
+
+
+@pytest.mark.parametrize("delay_s", [9.0, 12.0])
+def test_main_shock_after_a_foreshock_with_a_horizontal_p_wave_gets_its_own_id(delay_s):
+    stations = draw_stations(8, side_km=4)
+    for seed in range(4):
+        signals = build_signals(stations, (10.0, 5.0, 3.0), 0.06, seed, p_shares=(1.0, 0.4))
+        add_quake(signals, stations, (3.0, -2.0, 10.0), 3.0, seed + 10, delay_s)
+        assert count_event_ids(stations, signals) == 2
+
+
+@pytest.mark.parametrize("delay_s", [12.0, 16.0])
+def test_foreshock_does_not_take_the_magnitude_of_a_main_shock_with_its_own_id(delay_s):
+    stations = draw_stations(12, side_km=8)
+    for seed in range(4):
+        signals = build_signals(stations, (-6.0, 2.0, 8.0), 0.05, seed, 30)
+        alerts = list_alerts(
+            stations, add_quake(signals, stations, (0.0, -2.0, 8.0), 3.0, seed + 10, delay_s)
+        )
+        versions = [alert for alert in alerts if alert.event_id == alerts[0].event_id]
+        earlier = [
+            alert.solution.magnitude for alert in versions if alert.issued_time < ORIGIN_TIME + delay_s
+        ]
+        assert len(versions) < len(alerts)
+        assert max(alert.solution.magnitude for alert in versions) < max(earlier) + 0.5
 
 
 @pytest.mark.parametrize("sideways_count", [8, 16])
@@ -235,3 +278,12 @@ def test_strong_wave_is_not_absorbed_by_a_weak_quake_whose_alert_is_expiring(
         detector, observe_polarized_wave(stations, 29.0, peak, PhaseHint.S, source_km)
     )
     assert len(detections) == expected_count
+
+
+def test_rupture_that_has_shaken_for_long_can_outlast_its_estimate():
+    assert run_seed("inside", (10, 150), 28)[1] == [(0, "due")]
+
+
+@pytest.mark.xfail(reason="a quake 4 to 6 s after a nearby one resembles a part of that rupture", strict=True)
+def test_quake_that_begins_before_the_previous_shaking_has_decayed_gets_its_own_id():
+    assert {name for _, name in run_seed("swarm", (10, 150), 2)[1]} == {"due"}

@@ -21,7 +21,7 @@ from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM, QUORUM_SITE_COUNT, select_quorum
 from quakemesh.seismology.settings import DetectorSettings
 from quakemesh.seismology.tracking.tracker import Tracker
-from quakemesh.seismology.types import BoolArray, IndexArray, StationTable
+from quakemesh.seismology.types import BoolArray, IndexArray, PhaseHint, StationTable
 
 _SPACINGS_KM = (0.0, 6.33)
 _HALF_WINDOWS_S = (1.2, 5.0)
@@ -90,6 +90,10 @@ class QuakeSearch:
         if has_remainder and self._test_rows(rows, is_burst, end_time, now) is None:
             return None
         refusal = self._test_rows(rows, np.zeros_like(is_burst), end_time, now)
+        if len(rows) > FORGED_NODE_COUNT_MAX:
+            # A backlog has the S picks too, which the same search of live picks has not received yet.
+            may_be_p = self.picks.phase_hints[rows] != PhaseHint.S
+            rows, is_burst = rows[may_be_p], is_burst[may_be_p]
         if refusal and refusal.verdict is Verdict.NO_QUORUM and len(rows) <= FORGED_NODE_COUNT_MAX:
             # Among a few picks, the best wave may take in a distant false trigger and leave out a true pick.
             quorum = select_quorum(self.stations, self.picks.get_all_observations(rows[~is_burst]))

@@ -51,9 +51,9 @@ def is_same_p_wave(event: Solution, other: Solution) -> bool:
 
 
 def select_p_wave_events(events: Iterable[Solution], other: Solution) -> list[Solution]:
-    """Return the `events` with whose P wave `other` began. Where two waves cross, the better match counts."""
+    """Return the `events` with whose P wave `other` began. Where two waves cross, the origin time decides."""
     matches = [event for event in events if is_same_p_wave(event, other)]
-    best = min(matches, key=lambda event: compute_onset_residual_s(event, other), default=other)
+    best = min(matches, key=lambda event: abs(event.origin_time - other.origin_time), default=other)
     return [event for event in matches if event is best or not are_marked_separate(event, best)]
 
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from quakemesh.seismology.geometry import compute_distance_km, compute_median
 from quakemesh.seismology.ground_motion import S_HORIZONTAL_SOIL, compute_peak_acceleration
+from quakemesh.seismology.picking.amplitude import DECAY_UPDATE_DURATIONS_S
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.events import (
     can_share_p_wave,
@@ -36,6 +37,7 @@ _UPDATE_DELAY_S = 0.5
 _LOCATED_UNCERTAINTY_KM = 6.0
 _LOCATED_SITE_COUNT = 12
 _LEAD_S_MIN = 1.0
+_REGIONAL_S_DELAY_S_MAX = 36.0  # About 300 km.
 _SHARED_WARNING_S_MAX = PICK_AGE_S_MAX / 2
 # An S wave is usually two to five times as strong as its P wave.
 _PHASE_PEAK_RATIO_MAX = 8.0
@@ -49,13 +51,14 @@ _STEP_GROWTH_RATIO_MAX = 1.5
 class KnownQuake(NamedTuple):
     """`site_arrivals` are the predicted P times at every site. `track` is None if its picks were missed.
 
-    `certified_solution` is the committee's estimate of a tracked quake.
+    `certified_solution` is the committee's estimate of a tracked quake, and `certified_arrivals` its P times.
     """
 
     solution: Solution
     site_arrivals: FloatArray
     track: Track | None = None
     certified_solution: Solution | None = None
+    certified_arrivals: FloatArray | None = None
 
     @property
     def wider_solution(self) -> Solution | None:
@@ -69,7 +72,7 @@ def explains_track(quake: KnownQuake, track: Track, live_site_count: int) -> boo
     solution, rupture_s = quake.solution, _compute_rupture_s_max(quake, track.onset.time)
     return (
         _is_inseparable(solution, track)
-        or (quake.track is not None and _may_continue_p_wave(quake.track, track))
+        or (quake.track is not None and _may_continue_p_wave(quake.track, quake.certified_arrivals, track))
         or (quake.track is not None and _may_continue_rupture(quake.track, rupture_s, track))
         or _was_shaken_before_confirmation(quake, track)
         or _may_be_coda(quake.wider_solution or solution, rupture_s, track, live_site_count)
@@ -82,12 +85,16 @@ def explains_track(quake: KnownQuake, track: Track, live_site_count: int) -> boo
 def is_horizontal_shaking(quake: KnownQuake, track: Track) -> bool:
     """Return whether `track` is an S wave, or is horizontal while `quake` still shakes.
 
-    The P wave of a shallow quake is horizontal too, so afterwards the polarization alone explains nothing.
+    The P wave of a shallow quake is horizontal too, so afterwards the moveout must be that of its S wave.
+    The delay is free, since a small network puts a regional quake far too near.
     """
     duration_s = _compute_rupture_s_max(quake, track.onset.time) + _CODA_S
+    s_delays_s = _compute_line_delays_s(quake, track, np.array(_VP_VS_RATIOS))
     solutions = filter(None, (quake.solution, quake.certified_solution))
     return track.phase_hint is PhaseHint.S and (
-        track.wave.is_s_wave or any(is_in_shaking(item, track.solution, duration_s) for item in solutions)
+        track.wave.is_s_wave
+        or any(is_in_shaking(item, track.solution, duration_s) for item in solutions)
+        or _has_constant_delay(track, s_delays_s, _REGIONAL_S_DELAY_S_MAX)
     )
 
 
@@ -96,9 +103,12 @@ def needs_own_warning(quake: KnownQuake, track: Track) -> bool:
 
     The uncertain distance of a tiny quake allows an S wave half a minute later, when that alert has expired.
     """
+    is_late = track.onset.time - get_onset(quake.solution).time >= _SHARED_WARNING_S_MAX
+    return is_late and _exceeds_s_wave(quake, track) and not _is_inseparable(quake.solution, track)
+
+
+def _exceeds_s_wave(quake: KnownQuake, track: Track) -> bool:
     solution, (time, *position) = quake.solution, track.onset
-    if time - get_onset(solution).time < _SHARED_WARNING_S_MAX or _is_inseparable(solution, track):
-        return False
     earlier_peak = quake.track.get_state_before(time).peak_amplitude if quake.track else 0.0
     if not earlier_peak:
         distance_km = compute_distance_km(solution.latitude, solution.longitude, *position)
@@ -139,7 +149,7 @@ def _was_shaken_before_confirmation(quake: KnownQuake, track: Track) -> bool:
     return bool(np.mean((times < arrivals) & (arrivals < track.start_time - _UPDATE_DELAY_S)) > 0.5)
 
 
-def _may_continue_p_wave(known: Track, track: Track) -> bool:
+def _may_continue_p_wave(known: Track, certified_arrivals: FloatArray | None, track: Track) -> bool:
     """Return whether `track` may be the part of the P wave of `known` that a wrong location has left over.
 
     A site picks one wave once. So a second wave has the same sites, or arrives where the first has not.
@@ -151,7 +161,9 @@ def _may_continue_p_wave(known: Track, track: Track) -> bool:
         and known.solution.horizontal_uncertainty_km <= _LOCATED_UNCERTAINTY_KM
         and not (known.is_diffuse or known.wave.is_s_wave)
     )
-    is_distinct = known.site_has_pick | (track.site_times < known.site_arrivals - _LEAD_S_MIN)
+    # A district beside the epicenter sees separate arcs of one front, and can fit each with a near source.
+    arrivals = np.minimum(known.site_arrivals, np.inf if certified_arrivals is None else certified_arrivals)
+    is_distinct = known.site_has_pick | (track.site_times < arrivals - _LEAD_S_MIN)
     return not is_located or bool(is_distinct[track.site_has_pick].mean() <= 0.5)
 
 
@@ -189,19 +201,29 @@ def _fits_phase(quake: KnownQuake, rupture_s: float, track: Track, clock_error_s
     That holds for every phase of one source (the Wadati line), whatever its depth. The slope is 1 for the P
     wave of any part of the rupture, and the velocity ratio for an S wave.
     """
-    solution, onset_time = quake.solution, get_onset(quake.solution).time
-    slopes = np.array([1.0] if track.phase_hint is PhaseHint.P else [1.0, *_VP_VS_RATIOS])
+    solution, is_p_wave = quake.solution, track.phase_hint is PhaseHint.P or _exceeds_s_wave(quake, track)
+    slopes = np.array([1.0] if is_p_wave else [1.0, *_VP_VS_RATIOS])
     s_delay_s_max = compute_s_delay_s_max(solution) + compute_rupture_s(solution.magnitude)
     delay_limits_s = np.where(slopes > 1, s_delay_s_max, rupture_s)
-    times_s = track.site_times[track.site_has_pick] - clock_error_s - onset_time
-    delays_s = times_s - np.outer(slopes, quake.site_arrivals[track.site_has_pick] - onset_time)
+    delays_s = _compute_line_delays_s(quake, track, slopes) - clock_error_s
     median_delays_s = compute_median(delays_s)
     # If the first picks were lost, the curvature of the front can be wrong, and then only the delay counts.
     is_in_time = (median_delays_s > 0) & (median_delays_s < delay_limits_s)
     if is_in_time[1:].any() and _may_share_epicenter(solution, track.solution):
         return True
-    misfits_s = compute_median(np.abs(delays_s - median_delays_s.clip(0, delay_limits_s)[:, None]))
-    scatter_s = track.wave.sigma_s * (1 + _SAMPLING_SIGMA_COUNT / math.sqrt(len(times_s)))
+    return _has_constant_delay(track, delays_s, delay_limits_s)
+
+
+def _compute_line_delays_s(quake: KnownQuake, track: Track, slopes: FloatArray) -> FloatArray:
+    """Return the delay of each pick (columns) after the line through the onset with each of `slopes`."""
+    onset_time, has_pick = get_onset(quake.solution).time, track.site_has_pick
+    times_s: FloatArray = track.site_times[has_pick] - onset_time
+    return times_s - np.outer(slopes, quake.site_arrivals[has_pick] - onset_time)
+
+
+def _has_constant_delay(track: Track, delays_s: FloatArray, limits_s: FloatArray | float) -> bool:
+    misfits_s = compute_median(np.abs(delays_s - compute_median(delays_s).clip(0, limits_s)[:, None]))
+    scatter_s = track.wave.sigma_s * (1 + _SAMPLING_SIGMA_COUNT / math.sqrt(delays_s.shape[1]))
     return bool(misfits_s.min() < math.hypot(_MODEL_ERROR_S, scatter_s))
 
 
@@ -251,6 +273,9 @@ def _compute_rupture_s_max(quake: KnownQuake, time: float) -> float:
     magnitude = min(item.magnitude + item.magnitude_uncertainty for item in (quake.solution, state.solution))
     if state.is_sustained and (wider := quake.wider_solution):
         magnitude = max(magnitude, wider.magnitude + wider.magnitude_uncertainty)
+    if state.is_sustained and state.record_duration_s >= DECAY_UPDATE_DURATIONS_S[0]:
+        # Shaking that outlasts a small quake makes the estimate a lower bound.
+        magnitude += min(quake.solution.magnitude_uncertainty, state.solution.magnitude_uncertainty)
     # Later parts of a rupture trigger again only until its S wave masks them.
     continued_s = compute_s_delay_s_max(state.solution) if state.is_sustained else 0.0
     return max(compute_rupture_s(magnitude), _NUCLEATION_S_MAX, continued_s)

@@ -50,6 +50,7 @@ _RELOCATION_EVIDENCE_RATIO = 1.25
 _ONSET_TOLERANCE_S = 2.5
 _SLOWEST_P_VELOCITY_KM_S = 5.0
 _PICK_DELAY_S = 0.2
+_DECISION_S_MAX = 0.75
 # A smaller difference between receipt and arrival is the usual variation of that delay.
 _CLOCK_ERROR_S_MIN = 0.8
 # Up to a sixth of the picks of an S wave are vertical.
@@ -69,14 +70,16 @@ def _find_onset(sites: SiteMap, candidate: Candidate) -> Onset:
 def _find_phase_hint(picks: PickBuffer, candidate: Candidate, site_is_upright: BoolArray) -> PhaseHint:
     """Count all picks along the wave, since a quake has claimed the horizontal ones of its S wave."""
     is_near = np.abs(picks.times - candidate.site_arrivals[picks.sites]) < 2 * candidate.wave.sigma_s
-    hints = np.where(site_is_upright[picks.sites], picks.phase_hints, PhaseHint.UNKNOWN)
-    unknown_count, p_count, s_count = np.bincount(hints[is_near], minlength=len(PhaseHint))
+    unknown_count, p_count, s_count = np.bincount(picks.phase_hints[is_near], minlength=len(PhaseHint))
     if unknown_count >= p_count + s_count:
         return PhaseHint.S if candidate.wave.is_s_wave else PhaseHint.UNKNOWN
     if s_count > _S_HINTS_PER_P_HINT_MAX * p_count:
         return PhaseHint.S
-    is_vertical = p_count > _P_HINTS_PER_S_HINT_MIN * s_count and not candidate.wave.is_s_wave
-    return PhaseHint.P if is_vertical else PhaseHint.UNKNOWN
+    upright_count = np.count_nonzero(
+        is_near & (picks.phase_hints == PhaseHint.P) & site_is_upright[picks.sites]
+    )
+    is_vertical = upright_count > _P_HINTS_PER_S_HINT_MIN * max(s_count, p_count - upright_count)
+    return PhaseHint.P if is_vertical and not candidate.wave.is_s_wave else PhaseHint.UNKNOWN
 
 
 class ShakingState(NamedTuple):
@@ -86,6 +89,7 @@ class ShakingState(NamedTuple):
     solution: Solution
     is_sustained: bool
     peak_amplitude: float = 0.0
+    record_duration_s: float = 0.0
 
 
 class Track:
@@ -117,6 +121,7 @@ class Track:
         self.clock_error_s = error_s if abs(error_s) > _CLOCK_ERROR_S_MIN else 0.0
         self._magnitude_max = -math.inf
         self._has_decayed = False
+        self.phase_hint = PhaseHint.UNKNOWN
         self._set_wave(candidate.wave, thin_data(candidate.data))
         self._set_picks(candidate, (), _EVIDENCE_SITE_COUNT_MAX)
         self.solution = self._build_solution()
@@ -201,7 +206,11 @@ class Track:
             needs_evidence = now - self.reported_time < _EVIDENCE_DURATION_S
             self._set_picks(
                 candidate,
-                [*(other.site_arrivals for other in other_quakes), *untracked_arrivals],
+                [
+                    *(other.site_arrivals for other in other_quakes),
+                    *untracked_arrivals,
+                    *self._list_undecided_arrivals(now),
+                ],
                 _EVIDENCE_SITE_COUNT_MAX if needs_evidence else RECORD_COUNT_MAX,
             )
             self.solution = replace(self._build_solution(), separation_ms=self.solution.separation_ms)
@@ -232,6 +241,17 @@ class Track:
             is_usable &= picks.claims != other._number
         return is_usable
 
+    def _list_undecided_arrivals(self, now: float) -> list[FloatArray]:
+        """Return the site times of renewed shaking, if any, that may yet be confirmed as another quake."""
+        picks, times = self._picks, np.full(self._sites.site_count, np.inf)
+        is_undecided = (picks.claims != self._number) & (picks.times > now - _DECISION_S_MAX)
+        np.minimum.at(times, picks.sites[is_undecided], picks.times[is_undecided])
+        # While a node shakes, each update at most doubles the duration of its record.
+        has_ended = self._has_decayed or all(
+            item.arrival_time + 2 * item.duration_s < now - _DECISION_S_MAX for item in self._observations
+        )
+        return [times] if has_ended and picks.has_amplitude_updates and is_undecided.any() else []
+
     def _search_first_arrivals(self, is_usable: BoolArray, now: float) -> None:
         """Leave a local optimum: a track that began with noise follows only one band of its quake."""
         picks = self._picks
@@ -255,7 +275,13 @@ class Track:
         """Take the picks of `candidate`, and the records of up to `count_max` of its sites."""
         if not self.is_reported:
             self.onset = _find_onset(self._sites, candidate)
-            self.phase_hint = _find_phase_hint(self._picks, candidate, self._site_is_upright)
+            hint = _find_phase_hint(self._picks, candidate, self._site_is_upright)
+            # A few vertical picks do not release a horizontal wave from the quake that has absorbed it.
+            if (self.phase_hint, hint) != (
+                PhaseHint.S,
+                PhaseHint.UNKNOWN,
+            ) or not self._picks.phase_hints.any():
+                self.phase_hint = hint
             self.onset_shaking = sample_shaking(self._picks, candidate.rows, candidate.horizon_time)
         self.site_has_pick, self.site_times = candidate.site_has_pick, np.full(self._sites.site_count, np.inf)
         self.site_times[candidate.sites] = candidate.times
@@ -276,7 +302,8 @@ class Track:
 
     def _build_state(self, now: float) -> ShakingState:
         is_sustained = self._picks.has_amplitude_updates and not self._has_decayed
-        return ShakingState(now, self.solution, is_sustained, self.peak_amplitude)
+        duration_s = max(item.duration_s for item in self._observations)
+        return ShakingState(now, self.solution, is_sustained, self.peak_amplitude, duration_s)
 
     def _build_solution(self) -> Solution:
         site_count = int(np.count_nonzero(self.site_has_pick))

@@ -97,6 +97,7 @@ class Tracker:
             if is_due:
                 self._update_track(track, now)
                 self._review_identity(track, now)
+                self._correct_earlier_quakes(track, now)
             if is_due or has_new_rows:
                 track.claim_picks()
         for event in self._list_untracked_events(now) if has_new_rows else ():
@@ -129,13 +130,16 @@ class Tracker:
         if not track.is_reported and track.phase_hint is not PhaseHint.S:
             for quake in self._list_quakes():
                 quake.last_wave_time = now
-        resumed_quakes = [quake for quake in self._list_quakes() if quake.start_time == now]
         self._tracks = [*self._tracks[1 - _TRACK_COUNT_MAX :], track]
-        # In a backlog, the first estimate of the previous quake included the shaking of this one.
-        for quake in resumed_quakes if track.is_reported else ():
-            self._update_track(quake, now)
+        self._correct_earlier_quakes(track, now)
         if self._predict_later_events(track, now):
             self._update_track(track, now)
+
+    def _correct_earlier_quakes(self, track: Track, now: float) -> None:
+        """If `track` has just become a quake, take its shaking out of the estimates that may include it."""
+        for quake in self._list_quakes() if track.reported_time == now else ():
+            if quake.onset.time < track.onset.time < quake.updated_time:
+                self._update_track(quake, now)
 
     def _update_track(self, track: Track, now: float) -> None:
         other_quakes = [other for other in self._list_quakes() if other is not track]
@@ -143,9 +147,8 @@ class Tracker:
 
     def _predict_later_events(self, track: Track, now: float) -> list[FloatArray]:
         """Return the P arrivals of each certified quake after that of `track` which has no track."""
-        sites = self._sites
         return [
-            build_p_wave(sites.projection, event).predict_arrivals(sites.positions)
+            self._predict_arrivals(event)
             for event in self._list_untracked_events(now)
             if get_onset(event).time > track.onset.time and not is_same_quake(event, track.solution)
         ]
@@ -154,13 +157,17 @@ class Tracker:
         return [track for track in self._tracks if track.is_reported and not track.solution.is_refuted]
 
     def _find_upright_sites(self) -> BoolArray:
-        """A site that has picked a quake's P wave as horizontal may have its sensor on its side."""
+        """A site that has picked a quake's P wave as horizontal may have its sensor on its side.
+
+        That no longer matters once it has picked a further horizontal wave, which was the S wave.
+        """
         picks, is_upright = self._picks, np.ones(self._sites.site_count, dtype=np.bool_)
         for quake in self._list_quakes():
             # In the coda of an earlier quake, a P wave often seems horizontal.
             if not (quake.wave.is_s_wave or quake.solution.separation_ms):
-                is_p_pick = picks.times == quake.site_times[picks.sites]
-                is_upright[picks.sites[is_p_pick & (picks.phase_hints == PhaseHint.S)]] = False
+                p_times, is_horizontal = quake.site_times[picks.sites], picks.phase_hints == PhaseHint.S
+                is_upright[picks.sites[is_horizontal & (picks.times == p_times)]] = False
+                is_upright[picks.sites[is_horizontal & (picks.times > p_times)]] = True
         return is_upright
 
     def _list_untracked_events(self, now: float) -> list[Solution]:
@@ -177,7 +184,11 @@ class Tracker:
 
     def _describe_quake(self, track: Track) -> KnownQuake:
         event = find_same_quake(track.solution, ((event, event) for event in self.known_events))
-        return KnownQuake(track.solution, track.site_arrivals, track, event)
+        certified_arrivals = None if event is None else self._predict_arrivals(event)
+        return KnownQuake(track.solution, track.site_arrivals, track, event, certified_arrivals)
+
+    def _predict_arrivals(self, event: Solution) -> FloatArray:
+        return build_p_wave(self._sites.projection, event).predict_arrivals(self._sites.positions)
 
     def _claim_refused_picks(self, event: Solution, now: float) -> None:
         """Take the picks of `event` that the search has given up, so that they do not count as noise."""
@@ -211,7 +222,7 @@ class Tracker:
         same_event = next((event for event in events if is_same_p_wave(event, track.solution)), None)
         # A first wave gets no mark, so the committee can match it with an event whose P wave it may share.
         quakes += [
-            KnownQuake(event, build_p_wave(sites.projection, event).predict_arrivals(sites.positions))
+            KnownQuake(event, self._predict_arrivals(event))
             for event in events
             if not can_share_p_wave(event, track.solution) or (quakes and same_event is None)
         ]
