@@ -238,6 +238,33 @@ class TestNtfy:
         await asyncio.sleep(2)
         assert len(await server.list_ids(priority=2, topics=topics)) == 12
 
+    @pytest.mark.xfail(reason="only ntfy's cache records what was sent", strict=True, raises=AssertionError)
+    async def test_restart_repeats_no_cancellation_that_the_cache_has_lost(
+        self, network, server, start_gateways
+    ):
+        restored = RestoredDelivery(network.issue_alert(status="cancelled").certificate, "a")
+        (gateway,) = await start_gateways(server.build_config())
+        gateway.publish(restored)
+        gateway.publish(network.issue_alert("new", status="cancelled"))
+        await wait_for_ids(server, 1, priority=3)
+        assert await server.list_ids(priority=2) == []
+
+    @pytest.mark.xfail(reason="a request to ntfy cannot carry a deadline", raises=AssertionError)
+    async def test_server_that_stalls_after_the_probe_publishes_no_expired_alarm(
+        self, network, server, start_gateways, monkeypatch
+    ):
+        async def stall_server(_output):
+            server.process.send_signal(signal.SIGSTOP)
+            monkeypatch.setattr(ntfy.NtfyOutput, "_probe_server", probe_server)
+
+        probe_server = ntfy.NtfyOutput._probe_server
+        (gateway,) = await start_gateways(server.build_config())
+        monkeypatch.setattr(ntfy.NtfyOutput, "_probe_server", stall_server)
+        gateway.publish(network.issue_alert(age_s=29))
+        await asyncio.sleep(2)
+        server.process.send_signal(signal.SIGCONT)
+        assert await list_alarms_before_drills(network, server, [gateway]) == []
+
     async def test_alarm_of_a_gateway_that_died_is_replaced(self, server, start_gateways, monkeypatch):
         monkeypatch.setattr(ntfy, "REPLACEMENT_DELAY_S", 0)
         monkeypatch.setattr(ntfy, "_REPLACEMENT_TAKEOVER_DELAY_S", 0)
