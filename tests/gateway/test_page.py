@@ -51,9 +51,10 @@ USE_SUBSCRIPTION = """({ endpoint, p256dh, auth }) => {
 CHANGE_SUBSCRIPTION = """
 new Promise((waitUntil) => dispatchEvent(Object.assign(new Event("pushsubscriptionchange"), { waitUntil })))
 """
+# The icon must be empty, because a browser downloads it before it shows the notification.
 LIST_NOTIFICATIONS = """
 navigator.locks.request("push-warnings", () => registration.getNotifications())
-  .then((notifications) => notifications.map(({ title, silent }) => [title, Boolean(silent)]))
+  .then((notifications) => notifications.map(({ title, silent, icon }) => [title + icon, Boolean(silent)]))
 """
 
 

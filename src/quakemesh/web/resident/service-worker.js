@@ -50,10 +50,13 @@ async function hasExpired({ expiry_time: expiryTime }) {
   return Date.parse(response?.headers.get("Date")) > expiryTime * 1000;
 }
 
-/** Two gateways send every message. Browsers require a notification for each, so the second is silent. */
+/**
+ * Two gateways send every message. Browsers require a notification for each, so the second is silent.
+ * None has an icon, for whose download from the gateway the browser would delay it.
+ */
 async function showMessage(message) {
   if (message.type) {
-    const options = { body: message.body, tag: message.type, icon: "icon.png", silent: true };
+    const options = { body: message.body, tag: message.type, silent: true };
     return self.registration.showNotification(message.title, options);
   }
   const cache = await caches.open(CACHE_NAME);
@@ -68,7 +71,6 @@ async function showMessage(message) {
   await self.registration.showNotification((isExpired && current.expired_title) || current.title, {
     body: isExpired ? "" : current.body,
     tag: warning.tag,
-    icon: "icon.png",
     timestamp: current.origin_time * 1000,
     ...(isAlarm ? { renotify: true, requireInteraction: true, vibrate: [400, 100, 400, 100, 400] } : { silent: true }),
   });
