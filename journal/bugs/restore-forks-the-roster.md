@@ -31,3 +31,10 @@ taken for an interrupted publication and never merged, which put a live network 
 merged, which lost a new move. Nothing was recovered without a pending change. The registry now keeps the roster that it
 has merged, merges by field, and the registrar asks every 20 s. Tests:
 `test_roster_that_is_copied_in_after_the_restore_is_merged`, `test_registrar_catches_up_without_a_pending_change`.
+
+**After a second review:** Another tester (a model) found that a roster is the wrong base for that merge: a backup's
+unpublished move counted as newer than its published correction. The base is now the registry as restored. The query
+also held the registry's lock, which delayed a cancellation by 14.6 s while the catalog hung (load average 36 to 47). It
+now releases the lock, and orders no longer wait for it. Tests:
+`test_only_changes_after_the_restore_override_a_later_roster`, `test_registry_is_not_locked_during_a_query`,
+`test_order_does_not_wait_for_a_locked_registry`.

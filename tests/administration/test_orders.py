@@ -4,7 +4,12 @@ import time
 import msgspec
 import pytest
 
-from quakemesh.administration.orders import UnconfirmedOrderError, build_drill, execute_order
+from quakemesh.administration.orders import (
+    UnconfirmedOrderError,
+    build_cancellation,
+    build_drill,
+    execute_order,
+)
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.orders import SignedOrder, verify_order
 from support.gateway.network import Receiver
@@ -22,3 +27,16 @@ async def test_drill_is_invalid_once_its_command_has_failed(organizer):
     await asyncio.sleep(0.01)  # The event loop's timers have a resolution of 1 ms.
     with pytest.raises(VerificationError, match="the order's age"):
         verify_order(key, order, time.time())
+
+
+async def test_order_does_not_wait_for_a_locked_registry(organizer):
+    gateway = Receiver([503])
+    async with gateway.server:
+        with organizer.network.open_registry():
+            task = asyncio.create_task(
+                execute_order(organizer.network, build_cancellation("a"), [gateway.url], 1)
+            )
+            await gateway.wait_for_requests(1)
+        with pytest.raises(UnconfirmedOrderError):
+            await task
+    assert "order cancellation a" in organizer.run_command("history")

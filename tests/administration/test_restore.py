@@ -87,6 +87,35 @@ def test_roster_that_is_copied_in_after_the_restore_is_merged(organizer, old_fil
     assert "interrupted" not in organizer.run_command("history")
 
 
+def test_only_changes_after_the_restore_override_a_later_roster(organizer, old_files):
+    def move_node(node_id, site_id):
+        position = ("--latitude=37.8", "--longitude=-122.2", "--elevation-m=0")
+        organizer.run_command("move", node_id, "--site", site_id, *position)
+
+    move_node("home-1", "mistake")
+    organizer.run_command("backup", backup_file := organizer.root / "later", standard_input=PASSPHRASE_INPUT)
+    move_node("home-1", "school")
+    organizer.register_members("home-6")
+    organizer.publish_roster()
+    newest_file = delete_server(organizer)
+    organizer.restore_backup(backup_file, old_files[1])
+    move_node("home-6", "school")
+    shutil.copy(newest_file, organizer.directory)
+    roster = organizer.publish_roster()
+    assert [roster.get_member(index).station.site_id for index in (1, 6)] == ["school"] * 2
+
+
+def test_registry_is_not_locked_during_a_query(organizer, old_files, monkeypatch):
+    def enroll_during_query(roster, *_arguments):
+        organizer.register_members("home-6")
+        return roster
+
+    delete_server(organizer)
+    organizer.restore_backup(*old_files)
+    monkeypatch.setattr("quakemesh.administration.publication.fetch_newest_roster", enroll_during_query)
+    assert len(organizer.publish_roster("--reset-committee")) == 7
+
+
 async def test_registrar_catches_up_without_a_pending_change(organizer, old_files):
     organizer.register_members("home-6")
     lost_version = organizer.publish_roster().version

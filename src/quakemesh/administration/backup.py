@@ -17,7 +17,7 @@ from quakemesh.administration.network import (
     Network,
     stage_network,
 )
-from quakemesh.administration.roster_adoption import adopt_roster
+from quakemesh.administration.roster_adoption import adopt_roster, record_restored_state
 from quakemesh.administration.roster_query import fetch_newest_roster, select_signing_key
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.formats.atomic_file import replace_file
@@ -83,13 +83,13 @@ def restore_backup(
         with network.open_registry() as registry:
             if paths:
                 roster = _find_newest_roster(network, paths, keys)
+                record_restored_state(registry, roster)
                 if roster.version > registry.get_published_version():
                     adopt_roster(registry, roster)
                     registry.record_publication(roster.version, roster.current_key)
                     network.replace_signing_key(
                         select_signing_key(roster.key_chain, keys), bytes(roster.data)
                     )
-                registry.save_restored_roster(roster)
             registry.log_action(f"restore a backup with roster version {registry.get_published_version()}")
             if not keeps_codes:
                 cancel_unused_codes(registry)

@@ -62,7 +62,8 @@ async def execute_order(
     from quakemesh.gateway.trust import TrustStore
 
     key = network.read_signing_key()
-    network.log_urgent_action(f"order {type(order).__name__.lower()} {order.event_id}")
+    description = f"order {type(order).__name__.lower()} {order.event_id}"
+    log_task = asyncio.create_task(asyncio.to_thread(network.log_urgent_action, description))
     outcomes: dict[str, OrderReceipt | str] = dict.fromkeys(gateway_urls, "no response")
     trust = TrustStore(network.settings.network_key)
     # As a relay, it also receives the cancellation of an alert that has expired.
@@ -90,6 +91,7 @@ async def execute_order(
     finally:
         for sender in senders:
             sender.cancel()
+        await log_task
 
 
 async def _resend_order(

@@ -61,13 +61,17 @@ def catch_up_after_restore(network: Network, registry: Registry) -> Roster | Non
     previous = _read_previous_roster(network, registry)
     if previous is None or previous.version >= registry.get_version_min():
         return previous
-    base = Roster(registry.get_restored_roster(), previous.network_key)
-    known = max(base, previous, key=lambda roster: roster.version)
-    newest = fetch_newest_roster(known, [network.read_signing_key()], network.settings.catalog_url)
+    key = network.read_signing_key()
+    with registry.release_lock():
+        newest = fetch_newest_roster(previous, [key], network.settings.catalog_url)
+    previous = network.read_roster()
+    if previous.version >= registry.get_version_min():
+        return previous
+    base = Roster(registry.get_restored_state().roster_content, previous.network_key)
+    newest = max(base, previous, newest, key=lambda roster: roster.version)
     if newest is not base:
         has_changes = registry.has_unpublished_changes()
-        adopt_roster(registry, newest, base)
-        registry.save_restored_roster(newest)
+        adopt_roster(registry, newest)
         registry.record_publication(previous.version, previous.current_key, has_changes)
         registry.log_action(f"recover roster version {newest.version}, which the restore lacked")
         # The registry must have the members of a roster before the file does.

@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 
 from quakemesh.errors import InputError
-from quakemesh.protocol.roster import Address, Member, Roster
+from quakemesh.protocol.roster import Address, Member
 from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
 from quakemesh.seismology.types import Station
 
@@ -81,6 +81,16 @@ class Action(msgspec.Struct, frozen=True):
     time: float
     actor: str
     description: str
+
+
+class RestoredState(msgspec.Struct, frozen=True):
+    """The latest recovered roster, and what the registry would hold without the changes since the restore."""
+
+    roster_content: bytes
+    entries: dict[str, Entry]
+    quarantined_site_ids: set[str]
+    detector_settings: DetectorSettings
+    is_shadow_mode: bool
 
 
 _decode_entry = msgspec.json.Decoder(Entry).decode
@@ -166,15 +176,15 @@ class Registry:
         """Return the lowest roster version that may be published after the last restore, or 0."""
         return self._select_integer("SELECT coalesce(max(value), 0) FROM flags WHERE name = 'version_min'")
 
-    def get_restored_roster(self) -> bytes:
-        """Return the latest roster whose content was recovered after the last restore."""
-        (content,) = self._connection.execute(
-            "SELECT value FROM flags WHERE name = 'restored_roster'"
-        ).fetchone()
-        return bytes(content)
+    def get_restored_state(self) -> RestoredState:
+        (content,) = self._connection.execute("SELECT value FROM flags WHERE name = 'restored'").fetchone()
+        return msgspec.msgpack.decode(content, type=RestoredState)
 
-    def save_restored_roster(self, roster: Roster) -> None:
-        rows = {"version_min": roster.version + _SKIPPED_VERSION_COUNT, "restored_roster": bytes(roster.data)}
+    def save_restored_state(self, state: RestoredState, roster_version: int) -> None:
+        rows = {
+            "version_min": roster_version + _SKIPPED_VERSION_COUNT,
+            "restored": msgspec.msgpack.encode(state),
+        }
         self._connection.executemany("REPLACE INTO flags VALUES (?, ?)", rows.items())
 
     def get_published_version(self) -> int:
@@ -210,7 +220,14 @@ class Registry:
 
     def commit_changes(self) -> None:
         """Start another transaction. Other writers can run between the two."""
+        with self.release_lock():
+            pass
+
+    @contextlib.contextmanager
+    def release_lock(self) -> Iterator[None]:
+        """Commit, and start another transaction after the block."""
         self._connection.execute("COMMIT")
+        yield
         self._connection.execute("BEGIN IMMEDIATE")
 
     def list_actions(self) -> list[Action]:

@@ -6,34 +6,53 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from quakemesh.administration.positions import round_position
-from quakemesh.administration.registry import Entry, Registry
+from quakemesh.administration.registry import Entry, Registry, RestoredState
 from quakemesh.protocol.roster import Roster
 
 _StructT = TypeVar("_StructT", bound=msgspec.Struct)
 
 
-def adopt_roster(registry: Registry, roster: Roster, base: Roster | None = None) -> None:
-    """Copy `roster` into `registry`, or only its differences from `base`, which keeps newer local changes."""
-    _adopt_members(registry, roster, base)
-    site_ids = registry.get_quarantined_sites()
-    if base is None:
-        added_ids, removed_ids = roster.quarantined_site_ids, site_ids - roster.quarantined_site_ids
-    else:
-        added_ids = roster.quarantined_site_ids - base.quarantined_site_ids
-        removed_ids = set(base.quarantined_site_ids - roster.quarantined_site_ids)
+def record_restored_state(registry: Registry, roster: Roster) -> None:
+    """Later changes to `registry` take precedence over the rosters that it adopts."""
+    state = RestoredState(
+        bytes(roster.data),
+        {entry.node_id: entry for entry in registry.list_entries()},
+        registry.get_quarantined_sites(),
+        registry.get_detector_settings(),
+        registry.is_shadow_mode(),
+    )
+    registry.save_restored_state(state, roster.version)
+
+
+def adopt_roster(registry: Registry, roster: Roster) -> None:
+    """Copy `roster` into `registry`, and keep the changes since `record_restored_state`."""
+    base = registry.get_restored_state()
+    entries = _list_entries(roster, base)
+    published_site_ids = set(roster.quarantined_site_ids)
     if not roster.lists_quarantined_sites:
-        removed_ids &= {roster.get_member(node_index).station.site_id for node_index in roster.sensor_indexes}
-    registry.save_quarantined_sites(site_ids - removed_ids | added_ids)
-    settings = registry.get_detector_settings()
-    base_settings = settings if base is None else base.detector_settings
-    registry.save_detector_settings(_merge_fields(base_settings, settings, roster.detector_settings))
-    if base is None or roster.is_shadow_mode != base.is_shadow_mode:
+        active_site_ids = {entry.station.site_id for entry in entries if entry.is_active_node}
+        published_site_ids |= base.quarantined_site_ids - active_site_ids
+    site_ids = registry.get_quarantined_sites()
+    added_ids, released_ids = site_ids - base.quarantined_site_ids, base.quarantined_site_ids - site_ids
+    registry.save_quarantined_sites(published_site_ids - released_ids | added_ids)
+    registry.save_detector_settings(
+        _merge_fields(base.detector_settings, registry.get_detector_settings(), roster.detector_settings)
+    )
+    if registry.is_shadow_mode() == base.is_shadow_mode:
         registry.save_shadow_mode(roster.is_shadow_mode)
+    _adopt_members(registry, entries, base)
+    state = RestoredState(
+        bytes(roster.data),
+        base.entries | {entry.node_id: entry for entry in entries},
+        published_site_ids,
+        roster.detector_settings,
+        roster.is_shadow_mode,
+    )
+    registry.save_restored_state(state, roster.version)
 
 
-def _adopt_members(registry: Registry, roster: Roster, base: Roster | None) -> None:
+def _adopt_members(registry: Registry, published_entries: list[Entry], base: RestoredState) -> None:
     """A member that enrolled after the restore gives its unpublished index to the published owner."""
-    published_entries = _list_entries(roster)
     owners = {(entry.node_index, entry.node_id, entry.public_key) for entry in published_entries}
     displaced_entries = [
         entry
@@ -42,18 +61,17 @@ def _adopt_members(registry: Registry, roster: Roster, base: Roster | None) -> N
     ]
     for entry in displaced_entries:
         registry.save_entry(replace(entry, public_key=None, node_index=None, invitation=None))
-    base_entries = {} if base is None else {entry.node_id: entry for entry in _list_entries(base)}
     for entry in published_entries:
         known = registry.find_by_id(entry.node_id) or entry
-        if (base_entry := base_entries.get(entry.node_id)) == entry:
-            continue
-        if base_entry is not None:
-            is_unmoved = round_position(known.station) == base_entry.station
-            entry = _merge_fields(
-                base_entry, replace(known, station=base_entry.station) if is_unmoved else known, entry
+        merged = _merge_fields(base.entries.get(entry.node_id, known), known, entry)
+        registry.save_entry(
+            replace(
+                merged,
+                public_key=entry.public_key,
+                node_index=entry.node_index,
+                is_revoked=known.is_revoked or entry.is_revoked,
             )
-        station = known.station if round_position(known.station) == entry.station else entry.station
-        registry.save_entry(replace(entry, station=station, is_revoked=known.is_revoked or entry.is_revoked))
+        )
     published_ids = {entry.node_id for entry in published_entries}
     published_keys = {entry.public_key for entry in published_entries}
     for entry in displaced_entries:
@@ -66,8 +84,12 @@ def _merge_fields(base: _StructT, local: _StructT, published: _StructT) -> _Stru
     return replace(published, **dict(asdict(local).items() - asdict(base).items()))
 
 
-def _list_entries(roster: Roster) -> list[Entry]:
-    return [
-        replace(msgspec.convert(roster.get_member(index), Entry, from_attributes=True), node_index=index)
-        for index in range(len(roster))
-    ]
+def _list_entries(roster: Roster, base: RestoredState) -> list[Entry]:
+    """A member that has not moved keeps its exact position."""
+    entries = []
+    for node_index in range(len(roster)):
+        entry = msgspec.convert(roster.get_member(node_index), Entry, from_attributes=True)
+        exact_station = base.entries.get(entry.node_id, entry).station
+        station = exact_station if round_position(exact_station) == entry.station else entry.station
+        entries.append(replace(entry, station=station, node_index=node_index))
+    return entries

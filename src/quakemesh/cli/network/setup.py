@@ -43,7 +43,7 @@ def publish_changes(
     """Sign the next roster version now, without waiting for the registrar."""
     network = Network(directory)
     with network.open_registry() as registry:
-        if not registry.has_unpublished_changes():
+        if not (reset_committee or registry.has_unpublished_changes()):
             catch_up_after_restore(network, registry)
         version = publish_roster(network, registry, reset_committee)
         if version is None:
