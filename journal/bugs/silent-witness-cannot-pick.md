@@ -10,7 +10,9 @@
   is 3 s overdue.
 - **Tried and failed:** A moving mean of the delay. The backlog in the pipe at boot made prompt sensors late for over 6 s,
   so it is now the median of nine means of a second each.
-- **Cost:** A late node's picks still count, but it no longer refutes noise, or counts among the four sensors that a
-  gateway's `can_warn` needs. That flag comes 3 to 4 s later after a boot.
+- **Also failed:** Reporting a late node as having no sensor. A reviewer (a model) showed that a burst at 5 adjacent homes of
+  14 sites then counted as most of the network, and alerted. Heartbeats and summaries now mark late nodes, which count in
+  that rule and in the silent test (`tests/mesh/test_late_sensors.py`). Earlier releases ignore the mark.
+- **Cost:** A late node's silence does not refute noise that spans over 1 km. `can_warn` comes 3 to 4 s later after a boot.
 - **Test:** `tests/node/test_sensing.py` and
   `test_node_is_no_witness_from_its_first_heartbeat_until_its_picker_is_ready`.

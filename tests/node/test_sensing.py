@@ -75,6 +75,8 @@ def test_silence_is_evidence_only_if_a_pick_would_arrive_in_time(
 ):
     sensing, node = run_sensing(50, config, Signal(60).build_blocks(round(100 * packet_s)), delay_s)
     assert {call.args[0] for call in node.set_sensing.call_args_list[-40:]} == {is_expected}
+    *_, is_late = node.set_sensing.call_args.args
+    assert is_late != is_expected
     assert (sensing.monitor.state, sensing.list_faults()) == ("ok", [])
 
 

@@ -41,6 +41,7 @@ class LocalMember:
         self.counters: Counter[str] = Counter()
         self.active_roles: set[Role] = set()
         self.is_sensing = True
+        self.is_late = False
         self.is_cell_dense = _is_cell_dense(roster, node_index)
         self._clock = clock
         self._replaced_rosters: list[tuple[float, int]] = []
@@ -94,4 +95,6 @@ class LocalMember:
         return self.cell, self.district
 
     def build_heartbeat(self, event_digest: int, role: Role, is_urgent: bool = False) -> Heartbeat:
-        return Heartbeat(role, self.chain.current.number, event_digest, self.is_sensing, is_urgent)
+        return Heartbeat(
+            role, self.chain.current.number, event_digest, self.is_sensing, is_urgent, self.is_late
+        )

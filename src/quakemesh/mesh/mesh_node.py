@@ -238,11 +238,11 @@ class MeshNode:
         self._reporter.report_amplitude(update)
         return self._finish_input()
 
-    def set_sensing(self, is_sensing: bool, now: Instant) -> Effects:
+    def set_sensing(self, is_sensing: bool, now: Instant, is_late: bool = False) -> Effects:
         """Report whether the sensor works. Without one, silence is no evidence against a quake."""
         self._begin_input(now)
-        if is_sensing != self._member.is_sensing:
-            self._member.is_sensing = is_sensing
+        if (is_sensing, is_late) != (self._member.is_sensing, self._member.is_late):
+            self._member.is_sensing, self._member.is_late = is_sensing, is_late
             self._heartbeat_timer.start_throttled(1.0)
         return self._finish_input()
 

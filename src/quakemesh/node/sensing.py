@@ -77,9 +77,10 @@ class Sensing:
                 self._logged_summary = summary
                 _logger.info("sensor state changed", extra=summary)
             is_healthy = set(faults) <= {"tilt"} and not self.is_cloned()
+            is_late = is_healthy and self.monitor.state == "ok" and self.monitor.is_late(*self._read_clocks())
             is_healthy &= self._config is None or self.monitor.would_pick_in_time(*self._read_clocks())
             has_fresh_pick = self._endpoint.read_clock().monotonic - self._pick_time < PICK_AGE_S_MAX
-            self._set_sensing(self.monitor.state == "ok" and (is_healthy or has_fresh_pick))
+            self._set_sensing(self.monitor.state == "ok" and (is_healthy or has_fresh_pick), is_late)
 
     def list_faults(self) -> list[Finding]:
         return [finding for finding in self.monitor.list_findings(*self._read_clocks()) if finding.remedy]
@@ -109,9 +110,11 @@ class Sensing:
         """Return the host's time, and how far it is behind the peers'."""
         return self._endpoint.read_clock(), self._endpoint.node.clock_offset_s or 0.0
 
-    def _set_sensing(self, is_sensing: bool) -> None:
+    def _set_sensing(self, is_sensing: bool, is_late: bool = False) -> None:
         endpoint = self._endpoint
-        endpoint.execute_effects(endpoint.node.set_sensing(is_sensing, endpoint.read_clock()))
+        endpoint.execute_effects(
+            endpoint.node.set_sensing(is_sensing, endpoint.read_clock(), is_late and not is_sensing)
+        )
 
     def _allocate_sequence(self, trigger: Trigger) -> int:
         """A file is read again at each boot, so its picks need the same numbers to be recognized."""

@@ -76,6 +76,8 @@ class Heartbeat(_Record, frozen=True, tag=2):
     event_digest: int
     is_sensing: bool = True
     is_urgent: bool = False
+    is_late: bool = False
+    """The sensor works, but `is_sensing` is false because its picks arrive too late to be awaited."""
 
 
 class PickReport(_Record, frozen=True, tag=3):
@@ -96,6 +98,8 @@ class Summary(_Record, frozen=True, tag=4):
     observations: bytes
     signed_picks: Evidence
     offline_nodes: Annotated[tuple[NodeIndex, ...], Meta(max_length=CELL_SIZE_MAX)] = ()
+    late_count: SafeInteger = 0
+    """This many of the first `offline_nodes` are only late."""
 
 
 class Poll(_Record, frozen=True, tag=5):

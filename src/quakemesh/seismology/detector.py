@@ -116,6 +116,11 @@ class Detector:
     def set_live(self, node_indexes: IndexArray, is_live: BoolArray) -> None:
         self._has_liveness_changed |= self._sites.set_live(node_indexes, is_live)
 
+    def set_late(self, node_indexes: IndexArray, late_nodes: set[int]) -> None:
+        """Record which of `node_indexes` are not live only because their picks arrive seconds late."""
+        if late_nodes or self._sites.late_nodes:
+            self._sites.late_nodes = self._sites.late_nodes.difference(node_indexes.tolist()) | late_nodes
+
     def set_known_events(self, solutions: Sequence[Solution], cancelled: Sequence[Solution] = ()) -> None:
         """Replace the certified events, whose S waves and coda must not be taken for new quakes.
 

@@ -88,7 +88,9 @@ class Aggregator(RoleMachine):
         self._districts = topology.get_covering_districts(cell)
         self._picks: dict[int, dict[int, _CellPick]] = {member: {} for member in self._members}
         self._members_without_sensor: set[int] = set()
+        self._late_members: set[int] = set()
         self._sent_offline_nodes: tuple[int, ...] = ()
+        self._sent_late_nodes: set[int] = set()
         self._start_time = activation.clock.monotonic
         self._poll_time = self._fragment_poll_time = -math.inf
         self._pacer = SummaryPacer(activation.clock, detector, phase)
@@ -102,6 +104,10 @@ class Aggregator(RoleMachine):
             self._members_without_sensor.discard(sender)
         else:
             self._members_without_sensor.add(sender)
+        if heartbeat.is_late:
+            self._late_members.add(sender)
+        else:
+            self._late_members.discard(sender)
         self._report_liveness()
 
     def handle_pick_report(self, sender: int, report: PickReport) -> None:
@@ -184,6 +190,7 @@ class Aggregator(RoleMachine):
     def inherit_state(self, previous: Self) -> None:
         self._picks |= {member: previous._picks[member] for member in previous._picks.keys() & self._members}
         self._members_without_sensor = previous._members_without_sensor
+        self._late_members = previous._late_members
 
     def _list_district_routes(self) -> list[Route]:
         districts = set(self._districts)
@@ -193,7 +200,10 @@ class Aggregator(RoleMachine):
         return [self._routes.get_district_route(district) for district in sorted(districts)]
 
     def _report_liveness(self) -> None:
-        if self._list_offline_nodes() != self._sent_offline_nodes:
+        if (
+            self._list_offline_nodes() != self._sent_offline_nodes
+            or self._find_late_nodes() != self._sent_late_nodes
+        ):
             self._summary_timer.start_throttled(_PICK_INTERVAL_S)
 
     def _is_polled(self) -> bool:
@@ -234,6 +244,9 @@ class Aggregator(RoleMachine):
             node for node in self._members if node in suspects or node in self._members_without_sensor
         )
 
+    def _find_late_nodes(self) -> set[int]:
+        return (self._late_members & self._members_without_sensor).difference(self._detector.suspects)
+
     def _list_recent_picks(self) -> list[_CellPick]:
         picks = [pick for member_picks in self._picks.values() for pick in member_picks.values()]
         now = self._clock.monotonic
@@ -255,11 +268,15 @@ class Aggregator(RoleMachine):
         recent, offline_nodes = self._list_recent_picks(), self._list_offline_nodes()
         self._pacer.add_weight(len(set(offline_nodes).symmetric_difference(self._sent_offline_nodes)))
         self._sent_offline_nodes = offline_nodes
+        self._sent_late_nodes = late_nodes = self._find_late_nodes()
+        offline_nodes = tuple(sorted(offline_nodes, key=lambda node: node not in late_nodes))
         now = self._clock.monotonic
         for pick in recent:
             pick.published_time = min(pick.published_time, now)
         records = b"".join(pick.record for pick in recent)
-        summary = Summary(self._clock.wall_ms, records, self._select_signed_picks(recent), offline_nodes)
+        summary = Summary(
+            self._clock.wall_ms, records, self._select_signed_picks(recent), offline_nodes, len(late_nodes)
+        )
         lifetime_s = min((pick.expiry_time - now for pick in recent), default=PICK_AGE_S_MAX)
         for route in self._list_district_routes():
             route.publish(Summary, summary, lifetime_s, pacer=self._pacer)

@@ -34,6 +34,7 @@ class _Reports:
     received_time: float = 0.0
     reference_time_ms: int = 0
     offline_nodes: tuple[int, ...] = ()
+    late_nodes: tuple[int, ...] = ()
     records: RecordTable = field(default_factory=RecordTable)
     signed_picks: tuple[Pick, ...] = ()
     unchecked_picks: tuple[Pick, ...] = ()
@@ -88,6 +89,7 @@ class CellView:
         if not 0 < reports.reference_time_ms - summary.reference_time_ms < _REORDERING_MS_MAX:
             reports.reference_time_ms = summary.reference_time_ms
             reports.offline_nodes = summary.offline_nodes
+            reports.late_nodes = summary.offline_nodes[: summary.late_count]
         reports.received_time = clock.monotonic
         self.route.verify_claim(sender)
 
@@ -95,6 +97,15 @@ class CellView:
         """Count `peers` as failed before their timeout. Return whether that changes anything in this cell."""
         previous, self._overdue_members = self._overdue_members, self._member_set.intersection(peers)
         return previous != self._overdue_members
+
+    def find_late_nodes(self) -> set[int]:
+        """Return the offline members that work but pick late, according to at least half of the replicas."""
+        reports = [self._reports[replica].late_nodes for replica in self._replicas]
+        return {
+            node
+            for node in self.offline_nodes - self._quarantined_nodes - self._detector.suspects
+            if 2 * sum(node in report for report in reports) >= max(1, len(reports))
+        }
 
     def reset_changes(self) -> None:
         """Make the next `collect_changes` return everything, for a new detector."""

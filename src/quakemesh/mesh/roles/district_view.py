@@ -106,6 +106,7 @@ class DistrictView:
             if is_live is not None:
                 self._quake_detector.set_live(self._views[cell].members, is_live)
                 has_liveness_changed = True
+            self._quake_detector.set_late(self._views[cell].members, self._views[cell].find_late_nodes())
             for observation in observations.values() if self._failure_count < _REBUILD_COUNT_MAX else ():
                 self._quake_detector.add_observation(observation)
             self._detector_log.add_records(observations)

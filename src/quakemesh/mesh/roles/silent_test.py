@@ -62,7 +62,7 @@ class SilentTestRelay:
 
     def _is_working(self, role: Role) -> bool:
         if role is Role.MEMBER:
-            return self._member.is_sensing
+            return self._member.is_sensing or self._member.is_late
         return role in self._member.active_roles and (role is not Role.COMMITTEE or self._can_vote())
 
 

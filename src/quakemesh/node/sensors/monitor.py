@@ -109,13 +109,17 @@ class SensorMonitor:
                 self._has_new_signal = False
                 self.close_interval()
 
-    def would_pick_in_time(self, now: Instant, host_error_s: float) -> bool:
-        """Return whether a wave at this moment would give a pick before the detector stops waiting for it."""
+    def is_late(self, now: Instant, host_error_s: float) -> bool:
+        """Return whether the sensor gives picks, but usually after the detector has stopped waiting."""
         return (
             self._is_armed
-            and now.monotonic - self._signal_time <= _WITNESS_PACKET_S_MAX
-            and self.measure_delay_s(now, host_error_s) + self._get_excess_delay_s() <= _WITNESS_DELAY_S_MAX
+            and self.measure_delay_s(now, host_error_s) + self._get_excess_delay_s() > _WITNESS_DELAY_S_MAX
         )
+
+    def would_pick_in_time(self, now: Instant, host_error_s: float) -> bool:
+        """Return whether a wave at this moment would give a pick before the detector stops waiting for it."""
+        has_samples = now.monotonic - self._signal_time <= _WITNESS_PACKET_S_MAX
+        return self._is_armed and has_samples and not self.is_late(now, host_error_s)
 
     def close_interval(self) -> None:
         if self._has_new_signal:

@@ -84,6 +84,7 @@ class SiteMap:
         self._node_rows = {node: row for row, node in enumerate(node_indexes.tolist())}
         self._is_node_live = np.ones(len(node_indexes), dtype=np.bool_)
         self.muted_nodes: set[int] = set()
+        self.late_nodes: set[int] = set()
         self.node_counts = np.bincount(self._node_sites)
         self.is_live: BoolArray = np.ones(self.site_count, dtype=np.bool_)
         self.live_site_count = self.site_count
@@ -122,6 +123,11 @@ class SiteMap:
         if has_changed:
             self._update_live_sites()
         return has_changed
+
+    def count_working_sites(self) -> int:
+        """Return the number of sites that would pick a quake, in time or late."""
+        late_sites = set(map(self.get_site, self.late_nodes - self.muted_nodes))
+        return self.live_site_count + sum(site is not None and not self.is_live[site] for site in late_sites)
 
     def set_muted(self, node_index: int, is_muted: bool) -> None:
         """A muted node counts as not live, whatever `set_live` says."""

@@ -37,7 +37,7 @@ def is_weak_within_footprint(context: CandidateContext) -> bool:
     if not context.fits_one_footprint:
         return False
     ratio_min = float(np.interp(context.candidate.radius_km, _FOOTPRINT_RADII_KM, _FOOTPRINT_SHAKING_RATIOS))
-    if 2 * context.pick_count <= context.sites.live_site_count + len(context.sites.muted_nodes):
+    if 2 * context.pick_count <= context.sites.count_working_sites() + len(context.sites.muted_nodes):
         return True
     # A record that is received late has decayed, but a node extends one only if its shaking has lasted.
     lasting_peaks = [
