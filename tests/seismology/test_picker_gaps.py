@@ -1,9 +1,14 @@
 """The picker on a stream that loses packets, or whose sensor fails during shaking."""
 
+import itertools
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from support.seismology.signals import Signal, pick_arrival_times
+from quakemesh.simulation.scenario import QuakeSpec, load_scenario
+from quakemesh.simulation.synthetic_world import SyntheticWorld
+from support.seismology.signals import Signal, join_samples, pick_arrival_times
 
 
 def drop_packets(signal, start_time, packet_count):
@@ -30,3 +35,19 @@ def test_lost_packets_in_a_coda_are_not_picked(packet_count):
         assert pick_arrival_times(drop_packets(signal, start_time, packet_count)) == pytest.approx(
             [5], abs=0.05
         )
+
+
+@pytest.mark.parametrize("has_noise", [False, True])
+def test_sensors_that_stop_following_the_ground_during_shaking_do_not_pick(has_noise):
+    scenario = replace(load_scenario("quake"), duration_s=79, quakes=tuple(map(QuakeSpec, (15, 35, 55, 75))))
+    world, signal = SyntheticWorld(scenario, 300, "district", seed=6423, site_delay_s=0.2), Signal(32)
+    for node_index in range(40):
+        samples = join_samples(
+            itertools.islice(world.generate_blocks(node_index, 50.0, 1.0, lambda: ([], [])), 32)
+        )
+        noise_m_s2 = 0.001 if has_noise else 1e-6
+        samples[:, 2900:] = np.random.default_rng(node_index).normal(
+            samples[:, 2900:2901], noise_m_s2, (3, 300)
+        )
+        signal.samples = samples
+        assert 75 < max(pick_arrival_times(signal.build_blocks(start_time=50.0))) < 78.9, f"{node_index=}"

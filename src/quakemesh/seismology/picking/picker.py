@@ -12,7 +12,8 @@ All deadlines are sample counts, so the output does not depend on how the stream
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import islice
+from itertools import islice, pairwise
+from statistics import fmean
 
 from quakemesh.seismology.picking.amplitude import AmplitudeTracker
 from quakemesh.seismology.picking.onset import (
@@ -45,6 +46,7 @@ _DEGLITCHED_RATIO = 2.5
 # At these times (s) after a crossing, a lower ratio over all its samples confirms a weak onset. The longer
 # mean fluctuates less, but testing it at every sample would let glitches pass.
 _DEADLINE_DEGLITCHED_RATIOS = {0.05: 1.7, 0.09: 1.6}
+_STOPPED_ENERGY_RATIO = 0.1
 _ONSET_SEARCH_S = 1.0
 _FULL_QUALITY_RATIO = 100.0
 _SAMPLE_RATE_TOLERANCE = 0.05
@@ -202,7 +204,8 @@ class _StreamPicker:
         energy_min = _DEGLITCHED_RATIO * crossing.background_energy
         if crossing.is_whitened:
             whitening = self._sta_lta.whitening
-            return whitening.measure_deglitched_energy(whitening.sta_length + elapsed_count) > energy_min
+            energy = whitening.measure_deglitched_energy(whitening.sta_length + elapsed_count)
+            return energy > energy_min and not self._has_shaking_stopped(whitening.sta_length + elapsed_count)
         raw_samples = self._sta_lta.get_raw(2 * self._sta_length + elapsed_count)
         deadline_ratio = self._deadline_ratios.get(elapsed_count)
         return measure_deglitched_energy(raw_samples, self._sta_length) > energy_min or (
@@ -210,6 +213,11 @@ class _StreamPicker:
             and measure_deglitched_energy(raw_samples, self._sta_length + elapsed_count)
             > deadline_ratio * crossing.background_energy
         )
+
+    def _has_shaking_stopped(self, sample_count: int) -> bool:
+        """A sensor that fails during shaking is as unpredictable as a new wave, but a wave adds motion."""
+        energies = [math.dist(*pair) ** 2 for pair in pairwise(self._sta_lta.get_raw(sample_count))]
+        return fmean(energies[-self._confirmation_length :]) < _STOPPED_ENERGY_RATIO * fmean(energies)
 
     def _confirm_crossing(self, crossing: _Crossing) -> list[Trigger]:
         elapsed_count = self._sta_lta.sample_count - crossing.sample_count
