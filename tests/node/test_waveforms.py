@@ -147,7 +147,9 @@ async def test_recording_is_saved_at_the_alert_and_continued_after_a_power_cut(
     monkeypatch.setattr(waveform_service, "SAVE_INTERVAL_S", 600)
     async with capture_quakes(tmp_path / "running", fill_buffer(range(19)), 19, quakes):
         await wait_for_recording(tmp_path / "running", "a", 19)
-        directory = shutil.copytree(tmp_path / "running", tmp_path / "crashed")
+        # The writer removes its empty staging directory just after the recording appears.
+        ignore_staging = shutil.ignore_patterns(".*")
+        directory = shutil.copytree(tmp_path / "running", tmp_path / "crashed", ignore=ignore_staging)
     monkeypatch.setattr(waveform_service, "SAVE_INTERVAL_S", 0.01)
     async with capture_quakes(
         directory, fill_buffer(range(20, 110)), 110, quakes if is_alerted_again else {}
