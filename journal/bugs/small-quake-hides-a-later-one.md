@@ -12,5 +12,8 @@
 - **Regression:** a reviewing tester (a model) found that the S wave of a quake 130 to 220 km away then got a second ID, in 16 of 24 cases. A small network puts
   such a source far too near. A horizontal wave with the moveout of that S wave is now absorbed for 36 s, unless it is eight times as strong. Of 40 quakes 60 to
   220 km away, 4 have a second ID, as before both changes. With that and the new coda weights, 1 of the 400 pairs fails.
+- **Second regression:** another tester (a model) found that in a small network, any shallow quake at the same epicenter has that moveout, so 39 of 40 were hidden
+  25 to 34 s after a local one. The delay is now also limited to four times what the known quake's distance allows. That hides none of the 40, and 4 of the 40
+  regional quakes have a second ID. A ratio of 3 gave 0 and 8, and one of 5 gave 4 and 2.
 - **Cost:** none in `identity`: of 400 single real and simulated quakes, the same 8 have a second ID.
 - **Test:** the tests of a shallow quake and of an expiring alert in `tests/seismology/test_identity.py`.

@@ -287,3 +287,12 @@ def test_rupture_that_has_shaken_for_long_can_outlast_its_estimate():
 @pytest.mark.xfail(reason="a quake 4 to 6 s after a nearby one resembles a part of that rupture", strict=True)
 def test_quake_that_begins_before_the_previous_shaking_has_decayed_gets_its_own_id():
     assert {name for _, name in run_seed("swarm", (10, 150), 2)[1]} == {"due"}
+
+
+@pytest.mark.parametrize("delay_s", [25.0, 32.0])
+def test_shallow_quake_at_the_epicenter_of_a_local_one_is_not_its_regional_s_wave(delay_s):
+    stations = draw_stations(8, side_km=8)
+    for seed in range(3):
+        signals = build_signals(stations, (2.0, 3.0, 3.0), 0.4, seed, 45)
+        add_quake(signals, stations, (2.0, 3.0, 3.0), 1.2, seed + 10, delay_s, p_shares=(1.0, 0.4))
+        assert count_event_ids(stations, signals) == 2

@@ -37,6 +37,7 @@ _UPDATE_DELAY_S = 0.5
 _LOCATED_UNCERTAINTY_KM = 6.0
 _LOCATED_SITE_COUNT = 12
 _LEAD_S_MIN = 1.0
+_REGIONAL_DISTANCE_RATIO = 4.0
 _REGIONAL_S_DELAY_S_MAX = 36.0  # About 300 km.
 _SHARED_WARNING_S_MAX = PICK_AGE_S_MAX / 2
 # An S wave is usually two to five times as strong as its P wave.
@@ -86,15 +87,18 @@ def is_horizontal_shaking(quake: KnownQuake, track: Track) -> bool:
     """Return whether `track` is an S wave, or is horizontal while `quake` still shakes.
 
     The P wave of a shallow quake is horizontal too, so afterwards the moveout must be that of its S wave.
-    The delay is free, since a small network puts a regional quake far too near.
+    Its delay may be several times the limit, since a small network puts a regional quake far too near.
     """
     duration_s = _compute_rupture_s_max(quake, track.onset.time) + _CODA_S
     s_delays_s = _compute_line_delays_s(quake, track, np.array(_VP_VS_RATIOS))
+    s_delay_s_max = min(
+        _REGIONAL_DISTANCE_RATIO * compute_s_delay_s_max(quake.solution), _REGIONAL_S_DELAY_S_MAX
+    )
     solutions = filter(None, (quake.solution, quake.certified_solution))
     return track.phase_hint is PhaseHint.S and (
         track.wave.is_s_wave
         or any(is_in_shaking(item, track.solution, duration_s) for item in solutions)
-        or _has_constant_delay(track, s_delays_s, _REGIONAL_S_DELAY_S_MAX)
+        or _has_constant_delay(track, s_delays_s, s_delay_s_max)
     )
 
 
