@@ -9,4 +9,5 @@
   generated nodes picked the first quake, against 30.
 - **Rejected:** Filling in a missing axis, which would put invented samples in the recordings.
 - **Cost:** An onset inside a bridged gap is dated up to 0.25 s late.
+- **Open:** For 2.5 s after a gap, an aftershock weaker than the coda is missed. A test of this is expected to fail.
 - **Test:** `tests/seismology/test_picker_gaps.py`.

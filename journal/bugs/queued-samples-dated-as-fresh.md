@@ -8,4 +8,5 @@
   Samples that may be either old or fresh are skipped.
 - **Cost:** The first packet after a real outage is dated before it, and up to 0.1 s after it is skipped. A script that
   itself holds old samples back for over 0.1 s after the pause still needs a time column.
+- **Open:** An OpenEEW message that follows a lost one is dated one packet early. A test of this is expected to fail.
 - **Test:** `tests/node/sensors/test_irregular_streams.py`.

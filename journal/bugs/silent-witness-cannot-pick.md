@@ -14,5 +14,6 @@
   14 sites then counted as most of the network, and alerted. Heartbeats and summaries now mark late nodes, which count in
   that rule and in the silent test (`tests/mesh/test_late_sensors.py`). Earlier releases ignore the mark.
 - **Cost:** A late node's silence does not refute noise that spans over 1 km. `can_warn` comes 3 to 4 s later after a boot.
+- **Open:** So that its pick counts, a late node is a witness for 30 s after it. A test of this is expected to fail.
 - **Test:** `tests/node/test_sensing.py` and
   `test_node_is_no_witness_from_its_first_heartbeat_until_its_picker_is_ready`.

@@ -110,9 +110,9 @@ def test_frequent_gaps_fail_the_running_check_and_the_calibration(run_sensing):
 
 @pytest.mark.parametrize("marker", [-9999.0, 1e300])
 def test_impossible_samples_are_skipped(run_sensing, marker):
-    signal = Signal(15).add_wave(10.1, 1.0)
+    signal = Signal(200).add_wave(10.1, 1.0)  # High noise is a fault only after 180 s.
     signal.samples[:, ::50] = marker
-    sensing, node = run_sensing(15, STDIN, signal.build_blocks())
+    sensing, node = run_sensing(200, STDIN, signal.build_blocks())
     assert (node.report_trigger.call_count, sensing.list_faults()) == (1, [])
 
 
@@ -129,3 +129,8 @@ def test_picks_of_a_file_have_the_same_sequences_at_each_boot(run_sensing, tmp_p
     nodes = [run_sensing(40, MiniseedConfig(tmp_path, "HOME", 1.0), blocks)[1] for _ in range(2)]
     first, second = ({call.args[1] for call in node.report_trigger.call_args_list} for node in nodes)
     assert first == second and len(first) == 2
+
+
+@pytest.mark.xfail(reason="a node counts as sensing for 30 s after its own pick", strict=True)
+def test_late_node_is_no_witness_20_s_after_its_own_pick(run_sensing):
+    assert not is_witness(run_sensing(30, SEEDLINK, Signal(40).add_wave(7, 1.0).build_blocks(100), 3.0)[1])

@@ -176,3 +176,12 @@ def test_file_loses_only_the_record_whose_integrity_check_fails(tmp_path, caplog
     (path := tmp_path / "record.mseed").write_bytes(records)
     assert np.array_equal(join_samples(read_miniseed_blocks(path, "HOME", 1.0, 1.0)), COUNTS[:, :500])
     assert "integrity" in caplog.text
+
+
+@pytest.mark.xfail(reason="a lost message looks like a delayed one", strict=True, raises=AssertionError)
+def test_openeew_message_after_a_lost_one_has_its_own_time():
+    decoder = OpenEewDecoder(OpenEewConfig("localhost", "a", sample_rate_hz=32))
+    for second in (1, 2, 4):
+        message = {"device_id": "a", "device_t": second, **{axis: [second] * 32 for axis in "xyz"}}
+        block = decoder.decode_block(json.dumps(message).encode(), second + 0.1)
+    assert block.start_time == pytest.approx(3.13, abs=0.1)
