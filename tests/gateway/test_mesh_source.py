@@ -16,6 +16,7 @@ from quakemesh.member.environment import Environment
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.runtime import run_node
 from quakemesh.node.siren import SirenConfig
+from quakemesh.node.siren_history import SirenHistory
 from quakemesh.protocol.keys import write_signing_key
 from quakemesh.protocol.orders import Cancellation, Drill, sign_order
 from quakemesh.protocol.roster import build_roster
@@ -224,3 +225,33 @@ async def test_can_warn_follows_the_sensors_with_a_dead_test_url_and_after_a_res
     set_sensing(True)
     await start_gateway(SilentTestConfig(1))
     await wait_until(lambda: any(b'"failing": false' in request.body for request in operator.requests))
+
+
+async def test_node_that_was_down_during_the_cancellation_stops_its_siren(
+    network, mesh_configs, exit_stack, tmp_path
+):
+    def start_node():
+        exit_stack.push_async_callback(cancel_task, task := asyncio.create_task(run_node(config, None)))
+        return task
+
+    def submit_order(order):
+        gateway.execute_effects(
+            gateway.node.submit_order(sign_order(network.signing_key, order), gateway.read_clock())
+        )
+
+    sound_file, cancel_file, deliveries = tmp_path / "sounded", tmp_path / "cancelled", []
+    siren = SirenConfig(("touch", str(sound_file)), ("touch", str(cancel_file)))
+    config = NodeConfig(mesh_configs[0], tmp_path / "data", siren=siren)
+    node = start_node()
+    for mesh in mesh_configs[1:-1]:
+        await exit_stack.enter_async_context(open_endpoint(mesh, Environment(), lambda _effects: None))
+    gateway = await exit_stack.enter_async_context(
+        open_endpoint(mesh_configs[-1], Environment(), lambda effects: deliveries.extend(effects.deliveries))
+    )
+    submit_order(Drill("d", round(time.time() * 1000), network.issue_alert().certificate.alert.solution))
+    await wait_until(lambda: sound_file.exists() and SirenHistory(config.data_directory).path.exists())
+    await cancel_task(node)
+    submit_order(Cancellation("d", round(time.time() * 1000)))
+    await wait_until(lambda: any(item.certificate.alert.status == "cancelled" for item in deliveries))
+    start_node()
+    await wait_until(cancel_file.exists)
