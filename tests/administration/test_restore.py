@@ -179,3 +179,21 @@ async def test_revocation_returns_with_the_only_member_that_has_it(organizer, ol
     organizer.publish_roster("--reset-committee")
     async with run_member(organizer):
         assert (await asyncio.to_thread(organizer.publish_roster, "--reset-committee")).is_revoked(5)
+
+
+@pytest.mark.xfail(
+    reason="a member that the backup lacks has no base for the merge", strict=True, raises=AssertionError
+)
+def test_move_of_a_member_that_was_imported_again_is_kept(organizer, old_files):
+    row = "node_id,site_id,latitude,longitude,elevation_m\nlate,shop,37.81,-122.21,0\n"
+    organizer.import_members(row)
+    organizer.register_members("late")
+    organizer.publish_roster()
+    newest_file = delete_server(organizer)
+    organizer.restore_backup(*old_files)
+    organizer.import_members(row)
+    organizer.run_command(
+        "move", "late", "--site=school", "--latitude=37.8", "--longitude=-122.2", "--elevation-m=0"
+    )
+    shutil.copy(newest_file, organizer.directory)
+    assert organizer.publish_roster().get_member(6).station.site_id == "school"
