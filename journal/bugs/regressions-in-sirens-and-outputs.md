@@ -1,6 +1,6 @@
 # The repairs of sirens and outputs had faults of their own
 
-Found by the tester who reviewed them (a model). Tests are in `tests/node/test_siren.py` and
+Found by the testers who reviewed them (models). Tests are in `tests/node/test_siren.py` and
 `tests/gateway/` (`test_output*.py`, `test_shadow_times.py`).
 
 | Symptom | Cause | Fix |
@@ -14,7 +14,14 @@ Found by the tester who reviewed them (a model). Tests are in `tests/node/test_s
 | A new cancellation was silent after a restart | It was taken for a repeat | Only those from before the start are |
 | A restart undid an explanation's correction | The stored text was sent again | Outputs skip restored explanations |
 | An outdated roster published a shadow-mode quake | Past alerts overtook the new roster | They wait up to 60 s for one that a peer has |
-| An outdated roster withheld a live warning | It was offered only once | A new roster offers it again |
+| An outdated roster withheld a live warning | It was offered only once | A new roster offers it again, at nodes too |
+| A cancellation stopped the next drill or quake | Its command overlapped theirs | A drill waits for it; a real alarm is repeated after it |
+| Updates aborted a live alert at a slow webhook | Each cut the open request | A real warning's request is not cut |
+| An alarm waited 5 s after status 500 | Backoff | An alarm waits at most 1 s |
+| A slow clock revived an alert in a delayed response | The time was only a lower limit | The client asks again |
+
+**Open.** A siren command that takes over 0.5 s to latch can outlast a cancellation that follows at once. It cannot be
+told from a command that is playing.
 
 **Open.** With about 10 to 30 topics, a gateway cannot tell that ntfy exempts it, and schedules replacements over a minute
 or more. If the only gateway dies then, the rest are never sent. ntfy 2.21 answers exempt and limited senders alike, and

@@ -241,3 +241,17 @@ async def test_command_needs_only_a_url(network, gateway):
     assert (record["event_id"], record["status"], record["live"]) == ("a", "active", True)
     assert record["version"] == delivery.certificate.alert.version
     assert record["evidence"] == []
+
+
+async def test_delayed_first_response_revives_no_alert_on_a_slow_clock(
+    network, start_gateway, connect_client, monkeypatch
+):
+    async def handle_late(subscription, *arguments):
+        await asyncio.sleep(3)
+        await handle_heartbeat(subscription, *arguments)
+
+    handle_heartbeat, network.clock_offset_s = Subscription._handle_heartbeat, 3600
+    monkeypatch.setattr(Subscription, "_handle_heartbeat", handle_late)
+    gateway = await start_gateway()
+    gateway.publish(network.issue_alert("expiring", age_s=29, drill=True))
+    await assert_only_live_alert_arrives(network, gateway, await connect_client(gateway.url))

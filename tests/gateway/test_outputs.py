@@ -428,3 +428,29 @@ async def test_live_alert_does_not_wait_for_a_timeout_that_has_grown(network, st
     for count, status in enumerate(("cancelled", "active"), start=1):
         webhook.publish_update(network.issue_alert(status, status=status))
         assert json.loads((await receiver.wait_for_requests(count))[-1].body)["status"] == status
+
+
+async def test_update_does_not_abort_the_request_of_a_live_warning(
+    network, start_receiver, exit_stack, monkeypatch
+):
+    monkeypatch.setattr(output, "REQUEST_TIMEOUT_S", 0.5)
+    receiver = await start_receiver()
+    receiver.is_responsive.clear()
+    webhook = WebhookOutput(WebhookConfig(receiver.url, SECRET))
+    webhook._timeout_s = TIMEOUT_S
+    exit_stack.push_async_callback(cancel_task, asyncio.create_task(webhook.run()))
+    webhook.publish_update(network.issue_alert())
+    await receiver.wait_for_requests(1)
+    webhook.publish_update(network.issue_alert())
+    await asyncio.sleep(1.5)
+    assert len(receiver.requests) == 1
+
+
+async def test_alarm_is_retried_every_second_after_status_500(
+    network, start_gateway, start_receiver, monkeypatch
+):
+    monkeypatch.setattr(output, "_RETRY_DELAY_S_MIN", 2 * TIMEOUT_S)
+    receiver = await start_receiver(500)
+    gateway = await start_gateway(ntfy=(NtfyConfig(receiver.url, LATITUDE, LONGITUDE),))
+    gateway.publish(network.issue_alert())
+    assert (await receiver.wait_for_requests(2))[1].headers["Priority"] == "5"

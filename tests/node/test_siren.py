@@ -265,3 +265,42 @@ async def test_deferred_cancellation_does_not_stop_a_later_drill(tmp_path):
         siren._activations[0].start_time -= 3600
         await asyncio.sleep(0.5)
         assert "cancel a 1" not in await wait_for_commands(tmp_path, 3)
+
+
+@pytest.mark.parametrize(
+    ("sound_s", "cancel_s", "next_fields", "expected_line"),
+    [
+        (0.1, 0.1, {"drill": True}, "sound b"),
+        (0, 2, {"age_s": -100}, "sound b"),
+        pytest.param(
+            *(3, 0, None, "cancel a"),
+            marks=pytest.mark.xfail(reason="a command that latches late looks like one that is playing"),
+        ),
+    ],
+)
+async def test_siren_ends_in_the_state_of_the_last_action(
+    tmp_path, sound_s, cancel_s, next_fields, expected_line
+):
+    command = ("sh", "-c", 'sleep $2; echo "$1 $QUAKEMESH_EVENT_ID" >> "$0"', str(tmp_path / "log"))
+    config = SirenConfig((*command, "sound", str(sound_s)), (*command, "cancel", str(cancel_s)))
+    network, siren = Network(), Siren(config, SCHOOL, SirenHistory(tmp_path))
+    for status in ("active", "cancelled"):
+        siren.handle_delivery(network.issue_alert(drill=True, status=status))
+    if next_fields is not None:
+        if "drill" not in next_fields:
+            await wait_until(lambda: siren._cancellation_count)
+        siren.handle_delivery(network.issue_alert("b", **next_fields))
+    await wait_until(lambda: not siren._tasks)
+    assert (tmp_path / "log").read_text().splitlines()[-1] == expected_line
+
+
+async def test_withheld_warning_sounds_once_released_unless_it_was_cancelled(tmp_path):
+    network, is_released = Network(), asyncio.Event()
+    async with open_siren(tmp_path) as siren:
+        for event_id in "ab":
+            siren.withhold_delivery(network.issue_alert(event_id), is_released.is_set)
+        await asyncio.sleep(0.2)
+        siren.handle_delivery(network.issue_alert("a", status="cancelled"))
+        is_released.set()
+        await wait_until(lambda: not siren._tasks)
+        assert await wait_for_commands(tmp_path, 1) == ["sound b 0"]

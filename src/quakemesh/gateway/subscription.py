@@ -225,6 +225,10 @@ class Subscription:
         previous = self._heartbeats.get(url)
         if previous is None:
             self.clock.add_response(url, heartbeat.time, request_uptime_s)
+            round_trip_s = get_uptime_s() - request_uptime_s
+            if _HEARTBEAT_LAG_S_MAX < round_trip_s < abs(time.time() - heartbeat.time):
+                # The answer is imprecise, and the local clock is too wrong to refine it.
+                await self._request_time(url)
         if self.clock.add_sample(url, heartbeat.time) > _HEARTBEAT_LAG_S_MAX:
             self._has_late_heartbeat[url].set()
         if previous is None and abs(offset_s := time.time() - heartbeat.time) > _CLOCK_OFFSET_S_MAX:

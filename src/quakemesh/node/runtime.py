@@ -138,6 +138,9 @@ class NodeRuntime:
         if not is_withheld or alert.drill or alert.status == "cancelled":
             siren.set_station(node.roster.get_member(node.node_index).station)
             siren.handle_delivery(delivery)
+        else:
+            # The roster may be outdated, and its successor on the way.
+            siren.withhold_delivery(delivery, lambda: began_after_shadow_mode(node.roster, alert))
 
 
 NodeService = Callable[[NodeRuntime], Coroutine[Any, Any, None]]

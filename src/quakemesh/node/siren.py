@@ -30,6 +30,7 @@ _logger = logging.getLogger(__name__)
 
 _ACTIVATION_COUNT_MAX = 64
 _POLL_INTERVAL_S = 0.1
+_DRILL_WAIT_S_MAX = 5.0
 _COMMAND_WAIT_S_MAX = 0.5
 """A command gets this long to take effect before the opposite one starts."""
 
@@ -66,6 +67,7 @@ class Siren:
         self._cancellation_count = 0
         self._tasks: set[asyncio.Task[None]] = set()
         self._cancel_tasks: set[asyncio.Task[None]] = set()
+        self._withheld_tasks: dict[asyncio.Task[None], Delivery] = {}
         self._history = history
         self._restored_warnings = DeliveryFilter()
         self._station = station
@@ -85,8 +87,24 @@ class Siren:
 
     def handle_delivery(self, delivery: Delivery) -> None:
         """Start the command that `delivery` calls for, if any, on the running event loop."""
+        if delivery.certificate.alert.status == "cancelled":
+            for task, withheld in self._withheld_tasks.items():
+                if withheld.event_ids & delivery.event_ids:
+                    task.cancel()
         for cause, action in self._alarm.list_actions(self._assign_warning_id(delivery)):
             self._start_action(action, cause)
+
+    def withhold_delivery(self, delivery: Delivery, is_released: Callable[[], bool]) -> None:
+        """Handle `delivery` if `is_released` becomes true before it expires."""
+
+        async def wait_for_release() -> None:
+            while not delivery.is_expired:
+                if is_released():
+                    return self.handle_delivery(delivery)
+                await asyncio.sleep(_POLL_INTERVAL_S)
+
+        self._withheld_tasks[task := self._start_task(wait_for_release())] = delivery
+        task.add_done_callback(self._withheld_tasks.pop)
 
     def handle_undelivered_certificate(self, certificate: Certificate) -> None:
         """It never sounds, but may cancel a warning that sounded before a restart."""
@@ -147,15 +165,23 @@ class Siren:
     async def _sound_alert(self, delivery: Delivery, cancel_tasks: set[asyncio.Task[None]]) -> None:
         if cancel_tasks:
             # A `cancel_command` that has just started would stop this alarm too.
-            await asyncio.wait(cancel_tasks, timeout=_COMMAND_WAIT_S_MAX)
+            timeout_s = _DRILL_WAIT_S_MAX if delivery.certificate.alert.drill else _COMMAND_WAIT_S_MAX
+            _, running_tasks = await asyncio.wait(cancel_tasks, timeout=timeout_s)
             if any(item.delivery is delivery and item.is_cancelled for item in self._activations):
                 return
+            if running_tasks:
+                self._start_task(self._repeat_alarm(delivery, running_tasks))
         variables = self._build_variables(delivery)
         if delivery.is_expired:
             self._mark_cancelled(delivery)
             _logger.error("warning %s expired before the siren command could start", delivery.warning_id)
         else:
             await self._sound_siren(variables, partial(self._history.add_delivery, delivery))
+
+    async def _repeat_alarm(self, delivery: Delivery, cancel_tasks: set[asyncio.Task[None]]) -> None:
+        """A `cancel_command` that ends after the alarm's start may have stopped it."""
+        await asyncio.wait(cancel_tasks)
+        await self._sound_alert(delivery, cancel_tasks)
 
     async def _defer_cancellation(self, cancellation: Delivery, received_time: float) -> None:
         """`cancel_command` stops the one siren that all warnings share, so it waits for any real alarm."""
@@ -171,6 +197,15 @@ class Siren:
     async def _cancel_alert(self, cancellation: Delivery) -> None:
         if self._config.cancel_command is None:
             return
+        start_time = time.monotonic()
+        for item in list(self._activations):
+            remaining_s = item.start_time + _COMMAND_WAIT_S_MAX - time.monotonic()
+            is_own = item.delivery.event_ids & cancellation.event_ids
+            if is_own and item.task is not None and not item.task.done() and remaining_s > 0:
+                await asyncio.wait([item.task], timeout=remaining_s)
+                if self._is_siren_needed(cancellation, start_time):
+                    self._start_task(self._defer_cancellation(cancellation, start_time))
+                    return
         self._cancellation_count += 1
         await self._run_command(
             self._config.cancel_command, self._build_variables(cancellation), lambda: None
@@ -192,7 +227,7 @@ class Siren:
         # A cancellation that has been deferred must not stop a drill that began meanwhile.
         is_later = not activation.is_restored and start_time > received_time + _COMMAND_WAIT_S_MAX
         if activation.is_cancelled or (alert.drill and not is_later):
-            return is_running and time.monotonic() < start_time + 2 * _COMMAND_WAIT_S_MAX
+            return False
         if is_running:
             return True
         if activation.is_restored:

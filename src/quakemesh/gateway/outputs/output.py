@@ -36,6 +36,7 @@ _ATTEMPTS_PER_TURN = 3
 _BACKOFF_STATUSES = (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.INTERNAL_SERVER_ERROR)
 _RETRY_DELAY_S_MIN = 0.1
 _RETRY_DELAY_S_MAX = 5.0
+_ALARM_RETRY_DELAY_S_MAX = 1.0
 _RECONNECTION_DELAY_S_MAX = 0.4
 """Less than a standby's delay, so that the primary is first when a server returns."""
 
@@ -114,6 +115,10 @@ class Output(ABC):
                 has_action = any(isinstance(item, Message) and item.action for item in self._queue.values())
                 if has_action and get_error_status(errors.exceptions[0]) not in _BACKOFF_STATUSES:
                     self._retry_delay_s = min(self._retry_delay_s, _RECONNECTION_DELAY_S_MAX)
+                elif get_error_status(errors.exceptions[0]) == HTTPStatus.INTERNAL_SERVER_ERROR and any(
+                    key[0] == "sound" for key in self._queue
+                ):
+                    self._retry_delay_s = min(self._retry_delay_s, _ALARM_RETRY_DELAY_S_MAX)
             self._drop_expired_messages()
             await wait_for_event(self._has_new_message, self._retry_delay_s)
             self._has_new_message.clear()
@@ -180,6 +185,8 @@ class HttpOutput(Output):
     ) -> None:
         super().__init__(name, config, sends_versions=sends_versions, alarm=alarm)
         self._timeout_s = REQUEST_TIMEOUT_S
+        self._protected_until = -math.inf
+        """The expiry time of the real warning that is being sent, which no other message interrupts."""
         self._open_requests: dict[asyncio.Timeout, float] = {}
         """The start time of each, on the event loop's clock."""
 
@@ -197,16 +204,24 @@ class HttpOutput(Output):
         await self._send_messages(self._send_message)
 
     def _queue_message(self, key: tuple[str, str], message: Message | Notice) -> None:
-        """A live alert waits for an open request no longer than `REQUEST_TIMEOUT_S`."""
+        """A live alert waits for a less urgent request no longer than `REQUEST_TIMEOUT_S`."""
         super()._queue_message(key, message)
-        if key in self._queue and any(_rank_message(message, self._state.get_time())):
-            self._timeout_s = REQUEST_TIMEOUT_S
+        now = self._state.get_time()
+        if key in self._queue and any(_rank_message(message, now)) and now > self._protected_until:
             for timeout, start_time in self._open_requests.items():
                 if not timeout.expired():
                     timeout.reschedule(start_time + REQUEST_TIMEOUT_S)
 
     async def _send_message(self, message: Message | Notice) -> None:
-        await (self._send_notice(message) if isinstance(message, Notice) else self._send_alert(message))
+        if isinstance(message, Notice):
+            return await self._send_notice(message)
+        alert = message.delivery.certificate.alert
+        if alert.status == "active" and not alert.drill:
+            self._protected_until = alert.expiry_time
+        try:
+            await self._send_alert(message)
+        finally:
+            self._protected_until = -math.inf
 
     async def _send_request(self, method: str, url: str, headers: Mapping[str, str], body: bytes) -> bool:
         """Return whether the server accepted the request. Raise if another attempt could succeed."""
