@@ -107,9 +107,10 @@ class TestTimely:
         deliver_alert(history, build_alert(history), time)
         assert list_violations(history) == expected
 
-    @pytest.mark.parametrize(("age_s", "expected"), [(29, set()), (31, {"timely: stale_alert"})])
+    @pytest.mark.parametrize(("age_s", "expected"), [(29, set()), (30.2, {"timely: stale_alert"})])
     def test_pick_age(self, age_s, expected):
         history = build_alerted_history()
+        history.outages.append(Outage("n9", "offline", 100.0, 128.0))
         deliver_alert(history, build_alert(history), 100.0 + age_s, "n9")
         assert list_violations(history) == expected
 
@@ -170,6 +171,13 @@ class TestOneEvent:
         history.partitions.clear()
         history.outages = [Outage(node_id, "kill", 100.9, 120.0) for node_id in killed_ids]
         assert list_violations(history) == expected
+
+    @pytest.mark.parametrize("intervals", [[(100.0, 100.5), (100.7, 101.4)], [(100.9, 101.0)] * 2])
+    def test_successive_or_brief_outages_excuse_no_second_id(self, intervals):
+        history = build_partitioned_history(merge_time=125.0)
+        history.partitions.clear()
+        history.outages = [Outage(f"n{index}", "kill", *interval) for index, interval in enumerate(intervals)]
+        assert list_violations(history) == {"one_event: duplicate_id"}
 
     @pytest.mark.parametrize("version", [0, 1])
     def test_version_that_does_not_increase(self, version):
@@ -322,6 +330,18 @@ class TestDetection:
         assert list_violations(history, ignored_kinds=()) == {"no_missed_quake: unwarned_node"}
         history.outages.append(Outage("n11", "offline", 100.0, 200.0))
         assert list_violations(history, ignored_kinds=()) == set()
+        history.outages = [Outage("n11", "offline", 100.0, 119.0)]
+        assert list_violations(history, ignored_kinds=()) == {"no_missed_quake: unwarned_node"}
+
+    @pytest.mark.parametrize(("receiver_id", "kind"), [("n9", "node"), ("g", "gateway"), ("s", "subscriber")])
+    @pytest.mark.parametrize(
+        ("time", "expected"), [(105.7, set()), (105.9, {"no_missed_quake: late_warning"})]
+    )
+    def test_connected_receiver_has_a_deadline(self, receiver_id, kind, time, expected):
+        history = build_alerted_history()
+        history.subscriber_gateways = {"s": ["g"]} if kind == "subscriber" else {}
+        deliver_alert(history, build_alert(history), time, receiver_id, kind=kind)
+        assert list_violations(history) == expected
 
     def test_false_alert(self):
         assert list_violations(replace(build_alerted_history(), quakes=[])) == {"no_false_alert: false_alert"}

@@ -113,3 +113,24 @@ def test_new_epoch_has_a_leader_within_one_timeout():
         )
     cluster.run_until(70)
     assert 0 < first_times_s["Promise"] - first_times_s["EpochUpdate"] < TIMEOUT_S_MIN
+
+
+def test_certificates_are_regular_again_after_two_lost_disks_and_a_revocation():
+    cluster = ScriptedCluster(140, [QuakeSpec(135, magnitude=5.5)], node_count=NODE_COUNT)
+    cluster.add_fault(KillFault(at_s=3, duration_s=2, disk="wiped"), cluster.committee[:2])
+    cluster.schedule_revocation({cluster.committee[2]}, 3, 4)
+    cluster.start_sensors()
+    epochs = record_first_epochs(cluster).values()
+    cluster.assert_promises()
+    assert [(epoch.number, epoch.emergency) for epoch in epochs] == [(1, False)]
+
+
+@pytest.mark.parametrize("spacing_s", [0.0, 0.15, 0.4])
+@pytest.mark.parametrize("start_s", [0.0, 0.4, 0.8])
+def test_three_brief_restarts_during_a_quake_give_it_one_id(start_s, spacing_s):
+    cluster = ScriptedCluster(duration_s=18, node_count=NODE_COUNT)
+    for index, member in enumerate(cluster.committee[:3]):
+        cluster.add_fault(KillFault(at_s=FIRST_P_S + start_s + index * spacing_s, duration_s=0.1), [member])
+    cluster.start_sensors()
+    cluster.assert_promises()
+    assert len(cluster.get_event_ids()) == 1

@@ -3,7 +3,7 @@
 import pytest
 
 from quakemesh.mesh.clock import Clock, Instant
-from quakemesh.simulation.scenario import ClockFault, QuakeSpec
+from quakemesh.simulation.scenario import ClockFault, OfflineFault, QuakeSpec
 from support.mesh.harness import FIRST_P_S, ScriptedCluster
 
 
@@ -48,4 +48,14 @@ def test_quake_just_after_a_step_of_all_clocks_alerts_in_time(offset_s, gap_s):
     cluster.add_fault(ClockFault(at_s=40 - gap_s, offset_s=offset_s), cluster.nodes)
     cluster.start_sensors()
     cluster.assert_promises()
+    assert cluster.get_warning_counts() == {1}
+
+
+def test_node_that_returns_with_a_clock_just_under_30_s_fast_is_warned():
+    cluster = ScriptedCluster(duration_s=45, node_count=20)
+    node = cluster.ordinary_nodes[0]
+    cluster.add_fault(ClockFault(at_s=0, offset_s=28), [node])
+    cluster.add_fault(OfflineFault(at_s=0, duration_s=FIRST_P_S + 2.5), [node])
+    cluster.start_sensors(set(cluster.nodes) - {node})
+    cluster.run_until(FIRST_P_S + 4)
     assert cluster.get_warning_counts() == {1}

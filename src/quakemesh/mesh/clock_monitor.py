@@ -55,9 +55,9 @@ class ClockMonitor:
         """Call after sending heartbeats, whose acknowledgements are the clock's samples."""
         self._review_timer.start(self._detector.health.timeout_s / 2)
 
-    def request_samples(self, issued_time: float) -> None:
-        """Call when the `issued_time` of a live certificate contradicts the clock."""
-        self._contradicting_time = issued_time
+    def request_samples(self, time: float) -> None:
+        """Call when the `time` of a live certificate, or of its first pick, contradicts the clock."""
+        self._contradicting_time = time
         self._probe_timer.start_throttled(_PROBE_INTERVAL_S_MIN)
         self._retry_timer.start(_RETRY_INTERVAL_S)
 

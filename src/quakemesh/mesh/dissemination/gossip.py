@@ -217,8 +217,9 @@ class Gossip:
             if (entry := self._events.find_entry(certificate)) is not None:
                 self._handle_duplicate(entry, announcement)
             return
-        if not announcement.is_expired and not self._clock.is_fresh(certificate.alert.issued_time):
-            self._clock_monitor.request_samples(certificate.alert.issued_time)
+        for time in (certificate.alert.issued_time, certificate.alert.expiry_time - PICK_AGE_S_MAX):
+            if not announcement.is_expired and not self._clock.is_fresh(time):
+                self._clock_monitor.request_samples(time)
         if self._verify_certificate(sender, certificate):
             self._store_certificate(sender, announcement)
 

@@ -1,22 +1,62 @@
 """Missed quakes and false alerts."""
 
+import math
+
 from quakemesh.formats.timestamps import format_time
 from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
 from quakemesh.simulation.checker.timeliness import PICK_AGE_S_MAX
 from quakemesh.simulation.checker.verdict import Verdict
 
 _DELIVERY_WINDOW_S = 5.0
+_CATCH_UP_WINDOW_S = 10.0
 
 
 def could_receive_alert(truth: GroundTruth, quake: QuakeTruth, member_id: str) -> bool:
     """Return whether `member_id` stayed connected to the source of an alert for `quake` while it spread."""
-    exemptions = truth.reachability.get_exemptions(member_id, quake.first_p_time, quake.first_p_time)
-    return not any(exemption.is_enrolling for exemption in exemptions) and any(
-        truth.reachability.is_reachable(
-            member_id, first.receiver_id, quake.first_p_time, first.received_time + _DELIVERY_WINDOW_S
-        )
-        for first in (truth.first_receipts[event_id] for event_id in quake.event_ids)
-    )
+    return _find_deadline(truth, quake, member_id) < math.inf
+
+
+def _find_deadline(truth: GroundTruth, quake: QuakeTruth, member_id: str) -> float:
+    """Return when a warning is due at `member_id`, or infinity if it did not stay connected until then."""
+    reachability, deadline = truth.reachability, math.inf
+    exemptions = reachability.get_exemptions(member_id, quake.first_p_time, quake.first_p_time)
+    if not any(exemption.is_enrolling for exemption in exemptions):
+        for first in map(truth.first_receipts.__getitem__, quake.event_ids):
+            end_time = first.received_time + _DELIVERY_WINDOW_S
+            if reachability.is_reachable(member_id, first.receiver_id, quake.first_p_time, end_time):
+                deadline = min(deadline, end_time)
+    return deadline
+
+
+def _has_returned_in_time(truth: GroundTruth, quake: QuakeTruth, node_id: str) -> bool:
+    """Return whether `node_id` was connected to the source of an alert for the last part of its life."""
+    reachability, end_time = truth.reachability, quake.first_p_time + PICK_AGE_S_MAX
+    start_time = end_time - _CATCH_UP_WINDOW_S
+    if end_time > truth.history.end_time or reachability.get_exemptions(
+        node_id, quake.first_p_time, end_time
+    ):
+        return False
+    return any(
+        first.received_time < start_time
+        and not reachability.get_outages(first.receiver_id, first.received_time, end_time)
+        and reachability.is_reachable(node_id, first.receiver_id, start_time, end_time)
+        for first in map(truth.first_receipts.__getitem__, quake.event_ids)
+    ) and all(receipt.alert.status != "cancelled" for receipt in quake.receipts)
+
+
+def _check_deadlines(truth: GroundTruth, quake: QuakeTruth, name: str, verdict: Verdict) -> None:
+    gateway_ids = truth.history.subscriber_gateways
+    for kind in ("node", "gateway", "subscriber"):
+        for receiver_id, time in quake.get_warning_times(kind).items():
+            if (delay_s := time - quake.receipts[0].received_time) <= _DELIVERY_WINDOW_S:
+                continue
+            member_ids = gateway_ids.get(receiver_id, [receiver_id])
+            deadline = min((_find_deadline(truth, quake, item) for item in member_ids), default=math.inf)
+            if time > deadline and not truth.reachability.get_outages(
+                receiver_id, quake.first_p_time, deadline
+            ):
+                message = f"{receiver_id} was warned of {name} {delay_s:.1f} s after its first alert"
+                verdict.add_violation("late_warning", message)
 
 
 def _was_down_until_expiry(truth: GroundTruth, quake: QuakeTruth, member_id: str) -> bool:
@@ -42,8 +82,11 @@ def check_missed_quakes(truth: GroundTruth) -> Verdict:
                 verdict.add_violation("unwarned_subscriber", f"{subscriber_id} received no alert for {name}")
         if warned_ids and quake.receipts[0].received_time + _DELIVERY_WINDOW_S <= truth.history.end_time:
             for node_id in truth.geometry.node_ids:
-                if node_id not in warned_ids and could_receive_alert(truth, quake, node_id):
+                if node_id not in warned_ids and (
+                    could_receive_alert(truth, quake, node_id) or _has_returned_in_time(truth, quake, node_id)
+                ):
                     verdict.add_violation("unwarned_node", f"{node_id} received no alert for {name}")
+        _check_deadlines(truth, quake, name, verdict)
     return verdict
 
 

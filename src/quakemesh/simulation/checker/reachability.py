@@ -2,8 +2,9 @@
 
 from collections import defaultdict
 from collections.abc import Collection
+from itertools import pairwise
 
-from quakemesh.simulation.checker.history import Exemption, History, Outage, OutageKind
+from quakemesh.simulation.checker.history import Exemption, History, Outage, OutageKind, Partition
 
 ANY_OUTAGE: tuple[OutageKind, ...] = ("kill", "pause", "offline")
 
@@ -65,6 +66,24 @@ class Reachability:
         return not self.get_outages(member_id, start_time, end_time) and self.is_on_side(
             member_id, self.get_side(source_id, start_time, end_time)
         )
+
+    def measure_majority_loss_s(
+        self, member_ids: Collection[str], source_id: str, start_time: float, end_time: float
+    ) -> float:
+        """Return for how much of the interval `source_id` could reach no majority of `member_ids`."""
+        outages = (outage for member_id in member_ids for outage in self._outages.get(member_id, ()))
+        faults: list[Outage | Partition] = [*outages, *self._partitions]
+        times = {time for fault in faults for time in (fault.start_time, fault.end_time)}
+        loss_s = 0.0
+        for first, last in pairwise(
+            [start_time, *sorted(t for t in times if start_time < t < end_time), end_time]
+        ):
+            time = (first + last) / 2
+            if 2 * sum(self.is_reachable(item, source_id, time, time) for item in member_ids) <= len(
+                member_ids
+            ):
+                loss_s += last - first
+        return loss_s
 
     def count_kills(self, member_id: str, time: float) -> int:
         """Return how often `member_id` lost its memory before `time`."""

@@ -8,8 +8,6 @@ from quakemesh.simulation.checker.history import AlertRecord
 from quakemesh.simulation.checker.verdict import Verdict
 
 PICK_AGE_S_MAX = 30.0
-# Age is observed at the receiver, so it includes the transit of an alert that was issued just in time.
-_TRANSIT_ALLOWANCE_S = 0.5
 
 
 def check_timeliness(truth: GroundTruth) -> Verdict:
@@ -40,10 +38,7 @@ def _check_pick_ages(truth: GroundTruth, verdict: Verdict) -> None:
             continue
         warnings.add(warning)
         pick_time = get_oldest_required_time(receipt.alert)
-        if (
-            pick_time is not None
-            and receipt.received_time - pick_time > PICK_AGE_S_MAX + _TRANSIT_ALLOWANCE_S
-        ):
+        if pick_time is not None and receipt.received_time - pick_time > PICK_AGE_S_MAX:
             verdict.add_violation(
                 "stale_alert",
                 f"{receipt.receiver_id} was first warned of event {receipt.alert.event_id} "

@@ -13,6 +13,8 @@ from quakemesh.simulation.checker.verdict import Verdict
 
 MERGE_DELAY_S_MAX = 60.0
 
+_TIMEOUT_S_MIN = 0.2
+
 
 def check_uniqueness(truth: GroundTruth) -> Verdict:
     verdict = Verdict(checked_count=len(truth.receipts))
@@ -141,15 +143,12 @@ def _check_cancellation(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict)
 def _were_issuers_connected(truth: GroundTruth, quake: QuakeTruth, first: Receipt, second: Receipt) -> bool:
     """Return whether the first receiver of each ID could reach a majority of the other ID's committee.
 
-    The loss of a majority cannot be distinguished from a partition, and is judged as one.
+    The loss of a majority for a timeout cannot be distinguished from a partition, and is judged as one.
     """
 
     def reaches_majority(source_id: str, committee: tuple[str, ...]) -> bool:
-        reachable_count = sum(
-            truth.reachability.is_reachable(member_id, source_id, quake.first_p_time, second.received_time)
-            for member_id in committee
-        )
-        return 2 * reachable_count > len(committee)
+        interval = (quake.first_p_time, second.received_time)
+        return truth.reachability.measure_majority_loss_s(committee, source_id, *interval) < _TIMEOUT_S_MIN
 
     return reaches_majority(first.receiver_id, second.alert.committee) and reaches_majority(
         second.receiver_id, first.alert.committee
