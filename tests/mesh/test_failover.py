@@ -109,15 +109,17 @@ def test_restarted_majority_reuses_the_id_that_only_a_gateway_received():
     assert cluster.get_statuses(cluster.gateways[1]) == {event_id: "active"}
 
 
-def test_gateway_that_reaches_both_sides_warns_once_and_links_their_ids():
-    cluster = ScriptedCluster()
+@pytest.mark.parametrize(("node_count", "expected_statuses"), [(40, ["active"]), (210, ["active", "merged"])])
+def test_gateway_that_reaches_both_sides_warns_once_and_links_their_ids(node_count, expected_statuses):
+    """The gateway joins the sides of a small network, which then issue one ID."""
+    cluster = ScriptedCluster(node_count=node_count)
     minority = cluster.ordinary_nodes[::2]
     cluster.cut_links(minority, set(cluster.nodes) - set(minority))
     cluster.start_sensors()
     cluster.run_until(20)
     assert cluster.get_warning_counts() == {1}
     for gateway in cluster.gateways:
-        assert sorted(cluster.get_statuses(gateway).values()) == ["active", "merged"]
+        assert sorted(cluster.get_statuses(gateway).values()) == expected_statuses
 
 
 def test_gateway_that_reaches_both_sides_warns_of_a_quake_that_only_the_minority_detects():
@@ -148,3 +150,13 @@ def test_nodes_of_adjacent_districts_agree_on_the_order_of_all_committee_candida
     rankings = {cluster.get_node(node)._routes.get_committee_route().ranking for node in nodes}
     assert len(nodes) > 1
     assert [sorted(ranking) for ranking in rankings] == [cluster.nodes]
+
+
+def test_bare_majority_decides_although_its_leader_fails_after_one_datagram():
+    cluster = ScriptedCluster(duration_s=15, links=replace(LINKS, loss=0))
+    cluster.add_fault(KillFault(at_s=5), cluster.committee[3:])
+    cluster.add_fault(KillFault(at_s=FIRST_P_S, after_sending=("Accept",)), cluster.committee[:1])
+    cluster.start_sensors()
+    cluster.run_until_warned(cluster.gateways[0])
+    assert cluster.get_node(cluster.committee[0]) is None
+    assert cluster.sum_counters()["ballots.emergency"] == 0

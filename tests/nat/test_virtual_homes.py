@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from quakemesh.protocol import frames
-from quakemesh.simulation.scenario import KillFault, LinkSpec
+from quakemesh.simulation.scenario import KillFault, LinkSpec, PartitionFault
 from support.mesh.harness import ScriptedCluster
 from support.nat.virtual_homes import build_homes
 
@@ -134,3 +134,15 @@ def test_committee_moves_to_nodes_that_have_become_reachable(forwarded_count, fi
     homes.run_until(100)
     (epoch,) = {homes.get_node(gateway).chain.current for gateway in homes.gateways}
     assert roster.is_reachable[list(epoch.members)].sum() == epoch.number == min(forwarded_count, 5)
+
+
+@pytest.mark.xfail(
+    reason="homes behind symmetric routers have no path to each other without a relay", strict=True
+)
+def test_side_of_a_partition_without_a_relay_alerts():
+    homes = build_homes(PILOTS["symmetric"], first_p_s=20)
+    nodes = sorted(homes.nodes, key=homes.plan.world.true_quakes[0].p_arrival_times.__getitem__)[:10]
+    homes.add_fault(PartitionFault(at_s=19.9), nodes)
+    homes.start_sensors()
+    homes.run_until(24)
+    assert homes.get_warning_counts(nodes) == {1}

@@ -181,9 +181,12 @@ class Lead(_Record, frozen=True, tag=9):
 
 
 class Accept(_Record, frozen=True, tag=10):
+    """With `leader_vote`, the members can decide even if the leader fails after this one datagram."""
+
     epoch: Epoch
     ballot: Ballot
     alert: Alert
+    leader_vote: Vote | None = None
 
 
 class AcceptReconfiguration(_Record, frozen=True, tag=11):

@@ -110,6 +110,9 @@ class Driver:
         if sender != request.ballot.leader:
             raise VerificationError(f"node {sender} sent a ballot of node {request.ballot.leader}")
         verify_participants(request, sender, self._member.node_index)
+        if isinstance(request, Accept) and (vote := request.leader_vote):
+            request = replace(request, leader_vote=None)
+            self.handle_votes(sender, Accepted(request, (vote,)))
         if not isinstance(request, Lead):
             self._add_request(request)
         elif lead := self._assemble_pages(sender, request):
@@ -271,6 +274,8 @@ class Driver:
                 # The leader's vote repeats the request, and its uplink limits the rate of these.
                 continue
             message, recipients = output.message, sorted(output.recipients, key=self._detector.get_silence_s)
+            if isinstance(message, Accept) and CastVote(message) in outputs:
+                message = replace(message, leader_vote=self._tally.sign_request(message))
             event_id = message.alert.event_id if isinstance(message, Accept) else None
             pages = split_pages(message) if isinstance(message, Promise | Lead) else [message]
             for index, page in enumerate(pages):

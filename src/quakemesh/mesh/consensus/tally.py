@@ -1,5 +1,7 @@
 """Signs and counts votes. Every member counts those for alerts, so a certificate needs no particular link."""
 
+from functools import lru_cache
+
 from cachetools import LRUCache
 
 from quakemesh.mesh.consensus.core.outputs import VoteRequest
@@ -28,6 +30,9 @@ _GATEWAY_SILENCE_S_MAX = 2.0
 # On a home uplink, each copy delays the following ones by 7 ms.
 _GATEWAY_COUNT_MAX = 2
 
+# A leader needs its vote for the request, and again to cast it.
+_sign_vote_cached = lru_cache(maxsize=1)(sign_vote)
+
 
 class Tally:
     def __init__(
@@ -46,9 +51,14 @@ class Tally:
         votes = self._votes[request.epoch.emergency].get(request, ())
         return [member for member in request.epoch.members if member not in votes]
 
-    def cast_vote(self, request: VoteRequest) -> None:
+    def sign_request(self, request: VoteRequest) -> Vote:
         member, value, is_public = self._member, _get_value(request), self._member.roster.is_upgrade_finished
-        vote = sign_vote(member.key, member.node_index, request.epoch, request.ballot, value, is_public)
+        return _sign_vote_cached(
+            member.key, member.node_index, request.epoch, request.ballot, value, is_public
+        )
+
+    def cast_vote(self, request: VoteRequest) -> None:
+        vote = self.sign_request(request)
         if not isinstance(request, Accept):
             reply = ReconfigurationAccepted(request.ballot, vote)
             self._channel.send_reliably(request.ballot.leader, ReconfigurationAccepted, reply)

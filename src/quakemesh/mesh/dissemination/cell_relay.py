@@ -4,7 +4,10 @@ Each aggregator sends a warning, a merge and a cancellation to every member, but
 only to one third of them. The thirds rotate, so a failed aggregator costs a member one update in three.
 """
 
+import math
+from collections.abc import Iterable
 from functools import partial
+from itertools import filterfalse
 
 from cachetools import FIFOCache
 
@@ -23,7 +26,8 @@ from quakemesh.protocol.versions import get_revision
 _EVENT_COUNT_MAX = 8
 _REPETITION_DELAY_S = 0.5
 _REPEATED_MAGNITUDE_RISE = 0.5
-_DIGEST_INTERVAL_S = 2.0
+DIGEST_INTERVAL_S = 2.0
+"""Load does not lengthen this: an interval that begins at the peak of a quake could outlast its alert."""
 _DIGEST_COUNT_MAX = 4
 
 
@@ -47,6 +51,7 @@ class CellRelay:
         self._entries: FIFOCache[str, TableEntry] = FIFOCache(_EVENT_COUNT_MAX)
         # The members that may have missed a live alert, in the order in which they get the next digest.
         self._absent_members: list[int] = []
+        self._sent_times: dict[int, float] = {}
         self._digest_timer = scheduler.create_timer(self._send_digests_to_absent_members)
 
     def relay_entry(self, entry: TableEntry, cell: int) -> None:
@@ -66,11 +71,16 @@ class CellRelay:
         if not self._has_live_alert():
             self._absent_members.clear()
             return
-        suspects, absent = self._detector.suspects, self._absent_members
-        self._send_digests([member for member in absent if member not in suspects])
-        self._absent_members = [
-            member for member in dict.fromkeys(absent + self._list_members()) if member in suspects
-        ]
+        self._update_absent_members(self._detector.suspects.intersection(self._list_members()))
+
+    def _is_absent(self, member: int) -> bool:
+        """A suspicion is not enough to tell, since a pause or a dropout of this node discards it."""
+        return not self._detector.has_answered_since(member, self._sent_times.get(member, -math.inf))
+
+    def _update_absent_members(self, candidates: Iterable[int]) -> None:
+        self._send_digests(list(filterfalse(self._is_absent, self._absent_members)))
+        members = dict.fromkeys(self._absent_members + sorted(candidates))
+        self._absent_members = list(filter(self._is_absent, members))
 
     def _list_members(self) -> list[int]:
         cell = self._member.cell
@@ -90,10 +100,12 @@ class CellRelay:
         position = self._routes.get_cell_route(cell).get_own_position()
         start = position * len(members) // REPLICA_COUNT
         needs_ack = entry.is_first_delivery and entry.can_start_warning(self._clock.wall)
+        if needs_ack:
+            self._sent_times = dict.fromkeys(members, self._clock.monotonic)
         announce_entry(
             self._channel, self._clock, members[start:] + members[:start], Role.MEMBER, entry, needs_ack
         )
-        self._digest_timer.start(_DIGEST_INTERVAL_S * (position + 1) / REPLICA_COUNT)
+        self._digest_timer.start(DIGEST_INTERVAL_S * (position + 1) / REPLICA_COUNT)
 
     def _send_update(self, entry: TableEntry, rotation: int) -> None:
         aggregators = self._list_aggregators()
@@ -101,12 +113,17 @@ class CellRelay:
         if self._member.node_index in aggregators and self._entries.get(entry.alert.event_id) is entry:
             start = (aggregators.index(self._member.node_index) + rotation) % len(aggregators)
             members = self._list_members()[start :: len(aggregators)]
-            announce_entry(self._channel, self._clock, members, Role.MEMBER, entry, needs_ack=False)
+            # Any live update can be the first version that sounds at a member.
+            if is_live := entry.can_start_warning(self._clock.wall):
+                self._sent_times |= dict.fromkeys(members, self._clock.monotonic)
+            needs_ack = is_live and not self._detector.health.is_congested
+            announce_entry(self._channel, self._clock, members, Role.MEMBER, entry, needs_ack)
 
     def _send_digests_to_absent_members(self) -> None:
         """A node does not notice the end of a dropout, and its next heartbeat may be too late."""
         if self._has_live_alert():
-            self._digest_timer.start(_DIGEST_INTERVAL_S * self._detector.health.slowdown)
+            self._digest_timer.start(DIGEST_INTERVAL_S)
+            self._update_absent_members(filterfalse(self._detector.is_awaited, self._list_members()))
             absent = self._absent_members
             self._send_digests(absent[:_DIGEST_COUNT_MAX])
             self._absent_members = absent[_DIGEST_COUNT_MAX:] + absent[:_DIGEST_COUNT_MAX]

@@ -6,10 +6,11 @@ its members. Each step is a ranked route, so the path adapts to failures and par
 The three replicas of a role form three separate paths, because a home uplink needs 7 ms for each copy.
 """
 
+import math
 from collections.abc import Iterable
 
 from quakemesh.mesh.dissemination.announcements import announce_entry, build_announcement
-from quakemesh.mesh.dissemination.cell_relay import CellRelay
+from quakemesh.mesh.dissemination.cell_relay import DIGEST_INTERVAL_S, CellRelay
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.liveness.channel import Channel
@@ -18,6 +19,7 @@ from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.messages import Role
+from quakemesh.protocol.topology import REPLICA_COUNT
 
 _DISTRICT_TREE_DEGREE = 8
 _SENDER_SILENCE_S_MAX = 3.0
@@ -36,7 +38,12 @@ class Relay:
         self._member = member
         self._clock = scheduler.clock
         self._channel = channel
+        self._detector = detector
+        self._events = events
         self._routes = routes
+        self._sent_time = -math.inf
+        self._absent_cells: set[int] = set()
+        self._digest_timer = scheduler.create_timer(self._send_digests_to_absent_cells)
         self._cell_relay = CellRelay(member, scheduler, channel, detector, events, routes)
 
     def relay_entry(self, entry: TableEntry) -> None:
@@ -73,6 +80,9 @@ class Relay:
         position = self._routes.get_district_route(district).get_own_position()
         self._announce_to_districts([*children, *topology.get_adjacent_districts(district)], entry, position)
         self._announce_to_districts([district], entry)
+        if entry.can_start_warning(self._clock.wall):
+            self._sent_time = self._clock.monotonic
+            self._digest_timer.start(DIGEST_INTERVAL_S * (position + 1) / REPLICA_COUNT)
         announcement = build_announcement(self._clock, Role.AGGREGATOR, entry)
         for cell in topology.district_cells[district]:
             route = self._routes.get_cell_route(cell)
@@ -82,6 +92,25 @@ class Relay:
                 senders = route.list_best_senders(_SENDER_SILENCE_S_MAX)[position : position + 1]
                 for standby in set(senders).difference(route.get_replicas()):
                     self._channel.send(standby, announcement)
+
+    def _send_digests_to_absent_cells(self) -> None:
+        """A cell that was cut off as a whole has no aggregator that knows of the alert."""
+        district, now = self._member.district, self._clock.wall
+        if district is None or not any(
+            entry.is_trusted and entry.can_start_warning(now) for entry in self._events
+        ):
+            return
+        self._digest_timer.start(DIGEST_INTERVAL_S)
+        previous_cells, self._absent_cells = self._absent_cells, set()
+        digest = self._member.build_heartbeat(self._events.digest, Role.MEMBER)
+        for cell in self._member.roster.topology.district_cells[district]:
+            aggregators = self._routes.get_cell_route(cell).default_replicas
+            if not any(self._detector.has_answered_since(node, self._sent_time) for node in aggregators):
+                self._absent_cells.add(cell)
+            # A cell that has just returned may have answered only a poll.
+            if cell in self._absent_cells or cell in previous_cells:
+                for aggregator in aggregators:
+                    self._channel.send(aggregator, digest)
 
     def _announce_to_districts(
         self, districts: Iterable[int], entry: TableEntry, position: int | None = None

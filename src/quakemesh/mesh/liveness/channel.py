@@ -70,6 +70,7 @@ class Channel:
         """Called after each datagram, with the time for which its sender had been suspected."""
         self.on_roster_version: Callable[[int, int], None] = lambda peer, roster_version: None
         self.on_peer_epoch: Callable[[int, EpochId], None] = lambda peer, epoch_id: None
+        self.on_relayed: Callable[[int], None] = lambda relay: None
         self.on_missed: Callable[[int, int], None] = lambda peer, miss_count: None
 
     def send(self, peer: int, message: Message) -> None:
@@ -79,6 +80,8 @@ class Channel:
         else:
             self._reserve_uplink(message)
             self._links.send_message(peer, message, needs_ack=False)
+            if (path := self._paths.get(peer)) and path.relay is not None:
+                self._links.send_message(peer, message, needs_ack=False, via=path.relay)
 
     def send_reliably(self, peer: int, key: Hashable, message: Message) -> None:
         """Retransmit `message` until it is acknowledged, times out, or another has the same `key`."""
@@ -120,6 +123,8 @@ class Channel:
         peer, relay = header.sender, self._links.received_via
         outage_s = self._detector.get_outage_s(peer)
         self._detector.record_datagram(peer)
+        if relay is not None:
+            self.on_relayed(relay)
         if isinstance(message, Ack):
             self.on_roster_version(peer, message.roster_version)
             self._handle_ack(peer, message, source)

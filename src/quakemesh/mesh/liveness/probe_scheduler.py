@@ -1,15 +1,19 @@
 """The only sender of probes. It merges the requests of all parts, and limits them to one budget."""
 
 import heapq
+import math
 import random
 from collections import deque
 from collections.abc import Iterable, Sequence
-from itertools import filterfalse, islice
+from itertools import filterfalse
+
+from cachetools import LRUCache
 
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.connectivity import LinkMode
 from quakemesh.mesh.liveness.failure_detector import FailureDetector, PeerStatus
 from quakemesh.mesh.liveness.local_health import TIMEOUT_S_MIN
+from quakemesh.mesh.liveness.relay_selector import RelaySelector
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.timers import Scheduler
@@ -24,7 +28,7 @@ RESERVED_PROBE_COUNT = 512
 _WITNESS_COUNT = 3
 _RECOVERY_PROBE_COUNT = 4
 _OUTAGE_S_MIN = 1.0
-_RELAY_CANDIDATE_COUNT = 16
+_INDIRECT_PEER_COUNT_MAX = 256
 _RELAY_COUNT = 3
 _DISCOVERY_INTERVAL_S = 1.0
 _DISCOVERY_BURST = 64
@@ -53,6 +57,9 @@ class ProbeScheduler:
         self._discovery_budget = TokenBucket(_DISCOVERY_RATE_PER_S, _DISCOVERY_BURST)
         self._discovery_timer = scheduler.create_timer(self._discover_peers)
         self._witnesses: deque[int] = deque(maxlen=_WITNESS_COUNT)
+        self._relays = RelaySelector(member, detector, rng)
+        self._indirect_times: LRUCache[int, float] = LRUCache(_INDIRECT_PEER_COUNT_MAX)
+        channel.on_relayed = self._relays.add_proven_relay
         channel.on_received, channel.on_missed = self._handle_datagram, self._handle_miss
 
     def request_results(self, peers: Iterable[int], age_s_max: float = 0.0, is_bulk: bool = False) -> None:
@@ -74,6 +81,14 @@ class ProbeScheduler:
         unheard = (peer for peer in sample if self._detector.get_silence_s(peer) >= age_s_max)
         self.request_results(unheard, age_s_max, is_bulk=True)
         return sample
+
+    def request_indirect_results(self, peers: Iterable[int], relays: Sequence[int], age_s_max: float) -> None:
+        """Probe `peers` through one of `relays`, unless that was done in the last `age_s_max`."""
+        now = self._clock.monotonic
+        for peer in peers:
+            if now - self._indirect_times.get(peer, -math.inf) >= age_s_max * self._detector.health.slowdown:
+                self._indirect_times[peer] = now
+                self._probe_indirectly(peer, relays, 1, RESERVED_PROBE_COUNT)
 
     def _probe_peer(self, peer: int, reserved_count: int = 0) -> None:
         is_idle = peer != self._member.node_index and not self._detector.is_awaited(peer)
@@ -114,7 +129,7 @@ class ProbeScheduler:
             for witness in (*self._witnesses, *filter(self._detector.is_answering, committee)):
                 self._probe_peer(witness)
         if self._needs_indirect_probe(peer, miss_count):
-            self._probe_indirectly(peer)
+            self._probe_indirectly(peer, self._member.roster.topology.committee_ranking, _RELAY_COUNT)
 
     def _needs_indirect_probe(self, peer: int, miss_count: int) -> bool:
         """Links need not be transitive. Committee members that could not reach each other would issue
@@ -130,12 +145,11 @@ class ProbeScheduler:
         is_first_choice = miss_count == 1 and not self._channel.has_relay(peer)
         return is_first_choice and (status is PeerStatus.SUSPECT or self._phase.current is not Phase.QUIET)
 
-    def _probe_indirectly(self, peer: int) -> None:
-        ranking = filterfalse(self._detector.is_overdue, self._member.roster.topology.committee_ranking)
-        candidates = islice(ranking, _RELAY_CANDIDATE_COUNT)
-        relays = [node for node in candidates if node not in (peer, self._member.node_index)]
-        if self._charge_probe():
-            for relay in self._rng.sample(relays, min(len(relays), _RELAY_COUNT)):
+    def _probe_indirectly(
+        self, peer: int, ranking: Sequence[int], relay_count: int, reserved_count: int = 0
+    ) -> None:
+        if self._charge_probe(reserved_count):
+            for relay in self._relays.select_relays(peer, ranking, relay_count):
                 self._channel.send_indirect_probe(peer, relay)
 
     def _discover_peers(self) -> None:

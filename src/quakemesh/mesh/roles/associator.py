@@ -83,7 +83,7 @@ class Associator(RoleMachine):
         self._is_refining = district % math.ceil(self._district_count / _REFINING_DISTRICT_COUNT) == 0
         self._view = DistrictView(member, scheduler, detector, phase, effects, routes, district)
         detector.health.sender_count = REPLICA_COUNT * len(topology.get_covered_cells(district))
-        self._poller = Poller(activation, self._view, member, detector, probes, quorum, phase, routes)
+        self._poller = Poller(activation, self._view, member, detector, probes, quorum, phase, events, routes)
         self._tracks: list[_Track] = []
         self._known_events: list[KnownEvent] = []
         self._pacer = EvaluationPacer(scheduler, phase, activation.create_timer, self._evaluate)
@@ -109,6 +109,7 @@ class Associator(RoleMachine):
         self._pacer.handle_input()
 
     def handle_events_changed(self) -> None:
+        self._poller.handle_events_changed()
         entries = [entry for entry in self._events if entry.warning_id and not entry.alert.drill]
         entries.sort(key=lambda entry: entry.alert.version)
         alerts = {entry.alert.event_id: entry.alert for entry in entries}

@@ -135,6 +135,22 @@ class Candidates:
         if suspects := list(filter(self._detector.is_suspected, self.ranking[:end])):
             self._probes.request_results(suspects[:count], SUSPECT_PROBE_INTERVAL_S, self._is_outside)
             self._probes.request_sample(suspects[count:], count, SUSPECT_PROBE_INTERVAL_S)
+            self._probe_through_standbys(replicas, SUSPECT_PROBE_INTERVAL_S)
+
+    def _probe_through_standbys(self, standbys: list[int], age_s_max: float) -> None:
+        """Look for indirect paths to the failed candidates that outrank `standbys`, if they are a majority.
+
+        Links need not be transitive. If the next tier reaches those candidates, it believes no standby.
+        """
+        if self.role is Role.COMMITTEE or not standbys or self._detector.health.is_congested:
+            return
+        better = (
+            takewhile(standbys[-1].__ne__, self.ranking) if len(standbys) == REPLICA_COUNT else self.ranking
+        )
+        count_max = 2 * REPLICA_COUNT if self._member.is_network_small else REPLICA_COUNT
+        failed = list(islice(filter(self._detector.is_overdue, better), count_max))
+        if 2 * len(failed) > REPLICA_COUNT:
+            self._probes.request_indirect_results(failed, standbys, age_s_max)
 
     def _advance_search(self, start_time: float, width_min: int = 0) -> None:
         """Ask about the next candidates: for each missing responder, as many as have failed so far.

@@ -6,6 +6,8 @@ therefore polled only after a sample of its aggregators has shown a new outage.
 
 import math
 
+from quakemesh.mesh.consensus.event_merging import KnownEvent, match_event
+from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
@@ -45,6 +47,7 @@ class Poller:
         probes: ProbeScheduler,
         quorum: QuorumMonitor,
         phase: PhaseTracker,
+        events: EventTable,
         routes: Routes,
     ) -> None:
         self._clock = activation.clock
@@ -55,10 +58,12 @@ class Poller:
         self._probes = probes
         self._quorum = quorum
         self._phase = phase
+        self._events = events
         self._routes = routes
         self._poll_timer = activation.create_timer(self._poll_cells)
         self._sample_timer = activation.create_timer(self._sample_aggregators)
         self._notice_timer = activation.create_timer(self._notify_committee)
+        self._unconfirmed_timer = activation.create_timer(self._poll_for_unconfirmed_alert)
         self._start_time = self._clock.monotonic
         self._poll_time = self._notice_time = -math.inf
         self._last_poll = Poll()
@@ -69,6 +74,11 @@ class Poller:
     def request_summaries(self) -> None:
         self._needs_summaries = True
         self._poll_timer.start_throttled(_REQUEST_INTERVAL_S * self._detector.health.slowdown)
+
+    def handle_events_changed(self) -> None:
+        if self._has_unconfirmed_alert():
+            # By then this node trusts the certificate, if it misses the majority too.
+            self._unconfirmed_timer.start(2 * self._detector.health.timeout_s)
 
     def handle_results(self) -> None:
         detector, wait_s = self._detector, self._clock.monotonic - self._sample_timer.last_run_time
@@ -104,6 +114,23 @@ class Poller:
         self._notice_timer.start(_DELAY_S * slowdown)
         if self._is_district_small():
             self._poll_timer.start(max(_DELAY_S * slowdown, self._poll_time + _INTERVAL_S * slowdown - now))
+
+    def _has_unconfirmed_alert(self) -> bool:
+        """Return whether an emergency alert cites picks of this district, and has warned nobody here."""
+        known_events = [KnownEvent(entry.alert) for entry in self._events if entry.warning_id]
+        topology, (_, district) = self._member.roster.topology, self._member.get_groups()
+        return any(
+            topology.get_cell(entry.alert.evidence[0].node_index) in topology.get_covered_cells(district)
+            and match_event(entry.alert.solution, known_events) is None
+            for entry in self._events
+            if entry.has_authority and not entry.is_trusted and entry.can_start_warning(self._clock.wall)
+        )
+
+    def _poll_for_unconfirmed_alert(self) -> None:
+        """Its picks have gone to the associators of another side, and no summary repeats them unasked."""
+        if self._has_unconfirmed_alert():
+            self._unconfirmed_timer.start(_INTERVAL_S * self._detector.health.slowdown)
+            self.request_summaries()
 
     def _is_role_needed(self) -> bool:
         """A few aggregators can start a standby by mistake, whose poll would add to the replicas' load."""
@@ -155,9 +182,8 @@ class Poller:
             return
         self._notify_committee()
         self._poll_time, self._needs_summaries = self._clock.monotonic, False
-        self._last_poll = Poll(
-            connectivity.is_newly_partitioned, self._view.is_fragment, self._quorum.is_majority_missing()
-        )
+        is_degraded = connectivity.is_newly_partitioned or self._has_unconfirmed_alert()
+        self._last_poll = Poll(is_degraded, self._view.is_fragment, self._quorum.is_majority_missing())
         for route in self._view.list_cell_routes():
             route.publish(Poll, self._last_poll)
             route.recheck_suspects()

@@ -193,6 +193,7 @@ class Route(Candidates):
             # If this node's own link has failed, it must not take the role itself.
             return []
         responders, is_final = self._list_responders(start_time)
+        self._probe_through_standbys(responders, RESULT_AGE_S_MAX)
         if self.role is Role.COMMITTEE and is_final and len(responders) < self._replica_count:
             self._append_reachable_peers()
         return responders

@@ -48,6 +48,17 @@ class Impairment:
 
 
 @dataclass(frozen=True)
+class LinkFailure:
+    """The members of each of `pairs` cannot reach each other directly."""
+
+    pairs: frozenset[tuple[int, int]]
+    start_s: float
+
+    def blocks_datagram(self, sender: int, receiver: int, now: float) -> bool:
+        return now >= self.start_s and ((sender, receiver) in self.pairs or (receiver, sender) in self.pairs)
+
+
+@dataclass(frozen=True)
 class Anomalies:
     """The network faults that a scenario file cannot express. A delayed datagram is reordered."""
 
@@ -55,6 +66,7 @@ class Anomalies:
     delayed_share: float = 0.0
     delay_s_max: float = 1.0
     impairments: tuple[Impairment, ...] = ()
+    link_failure: LinkFailure | None = None
 
 
 class VirtualNetwork:
@@ -108,4 +120,5 @@ class VirtualNetwork:
                 impairment and impairment.blocks_datagram(sender, receiver, self.now)
             ):
                 return False
-        return True
+        failure = self._anomalies.link_failure
+        return not (failure and failure.blocks_datagram(sender, receiver, self.now))

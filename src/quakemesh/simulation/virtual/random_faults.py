@@ -21,7 +21,11 @@ from quakemesh.simulation.scenario import (
 )
 from quakemesh.simulation.virtual.cluster import VirtualCluster
 from quakemesh.simulation.virtual.cpu import Hardware
-from quakemesh.simulation.virtual.network import Anomalies, Impairment
+from quakemesh.simulation.virtual.link_failures import draw_failed_links
+from quakemesh.simulation.virtual.network import Anomalies, Impairment, LinkFailure
+
+LINK_FAILURE_SEED_MIN = 1_000_000_000
+"""From this seed on, one of the faults is a failure of single links."""
 
 # Layout, node count, district size limit, and how often that network is drawn.
 _NETWORKS: list[tuple[Literal["citywide", "district"], int, int, int]] = [
@@ -133,7 +137,8 @@ def build_random_cluster(seed: int, hardware: Hardware | None = None) -> tuple[V
     layout, node_count, district_size_max, _ = rng.choices(_NETWORKS, weights)[0]
     trial = Trial(rng, node_count, first_p_s=rng.choice([12.0, 20.0, 80.0]))
     trial.quakes.append(QuakeSpec(trial.first_p_s))
-    trial.names = rng.sample(list(_FAULT_KINDS), rng.randint(1, 2), counts=[4, 4, 3, 3, 3, 2, 2, 1])
+    kind_count = rng.randint(1, 2) - (seed >= LINK_FAILURE_SEED_MIN)
+    trial.names = rng.sample(list(_FAULT_KINDS), kind_count, counts=[4, 4, 3, 3, 3, 2, 2, 1])
     for name in trial.names:
         _FAULT_KINDS[name](trial)
     duration_s = trial.first_p_s + 55.0
@@ -157,8 +162,13 @@ def build_random_cluster(seed: int, hardware: Hardware | None = None) -> tuple[V
         )
         for member in rng.sample(holders, min(len(holders), rng.randint(1, 3)))
     )
+    link_failure = None
+    if seed >= LINK_FAILURE_SEED_MIN:
+        name, pairs = draw_failed_links(rng, plan)
+        link_failure = LinkFailure(frozenset(pairs), trial.draw_start_s())
+        trial.names.append(name)
     anomalies = Anomalies(
-        rng.choice([0.0, 0.05]), rng.choice([0.0, 0.02]), rng.choice([0.3, 5.0]), impairments
+        rng.choice([0.0, 0.05]), rng.choice([0.0, 0.02]), rng.choice([0.3, 5.0]), impairments, link_failure
     )
     cluster = VirtualCluster(plan, anomalies, hardware=hardware)
     if trial.revocation_s is not None:

@@ -1,0 +1,122 @@
+"""Links that are not transitive, and partitions that heal late in a live alert."""
+
+from functools import partial
+from itertools import product
+
+import pytest
+
+from quakemesh.protocol.roster import build_roster
+from quakemesh.protocol.topology import CELL_SIZE_MAX
+from quakemesh.simulation.scenario import OfflineFault, PartitionFault, PauseFault, QuakeSpec
+from quakemesh.simulation.virtual import cluster as virtual_cluster
+from support.mesh.harness import FIRST_P_S, ScriptedCluster
+
+CUT_TIMES_S = [4.0, FIRST_P_S - 0.05]
+
+
+@pytest.mark.parametrize("cut_s", CUT_TIMES_S)
+@pytest.mark.parametrize(("aggregator_count", "associator_count"), [(3, 2), (3, 3), (2, 3)])
+def test_quake_alerts_although_aggregators_and_associators_have_no_direct_link(
+    cut_s, aggregator_count, associator_count
+):
+    cluster = ScriptedCluster(node_count=30)
+    aggregators, associators = cluster.list_holders("aggregator"), cluster.list_holders("associator")
+    cluster.schedule_call(
+        cut_s, cluster.cut_links, aggregators[:aggregator_count], associators[:associator_count]
+    )
+    cluster.start_sensors()
+    cluster.assert_promises()
+    assert cluster.get_warning_counts() == {1}
+
+
+@pytest.mark.parametrize("cut_s", CUT_TIMES_S)
+def test_quake_alerts_although_two_aggregators_reach_only_the_associators(cut_s):
+    cluster = ScriptedCluster(node_count=30)
+    aggregators = cluster.list_holders("aggregator")[:2]
+    others = set(cluster.members) - {*aggregators, *cluster.list_holders("associator")}
+    cluster.schedule_call(cut_s, cluster.cut_links, aggregators, others)
+    cluster.start_sensors()
+    cluster.assert_promises()
+    assert cluster.get_warning_counts() == {1}
+
+
+@pytest.mark.parametrize("cut_s", CUT_TIMES_S)
+@pytest.mark.parametrize("bridge", ["gateway", "node"])
+@pytest.mark.parametrize("seed", [1, 2])
+def test_member_that_reaches_both_sides_is_warned_when_the_majority_has_no_quorum(seed, bridge, cut_s):
+    cluster = ScriptedCluster(node_count=11, seed=seed)
+    small_side = cluster.committee[:3]
+    bridges = cluster.gateways[:1] if bridge == "gateway" else cluster.ordinary_nodes[:1]
+    cluster.schedule_call(
+        cut_s, cluster.cut_links, small_side, set(cluster.members) - {*small_side, *bridges}
+    )
+    cluster.start_sensors()
+    cluster.assert_promises()
+    assert cluster.get_warning_counts() == {1}
+
+
+def run_late_healing(healing_s, aggregator_count, picking_s=4, **options):
+    """The majority's side has no sensors. The other side's picks get no update after `picking_s`."""
+    cluster = ScriptedCluster(75, [QuakeSpec(40, magnitude=5.5)], **options)
+    side = {*cluster.committee[:3], *cluster.list_holders("associator")[:2]}
+    side.update(cluster.list_holders("aggregator")[:aggregator_count])
+    cluster.add_fault(PartitionFault(at_s=37, duration_s=3 + healing_s), [*side, *cluster.gateways])
+    cluster.disable_sensors(side)
+    for node in set(cluster.nodes) - side:
+        outputs = [output for output in cluster.get_picker_outputs(node) if output.emitted_s < 40 + picking_s]
+        cluster.schedule_picker_outputs(node, outputs)
+    cluster.run_until(75)
+    return cluster
+
+
+@pytest.mark.parametrize("healing_s", [19, 26])
+@pytest.mark.parametrize(
+    ("layout", "node_count", "seed", "aggregator_count"),
+    [("citywide", 15, 2, 0), ("district", 20, 3, 0), ("district", 20, 3, 2)],
+)
+def test_side_of_the_majority_is_warned_when_a_partition_heals_during_an_emergency_alert(
+    healing_s, layout, node_count, seed, aggregator_count
+):
+    cluster = run_late_healing(healing_s, aggregator_count, layout=layout, node_count=node_count, seed=seed)
+    assert (cluster.get_warning_counts(), len(cluster.get_event_ids())) == ({1}, 1)
+
+
+@pytest.mark.xfail(
+    reason="the detector misses a marginal quorum whose picks arrive all at once", strict=False
+)
+def test_late_healing_warns_a_network_with_a_marginal_quorum():
+    assert run_late_healing(19, 2, picking_s=12, node_count=14, seed=2).get_warning_counts() == {1}
+
+
+@pytest.mark.parametrize("is_relay_paused", [False, True])
+@pytest.mark.parametrize("cell_size_max", [1, CELL_SIZE_MAX])
+def test_node_that_returns_during_a_live_alert_is_warned(monkeypatch, cell_size_max, is_relay_paused):
+    monkeypatch.setattr(virtual_cluster, "build_roster", partial(build_roster, cell_size_max=cell_size_max))
+    cluster = ScriptedCluster(duration_s=45, node_count=30)
+    relays = cluster.list_holders("associator" if cell_size_max == 1 else "aggregator")
+    absent = sorted(set(cluster.nodes) - {*cluster.committee, *cluster.list_holders("associator"), *relays})[
+        :4
+    ]
+    cluster.add_fault(OfflineFault(at_s=FIRST_P_S - 1, duration_s=21), absent)
+    if is_relay_paused:
+        cluster.add_fault(PauseFault(at_s=FIRST_P_S + 15, duration_s=3.5), relays)
+    cluster.start_sensors(set(cluster.nodes) - set(absent))
+    cluster.run_until(FIRST_P_S + 20)
+    # An answer to some other message must not pass for the receipt of the alert.
+    for relay, node in product(relays, absent):
+        cluster.get_node(relay)._channel.send_probe(node)
+    cluster.run_until(FIRST_P_S + 22.5)
+    assert cluster.get_warning_counts() == {1}
+
+
+def test_node_that_drops_out_after_the_first_version_gets_the_latest_on_its_return():
+    cluster = ScriptedCluster(45, [QuakeSpec(27, magnitude=5.5)], node_count=16, layout="district")
+    cluster.start_sensors()
+    cluster.run_until_warned(cluster.ordinary_nodes[0])
+    cluster.run_for(0.3)
+    cluster.add_fault(
+        OfflineFault(at_s=cluster.network.now, duration_s=8), absent := cluster.ordinary_nodes[:3]
+    )
+    cluster.run_for(9.5)
+    receivers = absent + cluster.gateways
+    assert len({cluster.list_receipts(member)[-1].alert.version for member in receivers}) == 1
