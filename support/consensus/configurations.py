@@ -112,7 +112,7 @@ def build_restart_after_reconfiguration():
 
 
 def build_outage_beyond_every_timer(leaders=(1,), witness_count=7):
-    """Members 0 and 2 have decided a successor, which the smallest majority of the witnesses has stored.
+    """Members 0 and 2 have decided a successor, which the smallest quorum of the witnesses has stored.
 
     All restart after their messages have expired, and member 2 has lost its disk. Members 1 and 2 may end
     their recovery at any time, with the answers of any of the witnesses that are unaware of the successor.

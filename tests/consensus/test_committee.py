@@ -134,3 +134,15 @@ def test_three_brief_restarts_during_a_quake_give_it_one_id(start_s, spacing_s):
     cluster.start_sensors()
     cluster.assert_promises()
     assert len(cluster.get_event_ids()) == 1
+
+
+NEEDS_WITNESSES = pytest.mark.xfail(reason="a replacement needs half of the witnesses", strict=True)
+
+
+@pytest.mark.parametrize("offline_count", [5, pytest.param(6, marks=NEEDS_WITNESSES)])
+def test_failed_member_is_replaced_while_many_nodes_are_offline(offline_count):
+    cluster = ScriptedCluster(75, quakes=(), node_count=10)
+    others = [node for node in cluster.nodes if node not in cluster.committee]
+    cluster.add_fault(KillFault(at_s=5), (cluster.committee[3:] + others)[:offline_count])
+    cluster.run_until(74)
+    assert cluster.get_node(cluster.gateways[0]).chain.current.number > 0

@@ -24,7 +24,7 @@ def get_current_epochs(cluster, members=None):
 
 
 @pytest.mark.parametrize(
-    ("node_count", "east_count", "wiped_count"), [(14, 6, 1), (13, 6, 1), (14, 10, 1), (14, 6, 3)]
+    ("node_count", "east_count", "wiped_count"), [(14, 6, 1), (13, 6, 1), (10, 5, 1), (14, 10, 1), (14, 6, 3)]
 )
 def test_lost_disks_and_a_staged_return_of_power_decide_no_second_successor(
     node_count, east_count, wiped_count

@@ -67,7 +67,7 @@ MUTATIONS = {
         ("long outage", Replica.end_recovery, "has_caught_up(confirmations)", "True"),
     "a recovery needs more than a majority of the witnesses":
         ("long outage", quorum.has_caught_up, "3 * sum", "4 * sum"),
-    "a majority of the witnesses learns of a successor":
+    "half of the witnesses learn of a successor":
         ("long outage", quorum.may_replace_member, "2 * sum", "4 * sum"),
     "a vote for a successor is stored":
         ("rival successors", Acceptor._cast_vote, "request.reconfiguration", "None"),

@@ -32,6 +32,15 @@ def test_queue_in_one_direction_does_not_move_a_clock(offset_s):
     assert clock.wall == now.wall + offset_s
 
 
+def test_minority_of_wrong_peers_does_not_set_a_clock_on_a_slow_link():
+    clock, now = Clock(), Instant(10, 1000)
+    for peer, offset_s in enumerate([0] * 8 + [-600] * 3):
+        clock.advance(now)
+        clock.add_sample(peer, now.wall + offset_s, 0.3)
+    clock.advance(now)
+    assert clock.wall == now.wall
+
+
 @pytest.mark.parametrize("seed", range(1, 7))
 def test_nodes_that_share_a_wrong_clock_are_warned(seed):
     cluster = ScriptedCluster(node_count=60, seed=seed)

@@ -110,8 +110,12 @@ class Clock:
     def add_sample(self, peer: int, peer_wall: float, round_trip_s: float) -> None:
         value = peer_wall + round_trip_s / 2 - self.monotonic
         sample = _Sample(self.monotonic, value, max(CLOCK_TOLERANCE_S, round_trip_s))
-        if round_trip_s > CLOCK_TOLERANCE_S and not self._needs_slow_sample(peer, sample):
-            return
+        if round_trip_s > CLOCK_TOLERANCE_S and sample.agrees_with(self._offset_s):
+            # It is too imprecise to move the clock, but is a vote against the peers that would.
+            tolerance_s = (
+                self._consensus.tolerance_s if self._consensus and self.correction_s else CLOCK_TOLERANCE_S
+            )
+            sample = _Sample(self.monotonic, self._offset_s, tolerance_s)
         previous = self._samples.pop(peer, None)
         self._samples[peer] = sample
         if len(self._samples) > _SAMPLE_COUNT_MAX:
@@ -121,12 +125,6 @@ class Clock:
             self.on_dissent()
             if previous is not None and abs(value - previous.wall_minus_monotonic) > _STEP_S_MIN:
                 self.on_step()
-
-    def _needs_slow_sample(self, peer: int, sample: _Sample) -> bool:
-        """Return whether `sample` shows an error, or renews a correction for which `peer` has no other."""
-        previous = self._samples.get(peer)
-        is_renewal = previous is None or self.monotonic - previous.received_time > _SAMPLE_AGE_S_MAX / 2
-        return not sample.agrees_with(self._offset_s) or (is_renewal and bool(self.correction_s))
 
     def _update_consensus(self) -> None:
         cutoff = self.monotonic - _SAMPLE_AGE_S_MAX

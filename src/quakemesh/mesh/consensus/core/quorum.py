@@ -17,9 +17,9 @@ def is_decided(epoch: Epoch, voters: Collection[int]) -> bool:
 
 def may_replace_member(confirmations: Collection[bool]) -> bool:
     """`confirmations` has one item for each witness. Those that confirm the epoch learn of its successor."""
-    return 2 * sum(confirmations) > len(confirmations)
+    return 2 * sum(confirmations) >= len(confirmations)
 
 
 def has_caught_up(confirmations: Collection[bool]) -> bool:
-    """Return whether the confirming witnesses overlap every majority, with a margin for lost disks."""
+    """Return whether the confirming witnesses overlap every half, with a margin for lost disks."""
     return 3 * sum(confirmations) > 2 * len(confirmations)
