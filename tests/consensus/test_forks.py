@@ -10,7 +10,7 @@ from quakemesh.protocol.messages import Announcement, EpochUpdate, Role
 from quakemesh.protocol.roster import Roster, build_roster
 from quakemesh.simulation.scenario import KillFault, QuakeSpec
 from support.mesh.harness import ScriptedCluster
-from support.mesh.impostor import StolenKeys
+from support.mesh.impostor import Impostor, StolenKeys
 from support.protocol.signing import sign_certificate, sign_epoch_change
 
 
@@ -62,12 +62,15 @@ def test_fork_on_disk_converges_and_stays_resolved_after_a_restart(node_count, f
     assert get_current_epochs(cluster) == {epoch}
 
 
-def test_keys_of_a_past_epoch_cannot_make_members_follow_a_longer_branch():
+@pytest.mark.parametrize("earlier_release_count", [0, 27])
+def test_keys_of_a_past_epoch_cannot_make_members_follow_a_longer_branch(earlier_release_count):
     cluster = ScriptedCluster()
     for host in cluster.hosts:
         host.stored_changes = changes = build_branch(cluster, cluster.committee, 1)
     cluster.run_until(8)
     keys = StolenKeys(cluster)
+    for _ in range(earlier_release_count):
+        Impostor(cluster, keys.honest_members.pop(0))  # It acknowledges without an epoch.
     forged_changes = build_branch(cluster, keys.members[:5], 4)
     epoch = forged_changes[-1].successor
     for impostor in keys.impostors:

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from quakemesh.mesh.transport.datagram_relay import DatagramRelay
 from quakemesh.simulation.scenario import KillFault, PartitionFault, PauseFault
 from support.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
 
@@ -109,10 +110,16 @@ def test_restarted_majority_reuses_the_id_that_only_a_gateway_received():
     assert cluster.get_statuses(cluster.gateways[1]) == {event_id: "active"}
 
 
-@pytest.mark.parametrize(("node_count", "expected_statuses"), [(40, ["active"]), (210, ["active", "merged"])])
-def test_gateway_that_reaches_both_sides_warns_once_and_links_their_ids(node_count, expected_statuses):
+@pytest.mark.parametrize(
+    ("has_relays", "expected_statuses"), [(True, ["active"]), (False, ["active", "merged"])]
+)
+def test_gateway_that_reaches_both_sides_warns_once_and_links_their_ids(
+    monkeypatch, has_relays, expected_statuses
+):
     """The gateway joins the sides of a small network, which then issue one ID."""
-    cluster = ScriptedCluster(node_count=node_count)
+    if not has_relays:
+        monkeypatch.setattr(DatagramRelay, "handle_request", lambda *_: None)
+    cluster = ScriptedCluster()
     minority = cluster.ordinary_nodes[::2]
     cluster.cut_links(minority, set(cluster.nodes) - set(minority))
     cluster.start_sensors()

@@ -5,6 +5,8 @@ from itertools import product
 
 import pytest
 
+from quakemesh.protocol import wire
+from quakemesh.protocol.messages import Announcement
 from quakemesh.protocol.roster import build_roster
 from quakemesh.protocol.topology import CELL_SIZE_MAX
 from quakemesh.simulation.scenario import OfflineFault, PartitionFault, PauseFault, QuakeSpec
@@ -81,9 +83,6 @@ def test_side_of_the_majority_is_warned_when_a_partition_heals_during_an_emergen
     assert (cluster.get_warning_counts(), len(cluster.get_event_ids())) == ({1}, 1)
 
 
-@pytest.mark.xfail(
-    reason="the detector misses a marginal quorum whose picks arrive all at once", strict=False
-)
 def test_late_healing_warns_a_network_with_a_marginal_quorum():
     assert run_late_healing(19, 2, picking_s=12, node_count=14, seed=2).get_warning_counts() == {1}
 
@@ -106,6 +105,26 @@ def test_node_that_returns_during_a_live_alert_is_warned(monkeypatch, cell_size_
     for relay, node in product(relays, absent):
         cluster.get_node(relay)._channel.send_probe(node)
     cluster.run_until(FIRST_P_S + 22.5)
+    assert cluster.get_warning_counts() == {1}
+
+
+def test_repair_of_a_live_alert_survives_the_loss_of_its_first_copy():
+    def receive_datagram(payload, source):
+        is_announcement = not wire.has_frame(payload) and isinstance(
+            wire.decode_message(payload), Announcement
+        )
+        if is_announcement and source not in lossy_sources:
+            lossy_sources.add(source)
+            cluster.schedule_call(cluster.network.now + 0.3, lossy_sources.remove, source)
+        else:
+            cluster.hosts[node].receive_datagram(payload, source)
+
+    cluster, lossy_sources = ScriptedCluster(duration_s=45, node_count=30), set()
+    node = cluster.ordinary_nodes[0]
+    cluster.network.receivers[node] = receive_datagram
+    cluster.add_fault(OfflineFault(at_s=FIRST_P_S - 1, duration_s=27), [node])
+    cluster.start_sensors(set(cluster.nodes) - {node})
+    cluster.run_until(FIRST_P_S + 27.5)
     assert cluster.get_warning_counts() == {1}
 
 

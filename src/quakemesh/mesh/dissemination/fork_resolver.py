@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Callable
 
 from quakemesh.mesh.dissemination.repair import Repair
-from quakemesh.mesh.liveness.local_health import LocalHealth
+from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.timers import Scheduler
@@ -28,14 +28,15 @@ class ForkResolver:
         self,
         member: LocalMember,
         scheduler: Scheduler,
-        health: LocalHealth,
+        detector: FailureDetector,
         probes: ProbeScheduler,
         repair: Repair,
         rng: random.Random,
         follow_branch: Callable[[int, Epoch], None],
     ) -> None:
         self._member = member
-        self._health = health
+        self._detector = detector
+        self._health = detector.health
         self._probes = probes
         self._repair = repair
         self._rng = rng
@@ -71,6 +72,10 @@ class ForkResolver:
         if self._member.node_index in self._polled_epochs:
             self._polled_epochs[self._member.node_index] = chain.current
         counts = Counter(filter(None, self._polled_epochs.values()))
+        unreported_count = sum(
+            epoch is None and self._detector.has_answered_since(peer, self._poll_timer.last_run_time)
+            for peer, epoch in self._polled_epochs.items()
+        )
         peers, self._polled_epochs = {epoch: peer for peer, epoch in self._polled_epochs.items()}, {}
         first_rivals = {epoch: chain.list_branch(epoch)[0] for epoch in counts if chain.can_follow(epoch)}
         for epoch in sorted(first_rivals, key=counts.__getitem__, reverse=True):
@@ -81,6 +86,9 @@ class ForkResolver:
                 for other, count in counts.items()
                 if other.number >= rival.number and not chain.is_rival(other)
             )
+            # A peer of an earlier release reports no epoch, and must not leave the poll to a few stolen keys.
+            if rival_count <= unreported_count:
+                continue
             # Both sides break a tie in the same way.
             if (rival_count, rival.members) > (own_count, chain.list_epochs(rival.number)[0].members):
                 self._member.counters["epochs.switched"] += 1

@@ -85,7 +85,7 @@ class Gossip:
         events.archive.on_added = self._handle_record_archived
         self._repair = Repair(member, scheduler.clock, channel, detector, events)
         self._fork_resolver = ForkResolver(
-            member, scheduler, detector.health, probes, self._repair, rng, self._follow_branch
+            member, scheduler, detector, probes, self._repair, rng, self._follow_branch
         )
         channel.on_peer_epoch = self._fork_resolver.handle_peer_epoch
         self._gateway_tally = Tally(member, channel, detector, events)

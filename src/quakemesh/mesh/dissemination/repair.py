@@ -109,7 +109,9 @@ class Repair:
             if not is_superseded(entry.certificate, versions):
                 self._response_times[peer] = self._clock.monotonic
                 if self._clock.wall - entry.alert.issued_time < _RECENT_AGE_S_MAX:
-                    needs_ack = not is_congested and peer not in self._detector.suspects
+                    # A peer that has just returned is still a suspect, and may not ask again in time.
+                    is_urgent = entry.can_start_warning(self._clock.wall)
+                    needs_ack = not is_congested and (is_urgent or peer not in self._detector.suspects)
                     announce_entry(self._channel, self._clock, [peer], Role.MEMBER, entry, needs_ack)
                 elif not is_congested:
                     old_entries.append(entry)

@@ -80,7 +80,12 @@ class Channel:
         else:
             self._reserve_uplink(message)
             self._links.send_message(peer, message, needs_ack=False)
-            if (path := self._paths.get(peer)) and path.relay is not None:
+            # A full uplink also leads to a relay, and copies of bulk traffic would keep it full.
+            if (
+                (path := self._paths.get(peer))
+                and path.relay is not None
+                and not self._links.is_heard_directly(peer)
+            ):
                 self._links.send_message(peer, message, needs_ack=False, via=path.relay)
 
     def send_reliably(self, peer: int, key: Hashable, message: Message) -> None:

@@ -22,6 +22,8 @@ from quakemesh.protocol.roster import Address, Roster
 _PATH_TIMEOUT_S = 0.1
 """After this long without an answer, retransmissions take every path. Two remain before a peer's timeout."""
 
+_DIRECT_SILENCE_S_MAX = 1.0
+
 _Received = tuple[wire.Header, Message]
 
 
@@ -113,6 +115,10 @@ class Links:
         if source != link.address:
             self._validator.challenge_source(link)
         return received
+
+    def is_heard_directly(self, peer: int) -> bool:
+        link = self.table.links.get(peer)
+        return link is not None and self._clock.monotonic - link.direct_time < _DIRECT_SILENCE_S_MAX
 
     def confirm_address(self, peer: int, address: Address) -> None:
         """Record that `peer` acknowledged a recent datagram. The `address` of a relay is ignored."""
