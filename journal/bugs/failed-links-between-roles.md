@@ -17,6 +17,9 @@ unchanged, so stolen keys gain nothing. All 72 random schedules with failed link
 **Tried or rejected:** By reasoning only. Believing standbys sooner, or adopting an emergency alert whose neighbors have
 picked, would let a few stolen keys raise an alert, the latter during a bus.
 
+Sending every unacknowledged message through the relay too made 150 merges on full uplinks take over 50 s instead of
+22 s. They take it only while the peer is not heard directly.
+
 **Cost:** Some more probes in a partition. A gateway of a small network can carry the traffic between its sides.
 
 **Test:** The first three tests of `tests/mesh/test_partial_connectivity.py`, and seeds from 1,000,000,000 on.

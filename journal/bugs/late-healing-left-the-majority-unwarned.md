@@ -9,7 +9,7 @@ were never warned.
 only 3 s.
 
 **Fix:** An associator that holds such a certificate polls its cells until it is warned or the alert expires. The case
-with real processes passes. Still open: the detector can miss a marginal quorum whose picks arrive all at once.
+with real processes passes. The detector had to be fixed too: it missed a marginal quorum whose picks arrive all at once.
 
 **Cost:** A forged certificate makes the district of its evidence poll for up to 30 s.
 

@@ -16,6 +16,9 @@ pause discards, nor on the load.
 three runs with real processes. Load was blamed twice, wrongly: a trace showed that the nodes had answered another
 message first.
 
+The stricter checker then found, with seed 51759, that the repair to a suspect was not acknowledged, so one lost
+datagram ended it. A live alert is now always repaired reliably.
+
 **Cost:** One acknowledgement for each live update and node.
 
-**Test:** The last two tests of `tests/mesh/test_partial_connectivity.py`.
+**Test:** The last three tests of `tests/mesh/test_partial_connectivity.py`.

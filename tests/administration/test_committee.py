@@ -102,7 +102,11 @@ async def test_fresh_verifier_reaches_the_committee_if_the_catalog_lacks_a_chang
     assert fresh_chain.current.members[:3] == epoch.members[2:]
 
 
-async def test_revocation_uses_the_changes_that_only_a_gateway_has(organizer, changes):
+NEEDS_GATEWAY_URLS = pytest.mark.xfail(reason="only the gateways in gateway_urls are asked", strict=True)
+
+
+@pytest.mark.parametrize("url_count", [1, pytest.param(0, marks=NEEDS_GATEWAY_URLS)])
+async def test_revocation_uses_the_changes_that_only_a_gateway_has(organizer, changes, url_count):
     async def get_epochs(_request):
         return web.Response(body=msgspec.msgpack.encode(changes))
 
@@ -113,7 +117,7 @@ async def test_revocation_uses_the_changes_that_only_a_gateway_has(organizer, ch
     async with test_utils.TestServer(gateway) as server:
         settings = msgspec.toml.decode(settings_file.read_bytes())
         settings_file.write_bytes(
-            msgspec.toml.encode(settings | {"gateway_urls": [str(server.make_url("/"))]})
+            msgspec.toml.encode(settings | {"gateway_urls": [str(server.make_url("/"))] * url_count})
         )
         organizer.run_command("revoke", "home-1", "home-2")
         chain = EpochChain(await asyncio.to_thread(organizer.publish_roster))

@@ -122,9 +122,9 @@ def test_repair_of_a_live_alert_survives_the_loss_of_its_first_copy():
     cluster, lossy_sources = ScriptedCluster(duration_s=45, node_count=30), set()
     node = cluster.ordinary_nodes[0]
     cluster.network.receivers[node] = receive_datagram
-    cluster.add_fault(OfflineFault(at_s=FIRST_P_S - 1, duration_s=27), [node])
-    cluster.start_sensors(set(cluster.nodes) - {node})
-    cluster.run_until(FIRST_P_S + 27.5)
+    cluster.add_fault(OfflineFault(at_s=FIRST_P_S - 1, duration_s=3), [node])
+    cluster.schedule_call(FIRST_P_S, cluster.start_drill, "drill")
+    cluster.run_until(FIRST_P_S + 4)
     assert cluster.get_warning_counts() == {1}
 
 
