@@ -101,6 +101,7 @@ class Detector:
         self._refused_time = -math.inf
         self._search_interval_s = 0.0
         self._has_liveness_changed = False
+        self._has_late_site_failed = False
         self._refusal: Refusal | None = None
         self._strong_shaking_m_s2 = settings.strong_shaking_m_s2
         self._shaken_sites: set[int] = set()
@@ -119,7 +120,9 @@ class Detector:
     def set_late(self, node_indexes: IndexArray, late_nodes: set[int]) -> None:
         """Record which of `node_indexes` are not live only because their picks arrive seconds late."""
         if late_nodes or self._sites.late_nodes:
+            site_count = self._sites.count_working_sites()
             self._sites.late_nodes = self._sites.late_nodes.difference(node_indexes.tolist()) | late_nodes
+            self._has_late_site_failed |= self._sites.count_working_sites() < site_count
 
     def set_known_events(self, solutions: Sequence[Solution], cancelled: Sequence[Solution] = ()) -> None:
         """Replace the certified events, whose S waves and coda must not be taken for new quakes.
@@ -182,6 +185,10 @@ class Detector:
             self._has_liveness_changed = False
             is_recent = picks.times + picks.delays_s > now - _LIVENESS_LOOKBACK_S
             times = picks.times[is_recent & (picks.claims == UNCLAIMED)]
+        if self._has_late_site_failed:
+            # The failure of a late feed takes longer to notice than that of a node.
+            self._has_late_site_failed = False
+            times = picks.times[picks.claims == UNCLAIMED]
         for time in _iterate_group_centers(np.sort(times)):
             self._foci = [focus for focus in self._foci if abs(focus.time - time) > _FOCUS_SPACING_S]
             insort(self._foci, _Focus(time, now + _RETRY_DURATION_S))

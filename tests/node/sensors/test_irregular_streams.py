@@ -185,3 +185,10 @@ def test_openeew_message_after_a_lost_one_has_its_own_time():
         message = {"device_id": "a", "device_t": second, **{axis: [second] * 32 for axis in "xyz"}}
         block = decoder.decode_block(json.dumps(message).encode(), second + 0.1)
     assert block.start_time == pytest.approx(3.13, abs=0.1)
+
+
+@pytest.mark.xfail(reason="a connection's first record is trusted", strict=True, raises=ValueError)
+def test_misdated_first_seedlink_record_does_not_hide_the_next_ones():
+    decoder = seedlink.RecordDecoder(SeedLinkConfig("127.0.0.1", "XX", "HOME", 1.0))
+    decoder.decode_blocks(encode_records(axes="E", start_time=START_TIME + 3600), monotonic_time=0)
+    assert np.array_equal(join_samples(decoder.decode_blocks(encode_records(), monotonic_time=1)), COUNTS)
