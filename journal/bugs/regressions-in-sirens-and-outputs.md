@@ -12,7 +12,7 @@ Found by the testers who reviewed them (models). Tests are in `tests/node/test_s
 | Status 404 from a proxy doubled alarms | It stopped reading for 10 minutes | Only 401 and 403 do |
 | A full ntfy disk gave 51 cancellations in 20 s | Each streamed message got status 500, and was retried | One retry, for iPhones |
 | A new cancellation was silent after a restart | It was taken for a repeat | Only those from before the start are |
-| A restart undid an explanation's correction | The stored text was sent again | Outputs skip restored explanations |
+| A restart undid an explanation's correction | The stored text was sent again | Push skips it; ntfy checks the topic. Skipping it everywhere lost unsent ones |
 | An outdated roster published a shadow-mode quake | Past alerts overtook the new roster | They wait up to 60 s for one that a peer has |
 | An outdated roster withheld a live warning | It was offered only once | A new roster offers it again, at nodes too |
 | A cancellation stopped the next drill or quake | Its command overlapped theirs | A drill waits for it; a real alarm is repeated after it |

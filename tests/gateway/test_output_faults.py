@@ -221,8 +221,6 @@ class TestNtfy:
     ):
         restored = RestoredDelivery(network.issue_alert(status="cancelled").certificate, "a")
         (gateway,) = await start_gateways(server.build_config())
-        explanation = network.explain_alert(en="Since corrected.")
-        gateway.publish(RestoredExplanation(explanation.explanation, explanation.signature))
         await asyncio.sleep(0.2)
         gateway.publish(restored)
         gateway.publish(PastDelivery(network.issue_alert("new", status="cancelled").certificate, "new"))
@@ -264,6 +262,17 @@ class TestNtfy:
         await asyncio.sleep(2)
         server.process.send_signal(signal.SIGCONT)
         assert await list_alarms_before_drills(network, server, [gateway]) == []
+
+    async def test_restored_explanation_is_sent_unless_the_topic_has_a_later_text(
+        self, network, server, start_gateways
+    ):
+        stored = [network.explain_alert(event_id, en="Thunder.") for event_id in "ab"]
+        config, headers = server.build_config(), {"Priority": "2", "Sequence-ID": "explanation-a"}
+        async with aiohttp.request("POST", config["ntfy"][0].url, headers=headers, data="A blast."):
+            (gateway,) = await start_gateways(config)
+        for signed in stored:
+            gateway.publish(RestoredExplanation(signed.explanation, signed.signature))
+        assert await wait_for_ids(server, 2, priority=2) == ["explanation-a", "explanation-b"]
 
     async def test_alarm_of_a_gateway_that_died_is_replaced(self, server, start_gateways, monkeypatch):
         monkeypatch.setattr(ntfy, "REPLACEMENT_DELAY_S", 0)

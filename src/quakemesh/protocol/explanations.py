@@ -41,7 +41,7 @@ class SignedExplanation(msgspec.Struct, frozen=True):
     explanation: Explanation
     signature: Signature
     is_news: ClassVar[bool] = True
-    """Whether a gateway's outputs send it."""
+    """Whether Web Push sends it, which cannot read what phones already have."""
 
     def replaces(self, other: "SignedExplanation | None") -> bool:
         return other is None or self.explanation.issued_time_ms > other.explanation.issued_time_ms

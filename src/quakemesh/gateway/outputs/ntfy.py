@@ -195,8 +195,13 @@ class NtfyOutput(HttpOutput):
         # A later explanation of an event replaces the earlier one.
         sequence_id = f"explanation-{notice.key}" if notice.type == "explanation" else notice.message_id
 
+        predates_process = self._state.get_time() - notice.issued_time > time.monotonic() - self._start_time
+
         def is_sent() -> bool:
             times = self._sequences.get(sequence_id, _Sequence()).body_times
+            # A later text may be a correction that this gateway missed. The server's times are whole seconds.
+            if predates_process and max(times.values(), default=0.0) > notice.issued_time - 1:
+                return True
             return wording.body in times and times[wording.body] >= min(
                 notice.issued_time, max(times.values())
             )

@@ -23,7 +23,7 @@ from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery, RestoredDel
 from quakemesh.gateway.notices import Notice, OperatorNotice, build_explanation_notice, build_operator_notice
 from quakemesh.member.alarm import Alarm, AlarmAction
 from quakemesh.mesh.effects import Delivery
-from quakemesh.protocol.explanations import SignedExplanation
+from quakemesh.protocol.explanations import RenewedExplanation, SignedExplanation
 from quakemesh.waiting import wait_for_event
 
 _logger = logging.getLogger(__name__)
@@ -98,7 +98,7 @@ class Output(ABC):
                 self._queue_message((action, cause.warning_id), Message(cause, action))
             if self._sends_versions and self._state.history.is_newest(update):
                 self._queue_message(("version", update.certificate.alert.event_id), Message(update))
-        elif isinstance(update, SignedExplanation) and update.is_news:
+        elif isinstance(update, SignedExplanation) and not isinstance(update, RenewedExplanation):
             self._queue_notice(build_explanation_notice(update.explanation))
         elif isinstance(update, OperatorNotice) and self._notifies_operator:
             self._queue_notice(build_operator_notice(update))
