@@ -2,6 +2,7 @@ from importlib import metadata
 from urllib.parse import urljoin
 
 import aiohttp
+import pytest
 from lxml import etree
 
 SCHEMA_FILE = metadata.distribution("capvalidator").locate_file("capvalidator/static/CAP-v1.2-schema.xsd")
@@ -80,3 +81,15 @@ async def test_other_side_of_a_partition_does_not_revive_a_cancelled_warning(net
     merge = network.issue_alert("b", warning_id="a", status="merged", merged_into="a")
     messages = await fetch_messages(gateway, first, cancellation, duplicate, merge)
     assert [message["msgType"] for message in messages] == ["Alert", "Cancel", "Cancel", "Cancel"]
+
+
+@pytest.mark.xfail(reason="each version of a merge becomes a message", strict=True, raises=AssertionError)
+async def test_merge_after_a_partition_is_one_update(network, gateway):
+    messages = await fetch_messages(
+        gateway,
+        network.issue_alert("a"),
+        network.issue_alert("b", warning_id="a"),
+        network.issue_alert("b", warning_id="a", status="merged", merged_into="a", linked_event_ids=("a",)),
+        network.issue_alert("a", linked_event_ids=("b",)),
+    )
+    assert [message["msgType"] for message in messages] == ["Alert", "Update"]

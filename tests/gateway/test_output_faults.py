@@ -384,8 +384,15 @@ async def test_write_only_topic_does_not_double_the_alarms_of_another(
     assert await list_alarms_before_drills(network, server, gateways) == ["a"]
 
 
+RETRIES_UNCACHED_MESSAGE = pytest.mark.xfail(
+    reason="a message that ntfy streamed but did not cache is retried once",
+    raises=(AssertionError, TimeoutError),
+)
+
+
+@pytest.mark.parametrize("expected_count", [2, pytest.param(1, marks=RETRIES_UNCACHED_MESSAGE)])
 async def test_stream_returns_after_status_404_and_limits_repeats_after_status_500(
-    network, start_gateway, monkeypatch
+    network, start_gateway, monkeypatch, expected_count
 ):
     async def handle_request(request):
         if request.method == "POST":
@@ -410,4 +417,4 @@ async def test_stream_returns_after_status_404_and_limits_repeats_after_status_5
         for event_id in "ab":
             gateway.publish(network.issue_alert(event_id, status="cancelled"))
         await wait_until(lambda: "b" in sequence_ids)
-    assert sequence_ids.count("a") == 2
+    assert sequence_ids.count("a") == expected_count

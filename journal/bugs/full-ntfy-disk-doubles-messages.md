@@ -1,0 +1,8 @@
+# Open: phones get each message twice while ntfy's disk is full
+
+- **Found by:** the tester who reviewed the outputs (a model).
+- **Symptom:** Connected phones get each alarm and cancellation twice. Before retries were limited, they got 51
+  cancellations in 20 s.
+- **Cause:** ntfy streams the message, fails to cache it and answers with status 500, so the gateway retries.
+- **Fix:** None for the one remaining retry: iPhones read the message from the cache.
+- **Test:** `test_stream_returns_after_status_404_and_limits_repeats_after_status_500[1]`, expected to fail.
