@@ -12,7 +12,7 @@ from yarl import URL
 
 from quakemesh.errors import InputError
 from quakemesh.gateway.config import PushConfig
-from quakemesh.gateway.history import PastDelivery
+from quakemesh.gateway.history import PastDelivery, RestoredExplanation
 from quakemesh.gateway.push import connection, routes, sender
 from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore, find_push_service
 from support.gateway.https_proxy import NGINX, run_https_proxy
@@ -329,3 +329,17 @@ async def test_restarted_sender_sends_an_explanation_until_its_correction(
     await service.wait_for_requests(3)
     await asyncio.sleep(2.5)
     assert device.receive_request(service.requests[-1])["body"] == "A blast."
+
+
+@pytest.mark.xfail(
+    reason="push skips every explanation from the history file", raises=(AssertionError, TimeoutError)
+)
+async def test_restarted_sender_sends_a_stored_explanation_that_was_never_sent(
+    network, start_receiver, start_sender
+):
+    service, signed = await start_receiver(), network.explain_alert(age_s=1, en="Thunder.")
+    restored = RestoredExplanation(signed.explanation, signed.signature)
+    history = [network.issue_alert(status="cancelled"), restored]
+    await start_sender([service], [device := Device(service.url)], history=history)
+    await wait_until(lambda: len(service.requests) == 2, timeout_s=3)
+    assert device.receive_request(service.requests[-1])["body"] == "Thunder."
