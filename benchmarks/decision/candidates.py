@@ -10,9 +10,10 @@ from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 LABEL_NAMES = ("age_s", "live_site_count", "latency_s", "is_due", "true_count", "true_share", "sample_weight")
 FAMILY_CLASSES = {
     **dict.fromkeys(
-        ("burst", "2-bursts", "3-bursts", "many-bursts", "simulated-burst", "train"), Verdict.LOCAL_SOURCES
+        ("burst", "2-bursts", "3-bursts", "many-bursts", "simulated-burst", "summed-coda", "train"),
+        Verdict.LOCAL_SOURCES,
     ),
-    **dict.fromkeys(("power-dip", "power-return", "sirens"), Verdict.COMMON_CAUSE),
+    **dict.fromkeys(("power-dip", "power-return", "sirens", "summed-noise"), Verdict.COMMON_CAUSE),
     **dict.fromkeys(("thunder", "sonic-boom"), Verdict.SLOW_FRONT),
     **dict.fromkeys(("coincidence", "coda"), Verdict.BACKGROUND),
 }
@@ -23,6 +24,9 @@ FAMILY_WEIGHTS = {
     "simulated-burst": 2.0,
     "sirens": 2.0,
     "second-quake": 2.0,
+    "summed-coda": 20.0,
+    "summed-noise": 3.0,
+    "summed-second-quake": 2.0,
     "weak": 0.5,
     "real": 2.0,
     "quake": 2.0,
@@ -92,7 +96,8 @@ def load_candidates(paths):
 def label_candidates(candidates):
     """In the case of a quake, a candidate is that quake if a quorum and most of its picks are true ones.
 
-    With one or two true picks it would be a false alert. The others of that case do not count.
+    With one or two true picks it would be a false alert, and so would a burst alone that the quake has made
+    grow. The others of that case do not count.
     """
     (cases, case_indexes, columns), verdicts = candidates, (Verdict.QUAKE, *NOISE_CLASSES)
     families = cases.family.tolist()
@@ -102,6 +107,7 @@ def label_candidates(candidates):
     weights = np.array([FAMILY_WEIGHTS.get(name, 1.0) for name in families])[case_indexes]
     is_quake = (columns["true_count"] >= QUORUM_NODE_COUNT) & (columns["true_share"] >= 0.5)
     is_premature = np.isin(columns["true_count"], (1, 2))
+    is_premature |= (cases.family == "summed-mixed")[case_indexes] & (columns["true_count"] == 0)
     weights *= columns["sample_weight"] * np.where(
         classes > 0, np.exp(NOISE_LOG_WEIGHT), is_quake + PREMATURE_WEIGHT * is_premature
     )

@@ -29,6 +29,7 @@ NOISE_FAMILIES = (
     *("burst", "burst", "burst", "2-bursts", "2-bursts", "3-bursts", "many-bursts", "train", "coincidence"),
     *("thunder", "thunder", "sonic-boom", "power-dip", "power-return", "power-return", "sirens", "sirens"),
 )
+BACKLOG_RANGE_S = (0.8, 8.0)
 _RECORDED_FAMILY_SHARES = {"real": 0.5, "inside": 0.25, "deep": 0.1, "outside": 0.15}
 _FRAGMENT_SEED_INTERVAL = 5
 _PILOT_SHARE = 0.15
@@ -79,7 +80,7 @@ def _generate_fragment_cases(seed):
             if picks := sort_picks(pick for pick in all_picks if is_live[pick.observation.node_index]):
                 first_nodes = [pick.observation.node_index for pick in picks[:100]]
                 nodes = districts[np.argmax([np.isin(first_nodes, item).sum() for item in districts])]
-                yield Case(family, "picker", stations, nodes, is_live, _omit_phase_hints(rng, picks), *truth)
+                yield Case(family, "picker", stations, nodes, is_live, omit_phase_hints(rng, picks), *truth)
 
 
 def _combine_trial_picks(rng, trial, is_live):
@@ -103,7 +104,7 @@ def _add_bursts(rng, trial, burst_time):
     ]
 
 
-def _omit_phase_hints(rng, picks):
+def omit_phase_hints(rng, picks):
     """An older release sends no hints, and a signed pick can arrive before the report that has its hint."""
     is_omitted = rng.random(_HINT_GROUP_COUNT) < rng.choice([0.0, rng.random(), rng.random(), 1.0])
     return [
@@ -112,6 +113,16 @@ def _omit_phase_hints(rng, picks):
         else pick
         for pick in picks
     ]
+
+
+def apply_backlog(picks, start_time, backlog_s):
+    """Return `picks` in order of receipt, if those of `backlog_s` after `start_time` arrive at its end."""
+    return sort_picks(
+        pick._replace(received_time=start_time + backlog_s)
+        if 0 < pick.received_time - start_time < backlog_s
+        else pick
+        for pick in picks
+    )
 
 
 class _CaseGenerator:
@@ -213,13 +224,9 @@ class _CaseGenerator:
         picks = picks + self._convert_sources([Source(background, (8, 28))])
         is_live = draw_live_nodes(rng, city)
         picks = [pick for pick in picks if is_live[pick.observation.node_index]]
-        backlog_s = draw_log_uniform(rng, 0.8, 8.0) if rng.random() < 0.08 else 0.0
-        picks = sort_picks(
-            pick._replace(received_time=start_time + backlog_s)
-            if 0 < pick.received_time - start_time < backlog_s
-            else pick
-            for pick in self._delay_picks(self._corrupt_gain(_omit_phase_hints(rng, picks)))
-        )
+        backlog_s = draw_log_uniform(rng, *BACKLOG_RANGE_S) if rng.random() < 0.08 else 0.0
+        picks = self._delay_picks(self._corrupt_gain(omit_phase_hints(rng, picks)))
+        picks = apply_backlog(picks, start_time, backlog_s)
         stations, nodes = publish_stations(rng, city), np.arange(len(is_live))
         return Case(
             family,

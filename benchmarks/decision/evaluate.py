@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 import typer
 
-from benchmarks.decision.cases import generate_cases
+from benchmarks.decision.overlaps import CaseSet, generate_case_set
 from benchmarks.decision.runner import find_qualification, iterate_evaluations
 from benchmarks.decision.waveforms import load_noise_records
 from benchmarks.detection.common import EVALUATION_INTERVAL_S, format_percentiles, map_seeds
@@ -22,7 +22,7 @@ from quakemesh.seismology.settings import DetectorSettings
 FIRST_TEST_SEED = 1_000_000
 DEADLINE_S = 1.3
 LIVE_COUNT_EDGES = (0, 12, 50, 300, 1200)
-UNTIMED_FAMILIES = ("weak", "second-quake", "coda")
+UNTIMED_FAMILIES = ("weak", "second-quake", "coda", "summed-second-quake", "summed-coda", "summed-noise")
 _DURATION_S = 14.0
 
 app = typer.Typer(help=__doc__)
@@ -49,10 +49,10 @@ def find_alert_time(case, settings):
     return math.inf
 
 
-def run_seed(settings, seed):
+def run_seed(settings, case_set, seed):
     """Leave out the quakes to which the promise of a timely alert does not apply."""
     outcomes = []
-    for case in generate_cases("test", seed):
+    for case in generate_case_set(case_set, "test", seed):
         is_noise = case.p_times is None
         start_time, is_due = (case.start_time, False) if is_noise else find_qualification(case)
         if (is_noise or (is_due and not case.backlog_s)) and (time := find_alert_time(case, settings)):
@@ -65,11 +65,18 @@ def run_seed(settings, seed):
 
 @app.command("run")
 def run_cases(
-    output: Path, margin: float = 0.0, first_seed: int = FIRST_TEST_SEED, seeds: int = 100, workers: int = 2
+    output: Path,
+    margin: float = 0.0,
+    first_seed: int = FIRST_TEST_SEED,
+    seeds: int = 100,
+    workers: int = 2,
+    case_set: CaseSet = "general",
 ):
     """Write one JSON line per case. `margin` is the setting `evidence_margin`."""
     load_noise_records("test")
-    results = map_seeds(run_seed, (DetectorSettings(evidence_margin=margin),), first_seed, seeds, workers)
+    results = map_seeds(
+        run_seed, (DetectorSettings(evidence_margin=margin), case_set), first_seed, seeds, workers
+    )
     output.write_bytes(b"".join(map(msgspec.json.Encoder().encode_lines, results.values())))
 
 

@@ -11,7 +11,7 @@ import numpy as np
 import typer
 
 from benchmarks.decision.candidates import save_candidates
-from benchmarks.decision.cases import generate_cases
+from benchmarks.decision.overlaps import CaseSet, generate_case_set
 from benchmarks.decision.runner import P_WINDOW_S, find_qualification, iterate_evaluations
 from benchmarks.decision.waveforms import load_noise_records
 from benchmarks.detection.common import map_seeds
@@ -70,10 +70,10 @@ def _count_true_picks(case, context):
     return {"true_count": is_true.sum(), "true_share": is_true.mean()}
 
 
-def record_seed(split, seed):
+def record_seed(split, case_set, seed):
     """Return each case's description and its table of candidates, which is None if there are none."""
     rng, results = np.random.default_rng(seed), []
-    for case in generate_cases(split, seed):
+    for case in generate_case_set(case_set, split, seed):
         rows = record_case(rng, case)
         table = (
             np.array([tuple(row.values()) for row in rows], [(name, "f2") for name in rows[0]])
@@ -93,11 +93,18 @@ def record_seed(split, seed):
     return results
 
 
-def main(output: Path, split: str = "train", first_seed: int = 0, seeds: int = 1000, workers: int = 2):
+def main(
+    output: Path,
+    split: str = "train",
+    first_seed: int = 0,
+    seeds: int = 1000,
+    workers: int = 2,
+    case_set: CaseSet = "general",
+):
     load_noise_records(split)
     results = [
         item
-        for items in map_seeds(record_seed, (split,), first_seed, seeds, workers).values()
+        for items in map_seeds(record_seed, (split, case_set), first_seed, seeds, workers).values()
         for item in items
     ]
     names = "seed,family,format,node_count,live_count,backlog_s,row_count"

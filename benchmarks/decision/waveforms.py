@@ -99,12 +99,15 @@ def _cut_transients(stream, count):
     return [trace / np.abs(trace).max() for trace in traces[:count]]
 
 
-def _synthesize_trace(rng, envelope, frequency_hz):
+def draw_packet(rng, envelope, frequency_hz, start_time=0.0, peak=1.0):
     frequency_hz *= rng.lognormal(0, 0.25)
-    packet = WavePacket(
-        0.0, rng.uniform(0.4, 1), 1.0, frequency_hz, 0.4, *envelope[2:], draw_carrier_seed(rng)
+    return WavePacket(
+        start_time, peak * rng.uniform(0.4, 1), peak, frequency_hz, 0.4, *envelope[2:], draw_carrier_seed(rng)
     )
-    return packet.compute_acceleration(_TIMES_S)
+
+
+def _synthesize_trace(rng, envelope, frequency_hz):
+    return draw_packet(rng, envelope, frequency_hz).compute_acceleration(_TIMES_S)
 
 
 def _pick_samples(samples):

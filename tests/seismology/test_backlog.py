@@ -57,3 +57,9 @@ def test_resumed_quake_does_not_count_the_shaking_of_the_next_one(
     *resumed, latest = detect_quakes(plan, inputs, start_s, start_s + 0.05, certified)
     assert latest.onset_time > START_TIME + 20
     assert all(item.magnitude < certified[0].magnitude + 0.5 for item in resumed)
+
+
+@pytest.mark.xfail(reason="the model refuses decayed records in a coda", raises=AssertionError, strict=True)
+def test_uncertified_second_quake_in_a_backlog_is_detected(monkeypatch):
+    plan, inputs = generate_swarm(monkeypatch, 6)
+    assert len(detect_quakes(plan, inputs, 25.0, 26.0, detect_quakes(plan, inputs, 11.0, 21.0))) == 2

@@ -83,5 +83,5 @@ def test_threshold_is_continuous_in_network_size_and_never_rises_with_time(has_a
 
 
 def test_weights_are_those_of_the_features_that_the_fit_records():
-    table = next(table for _, table in record_seed("train", 5) if table is not None)
+    table = next(table for _, table in record_seed("train", "general", 5) if table is not None)
     assert [name for name in table.dtype.names if name not in LABEL_NAMES] == load_model().feature_names

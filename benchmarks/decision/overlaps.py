@@ -1,0 +1,199 @@
+"""Cases in which a burst or a second quake overlaps a quake, and the picker sees the sum of the waveforms.
+
+Concatenated picks cannot replace them: a pick in a coda inherits amplitude from that coda, and a pick just
+ahead of a P wave inherits its growth.
+"""
+
+from collections import defaultdict
+from typing import Literal
+
+import numpy as np
+from msgspec.structs import replace
+
+from benchmarks.decision.cases import (
+    BACKLOG_RANGE_S,
+    NOISE_FAMILIES,
+    Case,
+    apply_backlog,
+    generate_cases,
+    omit_phase_hints,
+)
+from benchmarks.decision.noise import generate_noise
+from benchmarks.decision.waveforms import draw_packet
+from benchmarks.detection import fragments
+from benchmarks.detection.common import list_districts
+from benchmarks.detection.waveform_picks import WARM_UP_SAMPLE_COUNT
+from benchmarks.quakes.cases import draw_network
+from quakemesh.protocol.topology import DISTRICT_SIZE_MAX
+from quakemesh.seismology.picking.picker import Picker
+from quakemesh.seismology.types import PhaseHint, StationTable
+from quakemesh.simulation.accelerogram_quake import AccelerogramQuake
+from quakemesh.simulation.accelerograms.picking import BLOCK_SAMPLE_COUNT, convert_outputs
+from quakemesh.simulation.city import generate_city
+from quakemesh.simulation.noise import BURST_NODE_COUNT, SMALL_NETWORK_NODE_COUNT, draw_burst
+from quakemesh.simulation.pick_generator.cases import EVENT_TIME
+from quakemesh.simulation.pick_generator.noise import draw_log_uniform
+from quakemesh.simulation.quake import compute_p_arrival_times, draw_quake
+from quakemesh.simulation.scenario import QuakeSpec
+from quakemesh.simulation.waveforms import SAMPLE_RATE_HZ, WaveformGenerator
+
+_WIDE_BURST_NETWORK_SHARE = 0.35
+_WIDE_BURST_NODE_COUNT_MAX = 700
+_SMALL_NODE_COUNT_RANGE = (6, 100)
+_FINITE_RUPTURE_SHARE = 0.25
+_CODA_DELAY_RANGE_S = (2.5, 26.0)
+_AHEAD_DELAY_RANGE_S = (-2.5, 0.5)
+_CODA_BURST_COUNT = 8
+_AHEAD_BURST_COUNT = 4
+_DURATION_S = 5.0
+_SIGNED_PICKS_CASE_SHARE = 0.15
+_BACKLOG_CASE_SHARE = 0.2
+
+
+CaseSet = Literal["general", "overlaps", "coda-noise"]
+
+
+def generate_case_set(case_set, split, seed):
+    """Only the `general` cases, those of `benchmarks.decision.cases`, depend on `split`."""
+    if case_set == "general":
+        return generate_cases(split, seed)
+    return generate_overlap_cases(seed) if case_set == "overlaps" else generate_coda_noise_cases(seed)
+
+
+def generate_overlap_cases(seed):
+    """Yield bursts and a second quake in the coda of one quake, and bursts just ahead of it."""
+    rng = np.random.default_rng([seed, *b"overlaps"])
+    node_count, layout, district_size_max = _draw_network(rng)
+    trial = _Trial(
+        seed, rng, generate_city(node_count, layout, seed, rng.choice([0.0, 0.2])), district_size_max
+    )
+    first_p_times = trial.p_times
+    for _ in range(_CODA_BURST_COUNT):
+        start_time = first_p_times.min() + draw_log_uniform(rng, *_CODA_DELAY_RANGE_S)
+        overlap = trial.add_bursts(start_time)
+        yield from trial.build_cases(2, "summed-coda", overlap, start_time, None, True)
+    for _ in range(_AHEAD_BURST_COUNT):
+        start_time = np.quantile(first_p_times, rng.random() ** 4) + rng.uniform(*_AHEAD_DELAY_RANGE_S)
+        overlap = trial.add_bursts(start_time)
+        start_time = min(start_time, first_p_times.min()) - 1
+        yield from trial.build_cases(3, "summed-mixed", overlap, start_time, first_p_times)
+    yield from _generate_second_quake_cases(rng, trial)
+
+
+def generate_coda_noise_cases(seed):
+    """Yield other noise and a second quake in a coda. A quake sets off sirens and cuts the power."""
+    rng = np.random.default_rng([seed, *b"coda noise"])
+    trial = _Trial(seed, rng, draw_network(seed, *_SMALL_NODE_COUNT_RANGE), DISTRICT_SIZE_MAX)
+    for family in rng.choice(NOISE_FAMILIES, _CODA_BURST_COUNT):
+        start_time = trial.p_times.min() + draw_log_uniform(rng, *_CODA_DELAY_RANGE_S)
+        yield from trial.build_cases(
+            1, "summed-noise", trial.add_noise(family, start_time), start_time, None, True
+        )
+    yield from _generate_second_quake_cases(rng, trial)
+
+
+def _generate_second_quake_cases(rng, trial):
+    second, p_times = _draw_source(rng, trial.city, EVENT_TIME + draw_log_uniform(rng, *_CODA_DELAY_RANGE_S))
+    overlap = trial.add_quake(second, p_times)
+    yield from trial.build_cases(7, "summed-second-quake", overlap, p_times.min() - 0.1, p_times, True)
+
+
+class _Trial:
+    """One network and the picks of its first quake. A further source replaces those of its nodes."""
+
+    def __init__(self, seed, rng, city, district_size_max):
+        self._seed, self.rng, self.city, self._district_size_max = seed, rng, city, district_size_max
+        self._stations = StationTable.from_stations(self.city.stations)
+        self._source, self.p_times = _draw_source(self.rng, self.city, EVENT_TIME)
+        quake = getattr(self._source, "quake", self._source)
+        self._fragments = fragments.draw_fragments(fragments.Trial(self.city, 0, quake, [], []), seed)
+        end_time = self.p_times.min() + _CODA_DELAY_RANGE_S[1] + _DURATION_S
+        self._node_picks = self._pick_nodes(range(len(city.stations)), [self._source], [], end_time)
+
+    def add_bursts(self, start_time):
+        """Return an overlap: the nodes of the added source, and the picks of every node."""
+        delays_s = [0.0, self.rng.uniform(0, self.rng.choice([0.3, 2.0]))][: self.rng.choice([1, 1, 2])]
+        bursts = [draw_burst(self.city, start_time + delay_s, self._seed) for delay_s in delays_s]
+        nodes = np.unique([node for burst in bursts for node in burst.node_indexes])
+        end_time = max(start_time, self.p_times[nodes].max()) + _DURATION_S
+        return nodes, self._node_picks | self._pick_nodes(nodes.tolist(), [self._source], bursts, end_time)
+
+    def add_noise(self, family, start_time):
+        packets, end_time = defaultdict(list), start_time + 2 * _DURATION_S
+        for batch, frequency_range_hz, _ in generate_noise(family, self.rng, self.city, start_time):
+            frequency_hz = draw_log_uniform(self.rng, *frequency_range_hz)
+            for node, time, envelope in zip(
+                batch.node_indexes, batch.arrival_times, batch.envelopes, strict=True
+            ):
+                packets[int(node)].append(draw_packet(self.rng, envelope, frequency_hz, time, envelope[1]))
+        node_picks = self._pick_nodes(packets, [self._source], [], end_time, packets)
+        return np.array(list(packets), dtype=int), self._node_picks | node_picks
+
+    def add_quake(self, source, p_times):
+        nodes = p_times.argsort()
+        return nodes, self._pick_nodes(nodes.tolist(), [self._source, source], [], p_times.max() + 3)
+
+    def build_cases(self, count, family, overlap, start_time, p_times, follows_quake=False):
+        """Yield the case of the whole network, and those of `count - 1` of its fragments."""
+        source_nodes, node_picks = overlap
+        for index in (0, *self.rng.permutation(range(1, len(self._fragments)))[: count - 1]):
+            is_live = self._fragments[index]
+            first_nodes = source_nodes[is_live[source_nodes]][:BURST_NODE_COUNT]
+            if not len(first_nodes):
+                continue
+            districts = list_districts(self._stations, is_live, self._district_size_max)
+            nodes = districts[np.argmax([np.isin(first_nodes, item).sum() for item in districts])]
+            picks = (pick for node in np.flatnonzero(is_live).tolist() for pick in node_picks[node])
+            picks = omit_phase_hints(self.rng, _omit_reports(self.rng, picks, len(is_live), start_time))
+            backlog_s = self.rng.uniform(*BACKLOG_RANGE_S) if self.rng.random() < _BACKLOG_CASE_SHARE else 0.0
+            picks, truth = apply_backlog(picks, start_time, backlog_s), (start_time, p_times, follows_quake)
+            yield Case(family, "picker", self._stations, nodes, is_live, picks, *truth, backlog_s)
+
+    def _pick_nodes(self, nodes, sources, bursts, end_time, packets=None):
+        ruptures = [source for source in sources if isinstance(source, AccelerogramQuake)]
+        quakes, node_picks = [source for source in sources if source not in ruptures], {}
+        for node in nodes:
+            signals = [rupture.get_accelerogram(node) for rupture in ruptures] + (
+                packets[node] if packets else []
+            )
+            generator = WaveformGenerator(self.city, node, quakes, bursts, self._seed, signals)
+            start_time = self.p_times.min() + _AHEAD_DELAY_RANGE_S[0]
+            first_sample = int(start_time * SAMPLE_RATE_HZ) - WARM_UP_SAMPLE_COUNT
+            block = generator.generate_block(first_sample, int(end_time * SAMPLE_RATE_HZ) - first_sample)
+            outputs = (
+                (block.start_time + (count + (node - count) % BLOCK_SAMPLE_COUNT) / SAMPLE_RATE_HZ, output)
+                for count, output in Picker().iterate_outputs(block)
+            )
+            node_picks[node] = list(convert_outputs(node, outputs, self.city.clock_offset_s.item(node)))
+        return node_picks
+
+
+def _draw_network(rng):
+    """Prefer the networks in which the 30 nodes of a burst span kilometers, so that no gate refuses it."""
+    if rng.random() >= _WIDE_BURST_NETWORK_SHARE:
+        return fragments.NETWORKS[rng.integers(len(fragments.NETWORKS))]
+    node_count = round(draw_log_uniform(rng, SMALL_NETWORK_NODE_COUNT, _WIDE_BURST_NODE_COUNT_MAX))
+    return node_count, "citywide", rng.choice([200, DISTRICT_SIZE_MAX])
+
+
+def _draw_source(rng, city, origin_time):
+    """Return a point source or a finite rupture, and its P arrival at each node."""
+    seed = int(rng.integers(2**31))
+    quake = draw_quake(city, seed, origin_time)
+    p_times = compute_p_arrival_times(city, quake)
+    if rng.random() >= _FINITE_RUPTURE_SHARE:
+        return quake, p_times
+    rupture = AccelerogramQuake(city, QuakeSpec(p_times.min().item(), finite_rupture=True), quake, seed)
+    return rupture, rupture.p_arrival_times
+
+
+def _omit_reports(rng, picks, node_count, start_time):
+    """After an aggregator has failed, an associator can have only the signed triggers of some nodes."""
+    share = rng.uniform(0, 0.7) if rng.random() < _SIGNED_PICKS_CASE_SHARE else 0.0
+    is_omitted = rng.random(node_count) < share
+    for pick in picks:
+        item = pick.observation
+        if not is_omitted[item.node_index] or item.arrival_time < start_time:
+            yield pick
+        elif not item.duration_s:
+            yield pick._replace(observation=replace(item, frequency_hz=0.0, phase_hint=PhaseHint.UNKNOWN))

@@ -1,0 +1,32 @@
+# A bus, or other noise, in a quake's coda raises a second warning
+
+- **Found by:** the random fault campaign (seeds 9602470, 9700226, 9701457, 9702845 and 83101203). The seed tester (a model) traced it to the [third
+  fit](../decision-refit.md).
+- **Symptom:** a burst 4 to 10 s after a quake becomes a second event. Sirens, returning power and other noise do so far more often in small networks.
+- **Cause:** the training cases joined the picks of a quake with those of noise on a quiet sensor. The picker sees the sum of the waveforms, so noise
+  in a coda seems strong and seems to grow, which in training only second quakes did.
+- **Repair:** the commit "Decide in a coda with weights fitted to summed waveforms". Four new features describe the earlier shaking at a candidate's
+  sites. `train-coda` continues the fit from the present weights, on 720 seeds of bursts, 500 of other noise (`benchmarks/decision/overlaps.py`) and
+  4,000 general ones, in about 6 core-hours. The result applies only where an earlier quake has shaken those sites. The tracker changed during the
+  extraction, so the script gives equivalent weights, not the same bytes.
+- **Status:** open; the following commit reverts it. All 372 seeds of its regression list pass, those five included, and false detections fell from
+  128 to 5. But a fit is accepted only if late and missed quakes do not increase, and they rose from 503 to 510 of 1,764. The rise is in the networks
+  of 6 to 100 nodes, so the next thing to try is a lower weight for `summed-noise`.
+- **Tried:** the continued weights for all candidates: they did not repair a [burst just ahead of a quake](burst-ahead-of-a-quake.md). Without the
+  cases of other noise, 151 of the 1,970 below remained. Without a limit on the gain in log odds, late or missed quakes fell from 262 to 254 of 751
+  others, but two buses passed in recorded seed 3000203. They still did with twice the weight on bursts, and with a limit of 2. The limit that fades
+  with the coda was chosen after that, on the validation seeds, as were the weights of the cases.
+- **Test:** `tests/seismology/test_coda.py` and `tests/mesh/test_failing_seeds.py`.
+
+| Unfitted seeds | Cases | Present weights | With the repair |
+|---|--:|--:|--:|
+| Validation, the model alone: bursts accepted | 4,899 | 84 | 5 |
+| Other noise accepted | 1,970 | 206 | 17 |
+| Second quakes late or refused | 2,079 | 161 | 127 |
+| Test, the whole detector: bursts detected | 2,666 | 23 | 1 |
+| Other noise detected | about 1,650 | 105 | 4 |
+| Second quakes late or without their own detection: `overlaps` | 1,021 | 275 | 270 |
+| The same: `coda-noise` | 743 | 228 | **240** |
+| Of both, without their own detection | 1,764 | 392 | **396** |
+
+The test used 100 seeds of each case set from 1001000, and 130 from 1002000.

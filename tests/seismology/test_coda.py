@@ -1,0 +1,18 @@
+"""Noise in the coda of a quake, picked from the sum of both waveforms. These seeds were not fitted."""
+
+import pytest
+
+from benchmarks.decision.evaluate import FIRST_TEST_SEED, run_seed
+from quakemesh.seismology.settings import DEFAULT_SETTINGS
+
+
+@pytest.mark.xfail(reason="the weights were fitted to concatenated picks", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("case_set", "seed"), [("overlaps", 24), ("overlaps", 57), ("coda-noise", 3), ("coda-noise", 8)]
+)
+def test_noise_in_a_coda_is_no_second_quake(case_set, seed):
+    outcomes = [
+        item for item in run_seed(DEFAULT_SETTINGS, case_set, FIRST_TEST_SEED + seed) if item.is_noise
+    ]
+    assert outcomes
+    assert [item for item in outcomes if item.latency_s is not None] == []
