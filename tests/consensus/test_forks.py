@@ -62,9 +62,24 @@ def test_fork_on_disk_converges_and_stays_resolved_after_a_restart(node_count, f
     assert get_current_epochs(cluster) == {epoch}
 
 
-@pytest.mark.parametrize("earlier_release_count", [0, 27])
-def test_keys_of_a_past_epoch_cannot_make_members_follow_a_longer_branch(earlier_release_count):
-    cluster = ScriptedCluster()
+@pytest.mark.parametrize(
+    ("node_count", "earlier_release_count"),
+    [
+        (40, 0),
+        (40, 27),
+        pytest.param(
+            28,
+            9,
+            marks=pytest.mark.xfail(
+                reason="members of an earlier release do not count against a rival branch",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_keys_of_a_past_epoch_cannot_make_members_follow_a_longer_branch(node_count, earlier_release_count):
+    cluster = ScriptedCluster(node_count=node_count)
     for host in cluster.hosts:
         host.stored_changes = changes = build_branch(cluster, cluster.committee, 1)
     cluster.run_until(8)
