@@ -13,7 +13,7 @@ from aiohttp.test_utils import RawTestServer
 from lxml import etree
 
 from quakemesh.gateway.config import MqttConfig, NtfyConfig, WebhookConfig
-from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery, RestoredDelivery
+from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery, RestoredDelivery, RestoredExplanation
 from quakemesh.gateway.notices import OperatorNotice
 from quakemesh.gateway.outputs import output, standby
 from quakemesh.gateway.outputs.webhook import WebhookOutput
@@ -454,3 +454,36 @@ async def test_alarm_is_retried_every_second_after_status_500(
     gateway = await start_gateway(ntfy=(NtfyConfig(receiver.url, LATITUDE, LONGITUDE),))
     gateway.publish(network.issue_alert())
     assert (await receiver.wait_for_requests(2))[1].headers["Priority"] == "5"
+
+
+@pytest.mark.xfail(reason="a live warning inherits the timeout of an earlier slow request")
+async def test_stalled_request_does_not_delay_the_next_version(
+    network, start_receiver, exit_stack, monkeypatch
+):
+    monkeypatch.setattr(output, "REQUEST_TIMEOUT_S", 0.5)
+    receiver = await start_receiver()
+    receiver.is_responsive.clear()
+    webhook = WebhookOutput(WebhookConfig(receiver.url, SECRET))
+    webhook._timeout_s = TIMEOUT_S
+    exit_stack.push_async_callback(cancel_task, asyncio.create_task(webhook.run()))
+    webhook.publish_update(network.issue_alert())
+    await receiver.wait_for_requests(1)
+    webhook.publish_update(network.issue_alert())
+    await asyncio.sleep(1.5)
+    assert len(receiver.requests) > 1
+
+
+@pytest.mark.xfail(
+    reason="a restored explanation is sent although the receiver has its correction", strict=True
+)
+async def test_restart_does_not_undo_a_corrected_explanation(network, start_receiver, exit_stack):
+    receiver = await start_receiver()
+    running, restarted = (WebhookOutput(WebhookConfig(receiver.url, SECRET)) for _ in range(2))
+    for webhook in (running, restarted):
+        exit_stack.push_async_callback(cancel_task, asyncio.create_task(webhook.run()))
+    stored = network.explain_alert("a", en="Thunder.")
+    running.publish_update(network.explain_alert("a", en="Quarry."))
+    await receiver.wait_for_requests(1)
+    restarted.publish_update(RestoredExplanation(stored.explanation, stored.signature))
+    restarted.publish_update(network.explain_alert("b", en="A truck."))
+    assert b"Thunder." not in (await receiver.wait_for_requests(2))[1].body

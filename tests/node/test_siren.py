@@ -304,3 +304,48 @@ async def test_withheld_warning_sounds_once_released_unless_it_was_cancelled(tmp
         is_released.set()
         await wait_until(lambda: not siren._tasks)
         assert await wait_for_commands(tmp_path, 1) == ["sound b 0"]
+
+
+async def start_alarm_during_cancellation(tmp_path, monkeypatch):
+    """Return the siren, the alarm's cancellation, and each command's name and exit event, in start order."""
+
+    async def run_command(command, _variables, _on_started):
+        runs.append((command[1], exit_event := asyncio.Event()))
+        await exit_event.wait()
+
+    network, runs = Network(), []
+    siren = Siren(SirenConfig(("true", "sound"), ("true", "cancel")), SCHOOL, SirenHistory(tmp_path))
+    monkeypatch.setattr(siren, "_run_command", run_command)
+    for status in ("active", "cancelled"):
+        siren.handle_delivery(network.issue_alert(drill=True, status=status))
+    await wait_until(lambda: len(runs) == 2)
+    runs[0][1].set()
+    siren.handle_delivery(network.issue_alert("b", age_s=-100))
+    await wait_until(lambda: len(runs) == 3)
+    return siren, network.issue_alert("b", age_s=-100, status="cancelled"), runs
+
+
+async def test_cancellation_waits_for_a_repeated_command(tmp_path, monkeypatch):
+    siren, cancellation, runs = await start_alarm_during_cancellation(tmp_path, monkeypatch)
+    monkeypatch.setattr("quakemesh.node.siren._COMMAND_WAIT_S_MAX", 3600)
+    for _, exit_event in runs:
+        exit_event.set()
+    await wait_until(lambda: len(runs) == 4)
+    siren.handle_delivery(cancellation)
+    await asyncio.sleep(0.1)
+    assert [name for name, _ in runs[3:]] == ["sound"]
+    runs[3][1].set()
+    await wait_until(lambda: runs[-1][0] == "cancel")
+    runs[-1][1].set()
+    await wait_until(lambda: not siren._tasks)
+
+
+@pytest.mark.xfail(reason="the repeat starts while the first command runs", strict=True)
+async def test_repeat_does_not_overlap_a_running_command(tmp_path, monkeypatch):
+    siren, _, runs = await start_alarm_during_cancellation(tmp_path, monkeypatch)
+    runs[1][1].set()
+    for _ in range(100):
+        await asyncio.sleep(0)
+    for task in siren._tasks:
+        task.cancel()
+    assert [name for name, _ in runs[2:]] == ["sound"]

@@ -181,7 +181,9 @@ class Siren:
     async def _repeat_alarm(self, delivery: Delivery, cancel_tasks: set[asyncio.Task[None]]) -> None:
         """A `cancel_command` that ends after the alarm's start may have stopped it."""
         await asyncio.wait(cancel_tasks)
-        await self._sound_alert(delivery, cancel_tasks)
+        if not any(item.delivery is delivery and item.is_cancelled for item in self._activations):
+            self._activations.append(_Activation(delivery, time.monotonic(), task=asyncio.current_task()))
+            await self._sound_alert(delivery, cancel_tasks)
 
     async def _defer_cancellation(self, cancellation: Delivery, received_time: float) -> None:
         """`cancel_command` stops the one siren that all warnings share, so it waits for any real alarm."""
