@@ -112,8 +112,8 @@ class Network:
 class Gateway(Source, Observer):
     """A gateway whose source is the test: `publish` passes any update on, unverified."""
 
-    def __init__(self, network, is_shadow_mode=False, **config_fields):
-        self.network = network
+    def __init__(self, network, is_shadow_mode=False, history_file=None, **config_fields):
+        self.network, self.history_file = network, history_file
         defaults = {"port": find_free_port(), "upstream": UpstreamConfig((), network.network_key)}
         self.config = GatewayConfig(**defaults | config_fields)
         self.url = f"{'https' if self.config.tls else 'http'}://127.0.0.1:{self.config.port}"
@@ -129,6 +129,16 @@ class Gateway(Source, Observer):
 
     async def stop(self):
         await cancel_task(self._task)
+
+    async def wait_for_storage(self, text, sent_count):
+        """Wait until `history_file` contains `text`, and its sent log has at least `sent_count` keys."""
+        sent_file = self.history_file.with_suffix(".sent")
+        await wait_until(
+            lambda: self.history_file.exists() and text.encode() in self.history_file.read_bytes()
+        )
+        await wait_until(
+            lambda: sent_file.exists() and len(msgspec.msgpack.decode(sent_file.read_bytes())) >= sent_count
+        )
 
     def on_ready(self):
         self._ready.set_result(None)
@@ -184,7 +194,11 @@ class Receiver:
             return web.Response(status=405)
         self.requests.append(
             SimpleNamespace(
-                path=request.path, headers=request.headers, body=await request.read(), time=time.monotonic()
+                path=request.path,
+                headers=request.headers,
+                body=await request.read(),
+                time=time.monotonic(),
+                is_open=lambda: request.transport is not None,
             )
         )
         await self.is_responsive.wait()

@@ -170,6 +170,38 @@ async def test_sides_of_a_partition_sound_once_for_each_quake(
     assert await list_alarms_before_drills(network, server, gateways) == expected_ids
 
 
+@pytest.fixture
+async def unsent_explanations_file(network, start_gateway, tmp_path):
+    """A history file with explanations of the events "a" and "b", which no output has sent."""
+    gateway = await start_gateway(history_file=tmp_path / "history")
+    for event_id in "ab":
+        gateway.publish(network.explain_alert(event_id, en=f"Thunder {event_id}."))
+    await gateway.wait_for_storage("Thunder b.", sent_count=0)
+    await gateway.stop()
+    return gateway.history_file
+
+
+@pytest.mark.parametrize("server", [Mosquitto], indirect=True)
+async def test_restored_explanation_is_sent_unless_the_broker_has_had_its_correction(
+    network, server, start_gateway, unsent_explanations_file
+):
+    async def receive_text():
+        return json.loads((await anext(client.messages)).payload)["texts"]["en"]
+
+    async with asyncio.timeout(TIMEOUT_S), aiomqtt.Client("127.0.0.1", server.port) as client:
+        await client.subscribe("quakemesh/explanation")
+        (await start_gateway(**server.build_config())).publish(network.explain_alert(en="A blast."))
+        assert await receive_text() == "A blast."
+        await wait_until(lambda: server.read_payloads("quakemesh/sent/a/#"))
+        await start_gateway(history_file=unsent_explanations_file, **server.build_config())
+        assert await receive_text() == "Thunder b."
+
+
+CHAINED_GATEWAY_HAS_NO_DISK = pytest.mark.xfail(
+    reason="only ntfy's cache records what a chained gateway has sent", strict=True, raises=AssertionError
+)
+
+
 @pytest.mark.parametrize("server", [Ntfy], indirect=True)
 class TestNtfy:
     async def test_cancellation_replaces_the_alarms_of_all_merged_ids(self, network, server, start_gateways):
@@ -221,6 +253,8 @@ class TestNtfy:
     ):
         restored = RestoredDelivery(network.issue_alert(status="cancelled").certificate, "a")
         (gateway,) = await start_gateways(server.build_config())
+        explanation = network.explain_alert(en="Since corrected.")
+        gateway.publish(RestoredExplanation(explanation.explanation, explanation.signature))
         await asyncio.sleep(0.2)
         gateway.publish(restored)
         gateway.publish(PastDelivery(network.issue_alert("new", status="cancelled").certificate, "new"))
@@ -236,15 +270,29 @@ class TestNtfy:
         await asyncio.sleep(2)
         assert len(await server.list_ids(priority=2, topics=topics)) == 12
 
-    @pytest.mark.xfail(reason="only ntfy's cache records what was sent", strict=True, raises=AssertionError)
+    @pytest.mark.parametrize("has_disk", [True, pytest.param(False, marks=CHAINED_GATEWAY_HAS_NO_DISK)])
     async def test_restart_repeats_no_cancellation_that_the_cache_has_lost(
-        self, network, server, start_gateways
+        self, network, server, start_gateways, tmp_path, has_disk
     ):
-        restored = RestoredDelivery(network.issue_alert(status="cancelled").certificate, "a")
-        (gateway,) = await start_gateways(server.build_config())
-        gateway.publish(restored)
-        gateway.publish(network.issue_alert("new", status="cancelled"))
+        history_file = tmp_path / "history" if has_disk else None
+        (gateway,) = await start_gateways(server.build_config() | {"history_file": history_file})
+        gateway.publish(cancellation := network.issue_alert(status="cancelled"))
         await wait_for_ids(server, 1, priority=3)
+        if has_disk:
+            await gateway.wait_for_storage("cancelled", sent_count=1)
+        await gateway.stop()
+        server.process.kill()
+        server.process.wait()
+        for path in tmp_path.glob("cache.db*"):
+            path.unlink()
+        await server.start()
+        await gateway.start()
+        gateway.publish(network.issue_alert("restored", magnitude=2.0))
+        if has_disk:
+            await gateway.wait_for_storage("restored", sent_count=1)
+        gateway.publish(PastDelivery(cancellation.certificate, "a"))
+        gateway.publish(network.issue_alert("new", status="cancelled"))
+        assert await wait_for_ids(server, 1, priority=3) == ["new"]
         assert await server.list_ids(priority=2) == []
 
     @pytest.mark.xfail(reason="a request to ntfy cannot carry a deadline", raises=AssertionError)
@@ -264,14 +312,11 @@ class TestNtfy:
         assert await list_alarms_before_drills(network, server, [gateway]) == []
 
     async def test_restored_explanation_is_sent_unless_the_topic_has_a_later_text(
-        self, network, server, start_gateways
+        self, server, start_gateways, unsent_explanations_file
     ):
-        stored = [network.explain_alert(event_id, en="Thunder.") for event_id in "ab"]
         config, headers = server.build_config(), {"Priority": "2", "Sequence-ID": "explanation-a"}
         async with aiohttp.request("POST", config["ntfy"][0].url, headers=headers, data="A blast."):
-            (gateway,) = await start_gateways(config)
-        for signed in stored:
-            gateway.publish(RestoredExplanation(signed.explanation, signed.signature))
+            await start_gateways(config | {"history_file": unsent_explanations_file})
         assert await wait_for_ids(server, 2, priority=2) == ["explanation-a", "explanation-b"]
 
     async def test_alarm_of_a_gateway_that_died_is_replaced(self, server, start_gateways, monkeypatch):

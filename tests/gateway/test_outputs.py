@@ -23,6 +23,7 @@ from support.waiting import TIMEOUT_S, cancel_task, wait_until
 
 SECRET_BYTES = bytes(range(32))
 SECRET = "whsec_" + base64.b64encode(SECRET_BYTES).decode()
+WEBHOOK_TIMEOUT = "quakemesh.gateway.outputs.webhook.REQUEST_TIMEOUT_S"
 
 
 @pytest.fixture
@@ -94,7 +95,7 @@ async def test_fast_host_clock_does_not_expire_a_message(network, start_gateway,
 async def test_stalled_output_delays_no_other_and_later_gets_the_newest_version(
     network, start_gateway, start_receiver, monkeypatch
 ):
-    monkeypatch.setattr(output, "REQUEST_TIMEOUT_S", 2 * TIMEOUT_S)
+    monkeypatch.setattr(WEBHOOK_TIMEOUT, 2 * TIMEOUT_S)
     stalled, healthy = await start_receiver(), await start_receiver()
     stalled.is_responsive.clear()
     gateway = await start_gateway(
@@ -381,7 +382,7 @@ async def test_webhook_that_is_slower_than_the_timeout_gets_its_queue(network, s
             answered_ids.add(event_id)
         return web.Response()
 
-    monkeypatch.setattr(output, "REQUEST_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(WEBHOOK_TIMEOUT, 0.2)
     answered_ids = set()
     async with RawTestServer(handle_request) as server:
         gateway = await start_gateway(webhook=(WebhookConfig(str(server.make_url("/")), SECRET),))
@@ -430,20 +431,40 @@ async def test_live_alert_does_not_wait_for_a_timeout_that_has_grown(network, st
         assert json.loads((await receiver.wait_for_requests(count))[-1].body)["status"] == status
 
 
-async def test_update_does_not_abort_the_request_of_a_live_warning(
-    network, start_receiver, exit_stack, monkeypatch
-):
-    monkeypatch.setattr(output, "REQUEST_TIMEOUT_S", 0.5)
+@pytest.fixture
+async def stalled_webhook(start_receiver, exit_stack, monkeypatch):
+    """A receiver that does not answer, and its output, whose timeout has grown."""
+    monkeypatch.setattr(WEBHOOK_TIMEOUT, 0.5)
+    monkeypatch.setattr("quakemesh.gateway.outputs.webhook.SLOW_REQUEST_TIMEOUT_S", 2 * TIMEOUT_S)
     receiver = await start_receiver()
     receiver.is_responsive.clear()
     webhook = WebhookOutput(WebhookConfig(receiver.url, SECRET))
-    webhook._timeout_s = TIMEOUT_S
+    webhook._timeout_s = 2 * TIMEOUT_S
     exit_stack.push_async_callback(cancel_task, asyncio.create_task(webhook.run()))
-    webhook.publish_update(network.issue_alert())
+    return receiver, webhook
+
+
+@pytest.mark.parametrize("next_event_id", [None, "a", "b"])
+async def test_stalled_request_stays_open_and_delays_no_repeat_version_or_quake(
+    network, stalled_webhook, next_event_id
+):
+    receiver, webhook = stalled_webhook
+    webhook.publish_update(delivery := network.issue_alert(age_s=-2 * TIMEOUT_S))
     await receiver.wait_for_requests(1)
-    webhook.publish_update(network.issue_alert())
-    await asyncio.sleep(1.5)
-    assert len(receiver.requests) == 1
+    if next_event_id:
+        webhook.publish_update(delivery := network.issue_alert(next_event_id, age_s=-2 * TIMEOUT_S))
+    first, second, *_ = await receiver.wait_for_requests(3)
+    assert second.headers["Webhook-Id"] == f"{delivery.warning_id}-{delivery.certificate.alert.version}"
+    assert first.is_open()
+
+
+async def test_stalled_warning_cannot_arrive_after_its_cancellation(network, stalled_webhook):
+    receiver, webhook = stalled_webhook
+    webhook._timeout_s = 0.5
+    webhook.publish_update(network.issue_alert(age_s=-2 * TIMEOUT_S))
+    first, *_ = await receiver.wait_for_requests(1)
+    webhook.publish_update(network.issue_alert(status="cancelled"))
+    await wait_until(lambda: b"cancelled" in receiver.requests[-1].body and not first.is_open())
 
 
 async def test_alarm_is_retried_every_second_after_status_500(
@@ -456,26 +477,6 @@ async def test_alarm_is_retried_every_second_after_status_500(
     assert (await receiver.wait_for_requests(2))[1].headers["Priority"] == "5"
 
 
-@pytest.mark.xfail(reason="a live warning inherits the timeout of an earlier slow request")
-async def test_stalled_request_does_not_delay_the_next_version(
-    network, start_receiver, exit_stack, monkeypatch
-):
-    monkeypatch.setattr(output, "REQUEST_TIMEOUT_S", 0.5)
-    receiver = await start_receiver()
-    receiver.is_responsive.clear()
-    webhook = WebhookOutput(WebhookConfig(receiver.url, SECRET))
-    webhook._timeout_s = TIMEOUT_S
-    exit_stack.push_async_callback(cancel_task, asyncio.create_task(webhook.run()))
-    webhook.publish_update(network.issue_alert())
-    await receiver.wait_for_requests(1)
-    webhook.publish_update(network.issue_alert())
-    await asyncio.sleep(1.5)
-    assert len(receiver.requests) > 1
-
-
-@pytest.mark.xfail(
-    reason="a restored explanation is sent although the receiver has its correction", strict=True
-)
 async def test_restart_does_not_undo_a_corrected_explanation(network, start_receiver, exit_stack):
     receiver = await start_receiver()
     running, restarted = (WebhookOutput(WebhookConfig(receiver.url, SECRET)) for _ in range(2))
@@ -487,3 +488,53 @@ async def test_restart_does_not_undo_a_corrected_explanation(network, start_rece
     restarted.publish_update(RestoredExplanation(stored.explanation, stored.signature))
     restarted.publish_update(network.explain_alert("b", en="A truck."))
     assert b"Thunder." not in (await receiver.wait_for_requests(2))[1].body
+
+
+async def test_restart_posts_the_unsent_messages_and_repeats_no_other(
+    network, start_gateway, start_receiver, tmp_path
+):
+    receiver = await start_receiver()
+    gateway = await start_gateway(
+        history_file=tmp_path / "history", webhook=(WebhookConfig(receiver.url, SECRET),)
+    )
+    for event_id, request_count in (("sent", 2), ("unsent", 3)):
+        gateway.publish(network.issue_alert(event_id, status="cancelled"))
+        gateway.publish(network.explain_alert(event_id, en=f"Text {event_id}."))
+        await receiver.wait_for_requests(request_count)
+        await gateway.wait_for_storage(f"Text {event_id}.", sent_count=2)
+        receiver.is_responsive.clear()
+    await gateway.stop()
+    receiver.requests.clear()
+    receiver.is_responsive.set()
+    await gateway.start()
+    records = [json.loads(request.body) for request in await receiver.wait_for_requests(2)]
+    assert [(record["event_id"], record.get("type")) for record in records] == [
+        ("unsent", None),
+        ("unsent", "explanation"),
+    ]
+
+
+@pytest.mark.xfail(reason="a gateway cannot read what a webhook has", strict=True, raises=AssertionError)
+async def test_unsent_explanation_does_not_follow_a_correction_that_its_gateway_missed(
+    network, start_gateway, start_receiver, tmp_path
+):
+    config = {"webhook": (WebhookConfig((receiver := await start_receiver()).url, SECRET),)}
+    gateway, other = (
+        await start_gateway(history_file=tmp_path / "history", **config),
+        await start_gateway(**config),
+    )
+    receiver.is_responsive.clear()
+    gateway.publish(network.explain_alert(age_s=1, en="Thunder."))
+    await receiver.wait_for_requests(1)
+    await gateway.wait_for_storage("Thunder.", sent_count=0)
+    await gateway.stop()
+    receiver.requests.clear()
+    receiver.is_responsive.set()
+    other.publish(network.explain_alert(en="A blast."))
+    await receiver.wait_for_requests(1)
+    await gateway.start()
+    gateway.publish(network.explain_alert("b", en="Restored."))
+    await gateway.wait_for_storage("Restored.", sent_count=1)
+    gateway.publish(network.explain_alert("c", en="Last."))
+    await wait_until(lambda: b"Last." in receiver.requests[-1].body)
+    assert not any(b"Thunder." in request.body for request in receiver.requests)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -11,19 +12,28 @@ from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.formats.atomic_file import replace_file
 from quakemesh.gateway.feed import FeedState, PublishUpdate, Update
 from quakemesh.gateway.history import RestoredDelivery, RestoredExplanation, WithheldAlert
+from quakemesh.gateway.sent_log import SentLog
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import SignedExplanation
+from quakemesh.waiting import wait_for_event
 
 _logger = logging.getLogger(__name__)
+
+_WRITE_RETRY_DELAY_S = 30.0
 
 _Content = tuple[list[Delivery], list[SignedExplanation], list[WithheldAlert]]
 
 
 class HistoryFile:
-    """Restores the history through `publish`, and then saves that of `state` after each change."""
+    """Restores the history through `publish`, and then saves that of `state` after each change.
+
+    `sent_log` has a file of its own, so that release 0.2 can still read the history.
+    """
 
     def __init__(self, path: Path, state: FeedState, publish: PublishUpdate) -> None:
+        self.sent_log = SentLog()
         self._path = path
+        self._sent_path = path.with_suffix(".sent")
         self._state = state
         self._publish = publish
         self._has_changed = asyncio.Event()
@@ -33,24 +43,25 @@ class HistoryFile:
             self._has_changed.set()
 
     async def run(self) -> None:
-        try:
-            await self._restore_history()
-        except FileNotFoundError:
-            pass
-        except (OSError, ValueError, msgspec.DecodeError) as error:
-            _logger.warning("cannot read %s: %r", self._path, error)
-        history = self._state.history
-        while await self._has_changed.wait():
-            self._has_changed.clear()
-            tables = (history.deliveries, history.explanations.values(), history.withheld.values())
-            content = msgspec.msgpack.encode([list(table) for table in tables])
-            try:
-                await run_in_daemon_thread(partial(replace_file, self._path, content, mode=0o600))
-            except OSError as error:
-                _logger.warning("cannot write %s: %s", self._path, error)
+        await _restore_file(self._sent_path, self._restore_sent_log)
+        await _restore_file(self._path, self._restore_history)
+        self.sent_log.has_changed.set()  # An empty log shows the next process that nothing was sent.
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(_save_changes(self._sent_path, self.sent_log.has_changed, self._list_sent_keys))
+            tasks.create_task(_save_changes(self._path, self._has_changed, self._list_tables))
 
-    async def _restore_history(self) -> None:
-        content = await run_in_daemon_thread(self._path.read_bytes)
+    def _list_sent_keys(self) -> list[bytes]:
+        return list(self.sent_log.keys)
+
+    def _list_tables(self) -> _Content:
+        history = self._state.history
+        return history.deliveries, list(history.explanations.values()), list(history.withheld.values())
+
+    def _restore_sent_log(self, content: bytes) -> None:
+        self.sent_log.keys.update(dict.fromkeys(msgspec.msgpack.decode(content, type=list[bytes])))
+        self.sent_log.is_restored = True
+
+    def _restore_history(self, content: bytes) -> None:
         deliveries, explanations, withheld_alerts = msgspec.msgpack.decode(content, type=_Content)
         for withheld in withheld_alerts:
             self._publish(withheld)
@@ -58,3 +69,24 @@ class HistoryFile:
             self._publish(RestoredDelivery(delivery.certificate, delivery.warning_id))
         for explanation in explanations:
             self._publish(RestoredExplanation(explanation.explanation, explanation.signature))
+
+
+async def _restore_file(path: Path, restore_content: Callable[[bytes], None]) -> None:
+    try:
+        restore_content(await run_in_daemon_thread(path.read_bytes))
+    except FileNotFoundError:
+        pass
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        _logger.warning("cannot read %s: %r", path, error)
+
+
+async def _save_changes(path: Path, has_changed: asyncio.Event, get_value: Callable[[], object]) -> None:
+    while await has_changed.wait():
+        has_changed.clear()
+        content = msgspec.msgpack.encode(get_value())
+        try:
+            await run_in_daemon_thread(partial(replace_file, path, content, mode=0o600))
+        except OSError as error:
+            _logger.warning("cannot write %s: %s", path, error)
+            await wait_for_event(has_changed, _WRITE_RETRY_DELAY_S)
+            has_changed.set()

@@ -86,8 +86,11 @@ async def serve_source(
         executor = ThreadPoolExecutor(len(config.mqtt) + _SPARE_THREAD_COUNT)
         asyncio.get_running_loop().set_default_executor(executor)
     outputs: list[Output | WorkerPool | HistoryFile] = [*_create_outputs(config, submit_order)]
-    if isinstance(source, MeshSource):
-        outputs.append(HistoryFile(source.history_file, state, distribute_update))
+    if source.history_file is not None:
+        outputs.append(history_file := HistoryFile(source.history_file, state, distribute_update))
+        for output in outputs:
+            if isinstance(output, Output):
+                output.sent_log = history_file.sent_log
     with _bind_sockets(config) as server_sockets:
         workers: Worker | WorkerPool
         if len(server_sockets) == 1:

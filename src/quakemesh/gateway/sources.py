@@ -5,6 +5,7 @@ import contextlib
 import logging
 import math
 from abc import ABC, abstractmethod
+from pathlib import Path
 
 from quakemesh.errors import VerificationError
 from quakemesh.gateway.config import UpstreamConfig
@@ -47,6 +48,8 @@ def build_keys_update(roster: Roster) -> KeysUpdate:
 
 
 class Source(ABC):
+    history_file: Path | None = None
+
     @abstractmethod
     async def run(self, publish: PublishUpdate) -> None:
         """Until cancelled, publish the keys, verified alerts, and a status every `STATUS_INTERVAL_S`."""

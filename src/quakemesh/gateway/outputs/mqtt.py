@@ -40,25 +40,30 @@ STATUS_LIFETIME_S = 60
 _KEEPALIVE_S = 15
 
 
-class _AlarmRecord(msgspec.Struct):
+class _AlarmRecord(msgspec.Struct, omit_defaults=True):
     event_id: str
     event_type: str
     onset: Onset | None = None
+    explanation_time: float = 0.0
 
 
 class MqttOutput(Output):
     def __init__(self, config: MqttConfig) -> None:
         alarm = Alarm(config.latitude, config.longitude, config.alarm_intensity, cancels_unknown=True)
         super().__init__(f"MQTT {config.host}", config, sends_versions=True, alarm=alarm)
+        self._destination = f"{config.host}:{config.port}/{config.topic}"
         self._config = config
         self._status_topic = f"{config.topic}/status"
         self._alarm_topic = f"{config.topic}/alarm"
         self._gateway_topic = f"{config.topic}/gateway"
         self._sent_topic = f"{config.topic}/sent"
+        self._probe_topic = f"{config.topic}/probe"
         self._standby = Standby()
         self._is_reported_offline = asyncio.Event()
         self._online_time = -math.inf
         self._onsets: FIFOCache[str, Onset] = FIFOCache(EVENT_COUNT_MAX)
+        self._explanation_times: FIFOCache[str, float] = FIFOCache(EVENT_COUNT_MAX)
+        """The `issued_time` of the latest explanation that any gateway has sent, by event ID."""
         self._tls_context = ssl.create_default_context() if config.tls else None
 
     async def _run_connection(self) -> None:
@@ -106,6 +111,8 @@ class MqttOutput(Output):
                 record = msgspec.json.decode(payload, type=_AlarmRecord)
                 if record.onset is not None:
                     self._onsets[record.event_id] = record.onset
+                if record.explanation_time > self._explanation_times.get(record.event_id, 0.0):
+                    self._explanation_times[record.event_id] = record.explanation_time
                 self._standby.record_message((record.event_id, record.event_type))
         elif payload == b"offline":
             self._online_time = -math.inf
@@ -164,18 +171,30 @@ class MqttOutput(Output):
     async def _publish_message(self, client: MqttClient, message: Message | Notice) -> None:
         try:
             if isinstance(message, Notice):
-                topic = f"{self._config.topic}/{message.type}"
-                await client.publish_payload(topic, json.dumps(message.build_record()), qos=1)
+                await self._publish_notice(client, message)
             elif await self._must_send(client, message):
                 await self._publish_alert(client, message)
         except RefusedMessageError as error:
             _logger.error("%s: %s", self._name, error)
+        else:
+            self._record_sent(message)
+
+    async def _publish_notice(self, client: MqttClient, notice: Notice) -> None:
+        """Skip an explanation whose correction another gateway has sent."""
+        if is_explanation := notice.type == "explanation":
+            await client.probe_broker(self._probe_topic)
+            if self._explanation_times.get(notice.key, 0.0) > notice.issued_time:
+                return
+        topic = f"{self._config.topic}/{notice.type}"
+        await client.publish_payload(topic, json.dumps(notice.build_record()), qos=1)
+        if is_explanation:
+            await self._retain_record(client, _AlarmRecord(notice.key, notice.type, None, notice.issued_time))
 
     async def _must_send(self, client: MqttClient, message: Message) -> bool:
         """Probe first: a stalled broker would start a message's lifetime only when it resumes."""
 
         async def probe_broker(_is_takeover: bool = False) -> None:
-            await client.probe_broker(f"{self._config.topic}/probe")
+            await client.probe_broker(self._probe_topic)
 
         if message.action is None:
             await probe_broker()
@@ -208,15 +227,15 @@ class MqttOutput(Output):
         await client.publish_payload(topic, json.dumps(record), qos=1, properties=properties)
         if message.action is not None:
             onset = get_public_onset(message.delivery)
-            await self._record_alarm(client, _AlarmRecord(alert.event_id, _get_event_type(message), onset))
+            await self._retain_record(client, _AlarmRecord(alert.event_id, _get_event_type(message), onset))
+            if not self._standby.is_primary:
+                await client.publish_payload(self._gateway_topic, self._standby.gateway_id)
 
-    async def _record_alarm(self, client: MqttClient, record: _AlarmRecord) -> None:
+    async def _retain_record(self, client: MqttClient, record: _AlarmRecord) -> None:
         """The alarm itself is not retained, because it would sound at every client that connects."""
         topic = f"{self._sent_topic}/{record.event_id}/{record.event_type}"
         payload, properties = msgspec.json.encode(record).decode(), _build_properties(REPLAY_DURATION_S)
         await client.publish_payload(topic, payload, retain=True, properties=properties)
-        if not self._standby.is_primary:
-            await client.publish_payload(self._gateway_topic, self._standby.gateway_id)
 
 
 def _get_event_type(message: Message) -> str:

@@ -17,7 +17,7 @@ from quakemesh.gateway.config import NtfyConfig
 from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery
 from quakemesh.gateway.notices import Notice
 from quakemesh.gateway.outputs.ntfy_server import REQUEST_ERRORS, NtfyServer, RequestBudget, TopicEvent
-from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, HttpOutput, Message
+from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, HttpOutput, Message, is_urgent
 from quakemesh.gateway.outputs.standby import Standby
 from quakemesh.gateway.outputs.warning_ids import find_foreign_ids, get_public_onset, list_warning_ids
 from quakemesh.gateway.texts import Wording, describe_alert, load_locales
@@ -75,6 +75,7 @@ class NtfyOutput(HttpOutput):
         self._url = URL(config.url)
         super().__init__(f"ntfy {self._url.origin()}", config, sends_versions=False, alarm=alarm)
         self.topic = self._url.name
+        self._destination = f"{config.language} {config.url}"
         self._config = config
         self._server = server
         self._start_time = time.monotonic()
@@ -85,6 +86,8 @@ class NtfyOutput(HttpOutput):
         self._replacement_lock = asyncio.Lock()
         """Keeps a replacement from overtaking, and so replacing, a cancellation."""
         self._probe_timeout_s = REQUEST_TIMEOUT_S
+        self._open_requests: dict[asyncio.Timeout, float] = {}
+        """The start time of each, on the event loop's clock."""
         self._is_outcome_unknown = False
         self._uncached_key: tuple[str, str] | None = None
         server.readers.append(self)
@@ -142,6 +145,19 @@ class NtfyOutput(HttpOutput):
             sequence.is_replaced &= sequence.is_cancelled or not sequence.alarm_ids
             sequence.alarm_ids.add(event.id)
 
+    async def _run_connection(self) -> None:
+        await self._send_messages(
+            lambda item: self._send_notice(item) if isinstance(item, Notice) else self._send_alert(item)
+        )
+
+    def _queue_message(self, key: tuple[str, str], message: Message | Notice) -> None:
+        """An alarm waits for another request no longer than `REQUEST_TIMEOUT_S`."""
+        super()._queue_message(key, message)
+        if key in self._queue and is_urgent(message, self._state.get_time()):
+            for timeout, start_time in self._open_requests.items():
+                if not timeout.expired():
+                    timeout.reschedule(start_time + REQUEST_TIMEOUT_S)
+
     async def _send_alert(self, message: Message) -> None:
         config, delivery = self._config, message.delivery
         wording = describe_alert(
@@ -150,8 +166,13 @@ class NtfyOutput(HttpOutput):
         must_send = await self._standby.must_send(
             delivery.warning_id, lambda: not self._list_missing_ids(message, wording.title), self._synchronize
         )
-        if not (must_send and self._is_still_due(message)):
-            return
+        if must_send and self._is_still_due(message):
+            await self._publish_alert(message, wording)
+        if not self._list_missing_ids(message, wording.title):
+            self._record_sent(message)
+
+    async def _publish_alert(self, message: Message, wording: Wording) -> None:
+        delivery = message.delivery
         if message.action == "sound":
             await self._publish_alarm(message, wording)
         else:
@@ -182,7 +203,9 @@ class NtfyOutput(HttpOutput):
 
     async def _publish_alarm(self, message: Message, wording: Wording) -> None:
         warning_id, onset = message.delivery.warning_id, get_public_onset(message.delivery)
-        self._sequences.setdefault(warning_id, _Sequence()).is_own = True
+        if not (sequence := self._sequences.setdefault(warning_id, _Sequence())).is_own:
+            # The first attempt does not inherit the timeout of an earlier slow request.
+            sequence.is_own, self._timeout_s = True, REQUEST_TIMEOUT_S
         await self._publish_message(warning_id, wording, _ALARM_PRIORITY)
         if onset is not None and warning_id not in self._server.onsets:
             self._server.onsets[warning_id] = onset
@@ -208,6 +231,8 @@ class NtfyOutput(HttpOutput):
 
         if await self._standby.must_send(notice.message_id, is_sent, self._synchronize):
             await self._publish_message(sequence_id, wording, priority)
+        if is_sent():
+            self._record_sent(notice)
 
     async def _synchronize(self, is_takeover: bool) -> None:
         await self._probe_server()
@@ -313,5 +338,11 @@ class NtfyOutput(HttpOutput):
             )
 
     async def _send_request(self, method: str, url: str, headers: Mapping[str, str], body: bytes) -> bool:
-        with self._server.budget.count_request():
-            return await super()._send_request(method, url, {**headers, **self._server.headers}, body)
+        loop, timeout = asyncio.get_running_loop(), asyncio.timeout(self._timeout_s)
+        self._open_requests[timeout] = loop.time()
+        try:
+            with self._server.budget.count_request():
+                async with timeout:
+                    return await super()._send_request(method, url, {**headers, **self._server.headers}, body)
+        finally:
+            self._adapt_timeout(loop.time() - self._open_requests.pop(timeout))

@@ -1,6 +1,7 @@
 """The queue and retry loop shared by the outputs."""
 
 import asyncio
+import hashlib
 import logging
 import math
 import time
@@ -19,8 +20,9 @@ from quakemesh.gateway.config import OutputConfig
 from quakemesh.gateway.connector import create_connector
 from quakemesh.gateway.feed import FeedState, Update
 from quakemesh.gateway.frames import build_delivery_record
-from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery, RestoredDelivery
+from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery, RestoredDelivery, RestoredExplanation
 from quakemesh.gateway.notices import Notice, OperatorNotice, build_explanation_notice, build_operator_notice
+from quakemesh.gateway.sent_log import SentLog
 from quakemesh.member.alarm import Alarm, AlarmAction
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import RenewedExplanation, SignedExplanation
@@ -29,9 +31,9 @@ from quakemesh.waiting import wait_for_event
 _logger = logging.getLogger(__name__)
 
 REQUEST_TIMEOUT_S = 3.0
+SLOW_REQUEST_TIMEOUT_S = 15.0
 TEMPORARY_STATUSES = {HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS, *range(500, 600)}
 
-_SLOW_REQUEST_TIMEOUT_S = 15.0
 _ATTEMPTS_PER_TURN = 3
 _BACKOFF_STATUSES = (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.INTERNAL_SERVER_ERROR)
 _RETRY_DELAY_S_MIN = 0.1
@@ -59,6 +61,11 @@ class Message:
         """The IDs under which another gateway may know the same warning."""
         return self.delivery.event_ids
 
+    @property
+    def message_id(self) -> str:
+        alert = self.delivery.certificate.alert
+        return f"{self.action or 'version'}-{alert.event_id}-{alert.version}"
+
     def is_obsolete(self, now: float) -> bool:
         """A past version is sent if it is recent, and has ended a warning or arrived after its expiry."""
         if not isinstance(self.delivery, PastDelivery):
@@ -74,7 +81,10 @@ class Output(ABC):
     def __init__(
         self, name: str, config: OutputConfig, *, sends_versions: bool, alarm: Alarm | None = None
     ) -> None:
+        self.sent_log = SentLog()
         self._name = name
+        self._destination = name
+        """Identifies the receiver in `sent_log`."""
         self._notifies_operator = config.notifies_operator
         self._sends_versions = sends_versions
         self._alarm = alarm
@@ -98,8 +108,8 @@ class Output(ABC):
                 self._queue_message((action, cause.warning_id), Message(cause, action))
             if self._sends_versions and self._state.history.is_newest(update):
                 self._queue_message(("version", update.certificate.alert.event_id), Message(update))
-        elif isinstance(update, SignedExplanation) and not isinstance(update, RenewedExplanation):
-            self._queue_notice(build_explanation_notice(update.explanation))
+        elif isinstance(update, SignedExplanation):
+            self._queue_explanation(update)
         elif isinstance(update, OperatorNotice) and self._notifies_operator:
             self._queue_notice(build_operator_notice(update))
 
@@ -124,6 +134,15 @@ class Output(ABC):
             self._has_new_message.clear()
             self._retry_delay_s = min(2 * self._retry_delay_s, _RETRY_DELAY_S_MAX)
 
+    def _queue_explanation(self, signed: SignedExplanation) -> None:
+        """A repeat could undo a correction that another gateway has sent."""
+        notice = build_explanation_notice(signed.explanation)
+        may_be_sent = isinstance(signed, RestoredExplanation) and not self.sent_log.is_restored
+        if not (may_be_sent or isinstance(signed, RenewedExplanation)):
+            self._queue_notice(notice)
+        elif (notice.type, notice.key) not in self._queue:
+            self._record_sent(notice)
+
     def _queue_notice(self, notice: Notice) -> None:
         self._queue_message((notice.type, notice.key), notice)
 
@@ -131,14 +150,29 @@ class Output(ABC):
         """A message replaces an unsent one with the same `key`."""
         if message.is_obsolete(now := self._state.get_time()):
             return
+        if self._compute_sent_key(message) in self.sent_log.keys:
+            self._queue.pop(key, None)
+            return
         self._queue[key] = message
         self._attempt_counts = Counter(
             {other: self._attempt_counts[other] for other in self._queue if other != key}
         )
         if len(self._queue) > 2 * EVENT_COUNT_MAX:
-            del self._queue[min(self._queue, key=lambda other: any(_rank_message(self._queue[other], now)))]
+            del self._queue[min(self._queue, key=lambda other: is_urgent(self._queue[other], now))]
         self._retry_delay_s = _RETRY_DELAY_S_MIN
         self._has_new_message.set()
+
+    def _record_sent(self, message: Message | Notice) -> None:
+        """An active version may be due again: one that seemed expired can prove live."""
+        if (
+            isinstance(message, Notice)
+            or message.action
+            or message.delivery.certificate.alert.status != "active"
+        ):
+            self.sent_log.add_key(self._compute_sent_key(message))
+
+    def _compute_sent_key(self, message: Message | Notice) -> bytes:
+        return hashlib.blake2b(f"{self._destination} {message.message_id}".encode(), digest_size=16).digest()
 
     async def _send_messages(self, send: Callable[[Message | Notice], Awaitable[None]]) -> None:
         """Send until `send` raises. The message then stays in the queue."""
@@ -185,58 +219,24 @@ class HttpOutput(Output):
     ) -> None:
         super().__init__(name, config, sends_versions=sends_versions, alarm=alarm)
         self._timeout_s = REQUEST_TIMEOUT_S
-        self._protected_until = -math.inf
-        """The expiry time of the real warning that is being sent, which no other message interrupts."""
-        self._open_requests: dict[asyncio.Timeout, float] = {}
-        """The start time of each, on the event loop's clock."""
-
-    @abstractmethod
-    async def _send_alert(self, message: Message) -> None: ...
-
-    @abstractmethod
-    async def _send_notice(self, notice: Notice) -> None: ...
+        """Follows a slow server, which would otherwise get each message again and again."""
 
     async def run(self) -> None:
         async with aiohttp.ClientSession(connector=create_connector()) as self._session:
             await super().run()
 
-    async def _run_connection(self) -> None:
-        await self._send_messages(self._send_message)
-
-    def _queue_message(self, key: tuple[str, str], message: Message | Notice) -> None:
-        """A live alert waits for a less urgent request no longer than `REQUEST_TIMEOUT_S`."""
-        super()._queue_message(key, message)
-        now = self._state.get_time()
-        if key in self._queue and any(_rank_message(message, now)) and now > self._protected_until:
-            for timeout, start_time in self._open_requests.items():
-                if not timeout.expired():
-                    timeout.reschedule(start_time + REQUEST_TIMEOUT_S)
-
-    async def _send_message(self, message: Message | Notice) -> None:
-        if isinstance(message, Notice):
-            return await self._send_notice(message)
-        alert = message.delivery.certificate.alert
-        if alert.status == "active" and not alert.drill:
-            self._protected_until = alert.expiry_time
-        try:
-            await self._send_alert(message)
-        finally:
-            self._protected_until = -math.inf
+    def _adapt_timeout(self, duration_s: float) -> None:
+        self._timeout_s = max(REQUEST_TIMEOUT_S, min(2 * duration_s, SLOW_REQUEST_TIMEOUT_S))
 
     async def _send_request(self, method: str, url: str, headers: Mapping[str, str], body: bytes) -> bool:
-        """Return whether the server accepted the request. Raise if another attempt could succeed."""
-        # The timeout follows a slow server, which would otherwise get each message again and again.
-        loop, timeout = asyncio.get_running_loop(), asyncio.timeout(self._timeout_s)
-        connection_timeout = aiohttp.ClientTimeout(sock_connect=REQUEST_TIMEOUT_S)
-        self._open_requests[timeout] = loop.time()
-        try:
-            async with timeout:
-                response = await self._session.request(
-                    method, url, headers=headers, data=body, allow_redirects=False, timeout=connection_timeout
-                )
-        finally:
-            duration_s = loop.time() - self._open_requests.pop(timeout)
-            self._timeout_s = max(REQUEST_TIMEOUT_S, min(2 * duration_s, _SLOW_REQUEST_TIMEOUT_S))
+        """Return whether the server accepted the request. Raise if another attempt could succeed.
+
+        The caller limits the wait for the response.
+        """
+        timeout = aiohttp.ClientTimeout(sock_connect=REQUEST_TIMEOUT_S)
+        response = await self._session.request(
+            method, url, headers=headers, data=body, allow_redirects=False, timeout=timeout
+        )
         async with response:
             if response.status in TEMPORARY_STATUSES:
                 response.raise_for_status()
@@ -256,6 +256,11 @@ def describe_error(error: BaseException) -> str:
     if isinstance(error, aiohttp.ClientError) and not isinstance(error, aiohttp.ClientConnectorError):
         return type(error).__name__
     return str(error) or type(error).__name__
+
+
+def is_urgent(message: Message | Notice, now: float) -> bool:
+    """Return whether `message` is an alarm or a live version."""
+    return any(_rank_message(message, now))
 
 
 def _rank_message(message: Message | Notice, now: float) -> tuple[bool, ...]:
