@@ -169,3 +169,31 @@ def test_commands_on_a_full_disk_do_not_use_up_the_reserve(tmp_path):
         with fill_disk(disk):
             run_catalog_command(trial.config, "history")
         assert (disk / "reserved-space").stat().st_size == expected_bytes
+
+
+@pytest.mark.parametrize("is_first_directory_mounted", [True, False])
+def test_archive_that_is_repeated_into_another_directory_stores_each_pick_once(
+    tmp_path, is_first_directory_mounted
+):
+    def read_sequences():
+        texts = [
+            gzip.decompress(path.read_bytes()).decode() for path in tmp_path.glob("results/*/picks-*.csv.gz")
+        ]
+        assert not list(tmp_path.glob("results/*/*.pending"))
+        return sorted(int(row["sequence"]) for text in texts for row in csv.DictReader(text.splitlines()))
+
+    trial = Trial(tmp_path, "archive")
+    for crash_step in itertools.count():
+        trial.reset_files()
+        (first_directory := trial.output_path).mkdir()
+        with start_process(run_crashing_command, crash_step, trial.config, *trial.arguments) as process:
+            process.join()
+        if not is_first_directory_mounted:
+            first_directory = first_directory.rename(tmp_path / "results/moved")
+        run_catalog_command(trial.config, "archive", tmp_path / "results/second")
+        if is_first_directory_mounted:
+            assert read_sequences() == list(range(1, 21))
+        run_catalog_command(trial.config, "archive", first_directory)
+        assert read_sequences() == list(range(1, 21))
+        if process.exitcode >= 0:
+            break

@@ -161,6 +161,7 @@ async def test_shadow_mode_confirms_a_quake_but_sounds_no_siren(tmp_path, monkey
 def test_mode_at_the_first_version_applies_to_the_whole_warning(tmp_path, modes, expected_ids):
     network, runtime = Network(), NodeRuntime(write_network(tmp_path)[0], Environment(), Mock())
     runtime.endpoint, runtime.siren, runtime.waveforms = Mock(), Mock(), Mock()
+    runtime.sensing = Mock(get_network_time=time.time)
     for is_shadow_mode, event_ids in zip(modes, (["first"], ["first", "later"]), strict=True):
         runtime.endpoint.node.roster.publication_time = 0.0
         runtime.endpoint.node.roster.timeline.mode_change_times = ()

@@ -6,6 +6,8 @@ import gzip
 import hashlib
 import itertools
 import math
+import os
+import secrets
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -26,7 +28,7 @@ from quakemesh.catalog.pick_store import (
 from quakemesh.catalog.review.reviewer import Reviewer
 from quakemesh.catalog.review.windows import DEBOUNCE_S
 from quakemesh.errors import report_file_errors
-from quakemesh.formats.atomic_file import lock_directory, replace_file
+from quakemesh.formats.atomic_file import lock_directory, move_file, replace_file
 from quakemesh.formats.picks_csv import PICK_COLUMNS
 from quakemesh.formats.timestamps import format_time
 from quakemesh.protocol.roster import Roster
@@ -49,15 +51,16 @@ def archive_picks(
     output_directory.mkdir(parents=True, exist_ok=True)
     with lock_directory(output_directory):
         yield from _resolve_pending_files(database, output_directory)
+        yield from _resolve_other_directories(database)
         _complete_reviews(database, roster)
         after, last_pick_id = 0, database.read(select_last_pick_id)
         while after < last_pick_id:
             picks, next_after = database.read(_select_batch, after, int(before_day), pick_count_max)
             if picks:
                 database.checkpoint_log()
-                _write_file(roster, output_directory, picks)
                 try:
-                    if not database.write(_delete_picks, picks):
+                    name = _write_file(database, roster, output_directory, picks)
+                    if not database.write(_delete_picks, picks, name):
                         next_after = after
                 except sa.exc.OperationalError as error:
                     if not is_disk_full(error) or len(picks) == 1:
@@ -114,16 +117,38 @@ def _select_batch(
     return [], picks[-1].pick_id if picks else range_end
 
 
+def _resolve_other_directories(database: Database) -> Iterator[tuple[Path, int]]:
+    """Complete the interrupted runs into other directories. A locked directory has a run in progress."""
+    statement = sa.select(schema.pending_archive_files.c.directory).distinct()
+    for encoded_directory in database.read(lambda connection: connection.scalars(statement).all()):
+        directory = Path(os.fsdecode(encoded_directory))
+        with contextlib.suppress(OSError), lock_directory(directory, is_blocking=False):
+            yield from _resolve_pending_files(database, directory)
+
+
 def _resolve_pending_files(database: Database, output_directory: Path) -> Iterator[tuple[Path, int]]:
-    """Delete each pending file whose picks are all still in the database, and publish the others."""
-    for path in sorted(output_directory.glob(f"picks-*.csv.gz{_PENDING_SUFFIX}")):
+    """Publish each pending file for which picks were deleted, and delete the others."""
+    table = schema.pending_archive_files
+    for path in sorted(output_directory.glob(f"picks-*.csv.gz*{_PENDING_SUFFIX}")):
         with gzip.open(path, "rt", encoding="utf-8", newline="") as file:
             rows = list(csv.DictReader(file))
-        database.write(lambda _: None)  # Waits for a commit that an interrupted run may have left in flight.
-        if database.read(_has_picks, rows):
+        # The write lock waits for a commit that an interrupted run may have left in flight.
+        if database.write(_is_redundant_file, path.name, rows):
             path.unlink()
         else:
-            yield path.replace(path.with_suffix("")), len(rows)
+            final_path = path.with_name(f"{path.name.partition('.')[0]}.csv.gz")
+            move_file(path, final_path)
+            yield final_path, len(rows)
+        with contextlib.suppress(*DATABASE_ERRORS):  # A row without a file has no effect.
+            database.write(sa.Connection.execute, table.delete().filter_by(name=path.name))
+
+
+def _is_redundant_file(connection: sa.Connection, name: str, rows: Sequence[dict[str, str]]) -> bool:
+    """A restored database may not know `name`. The file is then kept unless it adds no pick."""
+    is_committed = connection.scalar(
+        sa.select(schema.pending_archive_files.c.is_committed).filter_by(name=name)
+    )
+    return _has_picks(connection, rows) if is_committed is None else not is_committed
 
 
 def _has_picks(connection: sa.Connection, rows: Sequence[dict[str, str]]) -> bool:
@@ -137,21 +162,26 @@ def _has_picks(connection: sa.Connection, rows: Sequence[dict[str, str]]) -> boo
     )
 
 
-def _write_file(roster: Roster, output_directory: Path, picks: Sequence[StoredPick]) -> None:
+def _write_file(
+    database: Database, roster: Roster, output_directory: Path, picks: Sequence[StoredPick]
+) -> str:
+    """Register and write a pending file. Return its name, which no other attempt shares."""
     content = encode_csv_rows([(*PICK_COLUMNS, "node_index", "signature")]) + encode_pick_columns(
         *build_pick_columns(picks, roster.get_node_id),
         [item.pick.node_index for item in picks],
         [item.pick.signature.hex() for item in picks],
     )
     date = format_time(picks[0].received_time_ms / 1000).partition("T")[0]
-    path = output_directory / f"picks-{date}-{hashlib.blake2b(content, digest_size=8).hexdigest()}.csv.gz"
-    with report_file_errors(path):
-        replace_file(
-            path.with_name(path.name + _PENDING_SUFFIX), gzip.compress(content, compresslevel=6), 0o600
-        )
+    digest = hashlib.blake2b(content, digest_size=8).hexdigest()
+    name = f"picks-{date}-{digest}.csv.gz.{secrets.token_hex(8)}{_PENDING_SUFFIX}"
+    row = (name, bytes(output_directory.resolve()), False)
+    database.write(sa.Connection.execute, schema.pending_archive_files.insert().values(row))
+    with report_file_errors(path := output_directory / name):
+        replace_file(path, gzip.compress(content, compresslevel=6), 0o600)
+    return name
 
 
-def _delete_picks(connection: sa.Connection, picks: Sequence[StoredPick]) -> bool:
+def _delete_picks(connection: sa.Connection, picks: Sequence[StoredPick], file_name: str) -> bool:
     """Delete all of `picks`, or return False if the review or another run has taken any of them."""
     columns = schema.picks.c
     is_selected = (
@@ -166,4 +196,7 @@ def _delete_picks(connection: sa.Connection, picks: Sequence[StoredPick]) -> boo
     keys = sorted((item.pick.node_index, item.pick.sequence, get_fingerprint(item.pick)) for item in picks)
     insert_rows(connection, schema.archived_picks, schema.archived_picks.c.keys(), keys)
     insert_rows(connection, schema.archived_batches, ("received_time_ms",), [(picks[0].received_time_ms,)])
+    connection.execute(
+        schema.pending_archive_files.update().filter_by(name=file_name).values(is_committed=True)
+    )
     return True

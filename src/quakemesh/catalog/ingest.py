@@ -19,15 +19,19 @@ from quakemesh.catalog.database import Database
 from quakemesh.catalog.decision_store import insert_snapshots
 from quakemesh.catalog.node_store import (
     NodeStatus,
+    ReceivedWarning,
     SensingGap,
     apply_report,
+    insert_received_warnings,
     insert_sensing_gaps,
+    list_new_warnings,
+    list_revised_times,
     select_node_statuses,
     upsert_node_statuses,
 )
 from quakemesh.catalog.pick_store import insert_picks
 from quakemesh.catalog.review.windows import queue_windows
-from quakemesh.catalog.roster_history import charge_revoked_upload, record_roster, select_revocation_time
+from quakemesh.catalog.roster_history import charge_revoked_upload, record_roster
 from quakemesh.catalog.unverified_store import RECORD_KINDS, UnverifiedRecord
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Certificate, EpochChange
@@ -81,6 +85,8 @@ class _Transaction:
         self._committee_records = CommitteeRecords(connection, roster)
         self._picks: list[Pick] = []
         self._sensing_gaps: list[SensingGap] = []
+        self._warnings: list[ReceivedWarning] = []
+        self._revised_times: list[float] = []
         self._unverified_records: list[UnverifiedRecord] = []
 
     def apply_uploads(
@@ -101,6 +107,8 @@ class _Transaction:
         self._log_unverified_records()
         upsert_node_statuses(self._connection, [statuses[index] for index in uploads.keys() - stale_indexes])
         insert_sensing_gaps(self._connection, self._sensing_gaps)
+        insert_received_warnings(self._connection, self._warnings)
+        queue_windows(self._connection, self._revised_times, self._now)
         chain_ends = self._committee_records.list_chain_ends()
         return {
             index: self._build_receipt(status, uploads[index], index in stale_indexes, chain_ends)
@@ -129,11 +137,12 @@ class _Transaction:
         """Return the node's new status."""
         node_index = status.node_index
         if not self._roster.is_revoked(node_index):
-            status, gaps = apply_report(status, upload.health, self._time_ms, self._reachable_time_ms)
+            updated, gaps = apply_report(status, upload.health, self._time_ms, self._reachable_time_ms)
             self._sensing_gaps += gaps
-        elif (restricted_upload := self._restrict_revoked_upload(node_index, upload)) is not None:
-            upload = restricted_upload
-        else:
+            self._revised_times += list_revised_times(status, gaps)
+            self._warnings += list_new_warnings(status, updated)
+            status = updated
+        elif not self._charge_quota(node_index, upload):
             self.counts["upload", "revoked"] += 1
             return status
         self._picks += [pick for pick in upload.picks if pick not in invalid_picks]
@@ -148,16 +157,11 @@ class _Transaction:
         self.counts["upload", "stored"] += 1
         return replace(status, cursor=Cursor(upload.cursor.upload_count + 1, upload.last_entry_id))
 
-    def _restrict_revoked_upload(self, node_index: int, upload: Upload) -> Upload | None:
-        """Return `upload` with only the picks from before the revocation, or None if it exceeds the quota."""
-        revocation_time = select_revocation_time(self._connection, self._roster, node_index)
-        picks = tuple(pick for pick in upload.picks if pick.arrival_time <= revocation_time)
+    def _charge_quota(self, node_index: int, upload: Upload) -> bool:
+        """Return False if `upload` exceeds the quota of its revoked sender."""
         records = (*upload.picks, *upload.certificates, *upload.snapshots)
         byte_count = sum(len(msgspec.msgpack.encode(record)) for record in records)
-        if not charge_revoked_upload(self._connection, node_index, byte_count, self._time_ms):
-            return None
-        self.counts["pick", "revoked"] += len(upload.picks) - len(picks)
-        return replace(upload, picks=picks)
+        return charge_revoked_upload(self._connection, node_index, byte_count, self._time_ms)
 
     def _apply_record(self, sender_index: int, record: Record, received_time_ms: int) -> None:
         try:

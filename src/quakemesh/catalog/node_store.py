@@ -1,5 +1,6 @@
 """Each node's upload cursor, last contact and last health report."""
 
+import math
 from collections.abc import Collection, Sequence, Set
 from typing import NamedTuple
 
@@ -8,11 +9,19 @@ import sqlalchemy as sa
 from msgspec.structs import astuple, replace
 
 from quakemesh.catalog.database import insert_rows
-from quakemesh.catalog.schema import nodes, sensing_gaps
-from quakemesh.protocol.health import Health
+from quakemesh.catalog.schema import nodes, received_warnings, sensing_gaps
+from quakemesh.protocol.health import ACTIVITY_ENTRY_COUNT_MAX, ACTIVITY_INTERVAL_S, Activity, Health
 from quakemesh.protocol.upload import HEALTH_INTERVAL_S, Cursor
 
-_COLUMN_NAMES = ("node_index", "contact_time_ms", "health", "fault_time_ms", "upload_count", "entry_id")
+_COLUMN_NAMES = (
+    "node_index",
+    "contact_time_ms",
+    "health",
+    "fault_time_ms",
+    "warnings_start_time_ms",
+    "upload_count",
+    "entry_id",
+)
 _TIME_MS_MAX = 2**62
 _FAULT_REPORT_DELAY_MS_MAX = 60_000
 _HEALTH_DECODER = msgspec.msgpack.Decoder(Health | None)
@@ -25,6 +34,12 @@ class NodeStatus(msgspec.Struct, frozen=True):
     cursor: Cursor = Cursor()
     fault_time_ms: int = 0
     """Unless `is_sensing`: the last contact at which the node was still sensing."""
+    warnings_start_time_ms: int | None = None
+    """The node has reported every warning that it received from then until `contact_time_ms`."""
+
+    @property
+    def activity(self) -> Activity | None:
+        return None if self.health is None else self.health.activity
 
     @property
     def is_sensing(self) -> bool:
@@ -37,28 +52,93 @@ class SensingGap(NamedTuple):
     end_time_ms: int
 
 
+class ReceivedWarning(NamedTuple):
+    node_index: int
+    event_id: str
+    time_ms: int
+
+
 def apply_report(
     status: NodeStatus, health: Health | None, time_ms: int, reachable_time_ms: int
 ) -> tuple[NodeStatus, list[SensingGap]]:
-    """Return the status after a report at `time_ms`, and the gap that this report ends, if any.
-
-    A node does not know when it lost power, and a gap that is too long lets noise pass as a quake. So one
-    begins only when a report was overdue although the catalog was reachable, as since `reachable_time_ms`.
-    """
+    """Return the status after a report at `time_ms`, and the gaps that this report ends."""
     updated = replace(status, contact_time_ms=time_ms, health=health, fault_time_ms=0)
-    boot_time_ms = 0 if health is None or health.uptime_s is None else time_ms - 1000 * health.uptime_s
-    due_time_ms = max(status.contact_time_ms, reachable_time_ms) + round(HEALTH_INTERVAL_S * 1000)
+    boot_time_ms = (
+        0 if health is None or health.uptime_s is None else max(0, time_ms - 1000 * health.uptime_s)
+    )
+    updated = replace(updated, warnings_start_time_ms=_find_warnings_start(status, updated, boot_time_ms))
+    outages = []
     if not status.is_sensing or not status.contact_time_ms:
         start_time_ms = status.fault_time_ms
-    elif due_time_ms < boot_time_ms:
-        start_time_ms = due_time_ms
+    elif outages := _list_outages(status, updated.activity or Activity(), boot_time_ms, reachable_time_ms):
+        start_time_ms = boot_time_ms
     else:
         start_time_ms = max(status.contact_time_ms, boot_time_ms, time_ms - _FAULT_REPORT_DELAY_MS_MAX)
     if not updated.is_sensing:
-        return replace(updated, fault_time_ms=start_time_ms), []
+        return replace(updated, fault_time_ms=start_time_ms), outages
     end_time_ms = boot_time_ms if status.is_sensing else time_ms
     has_gap = start_time_ms < end_time_ms
-    return updated, [SensingGap(status.node_index, start_time_ms, end_time_ms)] if has_gap else []
+    return updated, [SensingGap(status.node_index, start_time_ms, end_time_ms)] if has_gap else outages
+
+
+def _list_outages(
+    status: NodeStatus, activity: Activity, boot_time_ms: int, reachable_time_ms: int
+) -> list[SensingGap]:
+    """Return the intervals between the last contact and `boot_time_ms` in which the node was not running.
+
+    A gap that is too long lets noise pass as a quake. So if `activity` lacks the run of the last contact,
+    it lasts until a report was overdue although the catalog was reachable, as since `reachable_time_ms`.
+    """
+    time_ms, interval_ms = status.contact_time_ms, round(ACTIVITY_INTERVAL_S * 1000)
+    runs = sorted(activity.earlier_runs)
+    if not any(start - interval_ms <= time_ms <= end + 2 * interval_ms for start, end in runs):
+        time_ms = max(time_ms, reachable_time_ms) + round(HEALTH_INTERVAL_S * 1000)
+    outages = []
+    for start_time_ms, end_time_ms in (*runs, (boot_time_ms, boot_time_ms)):
+        if time_ms < (start_time_ms := min(start_time_ms, boot_time_ms)):
+            outages.append(SensingGap(status.node_index, time_ms, start_time_ms))
+        # A run ends at any time in the interval after its last record.
+        time_ms = max(time_ms, start_time_ms, end_time_ms + interval_ms // 2)
+    return outages
+
+
+def _find_warnings_start(status: NodeStatus, updated: NodeStatus, boot_time_ms: int) -> int | None:
+    if updated.activity is None:
+        return None
+    if len(warnings := list_new_warnings(status, updated)) == ACTIVITY_ENTRY_COUNT_MAX:
+        return warnings[0].time_ms  # The node may have dropped earlier ones.
+    return boot_time_ms if status.warnings_start_time_ms is None else status.warnings_start_time_ms
+
+
+def list_new_warnings(status: NodeStatus, updated: NodeStatus) -> list[ReceivedWarning]:
+    previous, current = ((item.activity or Activity()).warnings for item in (status, updated))
+    return [ReceivedWarning(status.node_index, *item) for item in current if item not in previous]
+
+
+def list_revised_times(status: NodeStatus, gaps: Sequence[SensingGap]) -> list[int]:
+    """Return Unix times, a minute apart, for the parts of `gaps` in which `status` counted as sensing."""
+    due_time = round(status.contact_time_ms / 1000 + HEALTH_INTERVAL_S)
+    return [
+        time
+        for gap in (gaps if status.is_sensing and status.contact_time_ms else ())
+        for time in range(gap.start_time_ms // 1000, min(gap.end_time_ms // 1000 + 1, due_time - 1), 60)
+    ]
+
+
+def insert_received_warnings(connection: sa.Connection, warnings: Sequence[ReceivedWarning]) -> None:
+    insert_rows(connection, received_warnings, ReceivedWarning._fields, warnings)
+
+
+def select_receipt_times(
+    connection: sa.Connection, event_ids: Collection[str], origin_time: float
+) -> dict[int, float]:
+    """Return when each node received one of `event_ids`, or infinity if it would report that but has not."""
+    is_reporting = nodes.c.warnings_start_time_ms <= round(origin_time * 1000)
+    times = dict.fromkeys(connection.scalars(sa.select(nodes.c.node_index).where(is_reporting)), math.inf)
+    columns = received_warnings.c
+    statement = sa.select(columns.node_index, sa.func.min(columns.time_ms)).group_by(columns.node_index)
+    rows = connection.execute(statement.where(columns.event_id.in_(event_ids)))
+    return times | {node_index: time_ms / 1000 for node_index, time_ms in rows}
 
 
 def insert_sensing_gaps(connection: sa.Connection, gaps: Sequence[SensingGap]) -> None:
@@ -73,8 +153,8 @@ def select_node_statuses(
     if node_indexes is not None:
         statement = statement.where(nodes.c.node_index.in_(node_indexes))
     return [
-        NodeStatus(node_index, time_ms, _HEALTH_DECODER.decode(health), Cursor(*cursor), fault_time_ms)
-        for node_index, time_ms, health, fault_time_ms, *cursor in connection.execute(statement)
+        NodeStatus(node_index, time_ms, _HEALTH_DECODER.decode(health), Cursor(count, entry_id), *times_ms)
+        for node_index, time_ms, health, *times_ms, count, entry_id in connection.execute(statement)
     ]
 
 
@@ -85,6 +165,7 @@ def upsert_node_statuses(connection: sa.Connection, statuses: Collection[NodeSta
             item.contact_time_ms,
             msgspec.msgpack.encode(item.health),
             item.fault_time_ms,
+            item.warnings_start_time_ms,
             *astuple(item.cursor),
         )
         for item in statuses

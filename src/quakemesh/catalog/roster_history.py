@@ -1,7 +1,6 @@
 """What the catalog keeps of every roster version: the stations that changed, and the revocations."""
 
 import dataclasses
-import math
 from collections.abc import Sequence
 from itertools import groupby
 from operator import itemgetter
@@ -76,15 +75,10 @@ def was_recent_quorum(roster: Roster, picks: Sequence[Pick]) -> bool:
     return False
 
 
-def select_revocation_time(connection: sa.Connection, roster: Roster, node_index: int) -> float:
-    """Return when the revocation was published, or when the catalog learned of it if that is earlier."""
-    time_ms: int = connection.scalar(sa.select(revocations.c.time_ms).filter_by(node_index=node_index)) or 0
-    return min(time_ms / 1000, roster.revocation_times.get(node_index, math.inf))
-
-
 def charge_revoked_upload(connection: sa.Connection, node_index: int, byte_count: int, time_ms: int) -> bool:
     """Return False if `byte_count` exceeds what is left of the quota at `time_ms`."""
-    total, age_ms = revocations.c.byte_count + byte_count, time_ms - revocations.c.time_ms
+    # The revocation may have been recorded while the clock was ahead.
+    total, age_ms = revocations.c.byte_count + byte_count, sa.func.abs(time_ms - revocations.c.time_ms)
     quota = REVOKED_UPLOAD_BYTES_MAX + age_ms // 86_400_000 * REVOKED_UPLOAD_BYTES_PER_DAY
     statement = revocations.update().filter_by(node_index=node_index).where(total <= quota)
     return bool(connection.execute(statement.values(byte_count=total)).rowcount)

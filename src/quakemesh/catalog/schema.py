@@ -61,6 +61,15 @@ archived_batches = sa.Table(
     sa.Column("received_time_ms", sa.BigInteger, primary_key=True, autoincrement=False),
 )
 
+# The archive files that lack their final name. `is_committed` is set together with the deletion of the picks.
+pending_archive_files = sa.Table(
+    "pending_archive_files",
+    metadata,
+    sa.Column("name", sa.Text, primary_key=True),
+    sa.Column("directory", sa.LargeBinary, nullable=False),
+    sa.Column("is_committed", sa.Boolean, nullable=False),
+)
+
 nodes = sa.Table(
     "nodes",
     metadata,
@@ -70,6 +79,17 @@ nodes = sa.Table(
     sa.Column("contact_time_ms", sa.BigInteger, nullable=False),
     sa.Column("health", sa.LargeBinary, nullable=False),
     sa.Column("fault_time_ms", sa.BigInteger, nullable=False, server_default="0"),
+    sa.Column("warnings_start_time_ms", sa.BigInteger),
+)
+
+# When each node first received a live alert of a quake, and under which of its IDs.
+received_warnings = sa.Table(
+    "received_warnings",
+    metadata,
+    sa.Column("event_id", sa.Text, primary_key=True),
+    sa.Column("node_index", sa.BigInteger, primary_key=True),
+    sa.Column("time_ms", sa.BigInteger, nullable=False),
+    sqlite_with_rowid=False,
 )
 
 # The past intervals in which a node may have been off, or its sensor faulty.

@@ -17,6 +17,7 @@ from quakemesh.member.endpoint import MeshEndpoint, open_endpoint
 from quakemesh.member.environment import Environment
 from quakemesh.member.uploader import Uploader
 from quakemesh.mesh.effects import Delivery, Effects
+from quakemesh.node.activity_log import ActivityLog
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.forwarder import UploadSchedule, run_forwarder
 from quakemesh.node.pick_log import PickLog
@@ -56,6 +57,7 @@ class NodeRuntime:
         """The mode at a warning's first version applies to all its versions, as it does for gateways."""
         self._start_time = time.monotonic()
         self._upload_slot = UploadSlot()
+        self.activity_log = ActivityLog(config.data_directory)
         self.waveforms = WaveformService(config.data_directory)
 
     def attach_endpoint(self, endpoint: MeshEndpoint, siren_history: SirenHistory) -> None:
@@ -89,6 +91,7 @@ class NodeRuntime:
             siren_failure=None if self.siren is None else self.siren.failure,
             is_cloned=self.sensing.is_cloned(),
             uptime_s=int(time.monotonic() - self._start_time),
+            activity=self.activity_log.activity,
         )
 
     def handle_receipt(self, receipt: Receipt) -> None:
@@ -104,6 +107,8 @@ class NodeRuntime:
                 self._pass_to_siren(self.siren, delivery)
             self.waveforms.handle_delivery(delivery, node.roster.get_member(node.node_index).station)
             alert = delivery.certificate.alert
+            if alert.status == "active" and not delivery.is_expired:
+                self.activity_log.add_warning(delivery.warning_id, self.sensing.get_network_time())
             _logger.info(
                 "received an alert",
                 extra={
@@ -177,6 +182,7 @@ async def run_node(
             # Before the first heartbeat, because the picker is not ready until its warm-up has ended.
             endpoint.execute_effects(endpoint.node.set_sensing(False, endpoint.read_clock()))
         coroutines = [sensing.run_checks(), *(service(runtime) for service in services)]
+        coroutines.append(runtime.activity_log.run_writer(sensing.get_network_time))
         if config.siren is not None:
             coroutines.append(siren_history.run_writer())
         if blocks is not None:

@@ -4,11 +4,15 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from quakemesh.protocol.alerts import EventId
 from quakemesh.protocol.picks import NodeIndex, SafeInteger, TimeMs
 
 UPSTREAM_PEER_COUNT_MAX = 16
 FAILURE_LENGTH_MAX = 400
 NOISE_M_S2_LIMIT = 1e6
+ACTIVITY_ENTRY_COUNT_MAX = 8
+ACTIVITY_INTERVAL_S = 10.0
+"""How often a node records on its disk that it is still running."""
 _SENSOR_FAULT_COUNT_MAX = 8
 
 SensorState = Literal["ok", "stalled", "absent"]
@@ -19,6 +23,19 @@ _Failure = Annotated[str, msgspec.Meta(max_length=FAILURE_LENGTH_MAX)]
 class SilentTestReport(msgspec.Struct, frozen=True):
     time_ms: TimeMs
     failure: _Failure | None
+
+
+class Activity(msgspec.Struct, frozen=True, array_like=True):
+    """The latest entries of a node's activity log, oldest first, in the network's time."""
+
+    earlier_runs: Annotated[
+        tuple[tuple[TimeMs, TimeMs], ...], msgspec.Meta(max_length=ACTIVITY_ENTRY_COUNT_MAX)
+    ] = ()
+    """When each earlier process started, and when it last recorded that it was running."""
+    warnings: Annotated[
+        tuple[tuple[EventId, TimeMs], ...], msgspec.Meta(max_length=ACTIVITY_ENTRY_COUNT_MAX)
+    ] = ()
+    """The event ID and the time of receipt of each warning's first live alert."""
 
 
 class Health(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -48,6 +65,7 @@ class Health(msgspec.Struct, frozen=True, omit_defaults=True):
     """Whether another process has recently uploaded with this node's key."""
     uptime_s: SafeInteger | None = None
     """The time since the node's process started."""
+    activity: Activity | None = None
 
     @property
     def is_sensing(self) -> bool:
@@ -59,4 +77,4 @@ class Health(msgspec.Struct, frozen=True, omit_defaults=True):
     def summarize_state(self) -> object:
         """Return the fields whose change is reported before the next regular report."""
         faults = (set(self.sensor_faults), self.siren_failure, self.is_cloned, self.is_disk_ok)
-        return self.sensor_state, self.upstream_peers, self.is_committee_reachable, faults
+        return self.sensor_state, self.upstream_peers, self.is_committee_reachable, faults, self.activity

@@ -9,7 +9,7 @@ from quakemesh.catalog.console import api
 from quakemesh.catalog.console.node_health import survey_health
 from quakemesh.catalog.database import open_database
 from quakemesh.protocol.alerts import Epoch
-from quakemesh.protocol.health import Health
+from quakemesh.protocol.health import Activity, Health
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.ground_motion import predict_shaking
 from quakemesh.simulation.city import generate_city_in_area
@@ -259,11 +259,12 @@ def test_report_from_when_the_clock_was_ahead_does_not_keep_a_node_online(tmp_pa
     assert len(survey_network(network, time.time() - 86_400).problems["offline"]) == 12
 
 
-@pytest.mark.xfail(reason="the catalog does not learn which nodes received an alert", strict=True)
-async def test_side_of_a_partition_without_an_alert_has_no_warning_time(sqlite_network):
-    network = sqlite_network
+async def test_side_of_a_partition_without_an_alert_has_no_warning_time(network):
     for node_index in (2, 3, 6, 7, 10, 11):
-        await network.upload_records(node_index, health=Health(is_committee_reachable=False))
+        await network.upload_records(node_index, health=Health(uptime_s=60, activity=Activity()))
+    for node_index in (0, 1, 4, 5, 8, 9):
+        warnings = (("west", round(time.time() * 1000)),) * (node_index != 9)
+        await network.upload_records(node_index, health=Health(uptime_s=60, activity=Activity((), warnings)))
     epoch, solution = Epoch(0, (0, 1, 4), emergency=True), replace(SOLUTION, origin_time=time.time())
     await network.upload_records(
         0, certificates=[network.build_certificate("west", epoch=epoch, solution=solution)]

@@ -14,7 +14,7 @@ from quakemesh.catalog.node_store import select_node_statuses, select_sensing_ga
 from quakemesh.catalog.pick_store import count_event_picks
 from quakemesh.catalog.review import reviewer
 from quakemesh.catalog.review.windows import WINDOW_S
-from quakemesh.protocol.health import Health
+from quakemesh.protocol.health import Activity, Health
 from quakemesh.protocol.upload import Cursor, Upload
 from quakemesh.simulation.city import generate_city
 from quakemesh.simulation.quake import Quake, compute_p_arrival_times
@@ -161,6 +161,12 @@ def test_update_time_is_that_of_the_write_and_not_of_the_reviews_start(network):
         assert database.read(select_events, EventQuery({"updated_time": (poll_time, None)}))
 
 
+def build_report(uptime_s, *runs_s):
+    """`runs_s` are the start and the last record of each earlier run, in seconds after the origin."""
+    runs = tuple(tuple(round((ORIGIN_TIME + delay_s) * 1000) for delay_s in run) for run in runs_s)
+    return Health(uptime_s=uptime_s, activity=Activity(runs))
+
+
 @pytest.mark.parametrize(
     ("reports", "expected_event_count"),
     [
@@ -172,11 +178,16 @@ def test_update_time_is_that_of_the_write_and_not_of_the_reviews_start(network):
             0,
             id="restarted just after, with a slow sensor",
         ),
+        pytest.param({-20: Health(), 3600: build_report(60, (-900, -15))}, 1, id="power lost just before"),
+        pytest.param({-20: Health(), 3600: build_report(60, (-900, 15))}, 0, id="power lost just after"),
         pytest.param(
-            {-20: Health(), 3600: Health(uptime_s=60)},
-            1,
-            id="power lost just before",
-            marks=pytest.mark.xfail(reason="no report says when a node lost power", strict=True),
+            {-20: Health(), 3600: build_report(60, (-900, -15), (900, 990))}, 1, id="power lost twice"
+        ),
+        pytest.param(
+            {-600: Health(), 3600: build_report(60, (-900, -500), (-90, 90))}, 0, id="between two cuts"
+        ),
+        pytest.param(
+            {-20: Health(), 90: build_report(60, (-900, -500))}, 0, id="activity log was not written"
         ),
         pytest.param({-600: Health(), 90: Health(uptime_s=110)}, 0, id="just started"),
         pytest.param({-600: Health(sensor_state="absent"), 3600: Health()}, 1, id="repaired later"),
@@ -228,3 +239,22 @@ async def test_restart_during_an_outage_of_the_catalog_does_not_erase_earlier_si
         await network.upload_records(0, health=Health(uptime_s=60))
     with open_database(network.config) as database:
         assert database.read(select_sensing_gaps, {0}, ORIGIN_TIME, ORIGIN_TIME) == []
+
+
+def test_report_of_a_power_cut_repeats_the_review(tmp_path, monkeypatch):
+    def report_health(delay_s, upload_count, health):
+        with open_database(network.config) as database, monkeypatch.context() as patch:
+            patch.setattr(ingest, "time", Mock(time=lambda: ORIGIN_TIME + delay_s))
+            uploads = {
+                index: Upload(Cursor(upload_count), None, health=health) for index in range(300) if index % 20
+            }
+            ingest.ingest_uploads(database, network.roster, uploads)
+
+    city = generate_city(300, "district", seed=1)
+    network = Network(tmp_path, city.stations)
+    report_health(-250, 0, Health())
+    arrivals = list(enumerate(compute_p_arrival_times(city, QUAKE).tolist()))
+    network.ingest_records([network.build_pick(*arrival) for arrival in arrivals[::20]])
+    assert review_events(network) == []
+    report_health(3600, 1, build_report(60, (-900, -245)))
+    assert len(review_events(network)) == 1

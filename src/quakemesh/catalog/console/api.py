@@ -95,7 +95,9 @@ async def get_event_warnings(request: web.Request) -> web.Response:
         areas = compute_coverage(
             roster.stations, roster.sensor_indexes, roster.sensor_indexes[:0], area_degrees
         )
-        return compute_warnings(event.solution, merge_stations(roster, catalog.roster), warning_times, areas)
+        return compute_warnings(
+            event.solution, merge_stations(roster, catalog.roster), warning_times, areas, area_degrees
+        )
 
     return _build_response(
         area_degrees=area_degrees,

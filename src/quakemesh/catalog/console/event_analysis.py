@@ -5,10 +5,12 @@ from collections.abc import Mapping, Sequence
 from typing import Literal
 
 import msgspec
+import numpy as np
 import sqlalchemy as sa
 
 from quakemesh.catalog.event_store import select_certificates
 from quakemesh.catalog.events import Event
+from quakemesh.catalog.node_store import select_receipt_times
 from quakemesh.catalog.pick_store import PickQuery, build_event_pick_query, select_picks
 from quakemesh.protocol.alerts import Alert, Vote
 from quakemesh.protocol.picks import Pick
@@ -35,7 +37,7 @@ class Arrival(msgspec.Struct, frozen=True):
 
 
 class AreaWarning(msgspec.Struct, frozen=True):
-    """`warning_s` runs from the area's first alert to the S arrival. It is None if there was no alert."""
+    """`warning_s` runs from the area's first alert to the S arrival. It is None if none is known."""
 
     latitude: float
     longitude: float
@@ -67,9 +69,10 @@ def select_arrivals(connection: sa.Connection, stations: StationTable, event: Ev
 
 
 def select_warning_times(connection: sa.Connection, event: Event) -> dict[int, float]:
-    """Return when each node that picked or signed for `event` had its first alert, earliest first.
+    """Return when each node had its first alert of `event`, or infinity if it has reported none.
 
-    Each side of a partition issues its own event ID. A version with links comes after the partition.
+    A node of release 0.2 reports no alerts, and is included only if it picked or signed for one. Each side
+    of a partition issues its own event ID, and a version with links comes after the partition.
     """
     first_times: dict[str, float] = {}
     node_times: dict[int, float] = {}
@@ -82,24 +85,35 @@ def select_warning_times(connection: sa.Connection, event: Event) -> dict[int, f
             signers: tuple[Pick | Vote, ...] = (*alert.evidence, *certificate.votes)
             for signer in signers:
                 node_times.setdefault(signer.node_index, first_time)
-    return dict(sorted(node_times.items(), key=lambda item: item[1]))
+    if first_times:
+        event_ids, issued_time = (event.event_id, *event.linked_event_ids), min(first_times.values())
+        receipt_times = select_receipt_times(connection, event_ids, event.solution.origin_time)
+        node_times |= {index: max(time, issued_time) for index, time in receipt_times.items()}
+    return node_times
 
 
 def compute_warnings(
-    solution: Solution, stations: StationTable, warning_times: Mapping[int, float], areas: Sequence[Area]
+    solution: Solution,
+    stations: StationTable,
+    warning_times: Mapping[int, float],
+    areas: Sequence[Area],
+    area_degrees: float,
 ) -> list[AreaWarning]:
-    """An area is taken to be on the side of the nearest node of `warning_times`."""
+    """An area has the earliest of the `warning_times` of its nodes, or else that of the nearest node."""
     node_indexes = [index for index in warning_times if index < len(stations.latitude)]
     positions = (stations.latitude[node_indexes], stations.longitude[node_indexes])
+    times = np.array([warning_times[index] for index in node_indexes])
     warnings = []
     for area in areas:
         intensity, s_arrival_time = predict_shaking(solution, area.latitude, area.longitude)
         warning_s = None
         if node_indexes:
-            nearest_index = node_indexes[
-                compute_distance_km(area.latitude, area.longitude, *positions).argmin()
-            ]
-            warning_s = round(s_arrival_time - warning_times[nearest_index], 2)
+            offsets = np.maximum(abs(positions[0] - area.latitude), abs(positions[1] - area.longitude))
+            is_selected = offsets <= area_degrees / 2
+            if not is_selected.any():
+                is_selected[compute_distance_km(area.latitude, area.longitude, *positions).argmin()] = True
+            if math.isfinite(warning_time := times[is_selected].min().item()):
+                warning_s = round(s_arrival_time - warning_time, 2)
         warnings.append(AreaWarning(area.latitude, area.longitude, round(intensity, 1), warning_s))
     return warnings
 

@@ -41,7 +41,7 @@ Problem = Literal[
 ]
 
 CLOCK_OFFSET_S_MAX = 0.25
-BACKLOG_COUNT_MAX = 20
+BACKLOG_COUNT_MAX = 10
 PICK_COUNT_WINDOW_S = 3600.0
 
 # A node is noisy above both limits. The second keeps an aftershock sequence from flagging every node.

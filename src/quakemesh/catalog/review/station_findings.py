@@ -91,7 +91,8 @@ def _select_residuals(
     node_indexes, onset_time = set(np.flatnonzero(is_unmoved).tolist()), get_onset(event.solution).time
     start_time, end_time = onset_time - 2 * RESIDUAL_S_MAX, onset_time + REPLAY_TAIL_S
     stored_picks = select_picks(
-        connection, PickQuery(0, round(start_time * 1000), round(end_time * 1000), limit=None)
+        connection,
+        PickQuery(0, round(start_time * 1000), round(end_time * 1000), limit=None, after_revocation=False),
     )
     picks = [item.pick.to_observation() for item in stored_picks if item.pick.node_index in node_indexes]
     peaks = {index: peak for index, peak in select_peaks(connection, event).items() if index in node_indexes}

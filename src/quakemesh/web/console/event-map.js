@@ -8,10 +8,11 @@ import { PointLayer } from "./point-layer.js";
 const WARNING_MODE = {
   label: "Warning time",
   note:
-    "From the issue of the first alert to the predicted S wave. Delivery to residents is not included. " +
-    "After a partition, each area is timed from the alert of the nearest side.",
+    "From the first alert that a node in or near the area received to the predicted S wave. " +
+    "Nodes report that within a minute. Delivery to residents is not included.",
   getAreaValue: (area) => area.warning_s ?? -Infinity,
   classes: [
+    { limit: -Number.MAX_VALUE, label: "No alert reported", color: "#a61e4d" },
     { limit: 0, label: "No warning", color: "#e03131" },
     { limit: 2, label: "Under 2 s", color: "#f08c3a" },
     { limit: 4, label: "2 to 4 s", color: "#e9d66b" },
@@ -128,6 +129,7 @@ function findClass(classes, value) {
 
 function describeArea({ warning_s, intensity }, isHypothetical) {
   const prefix = isHypothetical ? "Not warned (shadow mode); would have had " : "";
-  const warning = warning_s > 0 ? `${prefix}${warning_s.toFixed(1)} s of warning` : "No warning";
+  const failure = warning_s === null ? "No alert reported" : "No warning";
+  const warning = warning_s > 0 ? `${prefix}${warning_s.toFixed(1)} s of warning` : failure;
   return `${warning}, predicted intensity ${intensity.toFixed(1)}`;
 }
