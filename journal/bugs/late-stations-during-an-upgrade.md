@@ -1,12 +1,16 @@
-# A local burst can alert while late stations are upgraded first
+# A local burst alerted while late stations were upgraded first
 
 **Found by:** the second tester of the sensors' fixes (a model)
 
 **Symptom:** With five adjacent homes on release 0.2.0 and nine upgraded SeedLink nodes, a burst at the homes sounded
 every siren in 2 of 5 runs. With all upgraded, it did in 0 of 3.
 
-**Cause:** By reading: an old aggregator or associator takes a late node for one without a sensor.
+**Cause:** A late node reported that it had no sensor, plus a mark that earlier releases ignore. Their aggregators and
+associators took the homes for the whole network.
 
-**Still open:** No fix was tried. A late node could report as before to aggregators of an earlier release.
+**Fix:** The old fields now say that a late node works, as they did in those releases. Only the new fields of the
+heartbeat and the summary say that it is late.
 
-**Test:** `test_late_sensors_count_against_a_local_source_during_an_upgrade`, expected to fail
+**Cost:** Until its aggregators and associators are upgraded, a late node's silence counts against a quake, as it did before.
+
+**Test:** `test_late_sensors_count_against_a_local_source_during_an_upgrade`

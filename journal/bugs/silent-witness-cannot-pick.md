@@ -14,6 +14,8 @@
   14 sites then counted as most of the network, and alerted. Heartbeats and summaries now mark late nodes, which count in
   that rule and in the silent test (`tests/mesh/test_late_sensors.py`). Earlier releases ignore the mark.
 - **Cost:** A late node's silence does not refute noise that spans over 1 km. `can_warn` comes 3 to 4 s later after a boot.
-- **Open:** So that its pick counts, a late node is a witness for 30 s after it. A test of this is expected to fail.
-- **Test:** `tests/node/test_sensing.py` and
+- **Then:** So that its pick counted, a late or faulty node was a witness for 30 s after it. It now stays marked as late.
+  A search whose picks are mostly timely ignores the late sites that are not among them. Against mostly late picks, late
+  sites that have picked in the last 30 s remain witnesses, since nothing else could refute a coda in a network of stations.
+- **Test:** `tests/node/test_sensing.py`, `test_late_sensors_are_no_witnesses_after_their_own_picks` and
   `test_node_is_no_witness_from_its_first_heartbeat_until_its_picker_is_ready`.

@@ -10,9 +10,16 @@ Nothing searched again when the feeds were found dead.
 
 **Fix:** The loss of a late site starts a search over all unclaimed picks.
 
-**Still open:** The alert then comes after 8.0 s (one run, load average 24), against 0.6 s when late stations were not
-counted. With healthy feeds of 6 s packets it took 2.2 and 2.7 s, against 0.6 s in release 0.2.0. Not counting them let
-a bus sound every siren, with no fault. Untried: accept strong, lasting shaking when all timely sites have picked.
+The alert then came after 8.0 s (one run, load average 24), and after 2.2 and 2.7 s with healthy feeds of 6 s packets.
+So late sites are no longer awaited if most timely sites have sustained shaking of three times `strong_shaking_m_s2`.
+By default that is 0.27 to 0.41 m/s², at least seven times the median peak of a generated bus.
 
-**Test:** `test_quake_alerts_once_late_sensors_are_found_dead`; `test_adjacent_homes_alert_in_time_when_late_feeds_stop`
-is expected to fail.
+**Rejected:** Not counting late stations at all. A burst at the homes then sounded every siren, with no fault.
+
+**Cost:** A local source above that level can alert if no timely site is outside it, as it can in a compact network.
+
+**Still open:** Weaker shaking waits for the late picks, or until their feeds are found dead. Until then the detector has
+the same input from a quake as from a strong local source, so any rule either waits or alerts for both.
+
+**Test:** `test_quake_alerts_once_late_sensors_are_found_dead` and `test_adjacent_homes_alert_in_time_when_late_feeds_stop`,
+whose cases at 0.25 m/s² are expected to fail.

@@ -131,6 +131,5 @@ def test_picks_of_a_file_have_the_same_sequences_at_each_boot(run_sensing, tmp_p
     assert first == second and len(first) == 2
 
 
-@pytest.mark.xfail(reason="a node counts as sensing for 30 s after its own pick", strict=True)
 def test_late_node_is_no_witness_20_s_after_its_own_pick(run_sensing):
     assert not is_witness(run_sensing(30, SEEDLINK, Signal(40).add_wave(7, 1.0).build_blocks(100), 3.0)[1])

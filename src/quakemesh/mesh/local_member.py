@@ -95,6 +95,5 @@ class LocalMember:
         return self.cell, self.district
 
     def build_heartbeat(self, event_digest: int, role: Role, is_urgent: bool = False) -> Heartbeat:
-        return Heartbeat(
-            role, self.chain.current.number, event_digest, self.is_sensing, is_urgent, self.is_late
-        )
+        is_working = self.is_sensing or self.is_late
+        return Heartbeat(role, self.chain.current.number, event_digest, is_working, is_urgent, self.is_late)

@@ -38,6 +38,7 @@ class Sensing:
         self._observer = observer
         self._logged_summary = {"state": self.monitor.state, "faults": ""}
         self._foreign_upload_time = self._pick_time = -math.inf
+        self._is_witness = False
 
     async def process_samples(
         self, blocks: AsyncIterator[SampleBlock], record_block: Callable[[SampleBlock], None]
@@ -80,7 +81,8 @@ class Sensing:
             is_late = is_healthy and self.monitor.state == "ok" and self.monitor.is_late(*self._read_clocks())
             is_healthy &= self._config is None or self.monitor.would_pick_in_time(*self._read_clocks())
             has_fresh_pick = self._endpoint.read_clock().monotonic - self._pick_time < PICK_AGE_S_MAX
-            self._set_sensing(self.monitor.state == "ok" and (is_healthy or has_fresh_pick), is_late)
+            is_running = self.monitor.state == "ok"
+            self._set_sensing(is_running and is_healthy, is_running and (is_late or has_fresh_pick))
 
     def list_faults(self) -> list[Finding]:
         return [finding for finding in self.monitor.list_findings(*self._read_clocks()) if finding.remedy]
@@ -111,7 +113,7 @@ class Sensing:
         return self._endpoint.read_clock(), self._endpoint.node.clock_offset_s or 0.0
 
     def _set_sensing(self, is_sensing: bool, is_late: bool = False) -> None:
-        endpoint = self._endpoint
+        endpoint, self._is_witness = self._endpoint, is_sensing
         endpoint.execute_effects(
             endpoint.node.set_sensing(is_sensing, endpoint.read_clock(), is_late and not is_sensing)
         )
@@ -132,4 +134,4 @@ class Sensing:
         self._endpoint.execute_effects(effects)
         self._recorder.save_pick(pick)
         self._pick_time = now.monotonic
-        self._set_sensing(True)
+        self._set_sensing(self._is_witness, is_late=True)

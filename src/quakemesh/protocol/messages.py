@@ -77,7 +77,7 @@ class Heartbeat(_Record, frozen=True, tag=2):
     is_sensing: bool = True
     is_urgent: bool = False
     is_late: bool = False
-    """The sensor works, but `is_sensing` is false because its picks arrive too late to be awaited."""
+    """Its picks count, but cannot be awaited. Releases 0.1 and 0.2 read only `is_sensing`, which is true."""
 
 
 class PickReport(_Record, frozen=True, tag=3):
@@ -98,8 +98,8 @@ class Summary(_Record, frozen=True, tag=4):
     observations: bytes
     signed_picks: Evidence
     offline_nodes: Annotated[tuple[NodeIndex, ...], Meta(max_length=CELL_SIZE_MAX)] = ()
-    late_count: SafeInteger = 0
-    """This many of the first `offline_nodes` are only late."""
+    late_nodes: Annotated[tuple[NodeIndex, ...], Meta(max_length=CELL_SIZE_MAX)] = ()
+    """Not among `offline_nodes`, so that releases 0.1 and 0.2 count them as working."""
 
 
 class Poll(_Record, frozen=True, tag=5):

@@ -118,7 +118,7 @@ class Detector:
         self._has_liveness_changed |= self._sites.set_live(node_indexes, is_live)
 
     def set_late(self, node_indexes: IndexArray, late_nodes: set[int]) -> None:
-        """Record which of `node_indexes` are not live only because their picks arrive seconds late."""
+        """Record which of `node_indexes` work, but pick too late for their silence to count."""
         if late_nodes or self._sites.late_nodes:
             site_count = self._sites.count_working_sites()
             self._sites.late_nodes = self._sites.late_nodes.difference(node_indexes.tolist()) | late_nodes

@@ -90,7 +90,7 @@ class Aggregator(RoleMachine):
         self._members_without_sensor: set[int] = set()
         self._late_members: set[int] = set()
         self._sent_offline_nodes: tuple[int, ...] = ()
-        self._sent_late_nodes: set[int] = set()
+        self._sent_late_nodes: tuple[int, ...] = ()
         self._start_time = activation.clock.monotonic
         self._poll_time = self._fragment_poll_time = -math.inf
         self._pacer = SummaryPacer(activation.clock, detector, phase)
@@ -164,7 +164,7 @@ class Aggregator(RoleMachine):
             # An emergency certificate is relayed only after this node's own probe has timed out.
             self._quorum.request_results(2 * TIMEOUT_S_MIN)
         self._poll_time = now
-        if self._sent_offline_nodes or self._list_recent_picks():
+        if self._sent_offline_nodes or self._sent_late_nodes or self._list_recent_picks():
             self._summary_timer.start_throttled(_PICK_INTERVAL_S)
         for route in self._list_district_routes() if self._phase.current is Phase.DETECTING else ():
             route.start_monitoring()
@@ -235,7 +235,7 @@ class Aggregator(RoleMachine):
             self._check_members(IDLE_TIMEOUT_S)
         for route in self._list_district_routes():
             route.send_heartbeat()
-        if self._sent_offline_nodes:
+        if self._sent_offline_nodes or self._sent_late_nodes:
             self._summary_timer.start()
 
     def _list_offline_nodes(self) -> tuple[int, ...]:
@@ -244,8 +244,8 @@ class Aggregator(RoleMachine):
             node for node in self._members if node in suspects or node in self._members_without_sensor
         )
 
-    def _find_late_nodes(self) -> set[int]:
-        return (self._late_members & self._members_without_sensor).difference(self._detector.suspects)
+    def _find_late_nodes(self) -> tuple[int, ...]:
+        return tuple(sorted(self._late_members.intersection(self._members) - self._detector.suspects))
 
     def _list_recent_picks(self) -> list[_CellPick]:
         picks = [pick for member_picks in self._picks.values() for pick in member_picks.values()]
@@ -260,8 +260,9 @@ class Aggregator(RoleMachine):
             # After a forward step of the clocks, the time in an old record can decode as a fresh one.
             and self._clock.is_fresh(pick.report.pick.arrival_time)
         ]
-        # In the datagram, two offline nodes take no more space than one observation.
-        count_max = OBSERVATION_COUNT_MAX - math.ceil(len(self._list_offline_nodes()) / 2)
+        # In the datagram, two offline or late nodes take no more space than one observation.
+        listed_count = len(self._list_offline_nodes()) + len(self._find_late_nodes())
+        count_max = OBSERVATION_COUNT_MAX - math.ceil(listed_count / 2)
         return sorted(recent, key=lambda pick: pick.updated_time)[-count_max:]
 
     def _send_summary(self) -> None:
@@ -269,13 +270,12 @@ class Aggregator(RoleMachine):
         self._pacer.add_weight(len(set(offline_nodes).symmetric_difference(self._sent_offline_nodes)))
         self._sent_offline_nodes = offline_nodes
         self._sent_late_nodes = late_nodes = self._find_late_nodes()
-        offline_nodes = tuple(sorted(offline_nodes, key=lambda node: node not in late_nodes))
         now = self._clock.monotonic
         for pick in recent:
             pick.published_time = min(pick.published_time, now)
         records = b"".join(pick.record for pick in recent)
         summary = Summary(
-            self._clock.wall_ms, records, self._select_signed_picks(recent), offline_nodes, len(late_nodes)
+            self._clock.wall_ms, records, self._select_signed_picks(recent), offline_nodes, late_nodes
         )
         lifetime_s = min((pick.expiry_time - now for pick in recent), default=PICK_AGE_S_MAX)
         for route in self._list_district_routes():

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
-from itertools import combinations
+from itertools import chain, combinations
 
 import numpy as np
 
@@ -89,7 +89,7 @@ class CellView:
         if not 0 < reports.reference_time_ms - summary.reference_time_ms < _REORDERING_MS_MAX:
             reports.reference_time_ms = summary.reference_time_ms
             reports.offline_nodes = summary.offline_nodes
-            reports.late_nodes = summary.offline_nodes[: summary.late_count]
+            reports.late_nodes = summary.late_nodes
         reports.received_time = clock.monotonic
         self.route.verify_claim(sender)
 
@@ -99,12 +99,12 @@ class CellView:
         return previous != self._overdue_members
 
     def find_late_nodes(self) -> set[int]:
-        """Return the offline members that work but pick late, according to at least half of the replicas."""
+        """Return the members that work but pick late, according to at least half of the replicas."""
         reports = [self._reports[replica].late_nodes for replica in self._replicas]
         return {
             node
-            for node in self.offline_nodes - self._quarantined_nodes - self._detector.suspects
-            if 2 * sum(node in report for report in reports) >= max(1, len(reports))
+            for node in self._member_set.intersection(chain(*reports)) - self._detector.suspects
+            if 2 * sum(node in report for report in reports) >= len(reports)
         }
 
     def reset_changes(self) -> None:
@@ -210,6 +210,14 @@ class CellView:
     def _is_fresh(self, record: bytes, reference_time_ms: int) -> bool:
         return self._clock.is_fresh(unpack_observation(record, reference_time_ms).arrival_time)
 
+    def _list_offline_nodes(self, reports: _Reports) -> tuple[int, ...]:
+        """A late member is live only while it has a pick."""
+        if not reports.late_nodes:
+            return reports.offline_nodes
+        records = map(b"".join, self._agreed_records.to_dict().items())
+        picked_nodes = {unpack_observation(record, self._clock.wall_ms).node_index for record in records}
+        return (*reports.offline_nodes, *set(reports.late_nodes) - picked_nodes)
+
     def _update_liveness(self) -> BoolArray | None:
         """A member is offline if two reachable replicas say so, or if it has just failed a probe from here.
 
@@ -218,7 +226,9 @@ class CellView:
         """
         suspects = self._detector.suspects
         reports = [
-            self._reports[replica].offline_nodes for replica in self._replicas if replica not in suspects
+            self._list_offline_nodes(self._reports[replica])
+            for replica in self._replicas
+            if replica not in suspects
         ]
         own_report = [suspects] if len(reports) < self._required_agreement else []
         votes = [*reports, *own_report]

@@ -53,6 +53,11 @@ class QuakeSearch:
 
     def search_quake(self, focus_time: float, now: float) -> Refusal | None:
         """Start a track if there is a quake. Return None then, and if the picks are too few to be unusual."""
+        is_near = np.abs(self.picks.times - focus_time) <= max(_HALF_WINDOWS_S)
+        with self.sites.exclude_late_sites(self.picks.sites[is_near & (self.picks.claims == UNCLAIMED)]):
+            return self._search_live_sites(focus_time, now)
+
+    def _search_live_sites(self, focus_time: float, now: float) -> Refusal | None:
         sites, picks = self.sites, self.picks
         spacing_km = sites.aperture_km / math.sqrt(max(sites.live_site_count, 1))
         half_window_s = float(np.interp(spacing_km, _SPACINGS_KM, _HALF_WINDOWS_S))
@@ -70,7 +75,7 @@ class QuakeSearch:
         positions = sites.positions[:2, picks.sites[rows]]
         central_rows = rows[np.hypot(*(positions - compute_median(positions)[:, None])) < FOOTPRINT_RADIUS_KM]
         is_one_burst = len(rows) - len(central_rows) <= _STRAY_PICKS_PER_EXPECTED * expected_count
-        if is_one_burst and 2 * len(rows) <= sites.count_working_sites():
+        if is_one_burst and 2 * len(rows) <= sites.live_site_count:
             # Most searches end here, before the cost of a fit.
             return Refusal(Verdict.LOCAL_SOURCES, central_rows) if len(central_rows) >= count_min else None
         return self._test_window(rows, count_min, focus_time + half_window_s, now)

@@ -3,6 +3,9 @@
 The site is the unit of evidence, because the nodes of one building share their noise.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 import numpy as np
 
 from quakemesh.seismology.geometry import LocalProjection, compute_median
@@ -129,6 +132,20 @@ class SiteMap:
         late_sites = set(map(self.get_site, self.late_nodes - self.muted_nodes))
         return self.live_site_count + sum(site is not None and not self.is_live[site] for site in late_sites)
 
+    @contextmanager
+    def exclude_late_sites(self, picked_sites: IndexArray) -> Iterator[None]:
+        """Count the late sites outside `picked_sites` as not live, unless most of those are late too."""
+        previous = self.is_live, self.live_site_count
+        if self.late_nodes:
+            is_timely = self._mark_live_sites(self.muted_nodes | self.late_nodes)
+            if 2 * np.count_nonzero(is_timely[picked_sites]) >= len(picked_sites):
+                is_timely[picked_sites] = self.is_live[picked_sites]
+                self.is_live, self.live_site_count = is_timely, int(np.count_nonzero(is_timely))
+        try:
+            yield
+        finally:
+            self.is_live, self.live_site_count = previous
+
     def set_muted(self, node_index: int, is_muted: bool) -> None:
         """A muted node counts as not live, whatever `set_live` says."""
         if is_muted != (node_index in self.muted_nodes):
@@ -151,7 +168,10 @@ class SiteMap:
         return neighbors, np.sqrt(east**2 + north**2, dtype=np.float64)
 
     def _update_live_sites(self) -> None:
-        is_counted = self._is_node_live.copy()
-        is_counted[[self._node_rows[node] for node in self.muted_nodes]] = False
-        self.is_live = np.bincount(self._node_sites[is_counted], minlength=self.site_count) > 0
+        self.is_live = self._mark_live_sites(self.muted_nodes)
         self.live_site_count = int(np.count_nonzero(self.is_live))
+
+    def _mark_live_sites(self, excluded_nodes: set[int]) -> BoolArray:
+        is_counted = self._is_node_live.copy()
+        is_counted[[self._node_rows[node] for node in excluded_nodes]] = False
+        return np.bincount(self._node_sites[is_counted], minlength=self.site_count) > 0
