@@ -6,8 +6,10 @@ import os
 import shutil
 
 import pytest
+from nacl.signing import SigningKey
 
 from quakemesh.administration.network import Network
+from quakemesh.administration.registry import open_registry
 from quakemesh.errors import InputError
 from support.administration.organizer import NODE_IDS, PASSPHRASE_INPUT
 from support.commands import run_command
@@ -131,3 +133,22 @@ def test_history_lists_every_roster_that_was_written(organizer, interrupt_each_s
     for _ in interrupt_each_step(lambda: organizer.run_command("publish", "--reset-committee")):
         history = organizer.run_command("history")
         assert history.count("publish roster version") == organizer.read_roster().version
+
+
+@pytest.mark.parametrize("command", ["invite", "register"])
+def test_output_file_is_removed_if_the_registry_cannot_commit(organizer, monkeypatch, command):
+    public_key = bytes(SigningKey.generate().verify_key).hex()
+    arguments = (
+        command,
+        "home-0",
+        *[public_key] * (command == "register"),
+        "--output",
+        organizer.root / "out",
+    )
+    monkeypatch.setattr("quakemesh.administration.registry._LOCK_TIMEOUT_S", 0.01)
+    with open_registry(organizer.network.registry_file, "reader", is_read_only=True) as registry:
+        registry.count_entries()
+        with pytest.raises(InputError, match="locked"):
+            organizer.run_command(*arguments)
+    assert not [path for path in organizer.root.glob("out*") if path.is_file() or any(path.iterdir())]
+    organizer.run_command(*arguments)

@@ -1,8 +1,9 @@
 """The commands that add and change members."""
 
+import contextlib
 import time
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -23,6 +24,7 @@ from quakemesh.cli.network.options import (
     format_ids,
     refuse_existing_file,
 )
+from quakemesh.errors import InputError
 from quakemesh.formats.atomic_file import stage_replacement
 from quakemesh.formats.csv_table import normalize_text, write_table
 from quakemesh.formats.stations_csv import STATION_COLUMNS
@@ -75,7 +77,7 @@ def invite_members(
     """Issue one-time enrollment codes. They cannot be shown again."""
     network = Network(directory)
     expiry_time = time.time() + valid_days * _SECONDS_PER_DAY
-    with network.open_registry() as registry:
+    with _remove_on_failure() as output_paths, network.open_registry() as registry:
         commands = {
             node_id: f"quakemesh enroll {network.settings.registrar.url} {code}"
             for node_id, code in issue_codes(registry, node_ids or (), expiry_time).items()
@@ -84,6 +86,7 @@ def invite_members(
         if output_file is not None:
             rows = ((*item, format_time(expiry_time)) for item in commands.items())
             _write_private_table(output_file, ("node_id", "command", "expiry_time"), rows)
+            output_paths.append(output_file)
     if output_file is None:
         print("\n".join(f"{node_id}: {command}" for node_id, command in commands.items()))
     else:
@@ -104,7 +107,7 @@ def register_key(
     parsed_address = (
         None if address is None else membership.parse_address(address, network.settings.catalog_url)
     )
-    with network.open_registry() as registry:
+    with _remove_on_failure() as output_paths, network.open_registry() as registry:
         entry = membership.register_key(
             registry, node_id, membership.parse_public_key(public_key), parsed_address
         )
@@ -113,6 +116,7 @@ def register_key(
         refuse_existing_file(path)
         output_directory.mkdir(parents=True, exist_ok=True)
         write_member_config(path, enrollment)
+        output_paths.append(path)
     print(f"Registered {node_id}. {PUBLICATION_NOTICE}")
     print(f"Copy {path} into the directory that holds the member's key.")
 
@@ -187,6 +191,18 @@ def revoke_members(node_ids: list[str], directory: Directory = Path()) -> None:
         for node_id in node_ids:
             membership.revoke_member(registry, node_id)
     print(f"Revoked {', '.join(node_ids)}. {PUBLICATION_NOTICE}")
+
+
+@contextlib.contextmanager
+def _remove_on_failure() -> Iterator[list[Path]]:
+    """Yield a list for the files that are valid only if the enclosed transaction commits."""
+    paths: list[Path] = []
+    try:
+        yield paths
+    except InputError:
+        for path in paths:
+            path.unlink()
+        raise
 
 
 def _write_private_table(path: Path, columns: Sequence[str], rows: Iterable[Sequence[str | float]]) -> None:
