@@ -19,12 +19,9 @@ good, which endangers alerts. Members could push their roster to the server, but
 **Cost:** Up to 2 s more for both commands if a member does not answer, and a thousandth of a key's version numbers for
 each restore.
 
-**Still open:** If every holder of the later roster is offline, or runs release 0.2 or earlier, at both queries, that
-roster's changes are lost and its new indexes are reused. Untried: a returning member reports its revocations, and a
-restore also skips indexes.
+**Remainder:** See [a roster that only offline members have](roster-of-offline-members.md).
 
-**Test:** `tests/administration/test_restore.py`; the open case is
-`test_revocation_returns_with_the_only_member_that_has_it`.
+**Test:** `tests/administration/test_restore.py`
 
 **After review:** The tester of this fix (a model) found three gaps. A later roster that the organizer copied in was
 taken for an interrupted publication and never merged, which put a live network back in shadow mode. Whole entries were

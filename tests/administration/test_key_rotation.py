@@ -30,7 +30,8 @@ def test_only_the_backup_with_the_new_key_can_be_restored(organizer, first_roste
     assert "Members: 2 enrolled, 6 new" in organizer.run_command("list")
     organizer.register_members("home-2")
     roster = organizer.publish_roster()
-    assert (roster.version, roster.network_key) == (1_001_001, first_roster.current_key)
+    assert roster.version in range(1_001_001, 1_002_001)
+    assert roster.network_key == first_roster.current_key
     assert roster.current_key.hex() in (organizer.root / "home-2/node.toml").read_text()
     assert f"rotate the key to {roster.current_key.hex()}" in organizer.run_command("history")
 

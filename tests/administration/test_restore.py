@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import random
 import shutil
 
 import pytest
@@ -134,6 +135,16 @@ def test_version_is_not_reused_if_no_member_answers(organizer, old_files):
     assert organizer.publish_roster().version > lost_version
 
 
+def test_two_restores_from_one_roster_use_different_versions(organizer, old_files):
+    versions = set()
+    for seed in range(2):
+        random.seed(seed)
+        shutil.rmtree(organizer.directory)
+        organizer.restore_backup(*old_files)
+        versions.add(organizer.publish_roster("--reset-committee").version)
+    assert len(versions) == 2
+
+
 async def test_retired_key_is_refused_despite_a_roster_from_before_the_rotation(organizer, old_files):
     organizer.rotate_key("new.backup")
     delete_server(organizer)
@@ -168,22 +179,6 @@ def test_backup_is_restored_before_the_first_roster(organizer):
     assert len(organizer.publish_roster()) == len(NODE_IDS)
 
 
-@pytest.mark.xfail(
-    reason="a roster that only offline members have is not recovered", strict=True, raises=AssertionError
-)
-async def test_revocation_returns_with_the_only_member_that_has_it(organizer, old_files):
-    organizer.run_command("revoke", "home-5")
-    organizer.publish_roster("--reset-committee")
-    delete_server(organizer)
-    organizer.restore_backup(*old_files)
-    organizer.publish_roster("--reset-committee")
-    async with run_member(organizer):
-        assert (await asyncio.to_thread(organizer.publish_roster, "--reset-committee")).is_revoked(5)
-
-
-@pytest.mark.xfail(
-    reason="a member that the backup lacks has no base for the merge", strict=True, raises=AssertionError
-)
 def test_move_of_a_member_that_was_imported_again_is_kept(organizer, old_files):
     row = "node_id,site_id,latitude,longitude,elevation_m\nlate,shop,37.81,-122.21,0\n"
     organizer.import_members(row)

@@ -165,7 +165,7 @@ def _add_entry(registry: Registry, entry: Entry) -> None:
     _validate_station(entry.station)
     if registry.find_by_id(entry.node_id) is not None:
         raise InputError(f"node_id {entry.node_id!r} is already in use")
-    registry.save_entry(entry)
+    registry.add_entry(entry)
 
 
 def _validate_station(station: Station) -> None:

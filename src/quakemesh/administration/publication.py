@@ -1,6 +1,7 @@
 """Builds and signs the next roster version from the registry."""
 
 import time
+from collections.abc import Iterable
 from functools import partial
 
 from msgspec.structs import replace
@@ -64,6 +65,11 @@ def catch_up_after_restore(network: Network, registry: Registry) -> Roster | Non
     key = network.read_signing_key()
     with registry.release_lock():
         newest = fetch_newest_roster(previous, [key], network.settings.catalog_url)
+    return continue_roster(network, registry, newest)
+
+
+def continue_roster(network: Network, registry: Registry, newest: Roster) -> Roster:
+    """Adopt `newest` unless the restored server has a later roster or has published. Return the result."""
     previous = network.read_roster()
     if previous.version >= registry.get_version_min():
         return previous
@@ -72,6 +78,10 @@ def catch_up_after_restore(network: Network, registry: Registry) -> Roster | Non
     if newest is not base:
         has_changes = registry.has_unpublished_changes()
         adopt_roster(registry, newest)
+        # A change to a member that had no key in the registry was not yet one to publish.
+        has_changes |= _round_positions(registry.list_roster_members()) != _round_positions(
+            map(newest.get_member, range(len(newest)))
+        )
         registry.record_publication(previous.version, previous.current_key, has_changes)
         registry.log_action(f"recover roster version {newest.version}, which the restore lacked")
         # The registry must have the members of a roster before the file does.
@@ -95,13 +105,15 @@ def _build_next_roster(
     members = registry.list_roster_members()
     # Rounding changes the cells, and members with release 0.1 would switch to them minutes apart.
     if is_upgrade_finished:
-        members = [replace(member, station=round_position(member.station)) for member in members]
+        members = _round_positions(members)
     elif reset_committee:
         raise InputError(
             "members with release 0.1 would miss alerts after a committee reset; "
             "upgrade them all, and then run `quakemesh network finish-upgrade`"
         )
-    version_min = max(key_chain.roster_versions.start, registry.get_version_min())
+    version_min = max(
+        key_chain.roster_versions.start, registry.get_version_min(), registry.get_recovered_version() + 1
+    )
     version = max(version_min, 0 if previous is None else previous.version + 1)
     build = partial(
         build_roster,
@@ -125,6 +137,10 @@ def _build_next_roster(
     else:
         epoch = select_initial_epoch(network.settings, previous, candidate)
     return version, build(epoch, root_epochs=tuple(dict.fromkeys((*previous.root_epochs, epoch))))
+
+
+def _round_positions(members: Iterable[Member]) -> list[Member]:
+    return [replace(member, station=round_position(member.station)) for member in members]
 
 
 def _extend_timeline(previous: Roster | None, members: list[Member], is_shadow_mode: bool) -> RosterTimeline:

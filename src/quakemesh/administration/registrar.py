@@ -19,15 +19,18 @@ from quakemesh.administration.monitoring import add_monitoring
 from quakemesh.administration.network import Network
 from quakemesh.administration.publication import catch_up_after_restore, publish_roster
 from quakemesh.administration.reachability import apply_address_report, select_public_host, send_port_probes
+from quakemesh.administration.roster_recovery import add_recovery_routes
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.http.server import serve_application
 from quakemesh.protocol.alerts import COMMITTEE_SIZE
 from quakemesh.protocol.reachability import ADDRESS_REPORT_PATH, PORT_PROBE_PATH, decode_address_report
+from quakemesh.protocol.roster_transfer import LOST_ROSTER_PATH
 
 _ACTOR = "registrar"
 _POLL_INTERVAL_S = 2.0
 _POLLS_PER_CATCH_UP = 10
 _DNS_CACHE_S = 300.0
+_ROSTER_DELTA_BYTES_MAX = 4 * 1024 * 1024
 _NETWORK = web.AppKey("network", Network)
 
 logger = logging.getLogger(__name__)
@@ -37,7 +40,7 @@ async def run_registrar(network: Network) -> None:
     """Serve until cancelled."""
     config = network.settings.registrar
     network.read_signing_key()  # Fail at start-up, not at the first publication.
-    app = web.Application(client_max_size=MESSAGE_BYTES_MAX, middlewares=[_refuse_invalid_request])
+    app = web.Application(client_max_size=_ROSTER_DELTA_BYTES_MAX, middlewares=[_refuse_invalid_request])
     app[_NETWORK] = network
     app.add_routes(
         [
@@ -46,6 +49,7 @@ async def run_registrar(network: Network) -> None:
             web.post(ADDRESS_REPORT_PATH, _handle_address_report),
         ]
     )
+    add_recovery_routes(app, network, _ACTOR)
     add_monitoring(app, network)
     async with serve_application(app, config.host, config.port):
         logger.info("accepting enrollments at %s", config.url)
@@ -94,6 +98,9 @@ def _resolve_hosts(url: str) -> list[str]:
 
 @web.middleware
 async def _refuse_invalid_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+    byte_count = len(await request.read())
+    if byte_count > MESSAGE_BYTES_MAX and not request.path.startswith(LOST_ROSTER_PATH):
+        raise web.HTTPRequestEntityTooLarge(MESSAGE_BYTES_MAX, byte_count)
     try:
         return await handler(request)
     except VerificationError as error:

@@ -4,6 +4,7 @@ Unlike the roster, it also holds members that have no key yet, their enrollment 
 """
 
 import contextlib
+import random
 import sqlite3
 import time
 from collections.abc import Container, Iterable, Iterator
@@ -12,13 +13,17 @@ from pathlib import Path
 import msgspec
 
 from quakemesh.errors import InputError
+from quakemesh.protocol.key_chain import VERSIONS_PER_KEY
 from quakemesh.protocol.roster import Address, Member
 from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
 from quakemesh.seismology.types import Station
 
 _LOCK_TIMEOUT_S = 30.0
-_SKIPPED_VERSION_COUNT = 1000
-"""A week of the registrar's publications, which after a restore only offline members may have."""
+_SKIPPED_VERSION_COUNTS = range(1000, 2000)
+"""At least a week of the registrar's publications, which after a restore only offline members may have.
+
+The count is random, because they may also have those of an earlier restore from the same roster.
+"""
 _SCHEMA = """
 CREATE TABLE members (
     node_id TEXT PRIMARY KEY,
@@ -34,7 +39,10 @@ CREATE TABLE publication (roster_version INTEGER NOT NULL, current_key BLOB, fir
 INSERT INTO publication VALUES (0, NULL, NULL);
 PRAGMA user_version = 1;
 """
-_SCHEMA_UPGRADE = "CREATE TABLE IF NOT EXISTS flags (name TEXT PRIMARY KEY, value INTEGER NOT NULL)"
+_SCHEMA_UPGRADES = (
+    "CREATE TABLE IF NOT EXISTS flags (name TEXT PRIMARY KEY, value INTEGER NOT NULL)",
+    "CREATE TABLE IF NOT EXISTS entries_added_after_restore (entry TEXT NOT NULL)",
+)
 
 
 class Invitation(msgspec.Struct, frozen=True):
@@ -136,6 +144,14 @@ class Registry:
     def get_next_index(self) -> int:
         return self._select_integer("SELECT coalesce(max(node_index) + 1, 0) FROM members")
 
+    def add_entry(self, entry: Entry) -> None:
+        """After a restore, `entry` joins the restored state, since a lost roster may list the same member."""
+        self.save_entry(entry)
+        if self.get_version_min():
+            self._connection.execute(
+                "INSERT INTO entries_added_after_restore VALUES (?)", (msgspec.json.encode(entry).decode(),)
+            )
+
     def save_entry(self, entry: Entry) -> None:
         code_id = entry.invitation.code_id if entry.invitation else None
         self._connection.execute(
@@ -176,15 +192,36 @@ class Registry:
         """Return the lowest roster version that may be published after the last restore, or 0."""
         return self._select_integer("SELECT coalesce(max(value), 0) FROM flags WHERE name = 'version_min'")
 
+    def get_recovered_version(self) -> int:
+        """Return the version of the latest roster that was restored or recovered, or 0."""
+        return self._select_integer("SELECT coalesce(max(value), 0) FROM flags WHERE name = 'recovered'")
+
+    def is_version_lost(self, roster_version: int) -> bool:
+        """Return whether the last restore may have lacked this version. A retired key's do not count."""
+        version_min, published_version = self.get_version_min(), self.get_published_version()
+        return (
+            version_min > 0
+            and roster_version > self.get_recovered_version()
+            and roster_version // VERSIONS_PER_KEY == published_version // VERSIONS_PER_KEY
+            and not version_min <= roster_version <= published_version
+        )
+
     def get_restored_state(self) -> RestoredState:
         (content,) = self._connection.execute("SELECT value FROM flags WHERE name = 'restored'").fetchone()
-        return msgspec.msgpack.decode(content, type=RestoredState)
+        state = msgspec.msgpack.decode(content, type=RestoredState)
+        for (text,) in self._connection.execute("SELECT entry FROM entries_added_after_restore"):
+            entry = _decode_entry(text)
+            state.entries.setdefault(entry.node_id, entry)
+        return state
 
-    def save_restored_state(self, state: RestoredState, roster_version: int) -> None:
-        rows = {
-            "version_min": roster_version + _SKIPPED_VERSION_COUNT,
-            "restored": msgspec.msgpack.encode(state),
-        }
+    def save_restored_state(
+        self, state: RestoredState, roster_version: int, skips_versions: bool = True
+    ) -> None:
+        rows = {"recovered": roster_version, "restored": msgspec.msgpack.encode(state)}
+        if skips_versions:
+            rows["version_min"] = roster_version + random.choice(_SKIPPED_VERSION_COUNTS)
+        elif roster_version > self.get_published_version():
+            self._record_change()  # Its holders follow only a higher version.
         self._connection.executemany("REPLACE INTO flags VALUES (?, ?)", rows.items())
 
     def get_published_version(self) -> int:
@@ -266,7 +303,8 @@ def open_registry(path: Path, actor: str, is_read_only: bool = False) -> Iterato
                 connection.executescript("PRAGMA query_only = ON; BEGIN")
             else:
                 connection.execute("BEGIN IMMEDIATE")
-                connection.execute(_SCHEMA_UPGRADE)
+                for statement in _SCHEMA_UPGRADES:
+                    connection.execute(statement)
             yield Registry(connection, actor)
     except sqlite3.DatabaseError as error:
         raise InputError(f"{path}: {error}") from error

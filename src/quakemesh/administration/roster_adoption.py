@@ -51,6 +51,33 @@ def adopt_roster(registry: Registry, roster: Roster) -> None:
     registry.save_restored_state(state, roster.version)
 
 
+def adopt_superseded_roster(registry: Registry, roster: Roster) -> list[str]:
+    """Copy the members of a roster that the restored server has published over. Return the changed IDs.
+
+    A published index keeps its owner, so a recovered member gets the next free one. The mode, settings and
+    quarantines stay as the organizer has seen them since: a returning node must not silence the network.
+    """
+    base, changed_ids = registry.get_restored_state(), []
+    entries = _list_entries(roster, base)
+    for entry in entries:
+        known = registry.find_by_key(entry.public_key or b"") or registry.find_by_id(entry.node_id)
+        if known is None:
+            merged = replace(entry, node_index=registry.get_next_index())
+        elif known.public_key not in (None, entry.public_key):
+            continue  # The member has enrolled again with a new key.
+        elif known.node_id != entry.node_id:
+            merged = replace(known, is_revoked=known.is_revoked or entry.is_revoked)
+        else:
+            node_index = registry.get_next_index() if known.node_index is None else known.node_index
+            merged = _merge_entry(base, known, replace(entry, node_index=node_index))
+        if merged != known:
+            registry.save_entry(merged)
+            changed_ids.append(merged.node_id)
+    state = replace(base, entries=base.entries | {entry.node_id: entry for entry in entries})
+    registry.save_restored_state(state, roster.version, skips_versions=False)
+    return changed_ids
+
+
 def _adopt_members(registry: Registry, published_entries: list[Entry], base: RestoredState) -> None:
     """A member that enrolled after the restore gives its unpublished index to the published owner."""
     owners = {(entry.node_index, entry.node_id, entry.public_key) for entry in published_entries}
@@ -62,21 +89,21 @@ def _adopt_members(registry: Registry, published_entries: list[Entry], base: Res
     for entry in displaced_entries:
         registry.save_entry(replace(entry, public_key=None, node_index=None, invitation=None))
     for entry in published_entries:
-        known = registry.find_by_id(entry.node_id) or entry
-        merged = _merge_fields(base.entries.get(entry.node_id, known), known, entry)
-        registry.save_entry(
-            replace(
-                merged,
-                public_key=entry.public_key,
-                node_index=entry.node_index,
-                is_revoked=known.is_revoked or entry.is_revoked,
-            )
-        )
+        registry.save_entry(_merge_entry(base, registry.find_by_id(entry.node_id) or entry, entry))
     published_ids = {entry.node_id for entry in published_entries}
     published_keys = {entry.public_key for entry in published_entries}
     for entry in displaced_entries:
         if entry.node_id not in published_ids and entry.public_key not in published_keys:
             registry.save_entry(replace(entry, node_index=registry.get_next_index()))
+
+
+def _merge_entry(base: RestoredState, known: Entry, published: Entry) -> Entry:
+    return replace(
+        _merge_fields(base.entries.get(known.node_id, known), known, published),
+        public_key=published.public_key,
+        node_index=published.node_index,
+        is_revoked=known.is_revoked or published.is_revoked,
+    )
 
 
 def _merge_fields(base: _StructT, local: _StructT, published: _StructT) -> _StructT:

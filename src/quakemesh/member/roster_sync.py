@@ -19,6 +19,7 @@ from quakemesh.http.client import send_request
 from quakemesh.member.endpoint import MeshConfig, MeshEndpoint
 from quakemesh.member.environment import Environment
 from quakemesh.member.memory import release_free_memory
+from quakemesh.member.roster_offer import RosterOfferQueue
 from quakemesh.protocol.keys import read_signing_key
 from quakemesh.protocol.roster import Roster, read_roster
 from quakemesh.protocol.roster_transfer import (
@@ -29,6 +30,7 @@ from quakemesh.protocol.roster_transfer import (
     decode_delta,
     encode_roster_request,
 )
+from quakemesh.service import open_task_group
 
 RecordPoll = Callable[[Exception | None], None]
 """Gets the error of each request to the catalog, or None after a success."""
@@ -92,18 +94,25 @@ async def run_roster_sync(
     record_poll: RecordPoll = lambda _error: None,
     is_roster_saved: bool = True,
 ) -> None:
-    """Switch `endpoint` to each later roster from a peer or the catalog, until cancelled."""
+    """Switch `endpoint` to each later roster from a peer or the catalog, until cancelled.
+
+    Raises InputError if a roster gives this member another index, which needs a restart.
+    """
     updater = _RosterUpdater(config, endpoint, is_roster_saved)
-    async with asyncio.TaskGroup() as tasks:
+    async with open_task_group() as tasks:
+        tasks.create_task(updater.offers.send_offers())
         tasks.create_task(updater.follow_peers())
         tasks.create_task(updater.save_rosters())
         tasks.create_task(updater.release_replaced_rosters())
         if catalog_url is not None:
             tasks.create_task(updater.follow_catalog(catalog_url, record_poll))
+        raise await updater.fatal_errors.get()
 
 
 class _RosterUpdater:
     def __init__(self, config: MeshConfig, endpoint: MeshEndpoint, is_roster_saved: bool) -> None:
+        self.offers = RosterOfferQueue(config.registrar_url, config.roster_poll_interval_s)
+        self.fatal_errors: asyncio.Queue[InputError] = asyncio.Queue()
         self._config = config
         self._endpoint = endpoint
         self._lock = asyncio.Lock()
@@ -179,7 +188,8 @@ class _RosterUpdater:
             partial(send_request, catalog_url.rstrip("/") + ROSTER_VERSION_PATH)
         )
         current, key = self._endpoint.node.roster, self._endpoint.node.key
-        if msgspec.json.decode(response, type=int) > current.version:
+        self.offers.compare_version(current, version := msgspec.json.decode(response, type=int))
+        if version > current.version:
             await self._install_roster(
                 await run_in_daemon_thread(lambda: list(_fetch_blocks(key, catalog_url, current)))
             )
@@ -190,6 +200,15 @@ class _RosterUpdater:
             if b"".join(blocks[-2:]).endswith(previous.signature):
                 return  # A peer and the catalog have supplied the same version.
             roster, is_saved = await self._load_roster(blocks, previous)
+            self.offers.compare_version(previous, roster.version)
+            node = self._endpoint.node
+            if (node_index := roster.find_index_by_key(bytes(node.key.verify_key))) != node.node_index:
+                message = (
+                    f"roster version {roster.version} of a restored server gives this member "
+                    f"index {node_index} instead of {node.node_index}; start it again"
+                )
+                self.fatal_errors.put_nowait(InputError(message))
+                return
             # Computed in advance, because it would stall the event loop.
             await run_in_daemon_thread(lambda: roster.topology)
             roster.release_pages()

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
 from nacl.signing import SigningKey
 
 from quakemesh.daemon_thread import run_in_daemon_thread
@@ -10,6 +11,7 @@ from quakemesh.errors import InputError, VerificationError
 from quakemesh.http.client import send_request
 from quakemesh.member.environment import PostRequest
 from quakemesh.protocol.catalog_requests import Endpoint, RequestT, ResponseT
+from quakemesh.protocol.picks import reassign_pick
 from quakemesh.protocol.upload import UPLOADS, Receipt, Upload
 from quakemesh.protocol.upload_encryption import decrypt_response, encrypt_request
 
@@ -40,4 +42,8 @@ class Uploader:
         return endpoint.decode_response(decrypt_response(box, response))
 
     async def send_upload(self, upload: Upload) -> Receipt:
-        return await run_in_daemon_thread(lambda: self.send_request(UPLOADS, upload))
+        def sign_and_send() -> Receipt:
+            picks = tuple(reassign_pick(self.key, self.node_index, pick) for pick in upload.picks)
+            return self.send_request(UPLOADS, replace(upload, picks=picks))
+
+        return await run_in_daemon_thread(sign_and_send)

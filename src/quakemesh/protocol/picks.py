@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 from nacl.signing import SigningKey
 
+from quakemesh.errors import VerificationError
 from quakemesh.protocol.keys import Signature, sign_value, verify_value
 from quakemesh.seismology.types import Observation, Trigger
 
@@ -48,6 +49,24 @@ def sign_pick(key: SigningKey, node_index: int, sequence: int, trigger: Trigger)
         max(0, round(trigger.arrival_time * 1000)),
         min(AMPLITUDE_UM_S2_MAX, round(trigger.peak_amplitude * 1e6)),
         round(trigger.quality * 100),
+    )
+    return Pick(*fields, sign_value(key, "pick", fields))
+
+
+def reassign_pick(key: SigningKey, node_index: int, pick: Pick) -> Pick:
+    """Sign a pick of `key` again if it has another index, which a restored server gave to someone else."""
+    if pick.node_index == node_index:
+        return pick
+    try:
+        verify_pick(bytes(key.verify_key), pick)
+    except VerificationError:
+        return pick
+    fields = (
+        node_index,
+        pick.sequence,
+        pick.arrival_time_ms,
+        pick.peak_amplitude_um_s2,
+        pick.quality_percent,
     )
     return Pick(*fields, sign_value(key, "pick", fields))
 

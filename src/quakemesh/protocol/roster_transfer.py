@@ -26,6 +26,7 @@ from quakemesh.protocol.roster import Roster
 ROSTER_PATH = "/v1/roster"
 ROSTER_VERSION_PATH = "/v1/roster/version"
 ROSTER_EPOCHS_PATH = "/v1/roster/epochs"
+LOST_ROSTER_PATH = "/v1/lost-rosters"
 ROSTER_BYTES_MAX = 32 * 1024 * 1024
 """About 200,000 members."""
 

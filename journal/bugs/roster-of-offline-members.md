@@ -1,0 +1,29 @@
+# A restore lost a roster that only offline members had
+
+**Found by:** the developer of the restore's first fix (a model), as its remainder. A tester of that fix (a model) found
+the reuse of a version by two restores.
+
+**Symptom:** If no holder of the newest roster answered before the restored server published, its revocations were
+undone. Its new members were refused for good, with their saved picks. Two restores from one roster signed the same
+version twice.
+
+**Cause:** Only the server asked, and it stopped at its first publication.
+
+**Fix:** A node that sees the catalog behind its roster, or more than one version ahead, offers the roster to the
+registrar, with the delta protocol in reverse. Before the first publication everything is merged. After it, enrollments,
+revocations and moves are. A recovered member gets the next free index; if that is not its old one, the node exits for a
+restart, and signs its saved picks again as it uploads them. The skipped count is random, and a publication exceeds
+every recovered version.
+
+**Not chosen:** Merging the mode, settings and quarantines late would let a returning node put a live network into
+shadow mode. Refusing to publish until most members answer would block a restore during an outage. Skipping indexes
+needs placeholder members whose keys change later, which the released versions exclude.
+
+**Cost:** One small request to the registrar from each node that skips a version, and an old roster in its memory until
+the answer. The registrar reads bodies of up to 4 MiB, within the listener's total of 64 MiB.
+
+**Limits:** Nodes of release 0.2 or earlier offer nothing. An offer is lost if the node restarts between replacing its
+roster and reaching the registrar. A roster of a retired key is refused, since a thief could have signed it.
+
+**Test:** `tests/administration/test_roster_recovery.py`, which replaces the expected failure in `test_restore.py` (that
+one ran no registrar), and `test_two_restores_from_one_roster_use_different_versions`

@@ -1,0 +1,165 @@
+"""A roster that only an offline member had when the restored server published."""
+
+import asyncio
+import contextlib
+import random
+import shutil
+import time
+import zlib
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+from nacl.public import SealedBox
+from nacl.signing import VerifyKey
+
+from quakemesh.administration.registrar import run_registrar
+from quakemesh.catalog.config import CatalogConfig
+from quakemesh.catalog.server import run_catalog
+from quakemesh.errors import InputError
+from quakemesh.formats.toml_file import read_toml
+from quakemesh.http.client import send_request
+from quakemesh.member.endpoint import open_endpoint
+from quakemesh.member.environment import Environment
+from quakemesh.member.roster_sync import run_roster_sync
+from quakemesh.node.config import NodeConfig
+from quakemesh.protocol.picks import sign_pick
+from quakemesh.protocol.roster_transfer import LOST_ROSTER_PATH, RosterBlocks
+from quakemesh.seismology.types import Trigger
+from support.administration.organizer import NODE_IDS, PASSPHRASE_INPUT, run_server
+from support.catalog.network import Network
+from support.waiting import wait_until
+from tests.catalog.nodes import deliver_picks
+
+POSITION = ("--latitude=37.8", "--longitude=-122.2", "--elevation-m=0")
+
+
+@pytest.fixture
+def restore_server(organizer):
+    """Returns a function that leaves the last roster only with the given members."""
+    backup_file, roster_file = organizer.root / "network.backup", organizer.root / "old-roster.bin"
+    organizer.register_members(*NODE_IDS[:6])
+    roster_file.write_bytes(organizer.publish_roster().data)
+    organizer.run_command("backup", backup_file, standard_input=PASSPHRASE_INPUT)
+
+    def restore_server(*node_ids):
+        organizer.publish_roster("--reset-committee")
+        for node_id in node_ids:
+            shutil.copy(organizer.network.roster_file, organizer.root / node_id)
+        shutil.rmtree(organizer.directory)
+        organizer.restore_backup(backup_file, roster_file)
+
+    return restore_server
+
+
+@contextlib.asynccontextmanager
+async def run_services(organizer):
+    network, config = organizer.network, read_toml(organizer.directory / "catalog.toml", CatalogConfig)
+    async with (
+        run_server(run_catalog(config), network.settings.catalog_url),
+        run_server(run_registrar(network), network.settings.registrar.url),
+    ):
+        yield
+
+
+@contextlib.asynccontextmanager
+async def run_member(organizer, node_id):
+    """Yields the mesh node and its synchronization task. The server has no address for this member."""
+    config = read_toml(organizer.root / node_id / "node.toml", NodeConfig)
+    mesh_config = replace(config.mesh, host="127.0.0.1", port=0, roster_poll_interval_s=0.1)
+    without_probes = replace(mesh_config, registrar_url=None)
+    async with open_endpoint(without_probes, Environment(), lambda _effects: None) as endpoint:
+        task = asyncio.create_task(run_roster_sync(mesh_config, config.catalog_url, endpoint))
+        try:
+            yield endpoint.node, task
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+
+
+async def test_revocation_and_move_return_with_the_only_member_that_has_them(organizer, restore_server):
+    organizer.run_command("revoke", "home-5")
+    for node_id in ("home-1", "home-2"):
+        organizer.run_command("move", node_id, "--site=school", *POSITION)
+    organizer.run_command("mode", "shadow", "--yes")
+    restore_server("home-0")
+    organizer.run_command("move", "home-2", "--site=library", *POSITION)
+    organizer.run_command("revoke", "home-4")
+    organizer.publish_roster("--reset-committee")
+    async with run_services(organizer), run_member(organizer, "home-0") as (node, _):
+        await wait_until(lambda: node.roster.is_revoked(4) and node.roster.is_revoked(5))
+    assert [node.roster.get_member(index).station.site_id for index in (1, 2)] == ["school", "library"]
+    assert not node.roster.is_shadow_mode
+
+
+async def test_every_change_returns_before_the_first_publication(organizer, restore_server):
+    organizer.run_command("mode", "shadow", "--yes")
+    restore_server("home-0")
+    async with run_services(organizer), run_member(organizer, "home-0"):
+        await wait_until(lambda: organizer.read_roster().is_shadow_mode)
+    assert organizer.publish_roster("--reset-committee").is_shadow_mode
+
+
+async def test_unknown_member_gets_its_unused_index_back(organizer, restore_server):
+    organizer.register_members("home-6")
+    restore_server("home-6")
+    version = organizer.publish_roster("--reset-committee").version
+    async with run_services(organizer), run_member(organizer, "home-6") as (node, task):
+        await wait_until(lambda: node.roster.version > version)
+        assert node.roster.get_node_id(node.node_index) == "home-6" and not task.done()
+
+
+async def test_member_whose_index_was_reused_restarts_with_another(organizer, restore_server):
+    organizer.register_members("home-6")
+    restore_server("home-6")
+    organizer.register_members("home-7")
+    organizer.publish_roster("--reset-committee")
+    async with run_services(organizer):
+        async with run_member(organizer, "home-6") as (_, task):
+            with pytest.raises(InputError, match="index 7 instead of 6"):
+                await asyncio.wait_for(task, 30)
+        async with run_member(organizer, "home-6") as (node, _):
+            assert (node.node_index, node.roster.get_node_id(6)) == (7, "home-7")
+
+
+@pytest.mark.parametrize("seeds", [(0, 1), (1, 0)])
+async def test_roster_of_an_earlier_restore_is_recovered(organizer, restore_server, seeds):
+    random.seed(seeds[0])
+    restore_server()
+    organizer.run_command("revoke", "home-5")
+    organizer.publish_roster("--reset-committee")
+    random.seed(seeds[1])
+    restore_server("home-0")
+    organizer.run_command("revoke", "home-4")
+    organizer.publish_roster("--reset-committee")
+    async with run_services(organizer), run_member(organizer, "home-0") as (node, _):
+        await wait_until(lambda: node.roster.is_revoked(4) and node.roster.is_revoked(5))
+
+
+async def test_picks_saved_under_a_former_index_reach_the_catalog(tmp_path):
+    async with (network := Network(tmp_path)).serve_catalog():
+        picks = [
+            sign_pick(network.keys[0], 1, sequence, Trigger(time.time(), 0.1, 0.9)) for sequence in (1, 2)
+        ]
+        await deliver_picks(network.create_uploader(0), tmp_path / "node", [*picks, network.build_pick(2)])
+        assert await network.fetch_pick_keys() == [
+            (network.roster.get_node_id(0), 1),
+            (network.roster.get_node_id(0), 2),
+        ]
+
+
+async def test_roster_of_a_retired_key_is_refused(organizer, restore_server):
+    organizer.run_command("revoke", "home-5")
+    lost_roster = organizer.publish_roster("--reset-committee")
+    restore_server()
+    await asyncio.to_thread(organizer.rotate_key, "new.backup")
+    current = organizer.read_roster()
+    blocks = [zlib.compress(block) for block in RosterBlocks(lost_roster).blocks]
+    body = SealedBox(VerifyKey(current.current_key).to_curve25519_public_key()).encrypt(
+        msgspec.msgpack.encode(blocks)
+    )
+    url = f"{organizer.network.settings.registrar.url}{LOST_ROSTER_PATH}/{current.version + 1}"
+    async with run_services(organizer):
+        with pytest.raises(OSError, match="not signed with the current key"):
+            await asyncio.to_thread(send_request, url, body)
+    assert "revoked" not in organizer.run_command("list")
