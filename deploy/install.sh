@@ -38,6 +38,7 @@ create_account() {
 # The node runs this release until an unattended upgrade replaces the link.
 ln -sfn /opt/quakemesh /opt/quakemesh/current
 ln -sfn /opt/quakemesh /opt/quakemesh/previous
+ln -sfn /opt/quakemesh /opt/quakemesh/fallback
 install -m 755 -t /usr/local/bin "$deploy_directory/quakemesh"
 
 if [ "$role" = server ]; then

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import re
 import shutil
 import subprocess
 import sys
@@ -14,6 +15,7 @@ import pytest
 from quakemesh import __version__
 from quakemesh.catalog import rollout
 from quakemesh.catalog.database import open_database
+from quakemesh.errors import VerificationError
 from quakemesh.protocol.keys import write_signing_key
 from quakemesh.protocol.rollout import LeaseResult, RolloutReport
 from quakemesh.upgrade import installation, node_service
@@ -177,17 +179,61 @@ def test_status_command_that_hangs_counts_as_a_stopped_node(tmp_path, monkeypatc
     assert node_service.NodeService(program, tmp_path / "node.toml", ["true"], 0, 0).run_checks() == {}
 
 
-async def test_failed_installation_of_a_proven_release_is_retried_once_and_then_daily(
-    network, machine, install_packages
+@pytest.mark.parametrize("does_retry_fail", [False, True])
+async def test_failed_installation_of_a_proven_release_stops_the_rollout_until_its_retry(
+    network, machine, install_packages, does_retry_fail
 ):
+    def request_lease(node_index, release="0.1"):
+        return database.write(
+            rollout.grant_lease, network.roster, node_index, RolloutReport(release, True), 0
+        )
+
     with open_database(network.config) as database:
-        lease = database.write(rollout.grant_lease, network.roster, 1, RolloutReport("0.1", True), 0)
-        database.write(rollout.record_result, 1, LeaseResult(lease.lease_id, None))
-    install_packages.side_effect = subprocess.SubprocessError("pip: no connection")
+        database.write(rollout.record_result, 1, LeaseResult(request_lease(1).lease_id, None))
+        error = subprocess.SubprocessError("pip: no connection")
+        install_packages.side_effect = error if does_retry_fail else [error, None, None]
+        await machine.run_agent()
+        assert request_lease(2) is None
+        assert "90.0: waiting" in get_status(network) and "node-0 failed: pip" in get_status(network)
+        await machine.run_agent()
+        if does_retry_fail:
+            assert "90.0: stopped" in get_status(network) and request_lease(1, "90.0").release is None
+        else:
+            assert "rolling out" in get_status(network) and request_lease(2).release == "90.0"
+
+
+async def test_failed_download_is_retried_once_and_then_daily(network, machine, monkeypatch):
+    monkeypatch.setattr(
+        installation, "download_release", Mock(side_effect=VerificationError("no connection"))
+    )
     for _ in range(3):
         await machine.run_agent()
-    assert install_packages.call_count == 2
-    assert "rolling out" in get_status(network) and "node-0 failed: pip" in get_status(network)
+    assert installation.download_release.call_count == 2
+    assert "rolling out" in get_status(network) and "node-0 failed: no connection" in get_status(network)
+
+
+@pytest.mark.parametrize("release", ["0.0.1", __version__])
+async def test_server_cannot_make_a_node_install_a_signed_release_that_is_not_newer(
+    network, machine, install_packages, monkeypatch, release
+):
+    offer_release(network, release)
+    run_catalog_command(network.config, "start-rollout", release)
+    monkeypatch.setattr(rollout, "_may_upgrade", lambda *_: True)
+    assert (await machine.run_agent(), install_packages.call_count) == (__version__, 0)
+    assert "not newer" in get_status(network)
+
+
+async def test_installation_by_hand_is_not_undone_for_an_earlier_interrupted_trial(network, machine):
+    await machine.run_agent()
+    offer_release(network, "91.0")
+    run_catalog_command(network.config, "start-rollout", "91.0")
+    machine.service.wait_until_stable.side_effect = PowerCut
+    with pytest.raises(PowerCut):
+        await machine.run_agent()
+    script = (Path(__file__).parents[2] / "deploy/install.sh").read_text()
+    for name in re.findall(r"^ln -sfn /opt/quakemesh /opt/quakemesh/(\w+)$", script, re.MULTILINE):
+        subprocess.run(["ln", "-sfn", sys.prefix, machine.directory / name], check=True)
+    assert await machine.run_agent() == __version__
 
 
 @pytest.mark.parametrize("fails_in_trial", [False, True])

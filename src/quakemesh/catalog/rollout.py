@@ -32,7 +32,7 @@ _PASSES_PER_FAILURE_MIN = 10
 """In a large network some trials fail for other reasons, such as a power cut."""
 _STATES_AFTER_SUCCESS = {"upgrading": "upgraded", "skipped": "upgraded", "reverting": "reverted"}
 _INSTALLED_STATES = ("upgrading", "skipped", "upgraded")
-_FAILURE_STATES = ("failed", "revert_failed", "deferred", "postponed")
+_FAILURE_STATES = ("failed", "revert_failed", "deferred", "postponed", "retrying")
 _RETRY_DELAY_S = 86_400
 _NO_RESULT = "it asked again without reporting its last attempt; its disk may be full"
 _NO_REPORT = "it has not reported its trial; if it is offline for another reason, repeat `start-rollout`"
@@ -88,6 +88,14 @@ def select_withdrawn_releases(connection: sa.Connection) -> set[str]:
 def count_states(connection: sa.Connection) -> Counter[str]:
     statement = sa.select(rollout_nodes.c.state, sa.func.count()).group_by(rollout_nodes.c.state)
     return Counter(dict(connection.execute(statement).all()))
+
+
+def is_waiting_for_retry(connection: sa.Connection) -> bool:
+    """Return whether the failed installations exceed the limit, unless their one retry succeeds."""
+    columns, counts = rollout_nodes.c, count_states(connection)
+    is_retry = columns.state.in_(("retrying", "upgrading")) & columns.failure.is_not(None)
+    retry_count = connection.execute(sa.select(sa.func.count()).where(is_retry)).scalar_one()
+    return counts["upgraded"] < _PASSES_PER_FAILURE_MIN * (counts["failed"] + retry_count)
 
 
 def select_failures(connection: sa.Connection) -> dict[int, str]:
@@ -170,9 +178,12 @@ def _select_failure(connection: sa.Connection, node_index: int) -> str | None:
 
 
 def _classify_failure(connection: sa.Connection, node_index: int, result: LeaseResult) -> str:
-    """A node that fails twice in a row waits a day, because each attempt can download the whole release."""
-    if result.is_retryable or (result.is_installation_failure and count_states(connection)["upgraded"]):
-        return "postponed" if _select_failure(connection, node_index) else "deferred"
+    """A node that is deferred twice in a row waits a day, because each attempt can download the release."""
+    has_failed_before = _select_failure(connection, node_index) is not None
+    if result.is_retryable:
+        return "postponed" if has_failed_before else "deferred"
+    if result.is_installation_failure and count_states(connection)["upgraded"] and not has_failed_before:
+        return "retrying"
     return "failed"
 
 
@@ -191,6 +202,8 @@ def _may_upgrade(
     if rollout.is_rolled_back or rollout.is_paused or state == "failed":
         return False
     if Version(report.release) >= Version(rollout.release):
+        return False
+    if state not in ("retrying", "upgrading") and is_waiting_for_retry(connection):
         return False
     counts = count_states(connection)
     stage_size = counts["upgraded"] or int(report.is_healthy)

@@ -243,7 +243,7 @@ def print_rollout_status(context: typer.Context, config_file: _ConfigOption = No
         roster = _read_newest_roster(config, database)
         withdrawn_releases = database.read(rollout.select_withdrawn_releases)
         if (current := database.read(rollout.find_rollout)) is not None:
-            print(f"Release {current.release}: {_describe_rollout(config, current)}")
+            print(f"Release {current.release}: {_describe_rollout(config, database, current)}")
         elif not withdrawn_releases:
             raise InputError("no rollout has been started")
         for state, count in sorted(database.read(rollout.count_states).items()):
@@ -260,7 +260,7 @@ def print_rollout_status(context: typer.Context, config_file: _ConfigOption = No
             print(f"{roster.get_node_id(node_index)} failed: {failure}")
 
 
-def _describe_rollout(config: CatalogConfig, current: rollout.Rollout) -> str:
+def _describe_rollout(config: CatalogConfig, database: Database, current: rollout.Rollout) -> str:
     if current.is_rolled_back:
         return "stopped"
     if current.is_paused:
@@ -268,6 +268,8 @@ def _describe_rollout(config: CatalogConfig, current: rollout.Rollout) -> str:
     directory = config.data_directory / rollout.RELEASES_DIRECTORY_NAME
     if not has_release(directory, current.release):
         return f"waiting, because {directory} lacks it or its signature has expired"
+    if database.read(rollout.is_waiting_for_retry):
+        return "waiting until the failed nodes have tried again; repeat `start-rollout` to go on without them"
     return "rolling out"
 
 

@@ -37,7 +37,7 @@ class LeaseResult(msgspec.Struct, frozen=True):
     is_retryable: bool = False
     """The failure says nothing about the release, which the node never tried."""
     is_installation_failure: bool = False
-    """If another node has installed the release, the cause is this node's disk or connection."""
+    """If another node has installed the release, the cause may be this node's disk or connection."""
 
 
 class RolloutReport(msgspec.Struct, frozen=True):

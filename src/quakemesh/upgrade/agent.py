@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
+from packaging.version import Version
 
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.formats.atomic_file import lock_directory, replace_file
@@ -95,6 +96,9 @@ class UpgradeAgent:
             self._installation.confirm_upgrade()
 
     def _prepare_trial(self, lease_id: int, release: str) -> None:
+        # TUF refuses only metadata older than this machine has seen, and `install.sh` shows it none.
+        if Version(release) <= Version(current_release := self._installation.get_release()):
+            raise VerificationError(f"release {release} is not newer than {current_release}")
         self._installation.mark_fallback()
         self._save_result(LeaseResult(lease_id, _INTERRUPTED_INSTALLATION, is_retryable=True))
         deadline = time.monotonic() + INSTALL_TIMEOUT_S
