@@ -7,9 +7,11 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
+import sqlalchemy as sa
 from msgspec.structs import replace
+from nacl.signing import SigningKey
 
-from quakemesh.catalog import ingest, roster_history
+from quakemesh.catalog import ingest, roster_history, schema
 from quakemesh.catalog.database import open_database
 from quakemesh.catalog.event_store import select_epoch_changes
 from quakemesh.catalog.node_store import select_node_statuses
@@ -19,6 +21,7 @@ from quakemesh.node.pick_log import PickLog
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT
 from quakemesh.protocol.health import Health
+from quakemesh.protocol.roster import Member
 from quakemesh.protocol.roster_header import RosterTimeline
 from quakemesh.protocol.upload import LivenessSnapshot
 from support.catalog.commands import run_catalog_command
@@ -233,3 +236,42 @@ async def test_emergency_quorum_may_need_a_position_that_the_catalog_never_saw(
     async with network.serve_catalog():
         await network.upload_records(8, certificates=[network.build_certificate("e1", epoch=EMERGENCY_EPOCH)])
         assert await fetch_event_ids(network) == expected_ids
+
+
+@pytest.mark.parametrize("is_moved_again", [False, True])
+def test_export_has_a_position_from_a_version_that_the_catalog_never_saw(tmp_path, is_moved_again):
+    network, moves = Network(tmp_path), []
+    network.ingest_records()
+    for delay_s in (-100, 100)[: 1 + is_moved_again]:
+        moves.append((2, ORIGIN_TIME + delay_s, network.members[2].station))
+        move_node(network, 2, 0.011)
+        network.write_roster()
+    expected_station = moves[1][2] if is_moved_again else network.members[2].station
+    network.write_roster(timeline=RosterTimeline(ORIGIN_TIME + 200, former_stations=tuple(moves)))
+    network.ingest_records(certificates=[network.build_certificate("e1")])
+    run_catalog_command(network.config, "export-event", "e1", tmp_path / "export")
+    assert f"node-2,site-2,{expected_station.latitude}" in (tmp_path / "export/stations.csv").read_text()
+
+
+@pytest.mark.parametrize("is_reused", [True, False])
+async def test_records_of_an_index_do_not_pass_to_another_key(network, is_reused):
+    await network.upload_records(
+        0, picks=(picks := [network.build_pick(0)]), certificates=[network.build_certificate("e1")]
+    )
+    await network.upload_records(11, picks=[network.build_pick(11, sequence=1)])
+    with open_database(network.config) as database:
+        database.write(sa.Connection.execute, schema.recordings.insert().values((11, "e1", 0, 1, 0.5, None)))
+    revoke_nodes(network, 11)
+    await network.publish_roster(Epoch(EPOCHS_PER_ROOT, (0, 1, 2, 3, 4)), is_reset=True)
+    station, network.keys[11] = replace(network.members.pop().station, node_id="other"), SigningKey.generate()
+    network.members += [Member(station, bytes(network.keys[11].verify_key))] * is_reused
+    await network.publish_roster()
+    if is_reused:
+        picks.append(network.build_pick(11, ORIGIN_TIME + 5, sequence=1))
+        while (await network.upload_records(11, picks=picks[1:])).is_stale:
+            pass
+    assert await network.fetch_pick_keys(after_revocation="false") == network.get_pick_keys(picks)
+    assert await network.fetch_pick_keys(conflicting="true") == []
+    (record,) = await fetch_unverified_records(network)
+    assert (record["node_id"], record["kind"], "node-11" in record["reason"]) == (None, "pick", True)
+    assert (await network.fetch_json("/console/events/e1/arrivals", OPERATOR_TOKEN))["peaks"] == {}

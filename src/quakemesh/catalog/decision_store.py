@@ -7,7 +7,7 @@ import sqlalchemy as sa
 
 from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.events import Event
-from quakemesh.catalog.roster_archive import select_past_roster
+from quakemesh.catalog.roster_archive import apply_unseen_moves, select_past_roster
 from quakemesh.catalog.schema import event_rosters, liveness_snapshots, rosters
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.upload import LivenessSnapshot
@@ -63,4 +63,6 @@ def select_event_roster(connection: sa.Connection, event: Event, current_roster:
     if version == current_roster.version:
         return current_roster
     data = connection.execute(sa.select(rosters.c.data).filter_by(version=version)).scalar_one()
-    return Roster(data, current_roster.network_key)
+    return apply_unseen_moves(
+        connection, Roster(data, current_roster.network_key), event.solution.origin_time
+    )

@@ -12,6 +12,7 @@ from quakemesh.catalog.schema import recordings
 from quakemesh.protocol.waveforms import Recording, Segment
 
 _BYTE_COUNT = sa.func.length(recordings.c.segments).label("byte_count")
+_HAS_MEMBER = recordings.c.node_index >= 0  # See `former_members.py`.
 
 
 def insert_recording(
@@ -59,6 +60,7 @@ def select_peaks(connection: sa.Connection, event: Event) -> dict[int, float]:
     statement = sa.select(recordings.c.node_index, recordings.c.peak_acceleration).where(
         recordings.c.event_id.in_((event.event_id, *event.linked_event_ids)),
         recordings.c.peak_acceleration > 0,
+        _HAS_MEMBER,
     )
     return dict(connection.execute(statement).all())
 
@@ -68,7 +70,7 @@ def select_byte_counts(
 ) -> dict[tuple[int, str], int]:
     """Return the size of each recording that overlaps the interval, by node index and event ID."""
     statement = sa.select(*recordings.primary_key, _BYTE_COUNT).where(
-        recordings.c.end_time > start_time, recordings.c.start_time < end_time, _BYTE_COUNT > 0
+        recordings.c.end_time > start_time, recordings.c.start_time < end_time, _BYTE_COUNT > 0, _HAS_MEMBER
     )
     return {(row.node_index, row.event_id): row.byte_count for row in connection.execute(statement)}
 

@@ -4,16 +4,18 @@ The newest version is stored whole, and each earlier one as its difference from 
 """
 
 import contextlib
+import dataclasses
 
 import msgspec
 import numpy as np
 import sqlalchemy as sa
 
+from quakemesh.catalog.former_members import detach_former_members
 from quakemesh.catalog.schema import roster_deltas, rosters
 from quakemesh.errors import InputError, VerificationError
-from quakemesh.protocol.roster import Roster
+from quakemesh.protocol.roster import Member, Roster
 from quakemesh.protocol.roster_header import decode_header
-from quakemesh.seismology.types import StationTable
+from quakemesh.seismology.types import Station, StationTable
 
 
 class _RosterDelta(msgspec.Struct, array_like=True):
@@ -23,6 +25,23 @@ class _RosterDelta(msgspec.Struct, array_like=True):
     member_count: int
     members: dict[int, tuple[bytes, bytes]]
     signature: bytes
+
+
+class _AmendedRoster(Roster):
+    """A stored roster with other `stations`, by node index. Its `data` is unchanged."""
+
+    def __init__(self, roster: Roster, stations: dict[int, Station]) -> None:
+        super().__init__(roster.data, roster.network_key)
+        self._stations = [
+            stations.get(index) or roster.get_member(index).station for index in range(len(roster))
+        ]
+        table = StationTable.from_stations(self._stations)
+        # A site is numbered after its first member.
+        first_indexes = np.unique(table.site_index, return_index=True)[1]
+        self.stations = dataclasses.replace(table, site_index=first_indexes[table.site_index])
+
+    def get_member(self, node_index: int) -> Member:
+        return msgspec.structs.replace(super().get_member(node_index), station=self._stations[node_index])
 
 
 _DELTA_DECODER = msgspec.msgpack.Decoder(_RosterDelta)
@@ -36,6 +55,9 @@ def archive_roster(connection: sa.Connection, roster: Roster, now: float) -> Non
         return
     whole = _split_roster(roster)
     if data := connection.scalar(sa.select(_COLUMNS.delta).filter_by(version=previous_version)):
+        detach_former_members(
+            connection, _rebuild_roster(connection, previous_version, roster.network_key), roster
+        )
         previous = _DELTA_DECODER.decode(data)
         previous.members = dict(previous.members.items() - whole.members.items())
         statement = roster_deltas.update().filter_by(version=previous_version)
@@ -75,7 +97,27 @@ def select_past_roster(connection: sa.Connection, time: float, current_roster: R
     version = select_roster_version(connection, time)
     if version is None or version == current_roster.version:
         return current_roster
-    return _rebuild_roster(connection, version, current_roster.network_key)
+    return apply_unseen_moves(
+        connection, _rebuild_roster(connection, version, current_roster.network_key), time
+    )
+
+
+def apply_unseen_moves(connection: sa.Connection, roster: Roster, time: float) -> Roster:
+    """Add the moves until `time` of the versions after `roster` that a restored or stopped catalog missed."""
+    version = connection.scalar(
+        sa.select(sa.func.min(_COLUMNS.version)).where(_COLUMNS.version > roster.version)
+    )
+    if version is None or version == roster.version + 1:
+        return roster
+    successor = _rebuild_roster(connection, version, roster.network_key)
+    moves = successor.timeline.former_stations
+    replaced_stations = {index: station for index, move_time, station in reversed(moves) if move_time > time}
+    stations = {
+        index: replaced_stations.get(index) or successor.get_member(index).station
+        for index, move_time, _ in moves
+        if index < len(roster) and roster.publication_time < move_time <= time
+    }
+    return _AmendedRoster(roster, stations) if stations else roster
 
 
 def merge_stations(past_roster: Roster, current_roster: Roster) -> StationTable:

@@ -1,7 +1,7 @@
 """Where the nodes can form a quorum, on a grid of latitude and longitude.
 
 An area is judged by the nodes within half the quorum's distance limit of its center, any two of which are
-close enough to each other. That is conservative: nodes further away may still confirm its quakes, later.
+close enough to each other. Without a quorum there, one further away can still confirm its quakes, later.
 """
 
 import itertools
@@ -10,7 +10,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from quakemesh.seismology.geometry import KM_PER_DEGREE, LocalProjection
+from quakemesh.seismology.geometry import KM_PER_DEGREE, LocalProjection, compute_distance_km
 from quakemesh.seismology.quorum import (
     FOOTPRINT_RADIUS_KM,
     QUORUM_DISTANCE_KM_MAX,
@@ -20,6 +20,7 @@ from quakemesh.seismology.quorum import (
 from quakemesh.seismology.types import FloatArray, IndexArray, StationTable
 
 COVERAGE_RADIUS_KM = QUORUM_DISTANCE_KM_MAX / 2
+DISTANT_QUORUM_RADIUS_KM = 2 * QUORUM_DISTANCE_KM_MAX
 DETAILED_AREA_DEGREES = 0.02
 PUBLIC_AREA_DEGREES = 0.05
 """About 5 km: too coarse to identify a member's home."""
@@ -28,12 +29,14 @@ CoverageLevel = Literal["full", "reduced", "none"]
 """With "reduced", a quorum exists but fits in one noise footprint, so only strong shaking can confirm."""
 
 
-class Area(msgspec.Struct, frozen=True):
+class Area(msgspec.Struct, frozen=True, omit_defaults=True):
     """The center of a grid cell."""
 
     latitude: float
     longitude: float
     coverage: CoverageLevel
+    has_distant_quorum: bool = False
+    """Set only if `coverage` is "none"."""
 
 
 class CoverageModel:
@@ -41,6 +44,7 @@ class CoverageModel:
         order = working_indexes[np.argsort(stations.latitude[working_indexes])]
         self._latitude, self._longitude = stations.latitude[order], stations.longitude[order]
         self._site_index = stations.site_index[order]
+        self._quorum_results: dict[int, bool] = {}
 
     def classify_position(self, latitude: float, longitude: float) -> CoverageLevel:
         margin = COVERAGE_RADIUS_KM / KM_PER_DEGREE
@@ -54,6 +58,36 @@ class CoverageModel:
             return "none"
         return "reduced" if _may_fit_footprint(east_km[is_near], north_km[is_near]) else "full"
 
+    def has_distant_quorum(self, latitude: float, longitude: float) -> bool:
+        """Return whether a node within `DISTANT_QUORUM_RADIUS_KM` is part of any quorum."""
+        distances_km = compute_distance_km(latitude, longitude, self._latitude, self._longitude)
+        return any(map(self._is_in_quorum, np.flatnonzero(distances_km <= DISTANT_QUORUM_RADIUS_KM).tolist()))
+
+    def has_any_quorum(self) -> bool:
+        return any(map(self._is_in_quorum, range(len(self._latitude))))
+
+    def _is_in_quorum(self, row: int) -> bool:
+        if row not in self._quorum_results:
+            self._quorum_results[row] = self._can_complete_quorum([row], np.arange(len(self._latitude)))
+        return self._quorum_results[row]
+
+    def _can_complete_quorum(self, rows: list[int], candidates: IndexArray) -> bool:
+        """`candidates` are close enough to all of `rows` but the last."""
+        sites, latitude, longitude = self._site_index, self._latitude, self._longitude
+        if len(rows) - len(set(sites[rows].tolist())) > QUORUM_NODE_COUNT - QUORUM_SITE_COUNT:
+            return False
+        if len(rows) == QUORUM_NODE_COUNT:
+            return True
+        row = rows[-1]
+        distances_km = compute_distance_km(
+            latitude[row], longitude[row], latitude[candidates], longitude[candidates]
+        )
+        candidates = candidates[(distances_km <= QUORUM_DISTANCE_KM_MAX) & (candidates != row)]
+        return len(np.union1d(sites[rows], sites[candidates])) >= QUORUM_SITE_COUNT and any(
+            self._can_complete_quorum([*rows, other], candidates[index + 1 :])
+            for index, other in enumerate(candidates)
+        )
+
 
 def compute_coverage(
     stations: StationTable, node_indexes: IndexArray, working_indexes: IndexArray, area_degrees: float
@@ -66,10 +100,15 @@ def compute_coverage(
     nearby_cells = (occupied_cells[:, None] + offsets).reshape(-1, 2)
     cells = np.unique(nearby_cells.clip(occupied_cells.min(axis=0), occupied_cells.max(axis=0)), axis=0)
     model = CoverageModel(stations, working_indexes)
-    return [
-        Area(latitude, longitude, model.classify_position(latitude, longitude))
-        for latitude, longitude in ((cells + 0.5) * area_degrees).round(6).tolist()
-    ]
+    areas = []
+    for latitude, longitude in ((cells + 0.5) * area_degrees).round(6).tolist():
+        level = model.classify_position(latitude, longitude)
+        areas.append(
+            Area(
+                latitude, longitude, level, level == "none" and model.has_distant_quorum(latitude, longitude)
+            )
+        )
+    return areas
 
 
 def _may_fit_footprint(east_km: FloatArray, north_km: FloatArray) -> bool:

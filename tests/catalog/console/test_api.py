@@ -12,6 +12,7 @@ from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.health import Activity, Health
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.ground_motion import predict_shaking
+from quakemesh.seismology.types import Station
 from quakemesh.simulation.city import generate_city_in_area
 from support.catalog.network import GRID_STATIONS, OPERATOR_TOKEN, ORIGIN_TIME, SOLUTION, Network
 
@@ -271,3 +272,20 @@ async def test_side_of_a_partition_without_an_alert_has_no_warning_time(network)
     )
     areas = (await network.fetch_json("/console/events/west/warnings"))["areas"]
     assert {area["longitude"] for area in areas if area["warning_s"] is None} == {-122.075}
+
+
+async def test_quorum_beyond_the_coverage_radius_is_shown_for_areas_and_partitions(tmp_path):
+    corners = [(0, 0), (0, 0.1), (0.08, 0), (0.08, 0.1), (0.8, 0)]
+    stations = [
+        Station(f"n{index}", f"s{index}", 37.8 + north, -122.2 + east, 0)
+        for index, (north, east) in enumerate(corners)
+    ]
+    network = Network(tmp_path, stations)
+    network.ingest_health(range(4), Health(is_committee_reachable=False, upstream_peers=(0,)))
+    async with network.serve_catalog():
+        problems = await network.fetch_json("/console/problems", OPERATOR_TOKEN)
+        areas = (await network.fetch_json("/console/coverage"))["areas"]
+    assert problems["partitions"] == [{"node_count": 4, "has_quorum": True}]
+    assert any(area["coverage"] == "none" and area["latitude"] < 38 for area in areas)
+    for area in areas:
+        assert (area["coverage"] != "none" or "has_distant_quorum" in area) == (area["latitude"] < 38)

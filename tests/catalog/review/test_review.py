@@ -237,3 +237,16 @@ def test_only_the_silence_of_working_sensors_refutes_a_quake(tmp_path, health, e
     network.review_picks()
     with open_database(network.config) as database:
         assert len(database.read(select_events, EventQuery())) == expected_event_count
+
+
+@pytest.mark.parametrize(("delay_s", "may_be_coda"), [(25, True), (90, False)])
+def test_cluster_in_the_coda_of_a_large_quake_is_listed_as_such(tmp_path, delay_s, may_be_coda):
+    network = Network(tmp_path, generate_city(300, "district", seed=1).stations)
+    station = network.members[0].station
+    solution = replace(SOLUTION, latitude=station.latitude, longitude=station.longitude, magnitude=6.2)
+    certificates = [network.build_certificate("large", solution=solution)]
+    network.ingest_records(build_bus_picks(network, ORIGIN_TIME + delay_s), certificates)
+    network.review_picks(ORIGIN_TIME + 400)
+    with open_database(network.config) as database:
+        (cluster,) = database.read(select_rejected_clusters, 10)
+    assert ("coda of event large" in cluster.reason) == may_be_coda

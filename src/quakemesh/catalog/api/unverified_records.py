@@ -27,7 +27,7 @@ async def list_unverified_records(request: web.Request) -> web.Response:
     catalog, page = request.app[CATALOG], parse_parameters(request, _PageParameters)
     records = [
         {
-            "node_id": catalog.get_node_id(item.node_index),
+            "node_id": catalog.get_node_id(item.node_index) if item.node_index >= 0 else None,
             "received_time": format_time(item.received_time_ms / 1000),
             "kind": RECORD_KINDS[type(item.record)],
             "event_id": item.record.alert.event_id if isinstance(item.record, Certificate) else None,

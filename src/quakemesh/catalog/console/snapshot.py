@@ -87,7 +87,10 @@ class SnapshotCache:
             survey,
             Grid(PUBLIC_AREA_DEGREES, compute_coverage(*nodes, PUBLIC_AREA_DEGREES)),
             Grid(DETAILED_AREA_DEGREES, areas),
-            sum(area not in _compute_best_areas(roster) for area in areas),
+            sum(
+                area.coverage != best.coverage
+                for area, best in zip(areas, _compute_best_areas(roster), strict=True)
+            ),
             [
                 _describe_partition(survey, node_indexes)
                 for node_indexes in survey.partitions[:_PARTITION_COUNT_MAX]
@@ -100,15 +103,11 @@ SNAPSHOTS = web.AppKey("console snapshots", SnapshotCache)
 
 
 @lru_cache(maxsize=1)
-def _compute_best_areas(roster: Roster) -> frozenset[Area]:
+def _compute_best_areas(roster: Roster) -> list[Area]:
     node_indexes = roster.sensor_indexes
-    return frozenset(compute_coverage(roster.stations, node_indexes, node_indexes, DETAILED_AREA_DEGREES))
+    return compute_coverage(roster.stations, node_indexes, node_indexes, DETAILED_AREA_DEGREES)
 
 
 def _describe_partition(survey: HealthSurvey, node_indexes: list[int]) -> Partition:
     stations, working_indexes = survey.roster.stations, np.intersect1d(node_indexes, survey.sensing_indexes)
-    model = CoverageModel(stations, working_indexes)
-    levels = map(
-        model.classify_position, stations.latitude[working_indexes], stations.longitude[working_indexes]
-    )
-    return Partition(len(node_indexes), any(level != "none" for level in levels))
+    return Partition(len(node_indexes), CoverageModel(stations, working_indexes).has_any_quorum())

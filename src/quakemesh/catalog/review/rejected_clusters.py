@@ -12,11 +12,15 @@ from quakemesh.catalog.review.windows import Window
 from quakemesh.catalog.schema import rejected_clusters
 from quakemesh.replay.rejections import SHAKING_DELAY_S_MAX, VERDICT_EXPLANATIONS, is_quake_shaking
 from quakemesh.seismology.detector import Rejection
+from quakemesh.seismology.ground_motion import predict_shaking
+from quakemesh.seismology.tracking.separation import compute_rupture_s
 
 _RETENTION_S = 7 * 86_400
 _ORIGIN_ERROR_S = 2.0
 # The picks of a quake reach the catalog over several seconds, and a part of them can look like noise.
 _UPLOAD_DELAY_S = 8.0
+_CODA_S_MIN = 10.0
+_CODA_PER_RUPTURE_DURATION = 4.0
 
 
 class RejectedCluster(msgspec.Struct, frozen=True):
@@ -52,15 +56,19 @@ def replace_rejected_clusters(
 def select_rejected_clusters(connection: sa.Connection, limit: int) -> list[RejectedCluster]:
     """Return the newest clusters. The mesh can confirm what the review refused, so events are left out."""
     with connection.execute(sa.select(rejected_clusters).order_by(rejected_clusters.c.time.desc())) as rows:
-        clusters = (RejectedCluster(*row) for row in rows)
-        return list(islice((item for item in clusters if not _belongs_to_event(connection, item)), limit))
+        clusters = (_compare_with_events(connection, RejectedCluster(*row)) for row in rows)
+        return list(islice(filter(None, clusters), limit))
 
 
-def _belongs_to_event(connection: sa.Connection, cluster: RejectedCluster) -> bool:
+def _compare_with_events(connection: sa.Connection, cluster: RejectedCluster) -> RejectedCluster | None:
+    """Return None for an event's P or S wave. Its coda resembles noise, and so is only noted."""
     origin_times = (cluster.time - SHAKING_DELAY_S_MAX, cluster.time + _ORIGIN_ERROR_S)
-    return any(
-        is_quake_shaking(event.solution, cluster.time, cluster.latitude, cluster.longitude, cluster.radius_km)
-        for event in select_events(
-            connection, EventQuery({"origin_time": origin_times}, include_drills=False)
-        )
-    )
+    position, reason = (cluster.latitude, cluster.longitude), cluster.reason
+    for event in select_events(connection, EventQuery({"origin_time": origin_times}, include_drills=False)):
+        if is_quake_shaking(event.solution, cluster.time, *position, cluster.radius_km):
+            return None
+        delay_s = cluster.time - predict_shaking(event.solution, *position).s_arrival_time
+        coda_s = _CODA_S_MIN + _CODA_PER_RUPTURE_DURATION * compute_rupture_s(event.solution.magnitude)
+        if 0 < delay_s < coda_s and event.alert.status != "cancelled":
+            reason = f"This may be the coda of event {event.event_id}. {cluster.reason}"
+    return msgspec.structs.replace(cluster, reason=reason)

@@ -11,6 +11,7 @@ import { PHASE_STYLES, WavefrontLayer } from "./wavefronts.js";
 const COVERAGE_STYLES = {
   full: { label: "Covered", color: "#2f9e8f", opacity: 0.16 },
   reduced: { label: "Strong shaking only", color: "#f59f00", opacity: 0.3 },
+  distant: { label: "Distant quorum only", color: "#9775fa", opacity: 0.3 },
   none: { label: "No quorum", color: "#e03131", opacity: 0.3 },
 };
 const PICK_STYLE = { label: "Pick", color: "#ffe066" };
@@ -24,7 +25,8 @@ export function showLiveView(view) {
   const { layers, network, signal } = view;
   const areaLayer = new AreaLayer().addTo(layers);
   const wavefrontLayer = new WavefrontLayer(network).addTo(layers);
-  const drawCoverage = () => areaLayer.setGrid(network.coverage, (area) => COVERAGE_STYLES[area.coverage]);
+  const getStyle = (area) => COVERAGE_STYLES[area.has_distant_quorum ? "distant" : area.coverage];
+  const drawCoverage = () => areaLayer.setGrid(network.coverage, getStyle);
   const drawWavefronts = () =>
     wavefrontLayer.setEvents(network.getCurrentEvents().filter((event) => event.status === "active"));
   network.addEventListener("coverage", drawCoverage, { signal });

@@ -1,0 +1,15 @@
+# A member's records passed to the next owner of its node index
+
+**Found by:** the developer of the [roster's recovery](roster-of-offline-members.md) (a model).
+
+**Symptom:** A restored server published a roster that lacked a member, whose picks the catalog had. `/v1/picks` then answered 503. Once
+another node got that index, the picks were listed as its own, its first picks counted as conflicts, and it inherited any revocation.
+
+**Cause:** Every table is keyed by node index, and the catalog assumed that an index never changes its key.
+
+**Fix:** The transaction that stores a roster compares its keys with the previous one's. For an index that differs, picks become unverified
+records, those and the recordings get a negative index that no query serves as a member's, and all other state is deleted.
+
+**Limits:** Picks that the node no longer has stay among the unverified records. The evidence in a signed alert keeps the old index.
+
+**Test:** `test_records_of_an_index_do_not_pass_to_another_key`.
