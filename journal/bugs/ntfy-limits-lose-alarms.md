@@ -2,10 +2,19 @@
 
 - **Found by:** the clients tester (a model).
 - **Symptom:** On 12 topics, the fifth alarm in a minute reached 5. On 40 topics, two gateways both sent to up to 20.
-- **Cause:** Replacements used half of the 60 requests. Each topic had a subscription, and the server allows 30.
-- **Fix:** Topics share a subscription and a poll. Replacements use only requests beyond a reserve for five alarms, or
-  wait until they are due. A server that accepts more than the default burst is taken as exempt. Read failures are
-  logged.
-- **Cost:** Open: a server that is not told to exempt the gateways refuses any alarm beyond its burst. ntfy has no
-  request for several topics.
-- **Test:** `tests/gateway/test_output_faults.py` (56 topics is an expected failure).
+  Just after a start, 56 topics had no request left for a quake.
+- **Cause:** Replacements and announcements used the 60 requests of the server's burst. Each topic had a subscription, and
+  the server allows 30.
+- **Fix:** Topics share a subscription and a poll. Announcements and early replacements use only requests beyond a reserve
+  for five alarms. Explanations, due replacements and polls leave one more quake's worth. A gateway that has not
+  announced itself on a topic sends there as a standby.
+- **Tried:** A reserve that ignored queued alarms lost 6 of an aftershock's 20, because the first topics spent it
+  while the others still waited.
+- **Cost:** Where the server does not exempt the gateway, all but nine topics get alarms about 1 s later, for 5 s per topic
+  after a start. Replacements and explanations can be minutes late there.
+- **Test:** `test_default_limit_of_ntfy_lasts_for_a_quake_just_after_a_start`,
+  `test_replacements_and_explanations_leave_the_requests_for_an_aftershock`.
+
+**Open, with no fix in the gateway.** In the source of ntfy 2.21 and 2.41, every publishing route takes one topic and one token
+from a bucket of 60 that gains one in 5 s. So at most 66 alarms and cancellations pass in an alert's 30 s. Only the server's
+operator can lift that. The test with 80 topics is an expected failure.

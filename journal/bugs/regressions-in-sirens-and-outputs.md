@@ -22,7 +22,3 @@ Found by the testers who reviewed them (models). Tests are in `tests/node/test_s
 
 **Open.** A siren command that takes over 0.5 s to latch can outlast a cancellation that follows at once. It cannot be
 told from a command that is playing.
-
-**Open.** With about 10 to 30 topics, a gateway cannot tell that ntfy exempts it, and schedules replacements over a minute
-or more. If the only gateway dies then, the rest are never sent. ntfy 2.21 answers exempt and limited senders alike, and
-probing the limit would use the requests that alarms need. The deferral stays, because the old behaviour lost alarms.

@@ -8,7 +8,16 @@
   checked after every wait. Closed sockets discard unsent data. MQTT probes too.
 - **Tried or rejected:** `Cache: no` would keep the alarm from iPhones, which fetch it from the cache. `Expect:
   100-continue` is answered by reverse proxies themselves.
-- **Cost:** One round trip per alarm. A stall between probe and alarm still publishes that one late. Also open: a phone
-  that was offline gets the cached alarm before its replacement. ntfy's source sets one lifetime for all of a sender's
-  messages, and deletes only scheduled ones.
-- **Test:** `tests/gateway/test_output_faults.py` (the offline phone is an expected failure).
+- **Second fix:** A stall between probe and alarm still published that alarm late. Its text is now an ntfy template that fails
+  from the expiry on, by the server's clock, which the probe's `Date` gives. A refused alarm that is still live is sent
+  again without the template, so neither a proxy's wrong clock nor a busy server loses it.
+- **Cost:** One round trip per alarm, and a second request after a wrong refusal (seen once, at load 30 to 50).
+  An alarm has no deadline while the server's limit leaves no request for that.
+- **Test:** `test_stalled_server_gets_a_live_alarm_once_and_no_expired_one`,
+  `test_server_that_stalls_after_the_probe_publishes_no_expired_alarm`, `test_wrong_clock_of_a_proxy_loses_no_alarm`.
+
+**Open, with no fix in the gateway.** A phone that was offline gets the cached alarm before its replacement. In the source of
+ntfy 2.21 and 2.41, a message is cached for the server's one lifetime or not at all, and a publisher can delete only
+scheduled messages, which are at least 10 s late. An uncached alarm would miss every iPhone, and any phone that reconnects
+while it is live. A late alarm is preferred to those misses.
+Expected failure: `test_phone_that_reconnects_gets_no_expired_alarm`.

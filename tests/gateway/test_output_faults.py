@@ -3,7 +3,10 @@
 import asyncio
 import contextlib
 import json
+import os
 import signal
+import sqlite3
+import time
 from collections import Counter
 
 import aiohttp
@@ -261,14 +264,13 @@ class TestNtfy:
         assert await wait_for_ids(server, 1, priority=3) == ["new"]
         assert await wait_for_ids(server, 1, priority=2) == ["a"]
 
-    @pytest.mark.xfail(reason="a gateway cannot tell that the server exempts it", raises=AssertionError)
     async def test_replacements_of_12_topics_are_scheduled_at_once(self, network, server, start_gateways):
         topics = [f"area{index}" for index in range(12)]
         (gateway,) = await start_gateways(server.build_config(topics))
         gateway.publish(network.issue_alert())
         await wait_for_ids(server, 12, topics=topics)
-        await asyncio.sleep(2)
-        assert len(await server.list_ids(priority=2, topics=topics)) == 12
+        async with asyncio.timeout(20):  # A limited gateway would schedule the first after 80 s.
+            assert len(await wait_for_ids(server, 12, priority=2, topics=topics)) == 12
 
     @pytest.mark.parametrize("has_disk", [True, pytest.param(False, marks=CHAINED_GATEWAY_HAS_NO_DISK)])
     async def test_restart_repeats_no_cancellation_that_the_cache_has_lost(
@@ -295,12 +297,13 @@ class TestNtfy:
         assert await wait_for_ids(server, 1, priority=3) == ["new"]
         assert await server.list_ids(priority=2) == []
 
-    @pytest.mark.xfail(reason="a request to ntfy cannot carry a deadline", raises=AssertionError)
     async def test_server_that_stalls_after_the_probe_publishes_no_expired_alarm(
         self, network, server, start_gateways, monkeypatch
     ):
-        async def stall_server(_output):
+        async def stall_server(output):
+            await probe_server(output)
             server.process.send_signal(signal.SIGSTOP)
+            os.waitpid(server.process.pid, os.WUNTRACED)
             monkeypatch.setattr(ntfy.NtfyOutput, "_probe_server", probe_server)
 
         probe_server = ntfy.NtfyOutput._probe_server
@@ -310,6 +313,20 @@ class TestNtfy:
         await asyncio.sleep(2)
         server.process.send_signal(signal.SIGCONT)
         assert await list_alarms_before_drills(network, server, [gateway]) == []
+
+    async def test_wrong_clock_of_a_proxy_loses_no_alarm(self, network, server, start_gateways, monkeypatch):
+        monkeypatch.setattr(ntfy, "_parse_date", lambda _text: time.time() - 3600)
+        (gateway,) = await start_gateways(server.build_config())
+        gateway.publish(network.issue_alert())
+        assert await list_alarms_before_drills(network, server, [gateway]) == ["a"]
+
+    async def test_alarm_of_an_hour_ago_is_replaced_at_a_start(self, server, start_gateways, tmp_path):
+        config, headers = server.build_config(), {"Priority": "5", "Sequence-ID": "a", "Title": "Earthquake"}
+        async with aiohttp.request("POST", config["ntfy"][0].url, headers=headers):
+            with contextlib.closing(sqlite3.connect(tmp_path / "cache.db")) as cache, cache:
+                cache.execute("UPDATE messages SET time = time - 3600")
+        await start_gateways(config)
+        assert await wait_for_ids(server, 1, priority=2) == ["a"]
 
     async def test_restored_explanation_is_sent_unless_the_topic_has_a_later_text(
         self, server, start_gateways, unsent_explanations_file
@@ -340,21 +357,43 @@ async def test_default_limit_of_ntfy_lasts_for_four_quakes_on_10_topics_just_aft
     assert "status 429" not in caplog.text
 
 
-@pytest.mark.xfail(
+EXCEEDS_BURST = pytest.mark.xfail(
     reason="ntfy accepts a burst of only 60 requests by default", strict=True, raises=AssertionError
 )
-async def test_default_limit_of_ntfy_lasts_for_a_quake_on_56_topics(
-    network, start_program, start_gateways, tmp_path, caplog
+
+
+@pytest.mark.parametrize("topic_count", [56, pytest.param(80, marks=EXCEEDS_BURST)])
+async def test_default_limit_of_ntfy_lasts_for_a_quake_just_after_a_start(
+    network, start_program, start_gateway, tmp_path, caplog, topic_count
 ):
     async def has_ended():
-        return "dropped an expired" in caplog.text or len(await server.list_ids(topics=topics)) == len(topics)
+        return "status 429" in caplog.text or len(await server.list_ids(topics=topics)) == topic_count
 
     await (server := Ntfy(start_program, tmp_path)).start(exempts_gateways=False)
-    topics = [f"area{index}" for index in range(56)]
-    (gateway,) = await start_gateways(server.build_config(topics))
-    gateway.publish(network.issue_alert(age_s=27))
+    topics = [f"area{index}" for index in range(topic_count)]
+    gateway = await start_gateway(**server.build_config(topics))
+    await asyncio.sleep(1.5)
+    gateway.publish(network.issue_alert())
     await wait_until(has_ended)
-    assert len(await server.list_ids(topics=topics)) == len(topics)
+    assert "status 429" not in caplog.text
+
+
+async def test_replacements_and_explanations_leave_the_requests_for_an_aftershock(
+    network, start_program, start_gateway, tmp_path, caplog, monkeypatch
+):
+    monkeypatch.setattr(ntfy, "REPLACEMENT_DELAY_S", 0)
+    await (server := Ntfy(start_program, tmp_path)).start(exempts_gateways=False)
+    topics = [f"area{index}" for index in range(20)]
+    gateway = await start_gateway(**server.build_config(topics))
+    gateway.publish(network.issue_alert())
+    gateway.publish(network.explain_alert(en="A blast."))
+    await wait_for_ids(server, 1, priority=2, topics=topics)
+    await asyncio.sleep(2.5)
+    gateway.publish(network.issue_alert("b"))
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(wait_for_ids(server, 40, topics=topics), 30)
+    assert Counter(await server.list_ids(topics=topics)) == {"a": 20, "b": 20}
+    assert "status 429" not in caplog.text
 
 
 async def test_replacement_is_retried_without_its_alarm(network, start_gateway, start_receiver):

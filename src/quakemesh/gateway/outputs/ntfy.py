@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import json
 import re
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from email.utils import mktime_tz, parsedate_tz
 from http import HTTPStatus
 
 import aiohttp
@@ -15,6 +17,7 @@ from yarl import URL
 
 from quakemesh.gateway.config import NtfyConfig
 from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery
+from quakemesh.gateway.network_clock import get_uptime_s
 from quakemesh.gateway.notices import Notice
 from quakemesh.gateway.outputs.ntfy_server import REQUEST_ERRORS, NtfyServer, RequestBudget, TopicEvent
 from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, HttpOutput, Message, is_urgent
@@ -36,6 +39,7 @@ _SUBSCRIPTION_TOPIC_COUNT_MAX = 100  # Their names fit the 8 KiB request line of
 _ANNOUNCEMENT_PREFIX = "gateway-"
 _ONSET_PATTERN = re.compile(r"onset_([0-9a-z]+)_(\d+)_(-?\d+)_(-?\d+)")
 _ONSET_SCALE = 100
+_DEADLINE_TEMPLATE = '{{if ge (now | unixEpoch | atoi) %d}}{{fail "expired"}}{{end}}{{.}}'
 
 
 @dataclass(slots=True)
@@ -82,16 +86,19 @@ class NtfyOutput(HttpOutput):
         self._standby = Standby()
         self._sequences: FIFOCache[str, _Sequence] = FIFOCache(EVENT_COUNT_MAX)
         self._unsent_markers: list[str] = []
+        self._must_announce = False
         self._needs_maintenance = asyncio.Event()
         self._replacement_lock = asyncio.Lock()
         """Keeps a replacement from overtaking, and so replacing, a cancellation."""
         self._probe_timeout_s = REQUEST_TIMEOUT_S
+        self._server_clock_offset_s: float | None = None
+        """The server's time minus `get_uptime_s`, or a little less."""
         self._open_requests: dict[asyncio.Timeout, float] = {}
         """The start time of each, on the event loop's clock."""
         self._is_outcome_unknown = False
         self._uncached_key: tuple[str, str] | None = None
         server.readers.append(self)
-        server.budget.topic_count += 1
+        server.budget.alarm_counters.append(lambda: sum(key[0] == "sound" for key in self._queue))
 
     async def run(self) -> None:
         self._standby.expect_history()
@@ -106,6 +113,7 @@ class NtfyOutput(HttpOutput):
             self._read_announcement(event)
             self.handle_event(event, is_cached=True)
         if has_gap:
+            self._standby.primary_id = ""
             self._announce_gateway()
         self._standby.has_history.set()
 
@@ -121,6 +129,7 @@ class NtfyOutput(HttpOutput):
             self._server.onsets[match[1]] = Onset(*(int(text) / _ONSET_SCALE for text in match.groups()[1:]))
         elif not is_cached:
             self._read_announcement(event)
+            self._must_announce &= not event.sequence_id.startswith(_ANNOUNCEMENT_PREFIX)
 
     def _read_announcement(self, event: TopicEvent) -> None:
         if event.sequence_id.startswith(_ANNOUNCEMENT_PREFIX):
@@ -206,12 +215,25 @@ class NtfyOutput(HttpOutput):
         if not (sequence := self._sequences.setdefault(warning_id, _Sequence())).is_own:
             # The first attempt does not inherit the timeout of an earlier slow request.
             sequence.is_own, self._timeout_s = True, REQUEST_TIMEOUT_S
-        await self._publish_message(warning_id, wording, _ALARM_PRIORITY)
+        # A wrong refusal costs a second request.
+        deadline = (
+            self._convert_to_server_time(message.deadline) if self._server.budget.has_spare_request else None
+        )
+        if not await self._publish_message(warning_id, wording, _ALARM_PRIORITY, deadline=deadline):
+            # A busy server aborts a template after 100 ms, and the probe may have read a proxy's wrong clock.
+            if deadline is None or not self._is_still_due(message):
+                return
+            await self._publish_message(warning_id, wording, _ALARM_PRIORITY)
         if onset is not None and warning_id not in self._server.onsets:
             self._server.onsets[warning_id] = onset
             numbers = "_".join(str(round(value * _ONSET_SCALE)) for value in onset)
             self._unsent_markers.append(f"onset_{warning_id}_{numbers}")
         self._needs_maintenance.set()
+
+    def _convert_to_server_time(self, network_time: float) -> float | None:
+        if self._server_clock_offset_s is None:
+            return None
+        return network_time - self._state.get_time() + get_uptime_s() + self._server_clock_offset_s
 
     async def _send_notice(self, notice: Notice) -> None:
         wording, priority = notice.wordings[self._config.language], 3 if notice.type == "operator" else 2
@@ -229,7 +251,13 @@ class NtfyOutput(HttpOutput):
                 notice.issued_time, max(times.values())
             )
 
+        def require_spare_request() -> None:
+            if notice.type == "explanation" and not (is_sent() or self._server.budget.has_spare_request):
+                raise BlockingIOError("an explanation waits, because alarms may need the remaining requests")
+
+        require_spare_request()
         if await self._standby.must_send(notice.message_id, is_sent, self._synchronize):
+            require_spare_request()
             await self._publish_message(sequence_id, wording, priority)
         if is_sent():
             self._record_sent(notice)
@@ -250,8 +278,10 @@ class NtfyOutput(HttpOutput):
         """
         url, timeout = self._server.base_url / "v1" / "health", aiohttp.ClientTimeout(self._probe_timeout_s)
         try:
-            async with self._session.get(url, timeout=timeout, allow_redirects=False):
+            async with self._session.get(url, timeout=timeout, allow_redirects=False) as response:
                 self._probe_timeout_s = REQUEST_TIMEOUT_S
+                if response.ok and (server_time := _parse_date(response.headers.get("Date", ""))):
+                    self._server_clock_offset_s = server_time - get_uptime_s()
         except aiohttp.ServerDisconnectedError:
             pass
         except TimeoutError:
@@ -259,8 +289,8 @@ class NtfyOutput(HttpOutput):
             raise
 
     def _announce_gateway(self) -> None:
-        self._standby.primary_id = self._standby.gateway_id
-        self._unsent_markers.append(_ANNOUNCEMENT_PREFIX + self._standby.gateway_id)
+        """Until the server has a request to spare for that, this gateway sends as a standby does."""
+        self._must_announce = True
         self._needs_maintenance.set()
 
     async def _run_maintenance(self) -> None:
@@ -276,20 +306,28 @@ class NtfyOutput(HttpOutput):
                         await self._replace_alarm(sequence_id, sequence)
 
     async def _send_markers(self) -> None:
-        """Each clears a notification that does not exist, which shows nothing on a phone."""
         while self._unsent_markers:
-            url = self._url.joinpath(self._unsent_markers[0], "clear").with_query(self._url.query)
-            await self._send_request("PUT", str(url), {}, b"")
+            await self._send_marker(self._unsent_markers[0])
             del self._unsent_markers[0]
+        if self._must_announce and self._server.budget.has_surplus:
+            self._standby.primary_id = self._standby.gateway_id
+            await self._send_marker(_ANNOUNCEMENT_PREFIX + self._standby.gateway_id)
+            self._must_announce = False
+
+    async def _send_marker(self, sequence_id: str) -> None:
+        """Clear a notification that does not exist, which shows nothing on a phone."""
+        url = self._url.joinpath(sequence_id, "clear").with_query(self._url.query)
+        await self._send_request("PUT", str(url), {}, b"")
+
+    def _may_replace(self, sequence: _Sequence) -> bool:
+        overdue_s, budget = time.monotonic() - sequence.replacement_time, self._server.budget
+        if sequence.is_replaced or (not sequence.is_own and overdue_s < _REPLACEMENT_TAKEOVER_DELAY_S):
+            return False
+        return budget.has_spare_request if overdue_s >= 0 else budget.has_surplus
 
     async def _replace_alarm(self, sequence_id: str, sequence: _Sequence) -> None:
         """ntfy has no expiry time, and iPhones fetch an alarm from its cache. So the server replaces it."""
-        if (alarm := sequence.alarm) is None or sequence.is_replaced:
-            return
-        if not sequence.is_own:
-            if time.monotonic() < sequence.replacement_time + _REPLACEMENT_TAKEOVER_DELAY_S:
-                return
-        elif time.monotonic() < sequence.replacement_time and not self._server.budget.has_surplus:
+        if (alarm := sequence.alarm) is None or not self._may_replace(sequence):
             return
         await self._probe_server()
         if not (sequence.is_own and self._server.is_streaming):
@@ -298,23 +336,33 @@ class NtfyOutput(HttpOutput):
         description = alarm.message.removeprefix(f"{texts['action']}. ")
         wording = Wording(texts["earlier_warning_title"], f"{alarm.title}.", description)
         async with self._replacement_lock:
-            if not sequence.is_replaced:
+            if self._may_replace(sequence):
                 delay_s = round(sequence.replacement_time - time.monotonic())
                 await self._publish_message(sequence_id, wording, _SILENT_PRIORITY, delay_s)
                 sequence.is_replaced = True  # Also if the server has refused it for good.
 
     async def _publish_message(
-        self, sequence_id: str, wording: Wording, priority: int, delay_s: int = 0
-    ) -> None:
+        self,
+        sequence_id: str,
+        wording: Wording,
+        priority: int,
+        delay_s: int = 0,
+        deadline: float | None = None,
+    ) -> bool:
         """A message replaces a shown or scheduled one with the same `sequence_id`.
 
         Priority 2 has no sound or vibration, 3 has those of any notification, and 5 is the highest.
+        The server refuses the message from `deadline` on, by its own clock. Return whether it accepted it.
         """
         headers = {"Title": wording.title, "Sequence-ID": sequence_id, "Priority": str(priority)}
         if delay_s >= _SERVER_DELAY_S_MIN:
             headers["Delay"] = f"{delay_s}s"
+        body = wording.body
+        if deadline is not None:
+            headers |= {"Template": "yes", "Message": _DEADLINE_TEMPLATE % deadline}
+            body = json.dumps(body, ensure_ascii=False)
         try:
-            is_accepted = await self._send_request("POST", self._config.url, headers, wording.body.encode())
+            is_accepted = await self._send_request("POST", self._config.url, headers, body.encode())
         except REQUEST_ERRORS as error:
             self._is_outcome_unknown = True
             if isinstance(error, aiohttp.ClientResponseError):
@@ -336,13 +384,21 @@ class NtfyOutput(HttpOutput):
                     priority=priority,
                 )
             )
+        return is_accepted
 
     async def _send_request(self, method: str, url: str, headers: Mapping[str, str], body: bytes) -> bool:
         loop, timeout = asyncio.get_running_loop(), asyncio.timeout(self._timeout_s)
-        self._open_requests[timeout] = loop.time()
+        self._open_requests[timeout], headers = loop.time(), {**headers, **self._server.headers}
         try:
             with self._server.budget.count_request():
                 async with timeout:
-                    return await super()._send_request(method, url, {**headers, **self._server.headers}, body)
+                    is_accepted = await super()._send_request(method, url, headers, body)
         finally:
             self._adapt_timeout(loop.time() - self._open_requests.pop(timeout))
+        if is_accepted:
+            self._server.has_accepted_message.set()
+        return is_accepted
+
+
+def _parse_date(text: str) -> float | None:
+    return mktime_tz(fields) if (fields := parsedate_tz(text)) else None

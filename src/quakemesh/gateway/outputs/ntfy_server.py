@@ -6,7 +6,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from http import HTTPStatus
 from typing import Protocol
 
@@ -34,6 +34,7 @@ _READ_TIMEOUT_S = 120.0  # By default, the server sends a keepalive event every 
 _READ_RETRY_DELAY_S = 10.0
 _REFUSED_RETRY_DELAY_S = 600.0
 _POLL_WAIT_S_MAX = 1.0
+_CACHE_DURATION_S = 12 * 3600.0  # The server's default. An alarm that old may still lack its replacement.
 # The server's defaults: `visitor-request-limit-burst` and `visitor-request-limit-replenish`.
 _BURST_REQUEST_COUNT = 60
 _REPLENISH_INTERVAL_S = 5.0
@@ -53,6 +54,14 @@ class TopicEvent(msgspec.Struct):
     priority: int = 3
 
 
+class _AccountStats(msgspec.Struct):
+    messages: int
+
+
+class _Account(msgspec.Struct):
+    stats: _AccountStats
+
+
 class TopicReader(Protocol):
     topic: str
 
@@ -68,9 +77,12 @@ class RequestBudget:
     """Estimates how many more requests a server with the default limit would accept."""
 
     def __init__(self) -> None:
-        self.topic_count = 0
+        self.alarm_counters: list[Callable[[], int]] = []
+        """For each topic, a function that returns the number of its unsent alarms."""
         self._full_time = self._refusal_time = -math.inf
         self._is_exempt = False
+        self.is_uncounted = False
+        """Whether the server's own count omits the accepted messages, as it does only for an exempt host."""
 
     @property
     def is_exhausted(self) -> bool:
@@ -79,8 +91,15 @@ class RequestBudget:
     @property
     def has_surplus(self) -> bool:
         """Whether another request would leave enough for the alarms of a sequence of quakes."""
-        reserved_count = min(_RESERVED_ALARMS_PER_TOPIC * self.topic_count, _RESERVED_REQUEST_COUNT_MAX)
-        return self._is_exempt or self._count_remaining_requests() > reserved_count
+        reserved_count = min(
+            _RESERVED_ALARMS_PER_TOPIC * len(self.alarm_counters), _RESERVED_REQUEST_COUNT_MAX
+        )
+        return self.has_spare_request and self._exceeds_reserve(reserved_count)
+
+    @property
+    def has_spare_request(self) -> bool:
+        """Whether another request would leave enough for one further quake on each topic."""
+        return self._exceeds_reserve(min(len(self.alarm_counters) + 2, _BURST_REQUEST_COUNT - 2))
 
     @contextlib.contextmanager
     def count_request(self) -> Iterator[None]:
@@ -91,10 +110,17 @@ class RequestBudget:
         except REQUEST_ERRORS as error:
             self._full_time -= _REPLENISH_INTERVAL_S
             if get_error_status(error) == HTTPStatus.TOO_MANY_REQUESTS:
-                self._is_exempt, self._refusal_time = False, time.monotonic()
+                self._is_exempt, self.is_uncounted, self._refusal_time = False, False, time.monotonic()
                 self._full_time = self._refusal_time + _BURST_REQUEST_COUNT * _REPLENISH_INTERVAL_S
             raise
         self._is_exempt |= exceeds_limit and not self.is_exhausted
+
+    def _exceeds_reserve(self, reserved_count: int) -> bool:
+        if self._is_exempt or self.is_uncounted:
+            return True
+        return self._count_remaining_requests() > reserved_count + sum(
+            count() for count in self.alarm_counters
+        )
 
     def _count_remaining_requests(self) -> float:
         return _BURST_REQUEST_COUNT - max(0.0, self._full_time - time.monotonic()) / _REPLENISH_INTERVAL_S
@@ -115,6 +141,7 @@ class NtfyServer:
         self._unreadable_topics: set[str] = set()
         self._has_checked_access = False
         self._poll_task: asyncio.Task[None] | None = None
+        self.has_accepted_message = asyncio.Event()
 
     async def run(self) -> None:
         timeout = aiohttp.ClientTimeout(connect=REQUEST_TIMEOUT_S, sock_read=_READ_TIMEOUT_S)
@@ -123,6 +150,7 @@ class NtfyServer:
         self._session = aiohttp.ClientSession(connector=create_connector(), headers=headers, timeout=timeout)
         self._event_time, logged_reason = -math.inf, None
         async with self._session, asyncio.TaskGroup() as self._tasks:
+            self._tasks.create_task(self._check_exemption())
             while True:
                 try:
                     await self._read_stream()
@@ -148,11 +176,28 @@ class NtfyServer:
 
     async def poll_topics(self) -> None:
         """Pass the cached messages to the readers, unless that takes long or costs an alarm's request."""
-        if self._is_refused or self.budget.is_exhausted:
+        if (
+            self._is_refused
+            or self.budget.is_exhausted
+            or (self.is_streaming and not self.budget.has_spare_request)
+        ):
             return
         if self._poll_task is None or self._poll_task.done():
             self._poll_task = self._tasks.create_task(self._dispatch_cached_events())
         await asyncio.wait([self._poll_task], timeout=_POLL_WAIT_S_MAX)
+
+    async def _check_exemption(self) -> None:
+        """This path does not count toward the limit on requests."""
+        url = self.base_url.joinpath("v1", "account").with_query(self.base_url.query)
+        while await self.has_accepted_message.wait():
+            self.has_accepted_message.clear()
+            with contextlib.suppress(*REQUEST_ERRORS):
+                async with (
+                    asyncio.timeout(_READ_RETRY_DELAY_S),
+                    self._session.get(url, allow_redirects=False, raise_for_status=True) as response,
+                ):
+                    account = msgspec.json.decode(await response.read(), type=_Account)
+                self.budget.is_uncounted = account.stats.messages == 0 and not self.budget.is_exhausted
 
     async def _omit_unreadable_topics(self) -> bool:
         """Return whether some topics can be read. The server refuses a subscription for any one of them."""
@@ -177,15 +222,13 @@ class NtfyServer:
 
     async def _dispatch_cached_events(self) -> None:
         with contextlib.suppress(*REQUEST_ERRORS):
-            for event in await self._fetch_cached_events():
+            for event in await self._fetch_cached_events(REPLAY_DURATION_S):
                 self._dispatch_event(event, is_cached=True)
 
-    async def _fetch_cached_events(self) -> list[TopicEvent]:
+    async def _fetch_cached_events(self, age_s_max: float) -> list[TopicEvent]:
         async with (
             asyncio.timeout(_READ_RETRY_DELAY_S),
-            await self._request_events(
-                poll="1", scheduled="1", since=f"{REPLAY_DURATION_S:.0f}s"
-            ) as response,
+            await self._request_events(poll="1", scheduled="1", since=f"{age_s_max:.0f}s") as response,
         ):
             return [msgspec.json.decode(line, type=TopicEvent) async for line in response.content]
 
@@ -195,8 +238,10 @@ class NtfyServer:
                 event = msgspec.json.decode(line, type=TopicEvent)
                 if event.event == "open":
                     # A stream's own replay can follow its live events, and so restore an earlier primary.
-                    events = await self._fetch_cached_events()
                     has_gap = time.monotonic() > self._event_time + REPLAY_DURATION_S
+                    events = await self._fetch_cached_events(
+                        _CACHE_DURATION_S if has_gap else REPLAY_DURATION_S
+                    )
                     for reader in self.readers:
                         reader.handle_history([item for item in events if _is_for(reader, item)], has_gap)
                     self.is_streaming, self._is_refused, self._has_checked_access = True, False, False
