@@ -19,6 +19,3 @@ Found by the testers who reviewed them (models). Tests are in `tests/node/test_s
 | Updates aborted a live alert at a slow webhook | Each cut the open request | A real warning's request is not cut |
 | An alarm waited 5 s after status 500 | Backoff | An alarm waits at most 1 s |
 | A slow clock revived an alert in a delayed response | The time was only a lower limit | The client asks again |
-
-**Open.** A siren command that takes over 0.5 s to latch can outlast a cancellation that follows at once. It cannot be
-told from a command that is playing.

@@ -1,11 +1,21 @@
-# A repeated siren command outlasted the cancellation
+# Overlapping siren commands left the wrong state
 
-Found by a tester (a model) who reviewed the repairs of sirens and outputs.
+**Found by:** testers (models) who reviewed the repairs of sirens and outputs.
 
-An alarm that starts during `cancel_command` is repeated after it. The repeat was not recorded as an activation, so the
-alarm's own cancellation did not wait for it, and the siren stayed on. It is now recorded, which delays that
-cancellation by up to 0.5 s. Test: `test_cancellation_waits_for_a_repeated_command`.
+**Symptom:** An alarm during a slow `cancel_command` started two players. A `command` that latched after over 0.5 s
+outlasted a cancellation that arrived with the alert.
 
-**Open.** The repeat also starts while the first command runs, and a PID file then stops only one player. Skipping it could
-silence a real alarm whose relay was switched off. No fix was tried.
-Expected failure: `test_repeat_does_not_overlap_a_running_command`.
+**Cause:** The node cannot tell when a command takes effect. Each action had its own task and its own waits, which
+covered only some orders.
+
+**Fix:** One function starts all queued commands. If opposite commands overlap, the one that should prevail runs again,
+until it has started with no opposite one running. A repeated alarm first kills its earlier process group.
+
+**Tried and failed:** The same rule with a task for each action. A repeated cancellation could start between an alarm's
+receipt and its command, and 11 of 1,200 generated sequences failed, some through a fault of the test. Killing `command`
+at a cancellation was rejected, because a script that switches its relay off on exit would leave it on.
+
+**Cost:** `cancel_command` runs at least twice if `command` was still running. An alarm during a slow `cancel_command`
+is interrupted for its restart, and is not restarted once it has expired.
+
+**Test:** `tests/node/test_siren_sequences.py` drives four kinds of device, and `tests/node/test_siren.py` real processes.

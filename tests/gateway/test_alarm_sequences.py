@@ -72,7 +72,7 @@ class Receivers:
 
     async def _record_command(self, command, variables, on_started):
         self.siren_counts[variables["QUAKEMESH_EVENT_ID"][0], command[1]] += 1
-        on_started()
+        on_started(None)
 
     def _pass_to_output(self, delivery):
         if (delivery := self._history.admit_delivery(delivery)) is not None:

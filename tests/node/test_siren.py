@@ -168,9 +168,6 @@ async def test_restarted_siren_cancels_only_what_it_sounded_and_sounds_nothing_u
         assert await wait_for_commands(tmp_path, 1) == ["cancel a 0", "sound a 0"]
 
 
-@pytest.mark.xfail(
-    reason="only the disk records that the siren has sounded", strict=True, raises=AssertionError
-)
 async def test_restarted_siren_cancels_after_the_loss_of_its_history(tmp_path):
     network = Network()
     await sound_and_stop(tmp_path, network.issue_alert())
@@ -179,6 +176,15 @@ async def test_restarted_siren_cancels_after_the_loss_of_its_history(tmp_path):
         siren.handle_undelivered_certificate(network.issue_alert(status="cancelled").certificate)
         await wait_until(lambda: not siren._tasks)
         assert await wait_for_commands(tmp_path, 1) == ["cancel a 0", "sound a 0"]
+
+
+async def test_old_cancellation_does_not_stop_a_real_alarm_after_the_loss_of_the_history(tmp_path):
+    network = Network()
+    async with open_siren(tmp_path) as siren:
+        for fields in ({"status": "cancelled", "age_s": 3600}, {"event_id": "real", "age_s": 40}):
+            siren.handle_undelivered_certificate(network.issue_alert(**fields).certificate)
+        await asyncio.wait(siren._tasks)
+        assert not siren._cancel_tasks and not siren._cancellation_count
 
 
 async def test_cancellation_that_overtakes_a_slow_read_of_the_history_is_run(tmp_path):
@@ -272,10 +278,7 @@ async def test_deferred_cancellation_does_not_stop_a_later_drill(tmp_path):
     [
         (0.1, 0.1, {"drill": True}, "sound b"),
         (0, 2, {"age_s": -100}, "sound b"),
-        pytest.param(
-            *(3, 0, None, "cancel a"),
-            marks=pytest.mark.xfail(reason="a command that latches late looks like one that is playing"),
-        ),
+        (3, 0, None, "cancel a"),
     ],
 )
 async def test_siren_ends_in_the_state_of_the_last_action(
@@ -340,12 +343,22 @@ async def test_cancellation_waits_for_a_repeated_command(tmp_path, monkeypatch):
     await wait_until(lambda: not siren._tasks)
 
 
-@pytest.mark.xfail(reason="the repeat starts while the first command runs", strict=True)
-async def test_repeat_does_not_overlap_a_running_command(tmp_path, monkeypatch):
-    siren, _, runs = await start_alarm_during_cancellation(tmp_path, monkeypatch)
-    runs[1][1].set()
-    for _ in range(100):
-        await asyncio.sleep(0)
-    for task in siren._tasks:
-        task.cancel()
-    assert [name for name, _ in runs[2:]] == ["sound"]
+@pytest.mark.parametrize("suffix", ["", "; wait"], ids=["background", "foreground"])
+async def test_repeat_does_not_overlap_a_running_command(tmp_path, suffix):
+    def list_player_states():
+        return [os.path.exists(f"/proc/{process_id}/fd/1") for process_id in pid_file.read_text().split()]
+
+    (pid_file := tmp_path / "pids").touch()
+    os.mkfifo(pipe := tmp_path / "pipe")
+    script = f'[ $QUAKEMESH_DRILL = 1 ] && exit; sleep 60 & echo $! >> "$0"{suffix}'
+    config = SirenConfig(("sh", "-c", script, str(pid_file)), ("cat", str(pipe)))
+    network, siren = Network(), Siren(config, SCHOOL, SirenHistory(tmp_path))
+    for status in ("active", "cancelled"):
+        siren.handle_delivery(network.issue_alert(drill=True, status=status))
+    await wait_until(lambda: siren._cancellation_count)
+    siren.handle_delivery(network.issue_alert("b", age_s=-100))
+    await wait_until(list_player_states)
+    await asyncio.to_thread(pipe.write_text, "")
+    await wait_until(lambda: list_player_states() == [False, True], timeout_s=30)
+    psutil.Process(int(pid_file.read_text().split()[-1])).kill()
+    await wait_until(lambda: not siren._tasks)

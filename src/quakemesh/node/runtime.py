@@ -121,7 +121,11 @@ class NodeRuntime:
             )
         if self.siren is not None:
             for certificate in effects.undelivered_certificates:
-                self.siren.handle_undelivered_certificate(certificate)
+                alert = certificate.alert
+                is_shadow_quake = began_in_shadow_mode(
+                    self.endpoint.node.roster, alert, now=alert.expiry_time
+                )
+                self.siren.handle_undelivered_certificate(certificate, is_shadow_quake and not alert.drill)
         for change in effects.epoch_changes:
             self.recorder.save_epoch_change(change)
         for certificate in effects.certificates_to_upload:

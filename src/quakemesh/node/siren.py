@@ -1,4 +1,8 @@
-"""Runs a command when strong shaking is expected at the node. It needs no gateway."""
+"""Runs a command when strong shaking is expected at the node. It needs no gateway.
+
+Nothing shows when a command takes effect, so the result of opposite commands that overlap is unknown. The one
+that should prevail therefore runs again, until it has started with no opposite command running.
+"""
 
 import asyncio
 import contextlib
@@ -8,11 +12,11 @@ import os
 import shutil
 import signal
 import time
+from asyncio.subprocess import Process
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass
-from functools import partial
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 
@@ -33,6 +37,10 @@ _POLL_INTERVAL_S = 0.1
 _DRILL_WAIT_S_MAX = 5.0
 _COMMAND_WAIT_S_MAX = 0.5
 """A command gets this long to take effect before the opposite one starts."""
+_CATCH_UP_S = 2.0
+"""After a boot, past alerts arrive in any order within this time."""
+
+_ItemT = TypeVar("_ItemT")
 
 Command = Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
 """A program and its arguments. No shell is involved."""
@@ -47,15 +55,25 @@ class SirenConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
     timeout_s: Annotated[float, msgspec.Meta(gt=0)] = 300.0
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Activation:
-    """One run of `command`. `start_time` is monotonic; if `is_restored`, it is only an upper limit."""
+    """An alarm's latest run. `start_time` is monotonic; if `is_restored`, it is only an upper limit."""
 
     delivery: Delivery
     start_time: float
     is_restored: bool = False
     task: asyncio.Task[None] | None = None
+    process: Process | None = None
     is_cancelled: bool = False
+
+
+@dataclass(slots=True, eq=False)
+class _Cancellation:
+    """A run of `cancel_command` that has not started. `received_time` is monotonic."""
+
+    delivery: Delivery
+    received_time: float
+    repeat_count: int = 0
 
 
 class Siren:
@@ -65,6 +83,9 @@ class Siren:
                 raise InputError(f"siren command {command[0]!r} is not an executable file or on PATH")
         self._config = config
         self._cancellation_count = 0
+        self._pending_alarms: list[_Activation] = []
+        self._pending_cancellations: list[_Cancellation] = []
+        self._sound_tasks: set[asyncio.Task[None]] = set()
         self._tasks: set[asyncio.Task[None]] = set()
         self._cancel_tasks: set[asyncio.Task[None]] = set()
         self._withheld_tasks: dict[asyncio.Task[None], Delivery] = {}
@@ -73,6 +94,10 @@ class Siren:
         self._station = station
         self._alarm = Alarm(station.latitude, station.longitude, config.alarm_intensity)
         self._activations: deque[_Activation] = deque(maxlen=_ACTIVATION_COUNT_MAX)
+        self._unrecorded_alarm = Alarm(
+            station.latitude, station.longitude, config.alarm_intensity, cancels_unknown=True
+        )
+        self._unrecorded_activations: deque[_Activation] = deque(maxlen=_ACTIVATION_COUNT_MAX)
         self._restore_deliveries(history.deliveries)
         history.on_loaded = self._restore_deliveries
 
@@ -83,7 +108,8 @@ class Siren:
 
     def set_station(self, station: Station) -> None:
         self._station = station
-        self._alarm.set_position(station.latitude, station.longitude)
+        for alarm in (self._alarm, self._unrecorded_alarm):
+            alarm.set_position(station.latitude, station.longitude)
 
     def handle_delivery(self, delivery: Delivery) -> None:
         """Start the command that `delivery` calls for, if any, on the running event loop."""
@@ -106,14 +132,16 @@ class Siren:
         self._withheld_tasks[task := self._start_task(wait_for_release())] = delivery
         task.add_done_callback(self._withheld_tasks.pop)
 
-    def handle_undelivered_certificate(self, certificate: Certificate) -> None:
+    def handle_undelivered_certificate(self, certificate: Certificate, is_shadow_quake: bool = False) -> None:
         """It never sounds, but may cancel a warning that sounded before a restart."""
-        self.handle_delivery(Delivery(certificate, certificate.alert.event_id, -math.inf))
+        self.handle_delivery(delivery := Delivery(certificate, certificate.alert.event_id, -math.inf))
+        if self._history.is_missing and not is_shadow_quake:
+            self._handle_unrecorded_delivery(delivery)
 
     async def run_test(self) -> None:
         """Run the command as for a drill, and update `failure`."""
         shaking = Shaking(self._config.alarm_intensity, time.time())
-        await self._sound_siren(_format_variables("test", True, 0.0, shaking), lambda: None)
+        await self._sound_siren(_format_variables("test", True, 0.0, shaking), lambda _process: None)
 
     def _restore_deliveries(self, deliveries: Iterable[Delivery]) -> None:
         for stored in deliveries:
@@ -126,6 +154,23 @@ class Siren:
             else:
                 self._activations.append(_Activation(stored, time.monotonic(), is_restored=True))
         for cancellation in self._alarm.take_overdue_cancellations():
+            self._start_action("cancel", cancellation)
+
+    def _handle_unrecorded_delivery(self, delivery: Delivery) -> None:
+        """Without a history, any past alert that reaches the threshold may have sounded before the boot."""
+        alarm, alert = self._unrecorded_alarm, delivery.certificate.alert
+        if any(map(self._alarm.has_sounded, delivery.event_ids)):
+            return
+        for cancellation, _ in alarm.list_actions(delivery):
+            self._start_task(self._cancel_unrecorded_alert(cancellation))
+        is_recent = time.time() < alert.issued_time + self._config.timeout_s
+        if alert.status == "active" and is_recent and alarm.has_sounded(delivery.warning_id):
+            self._unrecorded_activations.append(_Activation(delivery, time.monotonic(), is_restored=True))
+
+    async def _cancel_unrecorded_alert(self, cancellation: Delivery) -> None:
+        await asyncio.sleep(_CATCH_UP_S)
+        self._mark_cancelled(cancellation)
+        if self._history.is_missing:
             self._start_action("cancel", cancellation)
 
     def _assign_warning_id(self, delivery: Delivery) -> Delivery:
@@ -143,14 +188,24 @@ class Siren:
 
     def _start_action(self, action: AlarmAction, delivery: Delivery) -> None:
         if action == "sound":
-            task = self._start_task(self._sound_alert(delivery, set(self._cancel_tasks)))
-            self._activations.append(_Activation(delivery, time.monotonic(), task=task))
-            return
-        self._mark_cancelled(delivery)
-        if self._is_siren_needed(delivery, time.monotonic()):
-            self._start_task(self._defer_cancellation(delivery, time.monotonic()))
+            self._activations.append(activation := _Activation(delivery, time.monotonic()))
+            self._queue_command(self._pending_alarms, activation)
         else:
-            self._start_cancellation(delivery)
+            self._mark_cancelled(delivery)
+            if self._is_siren_needed(delivery, time.monotonic()):
+                _logger.info("the cancellation of warning %s waits for another alarm", delivery.warning_id)
+            if self._config.cancel_command is not None:
+                self._queue_command(self._pending_cancellations, _Cancellation(delivery, time.monotonic()))
+
+    def _queue_command(self, queue: list[_ItemT], item: _ItemT) -> None:
+        async def poll_queues() -> None:
+            while item in queue:
+                await asyncio.sleep(_POLL_INTERVAL_S)
+                self._start_due_commands()
+
+        queue.append(item)
+        self._start_due_commands()
+        self._start_task(poll_queues())
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         self._tasks.add(task := asyncio.create_task(coroutine))
@@ -158,65 +213,104 @@ class Siren:
         return task
 
     def _mark_cancelled(self, cancellation: Delivery) -> None:
-        for activation in self._activations:
+        for activation in (*self._activations, *self._unrecorded_activations):
             if activation.delivery.event_ids & cancellation.event_ids:
                 activation.is_cancelled = True
 
-    async def _sound_alert(self, delivery: Delivery, cancel_tasks: set[asyncio.Task[None]]) -> None:
-        if cancel_tasks:
-            # A `cancel_command` that has just started would stop this alarm too.
-            timeout_s = _DRILL_WAIT_S_MAX if delivery.certificate.alert.drill else _COMMAND_WAIT_S_MAX
-            _, running_tasks = await asyncio.wait(cancel_tasks, timeout=timeout_s)
-            if any(item.delivery is delivery and item.is_cancelled for item in self._activations):
-                return
-            if running_tasks:
-                self._start_task(self._repeat_alarm(delivery, running_tasks))
-        variables = self._build_variables(delivery)
+    def _start_due_commands(self) -> None:
+        """Start each queued command that need not wait any longer. No other code decides their order."""
+        now, is_cancellation_imminent = time.monotonic(), False
+        is_sound_starting = any(
+            item.task in self._sound_tasks and now < item.start_time + _COMMAND_WAIT_S_MAX
+            for item in self._activations
+        )
+        # A first run replaces any repeat, so it comes later in this loop.
+        for item in sorted(self._pending_cancellations, key=lambda item: not item.repeat_count):
+            is_backing_off = self._sound_tasks and now < item.received_time + (2**item.repeat_count - 1)
+            if is_backing_off or self._is_siren_needed(item.delivery, item.received_time):
+                continue
+            if is_sound_starting:
+                is_cancellation_imminent = True
+            else:
+                self._start_cancel_command(item)
+        for activation in list(self._pending_alarms):
+            wait_s = _DRILL_WAIT_S_MAX if activation.delivery.certificate.alert.drill else _COMMAND_WAIT_S_MAX
+            if (
+                self._cancel_tasks or is_cancellation_imminent
+            ) and now < activation.start_time + wait_s - _POLL_INTERVAL_S:
+                continue
+            self._pending_alarms.remove(activation)
+            if not activation.is_cancelled:
+                self._start_sound_command(activation)
+
+    def _start_sound_command(self, activation: _Activation) -> None:
+        # One alarm must not have two players, even if its command has left one in the background.
+        if activation.task is not None:
+            activation.task.cancel()
+        if activation.process is not None:
+            _kill_group(activation.process)
+        activation.start_time, activation.process = time.monotonic(), None
+        activation.task = self._track_command(self._sound_alert(activation), self._sound_tasks)
+
+    def _start_cancel_command(self, cancellation: _Cancellation) -> None:
+        self._pending_cancellations.remove(cancellation)
+        self._discard_repeats()
+        self._cancellation_count += 1
+        earlier_tasks = {item.task for item in self._activations}
+        coroutine = self._cancel_alert(cancellation, bool(self._sound_tasks), earlier_tasks)
+        self._track_command(coroutine, self._cancel_tasks)
+
+    def _track_command(
+        self, coroutine: Coroutine[Any, Any, None], running_tasks: set[asyncio.Task[None]]
+    ) -> asyncio.Task[None]:
+        def handle_exit(task: asyncio.Task[None]) -> None:
+            running_tasks.discard(task)
+            if not task.cancelled():
+                self._start_due_commands()
+
+        running_tasks.add(task := self._start_task(coroutine))
+        task.add_done_callback(handle_exit)
+        return task
+
+    def _discard_repeats(self) -> None:
+        """A later command now decides the siren's state."""
+        for item in [item for item in self._pending_cancellations if item.repeat_count]:
+            self._pending_cancellations.remove(item)
+            self._history.add_delivery(item.delivery)
+
+    async def _sound_alert(self, activation: _Activation) -> None:
+        def record_start(process: Process) -> None:
+            activation.process = process
+            self._history.add_delivery(delivery)
+
+        variables = self._build_variables(delivery := activation.delivery)
         if delivery.is_expired:
-            self._mark_cancelled(delivery)
+            activation.is_cancelled = True
             _logger.error("warning %s expired before the siren command could start", delivery.warning_id)
         else:
-            await self._sound_siren(variables, partial(self._history.add_delivery, delivery))
+            self._discard_repeats()
+            await self._sound_siren(variables, record_start)
 
-    async def _repeat_alarm(self, delivery: Delivery, cancel_tasks: set[asyncio.Task[None]]) -> None:
-        """A `cancel_command` that ends after the alarm's start may have stopped it."""
-        await asyncio.wait(cancel_tasks)
-        if not any(item.delivery is delivery and item.is_cancelled for item in self._activations):
-            self._activations.append(_Activation(delivery, time.monotonic(), task=asyncio.current_task()))
-            await self._sound_alert(delivery, cancel_tasks)
-
-    async def _defer_cancellation(self, cancellation: Delivery, received_time: float) -> None:
-        """`cancel_command` stops the one siren that all warnings share, so it waits for any real alarm."""
-        _logger.info("the cancellation of warning %s waits for another alarm", cancellation.warning_id)
-        while self._is_siren_needed(cancellation, received_time):
-            await asyncio.sleep(_POLL_INTERVAL_S)
-        self._start_cancellation(cancellation)
-
-    def _start_cancellation(self, cancellation: Delivery) -> None:
-        self._cancel_tasks.add(task := self._start_task(self._cancel_alert(cancellation)))
-        task.add_done_callback(self._cancel_tasks.discard)
-
-    async def _cancel_alert(self, cancellation: Delivery) -> None:
-        if self._config.cancel_command is None:
-            return
-        start_time = time.monotonic()
-        for item in list(self._activations):
-            remaining_s = item.start_time + _COMMAND_WAIT_S_MAX - time.monotonic()
-            is_own = item.delivery.event_ids & cancellation.event_ids
-            if is_own and item.task is not None and not item.task.done() and remaining_s > 0:
-                await asyncio.wait([item.task], timeout=remaining_s)
-                if self._is_siren_needed(cancellation, start_time):
-                    self._start_task(self._defer_cancellation(cancellation, start_time))
-                    return
-        self._cancellation_count += 1
-        await self._run_command(
-            self._config.cancel_command, self._build_variables(cancellation), lambda: None
-        )
-        # Only now, so that the next boot repeats a command that was interrupted.
-        self._history.add_delivery(cancellation)
+    async def _cancel_alert(
+        self, cancellation: _Cancellation, needs_repeat: bool, earlier_tasks: set[asyncio.Task[None] | None]
+    ) -> None:
+        delivery, command = cancellation.delivery, self._config.cancel_command or ()
+        await self._run_command(command, self._build_variables(delivery), lambda _process: None)
+        later_alarms = [item for item in self._activations if item.task and item.task not in earlier_tasks]
+        for activation in later_alarms:
+            if not activation.is_cancelled and not activation.delivery.is_expired:
+                self._start_sound_command(activation)
+        if needs_repeat and not later_alarms:
+            self._discard_repeats()
+            repeat = _Cancellation(delivery, time.monotonic(), cancellation.repeat_count + 1)
+            self._queue_command(self._pending_cancellations, repeat)
+        else:
+            # Only now, so that the next boot repeats a command that was interrupted.
+            self._history.add_delivery(delivery)
 
     def _is_siren_needed(self, cancellation: Delivery, received_time: float) -> bool:
-        return any(self._needs_siren(item, cancellation, received_time) for item in self._activations)
+        activations = (*self._activations, *self._unrecorded_activations)
+        return any(self._needs_siren(item, cancellation, received_time) for item in activations)
 
     def _needs_siren(self, activation: _Activation, cancellation: Delivery, received_time: float) -> bool:
         """A command that has exited may have latched the siren, so its alarm counts for `timeout_s`.
@@ -225,9 +319,9 @@ class Siren:
         """
         alert, cancelled_alert = activation.delivery.certificate.alert, cancellation.certificate.alert
         start_time, duration_s = activation.start_time, self._config.timeout_s
-        is_running = activation.task is not None and not activation.task.done()
+        is_running = activation.task in self._sound_tasks
         # A cancellation that has been deferred must not stop a drill that began meanwhile.
-        is_later = not activation.is_restored and start_time > received_time + _COMMAND_WAIT_S_MAX
+        is_later = activation.task is not None and start_time > received_time
         if activation.is_cancelled or (alert.drill and not is_later):
             return False
         if is_running:
@@ -238,7 +332,7 @@ class Siren:
             duration_s = min(duration_s, PICK_AGE_S_MAX)
         return time.monotonic() < start_time + duration_s
 
-    async def _sound_siren(self, variables: dict[str, str], on_started: Callable[[], None]) -> None:
+    async def _sound_siren(self, variables: dict[str, str], on_started: Callable[[Process], None]) -> None:
         cancellation_count = self._cancellation_count
         failure = await self._run_command(self._config.command, variables, on_started)
         # The cancel command may have killed this one.
@@ -246,14 +340,14 @@ class Siren:
             self._history.set_failure(failure)
 
     async def _run_command(
-        self, command: Command, variables: dict[str, str], on_started: Callable[[], None]
+        self, command: Command, variables: dict[str, str], on_started: Callable[[Process], None]
     ) -> str | None:
         """Return why `command` failed, or None."""
         try:
             process = await asyncio.create_subprocess_exec(
                 *command, stdin=asyncio.subprocess.DEVNULL, env=os.environ | variables, start_new_session=True
             )
-            on_started()
+            on_started(process)
             failure = await _wait_for_exit(process, self._config.timeout_s)
         except OSError as error:
             failure = f"could not start: {error.strerror}"
@@ -272,15 +366,22 @@ def _format_variables(event_id: str, is_drill: bool, magnitude: float, shaking: 
     }
 
 
-async def _wait_for_exit(process: asyncio.subprocess.Process, timeout_s: float) -> str | None:
+def _kill_group(process: Process) -> bool:
+    """Return whether the group was signalled. It is not if another process has reused the ID."""
+    if process.returncode is None or not os.path.exists(f"/proc/{process.pid}"):
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            os.killpg(process.pid, signal.SIGKILL)
+            return True
+    return False
+
+
+async def _wait_for_exit(process: Process, timeout_s: float) -> str | None:
     try:
         exit_code = await asyncio.wait_for(process.wait(), timeout_s)
     except TimeoutError:
         return f"exceeded timeout_s={timeout_s:g}"
     finally:
         # Also when the node stops, since nothing would enforce `timeout_s` afterwards.
-        if process.returncode is None:
-            with contextlib.suppress(ProcessLookupError, PermissionError):
-                os.killpg(process.pid, signal.SIGKILL)
-                await process.wait()
+        if process.returncode is None and _kill_group(process):
+            await process.wait()
     return f"exited with code {exit_code}" if exit_code else None

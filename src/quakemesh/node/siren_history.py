@@ -33,12 +33,15 @@ class SirenHistory:
         self.path = data_directory / _FILE_NAME
         self.deliveries: deque[Delivery] = deque(maxlen=_DELIVERY_COUNT_MAX)
         self.failure: str | None = None
+        self.is_missing = False
+        """Whether the file is absent, unreadable or still being read."""
         self._has_changed = asyncio.Event()
         self._load_task: asyncio.Task[None] | None = None
         self.on_loaded: Callable[[list[Delivery]], None] = lambda _deliveries: None
 
     async def load_deliveries(self) -> None:
         """If the disk is slow, return early. The read continues, and ends with a call of `on_loaded`."""
+        self.is_missing = True
         self._load_task = asyncio.create_task(self._read_file())
         _, pending = await asyncio.wait([self._load_task], timeout=_LOAD_TIMEOUT_S)
         if pending:
@@ -58,6 +61,7 @@ class SirenHistory:
         if not self._has_changed.is_set():
             self.failure = stored.failure
         self.deliveries = deque([*stored.deliveries, *self.deliveries], _DELIVERY_COUNT_MAX)
+        self.is_missing = False
         self.on_loaded(stored.deliveries)
 
     def add_delivery(self, delivery: Delivery) -> None:
