@@ -1,4 +1,4 @@
-# A misdated first SeedLink record hides the next ones
+# A misdated first SeedLink record hid the next ones
 
 **Found by:** the second tester of the sensors' fixes (a model)
 
@@ -6,6 +6,8 @@
 
 **Cause:** The first record of a connection is trusted, so the next 10 s look like backfill.
 
-**Still open:** No fix was tried. The node's clock could decide between the two.
+**Fix:** A first record that is ahead of the node's clock is not trusted until another continues it.
 
-**Test:** `test_misdated_first_seedlink_record_does_not_hide_the_next_ones`, expected to fail
+**Cost:** A node with a slow clock can accept one backfilled record after it connects.
+
+**Test:** `test_misdated_first_seedlink_record_does_not_hide_the_next_ones`

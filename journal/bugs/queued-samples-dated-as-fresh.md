@@ -8,5 +8,7 @@
   Samples that may be either old or fresh are skipped.
 - **Cost:** The first packet after a real outage is dated before it, and up to 0.1 s after it is skipped. A script that
   itself holds old samples back for over 0.1 s after the pause still needs a time column.
-- **Open:** An OpenEEW message that follows a lost one is dated one packet early. A test of this is expected to fail.
+- **Then:** An OpenEEW message that followed a lost one was dated one packet early. Its `device_t`, plus the offset of the
+  promptest message, is now a lower limit. Whole seconds cannot show every loss of under a second, so a shorter message
+  can still be dated one packet early.
 - **Test:** `tests/node/sensors/test_irregular_streams.py`.

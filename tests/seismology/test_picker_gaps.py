@@ -53,7 +53,12 @@ def test_sensors_that_stop_following_the_ground_during_shaking_do_not_pick(has_n
         assert 75 < max(pick_arrival_times(signal.build_blocks(start_time=50.0))) < 78.9, f"{node_index=}"
 
 
-@pytest.mark.xfail(reason="the whitening filter needs 2.5 s without a gap", strict=True)
+@pytest.mark.parametrize("onset_time", [0.6, 1.0, 2.5])
+def test_wave_just_after_the_start_is_picked(onset_time):
+    blocks = Signal(5).add_wave(onset_time, 1.0).build_blocks()
+    assert pick_arrival_times(blocks) == pytest.approx([onset_time], abs=0.02)
+
+
 def test_aftershock_weaker_than_the_coda_is_picked_just_after_a_lost_packet():
     signal = Signal(25).add_wave(5.0, 2.0, 15.0, 1.5, axis=0).add_wave(5.0, 0.8, 15.0, 1.3)
     blocks = drop_packets(signal.add_wave(20.0, 0.1, frequency_hz=8.0), 18.5, 1)

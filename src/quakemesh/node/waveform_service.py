@@ -20,7 +20,7 @@ from quakemesh.mesh.effects import Delivery
 from quakemesh.node.peak_attribution import Arrival, find_peak_interval
 from quakemesh.node.recording_files import RecordingFiles, UnfinishedRecording
 from quakemesh.node.waveform_buffer import WaveformBuffer
-from quakemesh.protocol.waveforms import RECORDINGS, Recording, Segment
+from quakemesh.protocol.waveforms import RECORDING_PARTS, RECORDINGS, Recording, Segment, split_recording
 from quakemesh.seismology.types import Station
 from quakemesh.waiting import wait_for_event
 
@@ -180,7 +180,15 @@ class WaveformService:
 
     def _upload_recording(self, uploader: Uploader, event_id: str) -> bool:
         recording = self._files.read_recording(event_id)
-        return recording is None or uploader.send_request(RECORDINGS, recording)
+        if recording is None:
+            return True
+        try:
+            return uploader.send_request(RECORDINGS, recording)
+        except OSError as error:
+            logger.info("uploading a recording in parts", extra={"error": error})
+        # In random order, so that interrupted attempts add up, also at each of several catalog processes.
+        random.shuffle(parts := split_recording(recording))
+        return any(uploader.send_request(RECORDING_PARTS, part) for part in parts)
 
 
 async def _call_and_log(function: Callable[[], _ResultT], failure_message: str) -> _ResultT | None:

@@ -1,5 +1,6 @@
 """A node's recording of one quake, as it is stored and uploaded."""
 
+import hashlib
 import math
 from collections.abc import Iterable
 from typing import Annotated, TypeVar
@@ -9,11 +10,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from quakemesh.protocol.alerts import EventId
-from quakemesh.protocol.catalog_requests import Endpoint
+from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX, Endpoint
+from quakemesh.protocol.decoding import decode_untrusted
 
 SAMPLE_TYPE = np.dtype(("<f4", 3))
 """East, north and vertical acceleration in m/s²."""
 PEAK_ACCELERATION_MAX = 1000.0
+
+_PART_BYTES = 8192
 
 _FloatT = TypeVar("_FloatT", np.float32, np.float64)
 
@@ -81,3 +85,31 @@ def measure_peak(segments: Iterable[Segment]) -> float | None:
 
 RECORDINGS = Endpoint("recording", "/v1/recordings", Recording, bool)
 """The response is false if the catalog does not have the event yet."""
+
+
+class RecordingPart(msgspec.Struct, frozen=True):
+    """A slice of an encoded `Recording`, for an uplink that cannot carry it within one request's timeout."""
+
+    digest: Annotated[bytes, msgspec.Meta(max_length=64)]
+    part_index: Annotated[int, msgspec.Meta(ge=0, lt=UPLOAD_BYTES_MAX // _PART_BYTES)]
+    data: Annotated[bytes, msgspec.Meta(max_length=_PART_BYTES)]
+
+
+def split_recording(recording: Recording) -> list[RecordingPart]:
+    content = msgspec.msgpack.encode(recording)
+    digest, offsets = hashlib.blake2b(content).digest(), range(0, len(content), _PART_BYTES)
+    return [
+        RecordingPart(digest, index, content[offset : offset + _PART_BYTES])
+        for index, offset in enumerate(offsets)
+    ]
+
+
+def join_recording(digest: bytes, parts: dict[int, bytes]) -> Recording | None:
+    """Return None while a part is missing. Raises VerificationError if the content is invalid."""
+    content = b"".join(parts[index] for index in sorted(parts))
+    is_complete = hashlib.blake2b(content).digest() == digest
+    return decode_untrusted(content, Recording, "recording") if is_complete else None
+
+
+RECORDING_PARTS = Endpoint("recording part", "/v1/recording-parts", RecordingPart, bool)
+"""The response is true once the catalog has stored the whole recording."""

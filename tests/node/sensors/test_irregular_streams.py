@@ -178,7 +178,6 @@ def test_file_loses_only_the_record_whose_integrity_check_fails(tmp_path, caplog
     assert "integrity" in caplog.text
 
 
-@pytest.mark.xfail(reason="a lost message looks like a delayed one", strict=True, raises=AssertionError)
 def test_openeew_message_after_a_lost_one_has_its_own_time():
     decoder = OpenEewDecoder(OpenEewConfig("localhost", "a", sample_rate_hz=32))
     for second in (1, 2, 4):
@@ -187,8 +186,20 @@ def test_openeew_message_after_a_lost_one_has_its_own_time():
     assert block.start_time == pytest.approx(3.13, abs=0.1)
 
 
-@pytest.mark.xfail(reason="a connection's first record is trusted", strict=True, raises=ValueError)
-def test_misdated_first_seedlink_record_does_not_hide_the_next_ones():
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_openeew_tells_lost_messages_from_delayed_ones(is_lost):
+    decoder = OpenEewDecoder(OpenEewConfig("localhost", "a", sample_rate_hz=31.25))
+    for index in range(200):
+        if is_lost and index % 9 == 5:
+            continue
+        end_time, delay_s = 100.3 + 1.024 * index, 0.9 * (not is_lost and index % 9 == 5)
+        message = {"device_id": "a", "device_t": int(end_time), **{axis: [index] * 32 for axis in "xyz"}}
+        block = decoder.decode_block(json.dumps(message).encode(), end_time + delay_s)
+        assert block.start_time == pytest.approx(end_time - 0.992, abs=0.01), f"{index=}"
+
+
+def test_misdated_first_seedlink_record_does_not_hide_the_next_ones(monkeypatch):
+    monkeypatch.setattr("time.time", lambda: START_TIME + 10)
     decoder = seedlink.RecordDecoder(SeedLinkConfig("127.0.0.1", "XX", "HOME", 1.0))
     decoder.decode_blocks(encode_records(axes="E", start_time=START_TIME + 3600), monotonic_time=0)
     assert np.array_equal(join_samples(decoder.decode_blocks(encode_records(), monotonic_time=1)), COUNTS)

@@ -16,8 +16,9 @@ from quakemesh.catalog.decision_store import select_event_roster
 from quakemesh.catalog.events import Event
 from quakemesh.catalog.recording_store import insert_recording, select_peaks
 from quakemesh.catalog.roster_archive import merge_stations, select_quarantined_nodes
+from quakemesh.errors import VerificationError
 from quakemesh.protocol.roster import Roster
-from quakemesh.protocol.waveforms import RECORDINGS, Recording
+from quakemesh.protocol.waveforms import RECORDING_PARTS, RECORDINGS, Recording, RecordingPart, join_recording
 from quakemesh.seismology.coverage import PUBLIC_AREA_DEGREES
 from quakemesh.seismology.ground_motion import compute_intensity
 from quakemesh.seismology.types import StationTable
@@ -33,6 +34,11 @@ async def post_recording(request: web.Request) -> web.Response:
     return await answer_member(request, RECORDINGS, _store_recording)
 
 
+@routes.post(RECORDING_PARTS.path)
+async def post_recording_part(request: web.Request) -> web.Response:
+    return await answer_member(request, RECORDING_PARTS, _store_part)
+
+
 @routes.get("/v1/events/{event_id}/shaking")
 async def get_shaking_map(request: web.Request) -> web.Response:
     catalog = request.app[CATALOG]
@@ -45,6 +51,19 @@ async def get_shaking_map(request: web.Request) -> web.Response:
 async def _store_recording(catalog: Catalog, node_index: int, recording: Recording) -> bool:
     node_bytes_max = round(catalog.config.waveform_gib_max * 2**30 / len(catalog.roster))
     return await catalog.write(insert_recording, node_index, recording, node_bytes_max)
+
+
+async def _store_part(catalog: Catalog, node_index: int, part: RecordingPart) -> bool:
+    key = node_index, part.digest
+    parts = catalog.recording_parts[key] = catalog.recording_parts.get(key, {}) | {part.part_index: part.data}
+    try:
+        recording = join_recording(part.digest, parts)
+    except VerificationError as error:
+        raise web.HTTPForbidden(text=str(error)) from error
+    if recording is None:
+        return False
+    del catalog.recording_parts[key]
+    return await _store_recording(catalog, node_index, recording)
 
 
 def _select_areas(connection: sa.Connection, roster: Roster, event: Event) -> list[dict[str, float]]:

@@ -4,6 +4,7 @@ The samples are in the object `traces` (main firmware), in a list of such object
 or at the top level (the public archive). They are in gal, and `device_t` is the time of the last one.
 """
 
+import math
 import ssl
 import time
 from collections import deque
@@ -29,6 +30,7 @@ _GAL_PER_M_S2 = 100.0
 _KEEPALIVE_S = 10
 _QUEUE_LENGTH_MAX = 256
 _RECENT_BLOCK_COUNT = 32
+_CLOCK_DRIFT_MAX = 1e-4
 
 
 class _Axes(msgspec.Struct):
@@ -51,6 +53,8 @@ class OpenEewDecoder:
         self._recent_counts: deque[list[list[float]]] = deque(maxlen=_RECENT_BLOCK_COUNT)
         self._clock = SampleClock()
         self._is_time_whole = False
+        self._offset_s = math.inf
+        """The receipt time minus `device_t` of the promptest message."""
 
     def decode_block(self, payload: bytes, received_time: float) -> SampleBlock | None:
         """Return None for a message that is skipped. Raises `ValueError` for a malformed one."""
@@ -85,7 +89,14 @@ class OpenEewDecoder:
         latest_time = compute_start_time(received_time, sample_count, sample_rate_hz)
         follows_outage = start_time is None or latest_time - start_time > LONG_BACKLOG_S
         is_fresh = abs(received_time - device_time) <= LONG_BACKLOG_S
-        return latest_time if follows_outage and is_fresh else start_time
+        duration_s = sample_count / sample_rate_hz
+        self._offset_s = min(self._offset_s + _CLOCK_DRIFT_MAX * duration_s, received_time - device_time)
+        if start_time is None or (follows_outage and is_fresh):
+            return latest_time if is_fresh else None
+        # Only `device_t` tells a lost predecessor from a delay.
+        missing_s = device_time + self._offset_s - (start_time + duration_s)
+        lost_count = math.ceil(missing_s / duration_s) if is_fresh and missing_s > 0 else 0
+        return min(start_time + lost_count * duration_s, latest_time)
 
 
 def stream_openeew(config: OpenEewConfig) -> BlockStream:

@@ -44,7 +44,7 @@ class RecordDecoder:
         self._latest_times: dict[str, tuple[float, float]] = {}
         """The start and the monotonic time of receipt of each channel's latest record that continued another.
 
-        A single misdated record thus cannot make the correct ones look old.
+        The first counts too, unless it is in the future. One misdated record thus cannot hide the others.
         """
 
     def decode_blocks(self, record: bytes, monotonic_time: float) -> list[SampleBlock]:
@@ -66,7 +66,8 @@ class RecordDecoder:
         blocks = align_trace(self._aligner, trace)
         if is_accelerometer_channel(stats.channel):
             end_times, start_time = self._end_times[stats.channel], stats.starttime.timestamp
-            if not end_times or any(abs(start_time - end_time) <= GAP_S_MAX for end_time in end_times):
+            is_first = not end_times and start_time < time.time() + _TRANSPORT_JITTER_S
+            if is_first or any(abs(start_time - end_time) <= GAP_S_MAX for end_time in end_times):
                 self._latest_times[stats.channel] = start_time, monotonic_time
             end_times.append(stats.endtime.timestamp + stats.delta)
         return blocks

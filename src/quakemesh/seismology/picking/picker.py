@@ -30,7 +30,6 @@ from quakemesh.seismology.types import AmplitudeUpdate, PhaseHint, SampleBlock, 
 STA_S = 0.1
 LTA_S = 10.0
 TRIGGER_RATIO = 4.0
-WARM_UP_S = 3.0
 CONFIRMATION_S = 0.03
 GLITCH_TIMEOUT_S = 0.3
 GAP_S_MAX = 0.25
@@ -41,6 +40,8 @@ _JITTER_S_MAX = 0.105
 # A shorter STA would fluctuate up to the threshold on sensor noise at low sample rates.
 _STA_LENGTH_MIN = 8
 _CONFIRMATION_LENGTH_MIN = 2
+# The LTA starts as a mean of all samples, so the STA cannot exceed it `TRIGGER_RATIO` times any sooner.
+_WARM_UP_STA_COUNT = TRIGGER_RATIO + 1
 _RETEST_INTERVAL_S = 0.01
 _DEGLITCHED_RATIO = 2.5
 # At these times (s) after a crossing, a lower ratio over all its samples confirms a weak onset. The longer
@@ -63,8 +64,12 @@ class _Crossing:
     is_whitened: bool
 
 
+def compute_warm_up_s(sample_rate_hz: float) -> float:
+    return _WARM_UP_STA_COUNT * max(STA_S, _STA_LENGTH_MIN / sample_rate_hz)
+
+
 class Picker:
-    """Picks one sensor's stream. It is ready `WARM_UP_S` after the first sample at a new sample rate."""
+    """Picks one sensor's stream. Each new sample rate starts a warm-up of `compute_warm_up_s`."""
 
     def __init__(self) -> None:
         self._stream: _StreamPicker | None = None
@@ -102,7 +107,7 @@ class _StreamPicker:
         # Halfway between two samples, where rounding errors cannot change the comparison.
         self._gap_s_max = (self._count_samples(GAP_S_MAX) + 0.5) / sample_rate_hz
         self._latest_time = self._end_time = start_time
-        self._ready_count = self._count_samples(WARM_UP_S)
+        self._ready_count = self._count_samples(compute_warm_up_s(sample_rate_hz))
         """An earlier crossing may be shaking that began before the first sample, or inside a gap."""
         self._crossing: _Crossing | None = None
         self._trackers: list[AmplitudeTracker] = []
@@ -179,7 +184,7 @@ class _StreamPicker:
         """The whitening filter would take the discontinuity in a coda for a new source."""
         if self._crossing is not None and self._crossing.is_whitened:
             self._crossing = None
-        self._sta_lta.whitening.reset()
+        self._sta_lta.whitening.follows_gap = True
 
     def _handle_gap(self, gap_s: float) -> None:
         """If the ground was quiet before a short gap, one STA length shows whether it still is."""

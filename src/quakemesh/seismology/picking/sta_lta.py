@@ -64,6 +64,10 @@ class StaLta:
         """Return up to `sample_count` of the latest vertical samples through `response`, oldest first."""
         values = [sample[2] for sample in self.get_raw(sample_count + len(response) - 1)]
         errors = np.convolve(values, response, "valid").tolist() if len(values) >= len(response) else []
+        for age, difference in enumerate(islice(self.whitening.differences, len(values))):
+            if math.isnan(difference):
+                for index in range(max(0, len(errors) - 1 - age), min(len(errors), len(values) - 1 - age)):
+                    errors[index] = 0.0
         return [(0.0, 0.0, error) for error in errors]
 
     def restart_filter(self) -> None:
@@ -128,10 +132,12 @@ class StaLta:
             if sta > sta_peak:
                 sta_peak = sta
             if is_shaking:
-                differences.appendleft(sample[2] - previous_sample[2])
+                differences.appendleft(math.nan if whitening.follows_gap else sample[2] - previous_sample[2])
+                whitening.follows_gap = False
                 if coefficients:
                     error = sum(map(mul, coefficients, differences))
-                    whitened_sta += whitened_weight * (error * error - whitened_sta)
+                    if not math.isnan(error):
+                        whitened_sta += whitened_weight * (error * error - whitened_sta)
             previous_sample = sample
             if (sta > trigger_ratio * lta and sta > sta_min) or whitened_sta > whitened_sta_min:
                 self.is_above_threshold, self.previous_lta = True, previous_lta

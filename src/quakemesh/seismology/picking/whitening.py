@@ -32,12 +32,13 @@ _EPSILON = 1e-12
 class WhiteningFilter:
     """`StaLta` appends to `differences`, and updates `sta` while there are `coefficients`.
 
-    `differences` has the latest first.
+    `differences` has the latest first. The one across a gap is NaN, and so is every error that depends on it.
     """
 
     def __init__(self, sample_rate_hz: float) -> None:
         self.differences: deque[float] = deque(maxlen=round(_HISTORY_S * sample_rate_hz))
         self.coefficients: list[float] = []
+        self.follows_gap = False
         self._stride = max(1, round(_TAP_INTERVAL_S * sample_rate_hz))
         self._sample_rate_hz = sample_rate_hz
         self.sta = 0.0
@@ -59,6 +60,11 @@ class WhiteningFilter:
         # At high sample rates, each coefficient applies to the sum of `_stride` differences.
         sums = np.convolve(values[: -self._excluded_count], np.ones(self._stride), "valid")
         lagged = sums[np.arange(self._lags[-1], len(sums)) - self._lags[:, None]]
+        fitted_count = lagged.shape[1]
+        if np.isnan(sums).any():
+            lagged = lagged[:, ~np.isnan(lagged).any(axis=0)]
+        if 2 * lagged.shape[1] < fitted_count:
+            return math.inf
         covariance = lagged @ lagged.T / lagged.shape[1]
         floor_energy = _FLOOR_M_S2**2 + _FLOOR_ENERGY_SHARE * covariance.item(0)
         covariance.flat[:: len(lagged) + 1] += floor_energy
@@ -66,7 +72,7 @@ class WhiteningFilter:
             self._stride
         )
         self.coefficients = response.tolist()
-        sta_peak = self._update_sta(values)[: lagged.shape[1]].max()
+        sta_peak = self._update_sta(values)[:fitted_count].max()
         return float(sta_peak + floor_energy * response @ response)
 
     def compute_response(self) -> FloatArray:
@@ -77,7 +83,7 @@ class WhiteningFilter:
 
     def compute_errors(self, sample_count: int) -> FloatArray:
         """Return up to `sample_count` of the latest prediction errors, oldest first."""
-        return np.convolve(self._get_values(), self.coefficients, "valid")[-sample_count:]
+        return np.nan_to_num(np.convolve(self._get_values(), self.coefficients, "valid")[-sample_count:])
 
     def measure_deglitched_energy(self, sample_count: int) -> float:
         """Return the mean energy of the latest `sample_count` errors that two impulses cannot explain."""
@@ -94,7 +100,7 @@ class WhiteningFilter:
 
     def _update_sta(self, values: FloatArray) -> FloatArray:
         """Set `sta` from `values`, and return its course."""
-        energies = np.convolve(values, self.coefficients, "valid") ** 2
+        energies = np.nan_to_num(np.convolve(values, self.coefficients, "valid")) ** 2
         growth = (1 - 1 / self.sta_length) ** -np.arange(len(energies))
         stas: FloatArray = (energies * growth).cumsum() / growth / self.sta_length
         self.sta = stas.item(-1)
