@@ -19,6 +19,9 @@ of up to 0.25 s, the filter skips only the errors that span it.
 | Third second | 261 | 138 | 40 |
 | Fourth second, which was always picked | 253 | 112 | 24 |
 
+**Tried and failed:** The shorter warm-up alone, with which the table was measured. A real station picked noise of 0.003 m/s² after 2.6 s.
+The noise floor is now 0.002 m/s² in the first 3 s.
+
 **Cost:** A node that starts between P and S picks the S wave more often. A longer gap in a coda still suspends the filter for
 3 s, because a rupture may have begun in it.
 

@@ -127,7 +127,8 @@ async def test_faulty_sensor_is_reported_and_its_silence_is_no_evidence(configs,
     assert f"sensor   PROBLEM  {expected_text}" in output
 
 
-async def test_node_is_no_witness_from_its_first_heartbeat_until_its_picker_is_ready(configs):
+async def test_node_is_no_witness_from_its_first_heartbeat_until_its_picker_is_ready(configs, monkeypatch):
+    monkeypatch.setattr("quakemesh.seismology.picking.picker.compute_warm_up_s", lambda _: 3.0)
     reports, run_timers = [], MeshNode.run_timers
 
     def record_state(node, now, *arguments):
@@ -148,7 +149,7 @@ async def test_faulty_sensor_counts_while_its_pick_is_fresh(configs, monkeypatch
     with mock.patch.object(MeshNode, "set_sensing", return_value=Effects()) as set_sensing:
 
         def format_reports():
-            return "".join(str(int(call.args[0])) for call in set_sensing.call_args_list)
+            return "".join(str(int(call.args[2:] == (True,))) for call in set_sensing.call_args_list)
 
         async with run_nodes(configs[:1], signal.build_blocks()):
             await wait_until(lambda: "0111" in format_reports())

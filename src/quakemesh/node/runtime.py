@@ -117,6 +117,7 @@ class NodeRuntime:
                     "status": alert.status,
                     "magnitude": round(alert.solution.magnitude, 1),
                     "drill": alert.drill,
+                    "warning_id": delivery.warning_id,
                 },
             )
         if self.siren is not None:

@@ -42,6 +42,8 @@ _STA_LENGTH_MIN = 8
 _CONFIRMATION_LENGTH_MIN = 2
 # The LTA starts as a mean of all samples, so the STA cannot exceed it `TRIGGER_RATIO` times any sooner.
 _WARM_UP_STA_COUNT = TRIGGER_RATIO + 1
+# The first seconds can be a lull in a site's noise, so a higher noise floor applies to them.
+_INITIAL_S, _INITIAL_NOISE_FLOOR_M_S2 = 3.0, 0.002
 _RETEST_INTERVAL_S = 0.01
 _DEGLITCHED_RATIO = 2.5
 # At these times (s) after a crossing, a lower ratio over all its samples confirms a weak onset. The longer
@@ -109,6 +111,7 @@ class _StreamPicker:
         self._latest_time = self._end_time = start_time
         self._ready_count = self._count_samples(compute_warm_up_s(sample_rate_hz))
         """An earlier crossing may be shaking that began before the first sample, or inside a gap."""
+        self._initial_count = self._count_samples(_INITIAL_S)
         self._crossing: _Crossing | None = None
         self._trackers: list[AmplitudeTracker] = []
 
@@ -146,13 +149,17 @@ class _StreamPicker:
 
     def _get_due_count(self) -> int:
         due_count = self._retrigger.due_count
+        if self._sta_lta.sample_count < self._initial_count:
+            due_count = min(due_count, self._initial_count)
         for tracker in self._trackers:
             due_count = min(due_count, tracker.due_count)
         return due_count if self._crossing is None else min(due_count, self._crossing.due_count)
 
     def _get_thresholds(self) -> tuple[float, float]:
         """Return those of the STA and the whitened STA. A crossing of the STA takes precedence."""
-        sta_min = max(self._retrigger.sta_min, TRIGGER_RATIO * NOISE_FLOOR_M_S2**2)
+        is_initial = self._sta_lta.sample_count < self._initial_count
+        floor_m_s2 = _INITIAL_NOISE_FLOOR_M_S2 if is_initial else NOISE_FLOOR_M_S2
+        sta_min = max(self._retrigger.sta_min, TRIGGER_RATIO * floor_m_s2**2)
         if self._crossing is None:
             return sta_min, self._retrigger.whitened_sta_min
         return sta_min if self._crossing.is_whitened else math.inf, math.inf
