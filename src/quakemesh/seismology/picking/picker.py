@@ -149,17 +149,13 @@ class _StreamPicker:
 
     def _get_due_count(self) -> int:
         due_count = self._retrigger.due_count
-        if self._sta_lta.sample_count < self._initial_count:
-            due_count = min(due_count, self._initial_count)
         for tracker in self._trackers:
             due_count = min(due_count, tracker.due_count)
         return due_count if self._crossing is None else min(due_count, self._crossing.due_count)
 
     def _get_thresholds(self) -> tuple[float, float]:
         """Return those of the STA and the whitened STA. A crossing of the STA takes precedence."""
-        is_initial = self._sta_lta.sample_count < self._initial_count
-        floor_m_s2 = _INITIAL_NOISE_FLOOR_M_S2 if is_initial else NOISE_FLOOR_M_S2
-        sta_min = max(self._retrigger.sta_min, TRIGGER_RATIO * floor_m_s2**2)
+        sta_min = max(self._retrigger.sta_min, TRIGGER_RATIO * NOISE_FLOOR_M_S2**2)
         if self._crossing is None:
             return sta_min, self._retrigger.whitened_sta_min
         return sta_min if self._crossing.is_whitened else math.inf, math.inf
@@ -236,7 +232,9 @@ class _StreamPicker:
         if self._is_ground_motion(crossing, elapsed_count):
             self._crossing = None
             self._retrigger.start_holdoff(TRIGGER_RATIO * crossing.background_energy)
-            return [self._emit_trigger(crossing)] if crossing.sample_count >= self._ready_count else []
+            is_faint = self._sta_lta.sta < TRIGGER_RATIO * _INITIAL_NOISE_FLOOR_M_S2**2
+            ready_count = max(self._ready_count, self._initial_count if is_faint else 0)
+            return [self._emit_trigger(crossing)] if crossing.sample_count >= ready_count else []
         if elapsed_count >= self._count_samples(GLITCH_TIMEOUT_S):
             self._remove_glitch(crossing)
         else:
