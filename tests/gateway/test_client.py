@@ -10,6 +10,7 @@ from quakemesh.gateway import network_clock
 from quakemesh.gateway.client import subscribe
 from quakemesh.gateway.config import UpstreamConfig
 from quakemesh.gateway.feed import EpochsUpdate, FeedState, StatusUpdate
+from quakemesh.gateway.history import PastDelivery
 from quakemesh.gateway.server import run_gateway
 from quakemesh.gateway.sources import build_keys_update
 from quakemesh.gateway.subscription import Subscription
@@ -100,6 +101,21 @@ async def test_alert_right_after_the_gateway_corrects_its_fast_clock_is_live(
     gateway.clock_offset_s = 0
     gateway.publish(StatusUpdate(True, 0))
     await assert_only_live_alert_arrives(network, gateway, client)
+
+
+@pytest.mark.parametrize("is_corrected", [False, True])
+async def test_slow_clock_of_a_gateway_does_not_revive_what_it_sends_as_expired(
+    network, gateway, connect_client, is_corrected
+):
+    gateway.clock_offset_s = -600
+    gateway.publish(StatusUpdate(True, -600))
+    client = await connect_client(gateway.url)
+    gateway.clock_offset_s = 0 if is_corrected else -600
+    gateway.publish(StatusUpdate(True, gateway.clock_offset_s))
+    gateway.publish(PastDelivery(network.issue_alert("old", age_s=55).certificate, "old"))
+    await asyncio.sleep(0.1)
+    gateway.publish(live := network.issue_alert("new"))
+    assert await client.wait_for_alerts(1) == [live.certificate]
 
 
 async def assert_only_live_alert_arrives(network, gateway, client):

@@ -9,10 +9,12 @@ from types import SimpleNamespace
 import aiohttp
 import msgspec
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
 
 from quakemesh.administration.orders import UnconfirmedOrderError, build_cancellation, execute_order
-from quakemesh.gateway.config import GatewayConfig, NtfyConfig, UpstreamConfig
+from quakemesh.gateway.config import GatewayConfig, NtfyConfig, UpstreamConfig, WebhookConfig
 from quakemesh.gateway.feed import FeedState, StatusUpdate
 from quakemesh.gateway.history import (
     VERSION_COUNT_MAX,
@@ -25,7 +27,8 @@ from quakemesh.gateway.history_file import HistoryFile
 from quakemesh.gateway.server import run_gateway
 from quakemesh.member.endpoint import MeshConfig
 from quakemesh.mesh.effects import Delivery
-from support.gateway.network import LATITUDE, LONGITUDE, open_stream
+from quakemesh.protocol.explanations import RenewedExplanation
+from support.gateway.network import LATITUDE, LONGITUDE, WEBHOOK_SECRET, open_stream
 from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, cancel_task, wait_for_port, wait_until
 
@@ -192,6 +195,44 @@ async def test_restarted_chained_gateway_cancels_where_only_an_earlier_version_s
         await read_alert()
     gateway.publish(cancellation)
     assert [request.headers["Title"] for request in await ntfy.wait_for_requests(1)] == ["Warning cancelled"]
+
+
+async def test_restarted_chained_gateway_on_a_slow_link_cancels_its_cap_messages(
+    network, gateway, start_chained_gateway, start_receiver, exit_stack
+):
+    async def forward_slowly(request):
+        async with aiohttp.request("GET", gateway.url + request.path_qs) as upstream:
+            await (response := web.StreamResponse()).prepare(request)
+            async for line in upstream.content:
+                await response.write(line)
+                await asyncio.sleep(0.02)
+        return response
+
+    proxy, receiver = (
+        await exit_stack.enter_async_context(RawTestServer(forward_slowly)),
+        await start_receiver(),
+    )
+    for status in ("active", "active", "cancelled"):
+        gateway.publish(network.issue_alert(age_s=40, status=status))
+    await start_chained_gateway(
+        SimpleNamespace(url=str(proxy.make_url("/"))),
+        webhook=(WebhookConfig(receiver.url, WEBHOOK_SECRET, "cap"),),
+    )
+    (request,) = await receiver.wait_for_requests(1)
+    assert b"Cancel" in request.body and request.body.count(b",a-") == 2
+
+
+async def test_chained_gateway_does_not_repeat_a_renewed_explanation(
+    network, gateway, start_chained_gateway, start_receiver
+):
+    receiver = await start_receiver()
+    await start_chained_gateway(gateway, webhook=(WebhookConfig(receiver.url, WEBHOOK_SECRET),))
+    gateway.publish(network.explain_alert(age_s=1, en="Thunder."))
+    await receiver.wait_for_requests(1)
+    renewed = network.explain_alert(en="Thunder.")
+    gateway.publish(RenewedExplanation(renewed.explanation, renewed.signature))
+    gateway.publish(network.explain_alert("b", en="A blast."))
+    assert b"A blast." in (await receiver.wait_for_requests(2))[1].body
 
 
 async def test_unexpired_versions_are_restored(network, tmp_path):

@@ -538,3 +538,24 @@ async def test_unsent_explanation_does_not_follow_a_correction_that_its_gateway_
     gateway.publish(network.explain_alert("c", en="Last."))
     await wait_until(lambda: b"Last." in receiver.requests[-1].body)
     assert not any(b"Thunder." in request.body for request in receiver.requests)
+
+
+@pytest.mark.parametrize("age_s", [28.5, 40])
+async def test_restart_posts_a_quake_that_was_still_queued(
+    network, start_gateway, start_receiver, tmp_path, age_s
+):
+    receiver = await start_receiver()
+    gateway = await start_gateway(
+        history_file=tmp_path / "history", webhook=(WebhookConfig(receiver.url, SECRET),)
+    )
+    for event_id in ("sent", "queued"):
+        for _ in range(2):
+            gateway.publish(delivery := network.issue_alert(event_id, age_s=age_s))
+        await receiver.wait_for_requests(1)
+        await gateway.wait_for_storage(event_id, sent_count=1)
+        receiver.is_responsive.clear()
+        receiver.requests.clear()
+    await gateway.stop()
+    await gateway.start()
+    expected = {"event_id": "queued", "version": delivery.certificate.alert.version, "live": False}
+    assert json.loads((await receiver.wait_for_requests(1))[0].body).items() >= expected.items()

@@ -43,17 +43,11 @@ def encode_cap_message(delivery: Delivery, state: FeedState, send_time: float = 
     It asks for no action if it has expired when it is issued, or at `send_time`.
     """
     alert, sender = delivery.certificate.alert, _format_sender(state)
-    history = itertools.takewhile(lambda known: known.certificate.alert != alert, state.history.deliveries)
-    earlier = [known.certificate.alert for known in history if known.warning_id == delivery.warning_id]
+    earlier = _list_earlier_versions(delivery, state)
     references = [
         f"{sender},{_format_identifier(known)},{_format_time(known.issued_time)}" for known in earlier
     ]
-    # After a partition, neither another ID's earlier versions nor its merge may revive a cancelled warning.
-    is_cancelled = alert.status == "cancelled" or any(
-        known.event_id == alert.merged_into or min(alert.issued_time, alert.expiry_time) <= known.issued_time
-        for known in earlier
-        if known.status == "cancelled"
-    )
+    is_cancelled = _is_cancelled(alert, earlier)
     root = ElementTree.Element("alert", xmlns="urn:oasis:names:tc:emergency:cap:1.2")
     _add_children(
         root,
@@ -71,6 +65,27 @@ def encode_cap_message(delivery: Delivery, state: FeedState, send_time: float = 
         current = next((known for known in reversed(earlier) if known.event_id == alert.merged_into), alert)
         _add_info_blocks(root, current, is_expired=max(alert.issued_time, send_time) > current.expiry_time)
     return _encode_document(root)
+
+
+def _list_earlier_versions(delivery: Delivery, state: FeedState) -> list[Alert]:
+    """A replay can put another ID's versions behind the cancellation that ends them."""
+    alert = delivery.certificate.alert
+    versions = [
+        item.certificate.alert for item in state.history.deliveries if item.warning_id == delivery.warning_id
+    ]
+    earlier = list(itertools.takewhile(alert.__ne__, versions))
+    if alert.status == "cancelled":
+        earlier += [known for known in versions[len(earlier) :] if known.issued_time < alert.issued_time]
+    return earlier
+
+
+def _is_cancelled(alert: Alert, earlier: list[Alert]) -> bool:
+    """Neither another ID's earlier versions nor its merge may revive a cancelled warning."""
+    return alert.status == "cancelled" or any(
+        known.event_id == alert.merged_into or min(alert.issued_time, alert.expiry_time) <= known.issued_time
+        for known in earlier
+        if known.status == "cancelled"
+    )
 
 
 def _add_info_blocks(root: ElementTree.Element, alert: Alert, is_expired: bool) -> None:

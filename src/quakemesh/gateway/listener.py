@@ -201,7 +201,8 @@ class Connection(asyncio.Protocol):
         alert_frames = listener.fanout.add_subscriber(self._subscriber, since_time)
         start = _STREAM_HEAD + listener.encode_heartbeat() + alert_frames + self._take_explanations()
         if audience.is_relay and audience.stream_format == "signed" and since_time == 0:
-            start += listener.encode_superseded_versions()
+            # The second heartbeat marks the end of the history.
+            start += listener.encode_superseded_versions() + listener.encode_heartbeat()
         self._write(self._subscriber.encrypt(start))
 
     def _take_explanations(self) -> bytes:

@@ -1,5 +1,6 @@
 """A subscriber's estimate of the network's time, by which it judges the age of an alert."""
 
+import math
 import statistics
 import time
 
@@ -40,6 +41,9 @@ class NetworkClock:
 
     def clear_samples(self, url: str) -> None:
         self._offsets_s.pop(url, None)
+
+    def get_gateway_time(self, url: str) -> float:
+        return get_uptime_s() + self._offsets_s.get(url, -math.inf)
 
     def get_time(self) -> float:
         """Return the median of the gateways' Unix times. The local clock only breaks a tie."""

@@ -10,6 +10,7 @@ import ssl
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from typing import NamedTuple
 
 import aiohttp
 import msgspec
@@ -20,14 +21,14 @@ from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway import api
 from quakemesh.gateway.connector import create_connector
 from quakemesh.gateway.feed import PublishUpdate, StatusUpdate
-from quakemesh.gateway.history import History, PastDelivery
+from quakemesh.gateway.history import EVENT_COUNT_MAX, VERSION_COUNT_MAX, History, PastDelivery
 from quakemesh.gateway.network_clock import NetworkClock, get_uptime_s
 from quakemesh.gateway.trust import TrustStore
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import Certificate, Epoch, EpochChange
 from quakemesh.protocol.delivery import DeliveryFilter
 from quakemesh.protocol.epoch_chain import UnknownPredecessorError
-from quakemesh.protocol.explanations import SignedExplanation
+from quakemesh.protocol.explanations import RenewedExplanation, SignedExplanation
 from quakemesh.protocol.key_chain import NetworkKeyError
 from quakemesh.protocol.silent_test import SilentTestProof
 
@@ -41,7 +42,8 @@ _HEARTBEAT_LAG_S_MAX = 1.0
 _TIME_REQUEST_INTERVAL_S = 1.0
 _TIME_REQUEST_TIMEOUT_S = 3.0
 _DOWNLOAD_BYTES_MAX = 64 * 1024 * 1024
-_QUEUE_SIZE = 1024
+_HISTORY_COUNT_MAX = VERSION_COUNT_MAX + 2 * EVENT_COUNT_MAX
+_QUEUE_SIZE = _HISTORY_COUNT_MAX
 _UNVERIFIED_COUNT_MAX = 16
 _RECENT_TEST_COUNT = 64
 _GATEWAY_ERRORS = (
@@ -53,7 +55,12 @@ _GATEWAY_ERRORS = (
     msgspec.DecodeError,
 )
 
-_SignedEvent = Certificate | SignedExplanation | SilentTestProof
+
+class _ExpiredEvent(NamedTuple):
+    certificate: Certificate
+
+
+_SignedEvent = Certificate | _ExpiredEvent | SignedExplanation | SilentTestProof
 
 
 class Subscription:
@@ -61,6 +68,7 @@ class Subscription:
 
     `on_update` gets what is not an alert: explanations and silent tests. With `is_relay`, the gateways
     write to it first and replay their history, which is received as `PastDelivery` and may repeat.
+    With `collects_history`, that is received in one step, so that a cancellation finds its earlier versions.
     """
 
     def __init__(
@@ -72,11 +80,13 @@ class Subscription:
         ssl_context: ssl.SSLContext | None = None,
         on_update: PublishUpdate = lambda _update: None,
         is_relay: bool = False,
+        collects_history: bool = False,
     ) -> None:
         if not urls:
             raise InputError("expected at least one gateway URL")
         self._base_urls = {url: _parse_base_url(url) for url in urls}
         self._is_relay = is_relay
+        self._collects_history = collects_history
         self._query = {"format": "signed"} | ({"relay": "true", "since": "0"} if is_relay else {})
         if position is not None:
             self._query["area"] = "{:.2f},{:.2f}".format(*api.Area.from_position(*position).center)
@@ -90,7 +100,7 @@ class Subscription:
         self._on_connected = on_connected
         self._ssl_context = ssl_context
         self._filter = DeliveryFilter()
-        self._queue: asyncio.Queue[tuple[Certificate, float] | Exception] = asyncio.Queue(_QUEUE_SIZE)
+        self._queue: asyncio.Queue[tuple[Certificate, float, bool] | Exception] = asyncio.Queue(_QUEUE_SIZE)
         self._heartbeats: dict[str, api.Heartbeat] = {}
         self._roster_heartbeat = api.Heartbeat(0.0, False, "", 0, 0)
         """The latest from a gateway that has the current roster."""
@@ -134,12 +144,16 @@ class Subscription:
             item = await self._queue.get()
             if isinstance(item, Exception):
                 raise item
-            certificate, received_time = item
+            certificate, received_time, is_expired = item
             # Filtered here and not on arrival, because an alert can expire while a slow consumer is busy.
             alert, monotonic_time, now = certificate.alert, time.monotonic(), self.clock.get_time()
-            if (warning_id := self._filter.admit(alert, now)) is not None:
+            # The filter does not see such a version, so another gateway can still prove it live.
+            is_disputed = is_expired and alert.is_live(now)
+            if not is_disputed and (warning_id := self._filter.admit(alert, now)) is not None:
                 # However long this subscriber is away, the next stream then has its warnings' last versions.
-                self._query.setdefault("since", str(int(alert.issued_time)))
+                self._query["since"] = str(
+                    int(min(alert.issued_time, float(self._query.get("since", "inf"))))
+                )
                 deadline = monotonic_time + alert.expiry_time - max(now, alert.issued_time)
                 return Delivery(certificate, warning_id, deadline), received_time
             if self._is_relay:
@@ -177,27 +191,56 @@ class Subscription:
             retry_delay_s = min(2 * retry_delay_s, _RETRY_DELAY_S_MAX)
 
     async def _read_stream(self, url: str) -> None:
-        request_uptime_s, check_uptime_s = get_uptime_s(), -math.inf
-        async with self._session.get(self._base_urls[url] + api.ALERTS_PATH, params=self._query) as response:
-            async for event_type, data in read_events(response.content):
-                if event_type == "status":
-                    heartbeat = msgspec.json.decode(data, type=api.Heartbeat)
-                    await self._handle_heartbeat(url, heartbeat, request_uptime_s)
-                elif (event := _decode_event(event_type, data)) is not None:
-                    if (
-                        event_type == "alert"
-                        and isinstance(event, Certificate)
-                        and self.clock.get_time() > event.alert.expiry_time
-                        and get_uptime_s() > check_uptime_s + _TIME_REQUEST_INTERVAL_S
-                    ):
-                        # Either the alert has waited in a buffer, or the gateway has set its clock back.
-                        await self._request_time(url)
-                        check_uptime_s = get_uptime_s()
-                    try:
-                        await self._accept_event(url, event)
-                    except VerificationError as error:
-                        _logger.warning("%s: cannot verify an event of type %s: %s", url, event_type, error)
-                        self._unverified.append(event)
+        request_uptime_s, check_uptime_s, status_count = get_uptime_s(), -math.inf, 0
+        history: list[_SignedEvent] = []
+        try:
+            async with self._session.get(
+                self._base_urls[url] + api.ALERTS_PATH, params=self._query
+            ) as response:
+                async for event_type, data in read_events(response.content):
+                    if event_type == "status":
+                        heartbeat = msgspec.json.decode(data, type=api.Heartbeat)
+                        await self._handle_heartbeat(url, heartbeat, request_uptime_s)
+                        await self._accept_events(url, history)
+                        status_count += 1
+                    elif (event := _decode_event(event_type, data)) is None:
+                        continue
+                    elif status_count == 1 and len(history) < _HISTORY_COUNT_MAX and self._is_history(event):
+                        history.append(event)
+                    else:
+                        if (
+                            self._contradicts_clock(event)
+                            and get_uptime_s() > check_uptime_s + _TIME_REQUEST_INTERVAL_S
+                        ):
+                            # Either the alert has waited in a buffer, or the gateway has set its clock.
+                            await self._request_time(url)
+                            check_uptime_s = get_uptime_s()
+                        await self._accept_events(url, [event])
+        except _GATEWAY_ERRORS:
+            await self._accept_events(url, history)
+            raise
+        await self._accept_events(url, history)
+
+    def _is_history(self, event: _SignedEvent) -> bool:
+        if not self._collects_history:
+            return False
+        if isinstance(event, _ExpiredEvent):
+            return self._filter.get_warning_id(event.certificate.alert.event_id) is None
+        return isinstance(event, SignedExplanation)
+
+    def _contradicts_clock(self, event: _SignedEvent) -> bool:
+        if isinstance(event, _ExpiredEvent):
+            return event.certificate.alert.is_live(self.clock.get_time())
+        return isinstance(event, Certificate) and self.clock.get_time() > event.alert.expiry_time
+
+    async def _accept_events(self, url: str, events: list[_SignedEvent]) -> None:
+        """Empty `events`."""
+        while events:
+            try:
+                await self._accept_event(url, event := events.pop(0))
+            except VerificationError as error:
+                _logger.warning("%s: cannot verify an event: %s", url, error)
+                self._unverified.append(event)
 
     async def _refresh_time(self, url: str) -> None:
         while await self._has_late_heartbeat[url].wait():
@@ -262,9 +305,16 @@ class Subscription:
     async def _accept_event(self, url: str, event: _SignedEvent) -> None:
         match event:
             case Certificate():
-                await self._accept_certificate(url, event)
+                await self._accept_certificate(url, event, is_expired=False)
+            case _ExpiredEvent(certificate):
+                # A gateway can know better than its own slow clock. Only a fast one can be outvoted.
+                is_expired = certificate.alert.is_live(self.clock.get_gateway_time(url))
+                await self._accept_certificate(url, certificate, is_expired)
             case SignedExplanation() if self._history.is_new(event):
                 self._trust.verify_explanation(event, self.clock.get_time())
+                known = self._history.explanations.get(event.explanation.event_id)
+                if (renewed := RenewedExplanation(event.explanation, event.signature)).replaces(known):
+                    event = renewed
                 self._history.explanations[event.explanation.event_id] = event
                 self._on_update(event)
             case SilentTestProof() if event.test_id not in self._recent_test_ids:
@@ -273,10 +323,10 @@ class Subscription:
                 self._recent_test_ids.append(event.test_id)
                 self._on_update(event)
 
-    async def _accept_certificate(self, url: str, certificate: Certificate) -> None:
+    async def _accept_certificate(self, url: str, certificate: Certificate, is_expired: bool) -> None:
         await self._load_epoch(url, certificate.epoch)
         self._trust.verify_certificate(certificate)
-        await self._queue.put((certificate, time.time()))
+        await self._queue.put((certificate, time.time(), is_expired))
 
     async def _load_keys(self, url: str, heartbeat: api.Heartbeat) -> None:
         if heartbeat.roster_version > self._trust.roster_version:
@@ -347,7 +397,8 @@ def _decode_event(event_type: str, data: bytes) -> _SignedEvent | None:
     """Return None for a type that this release does not know."""
     match event_type:
         case "alert" | "expired":
-            return msgspec.msgpack.decode(base64.b64decode(data), type=Certificate)
+            certificate = msgspec.msgpack.decode(base64.b64decode(data), type=Certificate)
+            return certificate if event_type == "alert" else _ExpiredEvent(certificate)
         case "explanation":
             return msgspec.json.decode(data, type=SignedExplanation)
         case "test":

@@ -14,6 +14,7 @@ from http import HTTPStatus
 from typing import Any
 
 import aiohttp
+from cachetools import FIFOCache
 
 from quakemesh.gateway.api import REPLAY_DURATION_S
 from quakemesh.gateway.config import OutputConfig
@@ -67,12 +68,7 @@ class Message:
         return f"{self.action or 'version'}-{alert.event_id}-{alert.version}"
 
     def is_obsolete(self, now: float) -> bool:
-        """A past version is sent if it is recent, and has ended a warning or arrived after its expiry."""
-        if not isinstance(self.delivery, PastDelivery):
-            return False
-        alert = self.delivery.certificate.alert
-        is_restored_warning = isinstance(self.delivery, RestoredDelivery) and alert.status == "active"
-        return now > self.deadline or alert.is_live(now) or is_restored_warning
+        return isinstance(self.delivery, PastDelivery) and now > self.deadline
 
 
 class Output(ABC):
@@ -90,6 +86,7 @@ class Output(ABC):
         self._alarm = alarm
         self._state = FeedState()
         self._queue: dict[tuple[str, str], Message | Notice] = {}
+        self._held_versions: FIFOCache[str, Delivery] = FIFOCache(EVENT_COUNT_MAX)
         self._attempt_counts: Counter[tuple[str, str]] = Counter()
         self._has_new_message = asyncio.Event()
         self._retry_delay_s = _RETRY_DELAY_S_MIN
@@ -107,11 +104,12 @@ class Output(ABC):
                         self._queue.pop(("sound", event_id), None)
                 self._queue_message((action, cause.warning_id), Message(cause, action))
             if self._sends_versions and self._state.history.is_newest(update):
-                self._queue_message(("version", update.certificate.alert.event_id), Message(update))
+                self._held_versions[update.certificate.alert.event_id] = update
         elif isinstance(update, SignedExplanation):
             self._queue_explanation(update)
         elif isinstance(update, OperatorNotice) and self._notifies_operator:
             self._queue_notice(build_operator_notice(update))
+        self._release_versions()
 
     async def run(self) -> None:
         log_time = -math.inf
@@ -134,6 +132,22 @@ class Output(ABC):
             self._has_new_message.clear()
             self._retry_delay_s = min(2 * self._retry_delay_s, _RETRY_DELAY_S_MAX)
 
+    def _release_versions(self) -> None:
+        """A past version waits for its expiry, or the receiver would drop a live copy as a duplicate."""
+        for event_id, delivery in list(self._held_versions.items()):
+            alert = delivery.certificate.alert
+            if isinstance(delivery, PastDelivery) and alert.is_live(self._state.get_time()):
+                continue
+            del self._held_versions[event_id]
+            if (
+                isinstance(delivery, RestoredDelivery)
+                and alert.status == "active"
+                and not self.sent_log.is_restored
+            ):
+                self._record_sent(Message(delivery))
+            else:
+                self._queue_message(("version", event_id), Message(delivery))
+
     def _queue_explanation(self, signed: SignedExplanation) -> None:
         """A repeat could undo a correction that another gateway has sent."""
         notice = build_explanation_notice(signed.explanation)
@@ -150,7 +164,9 @@ class Output(ABC):
         """A message replaces an unsent one with the same `key`."""
         if message.is_obsolete(now := self._state.get_time()):
             return
-        if self._compute_sent_key(message) in self.sent_log.keys:
+        # A version that was sent as expired can prove live.
+        is_live_version = key[0] == "version" and is_urgent(message, now)
+        if not is_live_version and self._compute_sent_key(message) in self.sent_log.keys:
             self._queue.pop(key, None)
             return
         self._queue[key] = message
@@ -163,13 +179,7 @@ class Output(ABC):
         self._has_new_message.set()
 
     def _record_sent(self, message: Message | Notice) -> None:
-        """An active version may be due again: one that seemed expired can prove live."""
-        if (
-            isinstance(message, Notice)
-            or message.action
-            or message.delivery.certificate.alert.status != "active"
-        ):
-            self.sent_log.add_key(self._compute_sent_key(message))
+        self.sent_log.add_key(self._compute_sent_key(message))
 
     def _compute_sent_key(self, message: Message | Notice) -> bytes:
         return hashlib.blake2b(f"{self._destination} {message.message_id}".encode(), digest_size=16).digest()

@@ -1,0 +1,9 @@
+# A restarted chained gateway posted a CAP `Cancel` without references
+
+- **Found by:** the connectors tester (a model).
+- **Symptom:** On a slow link, the `Cancel` named none of the messages that it ended.
+- **Cause:** The upstream replays the newest versions first, and the cancellation was posted before the older ones arrived.
+- **Fix:** A second `status` event ends the replay. Until then, a chained gateway collects the expired versions of warnings that
+  it has not delivered, and the explanations. It then takes them in one step. Live versions do not wait.
+- **Cost:** Behind an upstream of release 0.2, those wait up to 15 s for the next `status`.
+- **Test:** `test_restarted_chained_gateway_on_a_slow_link_cancels_its_cap_messages`.
