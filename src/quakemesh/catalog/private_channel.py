@@ -14,7 +14,8 @@ def require_private_channel(request: web.Request) -> None:
     if not all(scheme.lower() == "https" or _is_private_address(address) for address, scheme in hops):
         raise web.HTTPForbidden(
             text="plain HTTP from the internet would expose the token; use an SSH tunnel, or an HTTPS proxy "
-            "that sets X-Forwarded-Proto and connects from a private address"
+            "that sets X-Forwarded-Proto and connects from a private address; behind another public "
+            "proxy, it must append to that header"
         )
 
 
@@ -22,6 +23,8 @@ def _list_forwarded_hops(request: web.Request) -> list[tuple[str, str]]:
     """Return the client's address and the scheme that each proxy has reported."""
     addresses = _split_header(request, "X-Forwarded-For") or _split_header(request, "X-Real-IP")
     schemes = _split_header(request, "X-Forwarded-Proto")
+    if sum(not _is_private_address(address) for address in addresses) > len(schemes) > 0:
+        schemes = [""]  # A scheme vouches for only one public hop.
     # Proxies append to a list, but many pass on a single scheme, which is then that of the first hop.
     hop_count = max(len(addresses), len(schemes))
     addresses = [""] * (hop_count - len(addresses)) + addresses

@@ -20,6 +20,7 @@ SET_SCHEME = "proxy_set_header X-Forwarded-Proto $scheme;"
 APPEND_SCHEME = 'proxy_set_header X-Forwarded-Proto "$http_x_forwarded_proto, $scheme";'
 # Each proxy takes HTTP on its port, and HTTPS on the next.
 LOCAL, REMOTE, ACROSS_INTERNET, WITHOUT_SCHEME, APPENDING, CHAINED, CLEAR_TEXT_EDGE, BARE = range(80, 96, 2)
+PUBLIC_EDGE = 96
 CLIENT_SCRIPT = """
 import http.client, json, ssl, sys
 for source, port, is_https, headers in json.load(sys.stdin):
@@ -45,6 +46,7 @@ def write_nginx_config(directory, catalog_url):
         WITHOUT_SCHEME: target,
         APPENDING: f"{target} {APPEND_SCHEME}",
         CHAINED: f"proxy_pass https://127.0.0.1:{APPENDING + 1}; {SET_SCHEME}",
+        PUBLIC_EDGE: f"proxy_pass https://127.0.0.1:{APPENDING + 1}; {SET_SCHEME} proxy_bind {PUBLIC};",
         CLEAR_TEXT_EDGE: f"proxy_pass http://127.0.0.1:{WITHOUT_SCHEME}; {SET_SCHEME} proxy_bind {PUBLIC};",
     }
     servers = "".join(
@@ -78,15 +80,15 @@ async def test_token_is_accepted_only_if_no_hop_exposes_it(tmp_path, is_hop_hidd
     forged = plain | {"X-Forwarded-Proto": "https", "X-Forwarded-For": PRIVATE}
     accepted = [
         (PRIVATE, LOCAL, False, plain),
-        *((PUBLIC, port + 1, True, plain) for port in (LOCAL, REMOTE, CHAINED)),
+        *((PUBLIC, port + 1, True, plain) for port in (LOCAL, REMOTE, CHAINED, PUBLIC_EDGE)),
     ]
     refused = [
-        *((PUBLIC, port, False, plain) for port in (LOCAL, REMOTE, WITHOUT_SCHEME, CHAINED)),
+        *((PUBLIC, port, False, plain) for port in (LOCAL, REMOTE, WITHOUT_SCHEME, CHAINED, PUBLIC_EDGE)),
         *((PUBLIC, port, False, forged) for port in (network.config.port, LOCAL, APPENDING)),
-        (PUBLIC, ACROSS_INTERNET + 1, True, plain),
+        *((PUBLIC, port + 1, True, plain) for port in (ACROSS_INTERNET, CLEAR_TEXT_EDGE)),
     ]
     if is_hop_hidden:
-        refused = [(PUBLIC, BARE, False, plain), (PUBLIC, CLEAR_TEXT_EDGE + 1, True, plain)]
+        refused = [(PUBLIC, BARE, False, plain)]
 
     async def fetch_statuses():
         command = (sys.executable, "-c", CLIENT_SCRIPT, tmp_path / "authority.pem")
