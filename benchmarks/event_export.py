@@ -13,6 +13,7 @@ import typer
 from msgspec.structs import replace
 
 from quakemesh.formats.timestamps import parse_time
+from quakemesh.protocol.upload import LivenessSnapshot
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.simulation.scenario import KillFault, QuakeSpec
 from support.catalog.commands import replay_export, run_catalog_command
@@ -27,8 +28,13 @@ CASES = (
 )
 VARIANTS = {
     "stored picks only": lambda snapshots: [],
-    "with liveness": lambda snapshots: [replace(item, detector_inputs=b"") for item in snapshots],
-    "with the detector's input": lambda snapshots: snapshots,
+    "with liveness": lambda snapshots: [
+        LivenessSnapshot(item.time_ms, item.offline_nodes) for item in snapshots
+    ],
+    "with the detector's input": lambda snapshots: [
+        LivenessSnapshot(item.time_ms, item.offline_nodes, item.detector_inputs) for item in snapshots
+    ],
+    "with its evaluations": lambda snapshots: snapshots,
 }
 
 

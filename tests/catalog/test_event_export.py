@@ -1,7 +1,6 @@
 """`quakemesh replay` repeats, from an export, a decision that the real mesh made."""
 
 import re
-from collections import defaultdict
 
 import pytest
 from msgspec.structs import replace
@@ -19,8 +18,6 @@ from quakemesh.protocol.upload import (
     LivenessSnapshot,
     pack_detector_input,
 )
-from quakemesh.replay.engine import Replay
-from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.seismology.types import Observation, PhaseHint
 from quakemesh.simulation.scenario import KillFault, QuakeSpec
@@ -36,32 +33,6 @@ from tests.catalog.nodes import start_node
 @pytest.fixture
 def uploads(monkeypatch):
     return record_uploads(monkeypatch)
-
-
-@pytest.fixture
-def live_evaluation_times(monkeypatch):
-    """Make a replay evaluate when the first deciding associator did, since a fit depends on earlier fits."""
-    evaluation_times, decided_detectors = defaultdict(list), set()
-    evaluate, start_timer = Detector.evaluate, Replay._start_timer
-
-    def record_evaluation(detector, now):
-        evaluation = evaluate(detector, now)
-        if detector not in decided_detectors:
-            # An exported received_time is rounded to 1 ms.
-            evaluation_times[detector].append(now + 0.0005)
-        if evaluation.detections and now > START_TIME + FIRST_P_S:  # Excludes `warm_up_detector`.
-            decided_detectors.add(detector)
-        return evaluation
-
-    def start_aligned_timer(replay, index, due_time):
-        if index >= 0:
-            times = min((evaluation_times[item] for item in decided_detectors), key=max)
-            previous_time = replay._districts[index].evaluated_time
-            due_time = next((time for time in times if time > previous_time), due_time)
-        start_timer(replay, index, due_time)
-
-    monkeypatch.setattr(Detector, "evaluate", record_evaluation)
-    monkeypatch.setattr(Replay, "_start_timer", start_aligned_timer)
 
 
 @pytest.fixture
@@ -115,7 +86,6 @@ def test_export_names_the_other_events_that_it_replays(tmp_path):
     ]
 
 
-@pytest.mark.usefixtures("live_evaluation_times")
 def test_decision_that_needed_amplitude_updates_is_repeated_and_stricter_settings_change_it(export_run):
     cluster = ScriptedCluster(quakes=[QuakeSpec(FIRST_P_S, magnitude=4.5)], node_count=20, layout="district")
     cluster.start_sensors()
@@ -188,12 +158,14 @@ async def test_backlog_of_the_largest_snapshots_reaches_the_catalog(network, tmp
         ]
 
 
-@pytest.mark.xfail(reason="an export lacks the instants at which the associator evaluated", strict=False)
-def test_unaided_replay_repeats_the_first_alert_of_a_sparse_network(export_run):
+@pytest.mark.parametrize("seed", [7111, 7112, 7117])
+def test_unaided_replay_repeats_the_first_alert_of_a_sparse_network(export_run, seed):
     faults = [KillFault(at_s=5, share=0.85)]
     cluster = ScriptedCluster(
-        25, [QuakeSpec(FIRST_P_S)], seed=7111, node_count=100, layout="citywide", faults=faults
+        25, [QuakeSpec(FIRST_P_S)], seed=seed, node_count=100, layout="citywide", faults=faults
     )
     cluster.start_sensors()
     directory = export_run(cluster)
-    assert_same_decision(directory, *replay_export(directory))
+    issued, replayed = replay_export(directory)
+    assert_same_decision(directory, issued, replayed)
+    assert replayed[0]["magnitude"] == pytest.approx(issued[0]["magnitude"], abs=0.05)

@@ -23,6 +23,7 @@ from quakemesh.catalog.pick_blocks import estimate_pick_count
 from quakemesh.catalog.pick_store import PickQuery, select_picks
 from quakemesh.catalog.review.windows import REPLAY_LEAD_S, REPLAY_PICK_COUNT_MAX, REPLAY_TAIL_S
 from quakemesh.errors import InputError
+from quakemesh.formats.evaluations_csv import write_evaluation_times
 from quakemesh.formats.liveness_csv import LivenessRow, write_liveness
 from quakemesh.formats.picks_csv import PickRow, build_pick_row, write_picks_with_updates
 from quakemesh.formats.stations_csv import write_stations
@@ -36,7 +37,7 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX, Observation, Station
 
 REPLAY_COMMAND = (
     "quakemesh replay --stations stations.csv --picks picks.csv --liveness liveness.csv"
-    " --settings settings.toml --output replayed.jsonl"
+    " --settings settings.toml --evaluations evaluations.csv --output replayed.jsonl"
 )
 
 # The detector learns each site's false-trigger rate from the picks before the event.
@@ -45,6 +46,7 @@ _SNAPSHOT_MARGIN_S = 2.0
 # A pick from this interval before the decision that no snapshot holds was lost or cut off in the mesh.
 _DECISION_INTERVAL_S = 5.0
 _LOST_PICK_DELAY_S = 1.0
+_MISSED_INPUT_DELAY_S = 0.001
 
 
 @dataclass(frozen=True)
@@ -54,11 +56,14 @@ class EventRecords:
     versions: list[dict[str, Any]]
     picks: list[Pick]
     snapshots: list[LivenessSnapshot]
+    """The first is that of the associator whose proposal became the first alert, or else the earliest."""
     offline_nodes: set[int]
     other_events: list[Event]
     """The events whose picks are among `picks`, and which the replay therefore repeats too."""
     later_stations: dict[int, Station]
     """The nodes of `picks` that `roster` lacks, by node index."""
+    deciding_nodes: set[int]
+    """The nodes whose input the first snapshot covers."""
 
 
 def select_event_records(connection: sa.Connection, current_roster: Roster, event_id: str) -> EventRecords:
@@ -82,6 +87,7 @@ def select_event_records(connection: sa.Connection, current_roster: Roster, even
         snapshots = select_snapshots(
             connection, onset_time - _SNAPSHOT_MARGIN_S, issued_time + _SNAPSHOT_MARGIN_S
         )
+        snapshots.sort(key=lambda item: item[1].origin_time != certificates[0].alert.solution.origin_time)
     gaps = select_sensing_gaps(connection, set(roster.sensor_indexes.tolist()), onset_time, onset_time)
     picking_nodes = {pick.node_index for pick in picks if pick.arrival_time >= onset_time}
     offline_nodes = _merge_liveness(roster, snapshots, {gap.node_index for gap in gaps} - picking_nodes)
@@ -100,6 +106,7 @@ def select_event_records(connection: sa.Connection, current_roster: Roster, even
         offline_nodes,
         other_events,
         later_stations,
+        _get_covered_nodes(roster, snapshots[0][0]) if snapshots else set(),
     )
 
 
@@ -114,10 +121,14 @@ def write_event_files(records: EventRecords, output_directory: Path) -> str:
     offline_ids = [node_id for node_index, node_id in node_ids.items() if node_index in records.offline_nodes]
     write_stations(output_directory / "stations.csv", stations.values())
     write_picks_with_updates(output_directory / "picks.csv", pick_rows)
-    write_liveness(
-        output_directory / "liveness.csv",
-        [LivenessRow(item, records.start_time, False) for item in offline_ids],
-    )
+    write_liveness(output_directory / "liveness.csv", _build_liveness_rows(records, node_ids))
+    times = [
+        time_us / 1e6
+        for item in records.snapshots[:1]
+        for time_us in item.evaluation_times_us
+        if _precedes_decision(item, time_us // 1000)
+    ]
+    write_evaluation_times(output_directory / "evaluations.csv", times)
     write_toml(output_directory / "settings.toml", roster.detector_settings)
     (output_directory / "issued.jsonl").write_text(
         "".join(f"{json.dumps(item)}\n" for item in records.versions)
@@ -157,29 +168,53 @@ def _select_other_events(
 def _merge_liveness(
     roster: Roster, snapshots: Sequence[tuple[int, LivenessSnapshot]], absent_nodes: set[int]
 ) -> set[int]:
-    """Return the offline nodes, each according to the earliest snapshot that covers it, if any does."""
+    """Return the offline nodes, each according to the first snapshot that covers it, if any does."""
     offline_nodes = absent_nodes
     for associator_index, snapshot in reversed(snapshots):
-        if (
-            associator_index < len(roster)
-            and (district := roster.topology.get_district(associator_index)) is not None
-        ):
-            covered_nodes = set(roster.topology.get_covered_nodes(district).tolist())
-            offline_nodes = offline_nodes - covered_nodes | covered_nodes.intersection(snapshot.offline_nodes)
+        covered_nodes = _get_covered_nodes(roster, associator_index)
+        offline_nodes = offline_nodes - covered_nodes | covered_nodes.intersection(snapshot.offline_nodes)
     return offline_nodes
+
+
+def _get_covered_nodes(roster: Roster, associator_index: int) -> set[int]:
+    district = roster.topology.get_district(associator_index) if associator_index < len(roster) else None
+    return set() if district is None else set(roster.topology.get_covered_nodes(district).tolist())
+
+
+def _precedes_decision(snapshot: LivenessSnapshot, time_ms: int) -> bool:
+    return 0 <= snapshot.time_ms - time_ms < 1000 * PICK_AGE_S_MAX
+
+
+def _build_liveness_rows(records: EventRecords, node_ids: dict[int, str]) -> list[LivenessRow]:
+    """Go back from the decision, and undo each change to find the state at the start."""
+    offline_nodes, changes = set(records.offline_nodes), []
+    for snapshot in records.snapshots[:1]:
+        for time_ms, node_index in reversed(snapshot.liveness_changes):
+            if _precedes_decision(snapshot, time_ms):
+                changes.append((node_index, time_ms / 1000, node_index not in offline_nodes))
+                offline_nodes ^= {node_index}
+    changes = [(node_index, records.start_time, False) for node_index in sorted(offline_nodes)] + changes[
+        ::-1
+    ]
+    return [
+        LivenessRow(node_ids[index], time, is_live) for index, time, is_live in changes if index in node_ids
+    ]
 
 
 def _build_pick_rows(records: EventRecords, node_ids: dict[int, str]) -> list[PickRow]:
     picks = {(pick.node_index, pick.arrival_time): pick for pick in records.picks}
     received_times: dict[Observation, float] = {}
+    decision_time = records.snapshots[0].time_ms / 1000 if records.snapshots else math.inf
     for snapshot in records.snapshots:
         for received_time, item in snapshot.unpack_inputs():
+            is_missed = snapshot is not records.snapshots[0] and item.node_index in records.deciding_nodes
+            if is_missed and 0 <= decision_time - received_time < _DECISION_INTERVAL_S:
+                received_time = decision_time + _MISSED_INPUT_DELAY_S
             if abs(received_time - snapshot.time_ms / 1000) < REPLAY_TAIL_S:
                 received_times.setdefault(item, received_time)
     recorded_keys = {(item.node_index, item.arrival_time) for item in received_times}
     delays_s = [time - item.arrival_time for item, time in received_times.items() if not item.duration_s]
     delay_s = statistics.median(delays_s or [0.0])
-    decision_time = records.snapshots[0].time_ms / 1000 if records.snapshots else math.inf
     for key in picks.keys() - recorded_keys:
         received_time = picks[key].arrival_time + delay_s
         if 0 <= decision_time - received_time < _DECISION_INTERVAL_S:

@@ -26,12 +26,15 @@ def run_replay(
     rejections: Annotated[
         Path | None, typer.Option(help="A file to write the rejected clusters of picks to (JSON lines).")
     ] = None,
+    evaluations: Annotated[
+        Path | None, typer.Option(help="When the live detector ran (CSV), from an export.")
+    ] = None,
 ) -> None:
     """Run recorded picks through the detection and event code in virtual time."""
     console = Console(stderr=True, markup=False, highlight=False, soft_wrap=True)
     console.print(f"Reading {picks}")
     summary = replay_files(
-        ReplayPaths(stations, picks, output, liveness, settings, rejections),
+        ReplayPaths(stations, picks, output, liveness, settings, rejections, evaluations),
         partial(track, description="Replaying", console=console),
     )
     console.print(

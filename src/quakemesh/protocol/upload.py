@@ -28,6 +28,7 @@ EPOCH_CHANGE_COUNT_MAX = 16
 SNAPSHOT_COUNT_MAX = 2
 OFFLINE_NODE_COUNT_MAX = 4096
 DETECTOR_INPUT_COUNT_MAX = 2048
+DETECTOR_STEP_COUNT_MAX = 256
 HEALTH_INTERVAL_S = 300.0
 """The longest time between two uploads of a node that can reach the catalog."""
 
@@ -56,6 +57,16 @@ class LivenessSnapshot(msgspec.Struct, frozen=True, omit_defaults=True):
     detector_inputs: Annotated[
         bytes, msgspec.Meta(max_length=DETECTOR_INPUT_COUNT_MAX * _DETECTOR_INPUT.size)
     ] = b""
+    origin_time: float = 0.0
+    """That of the proposal, which identifies the associator behind an alert."""
+    evaluation_times_us: Annotated[
+        tuple[SafeInteger, ...], msgspec.Meta(max_length=DETECTOR_STEP_COUNT_MAX)
+    ] = ()
+    """The detector's latest runs until `time_ms`. A fit starts from the previous run's."""
+    liveness_changes: Annotated[
+        tuple[tuple[TimeMs, NodeIndex], ...], msgspec.Meta(max_length=DETECTOR_STEP_COUNT_MAX)
+    ] = ()
+    """The latest times until `time_ms` at which a node went offline or came back, in order."""
 
     def __post_init__(self) -> None:
         if len(self.detector_inputs) % _DETECTOR_INPUT.size:

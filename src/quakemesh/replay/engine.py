@@ -82,24 +82,36 @@ class Replay:
         self._pruned_time = -math.inf
         self._rejections = RejectionLog()
         self._has_input_ended = False
+        self._recorded_interval = (math.inf, math.inf)
 
     def process_picks(
-        self, picks: Iterable[ReceivedPick], liveness: Iterable[LivenessChange] = ()
+        self,
+        picks: Iterable[ReceivedPick],
+        liveness: Iterable[LivenessChange] = (),
+        evaluation_times: Iterable[float] = (),
     ) -> Iterator[Alert]:
         """Yield each alert when it is issued, until no timer is left after the last pick.
 
         `picks` must be in order of receipt. A node is live until `liveness`, in any order, says otherwise.
+        From the first to the last of `evaluation_times`, the detectors run at those times only.
         """
-        inputs: Iterable[LivenessChange | ReceivedPick] = picks
+        inputs: Iterable[LivenessChange | ReceivedPick | tuple[float]] = picks
         if changes := sorted(liveness, key=itemgetter(0)):
             inputs = heapq.merge(changes, inputs, key=itemgetter(0))
+        if times := sorted(evaluation_times):
+            self._recorded_interval = (times[0], times[-1])
+            # The inputs of an evaluation have its time, rounded to the millisecond.
+            inputs = heapq.merge(inputs, zip(times), key=lambda item: round(item[0] * 1000))
         for item in inputs:
             while self._timers and self._timers[0][0] < item[0]:
                 yield from self._run_next_timer()
             if isinstance(item, LivenessChange):
                 self._set_live(*item)
-            else:
+            elif isinstance(item, ReceivedPick):
                 self._add_pick(*item)
+            else:
+                for index in range(len(self._districts)):
+                    self._evaluate_district(index, item[0])
         self._has_input_ended = True
         while self._timers:
             yield from self._run_next_timer()
@@ -144,7 +156,8 @@ class Replay:
             self._due_times[index] = math.inf
             if index == _PLANNER:
                 return self._issue_alerts(now)
-            self._evaluate_district(index, now)
+            if not self._recorded_interval[0] <= now <= self._recorded_interval[1]:
+                self._evaluate_district(index, now)
         return []
 
     def _evaluate_district(self, index: int, now: float) -> None:

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from quakemesh.errors import InputError
+from quakemesh.formats.evaluations_csv import read_evaluation_times
 from quakemesh.formats.liveness_csv import read_liveness
 from quakemesh.formats.picks_csv import PickRow, read_picks
 from quakemesh.formats.stations_csv import read_stations
@@ -25,6 +26,7 @@ class ReplayPaths(NamedTuple):
     liveness: Path | None = None
     settings: Path | None = None
     rejections: Path | None = None
+    evaluations: Path | None = None
 
 
 class ReplaySummary(NamedTuple):
@@ -46,6 +48,7 @@ def replay_files(
         LivenessChange(row.time, node_indexes[row.node_id], row.is_live)
         for row in (read_liveness(paths.liveness, node_indexes) if paths.liveness else ())
     ]
+    evaluation_times = read_evaluation_times(paths.evaluations) if paths.evaluations else []
     rows = read_picks(paths.picks, node_indexes)
     rows.sort(key=lambda row: (row.received_time, row.node_id, row.sequence))
     picks = (
@@ -61,7 +64,7 @@ def replay_files(
             paths.rejections.open("w", encoding="utf-8")
         )
         output = stack.enter_context(paths.output.open("w", encoding="utf-8"))
-        for alert in replay.process_picks(picks, liveness):
+        for alert in replay.process_picks(picks, liveness, evaluation_times):
             print(json.dumps(build_alert_record(alert, lambda index: stations[index].node_id)), file=output)
             event_ids.append(alert.event_id)
         rejections = replay.list_rejections()
@@ -71,7 +74,11 @@ def replay_files(
 
 
 def _check_output_paths(paths: ReplayPaths) -> None:
-    used_paths = [path for path in (paths.stations, paths.picks, paths.liveness, paths.settings) if path]
+    used_paths = [
+        path
+        for path in (paths.stations, paths.picks, paths.liveness, paths.settings, paths.evaluations)
+        if path
+    ]
     for path in filter(None, (paths.output, paths.rejections)):
         if any(
             path.samefile(other) if path.exists() and other.exists() else path.resolve() == other.resolve()

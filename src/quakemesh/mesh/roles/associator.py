@@ -197,7 +197,7 @@ class Associator(RoleMachine):
             track.track_id, self._clock.wall_ms, detection.solution, records, track.evidence, track.event_id
         )
         if track.event_id is None and track.proposed_solution is None:
-            self._view.start_snapshot()
+            self._view.start_snapshot(detection.solution.origin_time)
         track.proposed_solution, track.proposed_time = detection.solution, self._clock.monotonic
         lifetime_s = max(
             _PROPOSAL_INTERVAL_S, self._clock.get_remaining_life_s(track.evidence[0].arrival_time)

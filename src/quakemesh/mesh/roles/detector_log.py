@@ -4,10 +4,13 @@ from collections import deque
 from collections.abc import Iterable
 from itertools import islice
 
+from msgspec.structs import replace
+
 from quakemesh.mesh.effects import EffectQueue
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.upload import (
     DETECTOR_INPUT_COUNT_MAX,
+    DETECTOR_STEP_COUNT_MAX,
     OFFLINE_NODE_COUNT_MAX,
     LivenessSnapshot,
     pack_detector_input,
@@ -25,7 +28,10 @@ class DetectorLog:
         self._clock = scheduler.clock
         self._effects = effects
         self._inputs: deque[tuple[float, bytes]] = deque()
-        self._pending_liveness: tuple[int, tuple[int, ...]] | None = None
+        self._pending_liveness: LivenessSnapshot | None = None
+        self._offline_nodes: set[int] = set()
+        self._evaluation_times_us: deque[int] = deque(maxlen=DETECTOR_STEP_COUNT_MAX)
+        self._liveness_changes: deque[tuple[int, int]] = deque(maxlen=DETECTOR_STEP_COUNT_MAX)
         self._snapshot_timer = scheduler.create_timer(self._emit_snapshot)
 
     def add_records(self, records: Iterable[bytes]) -> None:
@@ -39,16 +45,33 @@ class DetectorLog:
         ):
             inputs.popleft()
 
-    def start_snapshot(self, offline_nodes: Iterable[int]) -> None:
+    def set_offline_nodes(self, nodes: set[int]) -> None:
+        now_ms = self._clock.wall_ms
+        self._liveness_changes.extend((now_ms, node) for node in sorted(nodes ^ self._offline_nodes))
+        self._offline_nodes = nodes
+
+    def add_evaluation(self) -> None:
+        self._evaluation_times_us.append(round(self._clock.wall * 1e6) % 2**53)
+
+    def start_snapshot(self, origin_time: float) -> None:
         """Record the liveness now. The snapshot is emitted `_TAIL_S` later, off the alert's path."""
         if self._pending_liveness is None:
-            nodes = tuple(sorted(offline_nodes)[:OFFLINE_NODE_COUNT_MAX])
-            self._pending_liveness = (self._clock.wall_ms, nodes)
+            nodes = tuple(sorted(self._offline_nodes)[:OFFLINE_NODE_COUNT_MAX])
+            self._pending_liveness = LivenessSnapshot(
+                self._clock.wall_ms,
+                nodes,
+                b"",
+                float(origin_time),
+                tuple(self._evaluation_times_us),
+                tuple(self._liveness_changes),
+            )
             self._snapshot_timer.start(_TAIL_S)
 
     def _emit_snapshot(self) -> None:
         assert self._pending_liveness is not None
         inputs = b"".join(record for _, record in self._inputs)
-        self._effects.pending.liveness_snapshots.append(LivenessSnapshot(*self._pending_liveness, inputs))
+        self._effects.pending.liveness_snapshots.append(
+            replace(self._pending_liveness, detector_inputs=inputs)
+        )
         self._pending_liveness = None
         self._inputs.clear()

@@ -113,6 +113,10 @@ class DistrictView:
         self._changed_cells.clear()
         if has_liveness_changed:
             self._update_fragment_state()
+            self._detector_log.set_offline_nodes(
+                {node for view in self._views.values() for node in view.offline_nodes}
+            )
+        self._detector_log.add_evaluation()
         return self._quake_detector.evaluate(self._clock.wall)
 
     def list_cell_routes(self) -> Iterator[Route]:
@@ -134,10 +138,8 @@ class DistrictView:
         for view in self._views.values():
             view.discard_signed_picks()
 
-    def start_snapshot(self) -> None:
-        self._detector_log.start_snapshot(
-            node for view in self._views.values() for node in view.offline_nodes
-        )
+    def start_snapshot(self, origin_time: float) -> None:
+        self._detector_log.start_snapshot(origin_time)
 
     def _update_overdue_peers(self) -> None:
         """In a fresh partition, waiting for the timeouts of a poll would cost half of the failover."""
@@ -171,6 +173,7 @@ class DistrictView:
         roster, views = self._member.roster, [self._get_view(cell) for cell in cells]
         for view in views:
             view.reset_changes()
+        self._detector_log.set_offline_nodes(set())
         self._detector_cells, self._changed_cells = cells, set(cells)
         node_indexes = np.sort(np.concatenate([view.members for view in views]))
         return Detector(roster.stations, node_indexes, roster.detector_settings)
