@@ -22,4 +22,4 @@ skipped effects that held nothing else. It alerted at M3.72 against the mesh's M
 
 The export once lacked each pick's polarization and first amplitude, which the fitted model uses. Even with them, a replay evaluates at other instants than the
 associator did. In one pilot, the live replicas decided with 13 or 14 picks, and that pick moved an epicenter with σ 22 km by 2.9 km. Exact repetition would need the evaluation
-times in the snapshot, which was not built.
+times in the snapshot, which were [added later](bugs/export-replays-differently.md).
