@@ -137,3 +137,14 @@ def test_another_spelling_of_a_site_does_not_escape_its_quarantine(organizer):
     roster = organizer.publish_roster()
     assert roster.quarantined_indexes.tolist() == [0, 1]
     assert roster.timeline.former_stations == ((0, roster.publication_time, station),)
+
+
+def test_list_shows_the_published_mode_and_a_pending_switch(organizer):
+    organizer.register_members("home-0")
+    organizer.publish_roster()
+    for mode in ("shadow", "live"):
+        organizer.run_command("mode", mode, "--yes")
+        output = organizer.run_command("list")
+        assert ("Shadow mode" in output) == (mode == "live")
+        assert f"switch to {mode} mode is pending" in output
+        organizer.publish_roster()

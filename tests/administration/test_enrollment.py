@@ -99,3 +99,9 @@ async def test_response_from_a_server_that_lacks_the_code_is_not_trusted(organiz
     with pytest.raises(InputError, match="malformed enrollment message"):
         await organizer.enroll_machine("first", organizer.invite_member("home-0"))
     assert not (organizer.root / "first/node.toml").exists()
+
+
+async def test_running_registrar_follows_its_settings_file(organizer):
+    settings_file = organizer.directory / "network.toml"
+    settings_file.write_text(settings_file.read_text().replace("# gateway_urls", "gateway_urls"))
+    await wait_until(lambda: organizer.network.settings.gateway_urls)

@@ -70,3 +70,13 @@ def test_distant_move_needs_confirmation_and_then_admits_neighbors(organizer):
         organizer.run_command(*move)
     assert "Moved home-0 by 122" in organizer.run_command(*move, "--allow-distant")
     assert "Members added: 1" in organizer.import_members(MEMBERS_CSV + "barn;barn;38,91;-122,2;0\n")
+
+
+@pytest.mark.parametrize(
+    ("longitude", "advice"), [(122.2, "Did you mean 37.8, -122.2"), (-12.2, "Check its digits")]
+)
+def test_drill_that_is_too_distant_to_sound_is_refused(organizer, longitude, advice):
+    organizer.register_members("home-0", "home-1")
+    organizer.publish_roster()
+    with pytest.raises(InputError, match=advice):
+        organizer.run_command("drill", "--latitude=37.8", f"--longitude={longitude}", "--yes")

@@ -74,10 +74,13 @@ class Network:
                 "the services could not read the files that root writes"
             )
         self.directory = directory
-        self.settings = read_toml(directory / SETTINGS_FILE_NAME, NetworkSettings)
+        self.reload_settings()
         self.roster_file = directory / ROSTER_FILE_NAME
         self.registry_file = directory / REGISTRY_FILE_NAME
         self._read_cached_roster = lru_cache(maxsize=1)(lambda _inode, _modified_time: self.read_roster())
+
+    def reload_settings(self) -> None:
+        self.settings = read_toml(self.directory / SETTINGS_FILE_NAME, NetworkSettings)
 
     @contextlib.contextmanager
     def open_registry(self, actor: str | None = None) -> Iterator[Registry]:

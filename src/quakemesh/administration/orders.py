@@ -18,10 +18,14 @@ from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway.api import ORDERS_PATH, OrderReceipt
 from quakemesh.http.client import send_request
+from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY, predict_upper_intensity
 from quakemesh.protocol.alerts import Alert, Certificate, EventId
 from quakemesh.protocol.certificates import verify_solution
 from quakemesh.protocol.event_ids import build_event_id
 from quakemesh.protocol.orders import ORDER_AGE_S_MAX, Cancellation, Drill, sign_order
+from quakemesh.protocol.roster import Roster
+from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.seismology.network_extent import NetworkExtent
 from quakemesh.seismology.types import Solution
 
 _RESEND_INTERVAL_S = 2.0
@@ -40,6 +44,20 @@ def build_drill(latitude: float, longitude: float, depth_km: float, magnitude: f
     except VerificationError as error:
         raise InputError(str(error)) from error
     return Drill(build_event_id(now, randbits(32)), round(now * 1000), solution)
+
+
+def validate_epicenter(roster: Roster, solution: Solution) -> None:
+    """Raise InputError for a drill so distant that no siren with the default threshold would sound."""
+    epicenter, node_indexes = (solution.latitude, solution.longitude), roster.sensor_indexes
+    latitude, longitude = roster.stations.latitude[node_indexes], roster.stations.longitude[node_indexes]
+    nearest_index = compute_distance_km(*epicenter, latitude, longitude).argmin()
+    intensity = predict_upper_intensity(solution, latitude[nearest_index], longitude[nearest_index])
+    extent = NetworkExtent.from_positions(latitude, longitude)
+    correction = extent.find_correction(*epicenter)
+    if intensity < DEFAULT_ALARM_INTENSITY and (correction or extent.is_distant(*epicenter)):
+        advice = "Did you mean {}, {}?".format(*correction) if correction else "Check its digits."
+        distance_km = float(extent.compute_distance_km(*epicenter))
+        raise InputError(f"the epicenter is {distance_km:,.0f} km away, so no siren would sound. {advice}")
 
 
 def build_cancellation(event_id: str) -> Cancellation:

@@ -124,6 +124,7 @@ async def _publish_periodically(network: Network) -> None:
 
 
 def _publish_changes(network: Network, poll_index: int) -> int | None:
+    network.reload_settings()
     with network.open_registry(_ACTOR) as registry:
         # The first version fixes the first committee, so it waits for enough members to fill one.
         if registry.get_published_version() == 0:

@@ -71,16 +71,20 @@ def select_mode(
     with network.open_registry() as registry:
         current_mode = Mode.SHADOW if registry.is_shadow_mode() else Mode.LIVE
         if mode is None or mode is current_mode:
-            published_mode = current_mode
-            if network.roster_file.exists():
-                published_mode = Mode.SHADOW if network.read_roster().is_shadow_mode else Mode.LIVE
-            print(_MODE_DESCRIPTIONS[published_mode])
-            if published_mode is not current_mode:
-                print(f"A switch to {current_mode} mode is pending. {PUBLICATION_NOTICE}")
+            print(describe_mode(network, registry.is_shadow_mode()))
             return
         registry.save_shadow_mode(mode is Mode.SHADOW)
         registry.log_action(f"switch to {mode} mode")
     print(f"Switched to {mode} mode. {PUBLICATION_NOTICE}")
+
+
+def describe_mode(network: Network, is_shadow_mode_selected: bool) -> str:
+    """Describe the published mode, and any pending switch."""
+    published_mode = next_mode = Mode.SHADOW if is_shadow_mode_selected else Mode.LIVE
+    if network.roster_file.exists():
+        published_mode = Mode.SHADOW if network.read_roster().is_shadow_mode else Mode.LIVE
+    notice = f"\nA switch to {next_mode} mode is pending. {PUBLICATION_NOTICE}"
+    return _MODE_DESCRIPTIONS[published_mode] + ("" if published_mode is next_mode else notice)
 
 
 def print_settings(directory: Directory = Path()) -> None:

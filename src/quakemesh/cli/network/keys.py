@@ -45,7 +45,8 @@ def restore_directory(
     network = restore_backup(backup_file, passphrase, roster_file, directory, keeps_codes)
     print(f"Restored network {network.settings.network_key} in {directory.resolve()}")
     print("Next: check `quakemesh network list`, and repeat the imports and revocations that it lacks.")
-    print("Then send new codes to the members listed as new: `quakemesh network invite --output codes.csv`.")
+    print("Repeat any later edits of network.toml and catalog.toml, such as gateway_urls and gateway_token.")
+    print("Then send new codes to any members listed as new: `quakemesh network invite --output codes.csv`.")
 
 
 def rotate_key(

@@ -16,6 +16,7 @@ from quakemesh.administration.enrollment import draw_node_port, get_config_path,
 from quakemesh.administration.invitations import build_response, issue_codes
 from quakemesh.administration.network import Network
 from quakemesh.administration.registry import Entry
+from quakemesh.cli.network.detection import describe_mode
 from quakemesh.cli.network.options import (
     PUBLICATION_NOTICE,
     Directory,
@@ -126,7 +127,8 @@ def list_members(
     directory: Directory = Path(),
 ) -> None:
     """List the members and whether each is new, invited, enrolled, quarantined or revoked."""
-    with Network(directory).open_registry() as registry:
+    network = Network(directory)
+    with network.open_registry() as registry:
         entries = registry.list_entries()
         describe_entry = partial(_describe_entry, registry.get_quarantined_sites())
         is_shadow_mode = registry.is_shadow_mode()
@@ -142,8 +144,7 @@ def list_members(
     state_counts = Counter(state for _, state, _ in map(describe_entry, entries))
     print("Members:", ", ".join(f"{count} {state}" for state, count in state_counts.items()) or "none")
     print(f"Roster version: {version or 'none'}" + (", with changes to publish" if has_changes else ""))
-    if is_shadow_mode:
-        print("Shadow mode: nobody is warned until `quakemesh network mode live`.")
+    print(describe_mode(network, is_shadow_mode))
 
 
 def move_member(

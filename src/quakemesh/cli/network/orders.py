@@ -15,6 +15,7 @@ from quakemesh.administration.orders import (
     build_cancellation,
     build_drill,
     execute_order,
+    validate_epicenter,
 )
 from quakemesh.cli.network.options import Directory, IsConfirmed
 from quakemesh.errors import InputError
@@ -44,6 +45,7 @@ def start_drill(
 ) -> None:
     """Send every node and subscriber an alert that is labelled as a drill."""
     network = Network(directory)
+    validate_epicenter(network.read_roster(), build_drill(latitude, longitude, depth_km, magnitude).solution)
     if not is_confirmed:
         typer.confirm(f"Send a magnitude {magnitude:.1f} drill to every siren and subscriber?", abort=True)
     alert = _run_order(
