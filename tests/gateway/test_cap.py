@@ -1,9 +1,14 @@
+import asyncio
 from importlib import metadata
 from urllib.parse import urljoin
 
 import aiohttp
 import pytest
 from lxml import etree
+
+from quakemesh.gateway.config import WebhookConfig
+from support.gateway.network import WEBHOOK_SECRET
+from support.waiting import wait_until
 
 SCHEMA_FILE = metadata.distribution("capvalidator").locate_file("capvalidator/static/CAP-v1.2-schema.xsd")
 
@@ -83,7 +88,6 @@ async def test_other_side_of_a_partition_does_not_revive_a_cancelled_warning(net
     assert [message["msgType"] for message in messages] == ["Alert", "Cancel", "Cancel", "Cancel"]
 
 
-@pytest.mark.xfail(reason="each version of a merge becomes a message", strict=True, raises=AssertionError)
 async def test_merge_after_a_partition_is_one_update(network, gateway):
     messages = await fetch_messages(
         gateway,
@@ -93,3 +97,29 @@ async def test_merge_after_a_partition_is_one_update(network, gateway):
         network.issue_alert("a", linked_event_ids=("b",)),
     )
     assert [message["msgType"] for message in messages] == ["Alert", "Update"]
+
+
+@pytest.mark.parametrize("order", ["a b link merge", "b a link merge", "a link b merge", "b merge link"])
+async def test_late_healing_is_one_update_on_either_side(network, start_gateway, start_receiver, order):
+    receiver, names = await start_receiver(), order.split()
+    gateway = await start_gateway(webhook=(WebhookConfig(receiver.url, WEBHOOK_SECRET, "cap"),))
+    fields = {"warning_id": names[0], "age_s": 60}
+    versions = {
+        "a": network.issue_alert("a", **fields),
+        "b": network.issue_alert("b", magnitude=6.5, **fields),
+        "link": network.issue_alert("a", magnitude=6.5, linked_event_ids=("b",), **fields),
+        "merge": network.issue_alert("b", magnitude=6.5, status="merged", merged_into="a", **fields),
+        "last": network.issue_alert("last", age_s=60),
+    }
+    for name in [*names, "last"]:
+        gateway.publish(versions[name])
+        await receiver.wait_for_requests(1)
+        await asyncio.sleep(0.05)
+    alert, update, _ = await fetch_messages(gateway)
+    assert (alert["msgType"], update["msgType"], update["incidents"]) == ("Alert", "Update", "a b")
+    assert "Magnitude 6.5" in update["description"] and format_references(alert) in update["references"]
+    await wait_until(lambda: b"last" in receiver.requests[-1].body)
+    assert {request.headers["Webhook-Id"] for request in receiver.requests[:-1]} == {
+        alert["identifier"],
+        update["identifier"],
+    }

@@ -1,6 +1,7 @@
 """Common Alerting Protocol 1.2: one message per alert version, and an Atom feed of them."""
 
 import itertools
+from collections import defaultdict
 from datetime import UTC, datetime
 from xml.etree import ElementTree
 
@@ -43,7 +44,7 @@ def encode_cap_message(delivery: Delivery, state: FeedState, send_time: float = 
     It asks for no action if it has expired when it is issued, or at `send_time`.
     """
     alert, sender = delivery.certificate.alert, _format_sender(state)
-    earlier = _list_earlier_versions(delivery, state)
+    earlier = _list_earlier_versions(alert, _group_versions(state)[delivery.warning_id])
     references = [
         f"{sender},{_format_identifier(known)},{_format_time(known.issued_time)}" for known in earlier
     ]
@@ -62,17 +63,66 @@ def encode_cap_message(delivery: Delivery, state: FeedState, send_time: float = 
     )
     if not is_cancelled:
         # A merged ID's message replaces the survivor's too, so it must carry the survivor's estimate.
-        current = next((known for known in reversed(earlier) if known.event_id == alert.merged_into), alert)
+        current = _find_survivor(alert, earlier)
         _add_info_blocks(root, current, is_expired=max(alert.issued_time, send_time) > current.expiry_time)
     return _encode_document(root)
 
 
-def _list_earlier_versions(delivery: Delivery, state: FeedState) -> list[Alert]:
-    """A replay can put another ID's versions behind the cancellation that ends them."""
+def is_cap_message(delivery: Delivery, state: FeedState) -> bool:
     alert = delivery.certificate.alert
-    versions = [
-        item.certificate.alert for item in state.history.deliveries if item.warning_id == delivery.warning_id
-    ]
+    return _is_message(alert, _group_versions(state)[delivery.warning_id], alert.is_live(state.get_time()))
+
+
+def _is_message(alert: Alert, versions: list[Alert], is_current: bool) -> bool:
+    """A merge brings a version of each ID, and perhaps the other side's last. The first link is its message.
+
+    An unlinked version of a further ID is a message only if it has a new estimate that `is_current`.
+    """
+    earlier = _list_earlier_versions(alert, versions)
+    if not earlier or _is_cancelled(alert, earlier):
+        return True
+    if len(event_ids := alert.related_event_ids) > 1:
+        links = [known for known in earlier if known.related_event_ids >= event_ids]
+        if not links or alert.status == "merged":
+            return not links
+        is_later_version = any(known.event_id == alert.event_id for known in links)
+        return is_later_version or _get_estimate(alert) != _get_estimate(_find_survivor(links[0], earlier))
+    if alert.event_id == earlier[0].event_id and not _is_linked(alert, earlier):
+        return True
+    return is_current and (
+        earlier[-1].event_id == alert.event_id or _get_estimate(alert) != _get_estimate(earlier[-1])
+    )
+
+
+def _is_linked(alert: Alert, versions: list[Alert]) -> bool:
+    return any(alert.event_id in (known.merged_into, *known.linked_event_ids) for known in versions)
+
+
+def _get_estimate(alert: Alert) -> tuple[float, ...]:
+    solution = alert.solution
+    return (
+        solution.magnitude,
+        solution.magnitude_uncertainty,
+        solution.latitude,
+        solution.longitude,
+        solution.depth_km,
+    )
+
+
+def _find_survivor(alert: Alert, earlier: list[Alert]) -> Alert:
+    return next((known for known in reversed(earlier) if known.event_id == alert.merged_into), alert)
+
+
+def _group_versions(state: FeedState) -> dict[str, list[Alert]]:
+    """Return the history by warning ID."""
+    versions = defaultdict(list)
+    for delivery in state.history.deliveries:
+        versions[delivery.warning_id].append(delivery.certificate.alert)
+    return versions
+
+
+def _list_earlier_versions(alert: Alert, versions: list[Alert]) -> list[Alert]:
+    """A replay can put another ID's versions behind the cancellation that ends them."""
     earlier = list(itertools.takewhile(alert.__ne__, versions))
     if alert.status == "cancelled":
         earlier += [known for known in versions[len(earlier) :] if known.issued_time < alert.issued_time]
@@ -119,9 +169,14 @@ def _add_info_blocks(root: ElementTree.Element, alert: Alert, is_expired: bool) 
 
 
 def _encode_feed(state: FeedState) -> bytes:
-    alerts = [delivery.certificate.alert for delivery in reversed(state.history.deliveries)][
-        :_FEED_ENTRY_COUNT
-    ]
+    versions, now = _group_versions(state), state.get_time()
+
+    def is_listed(delivery: Delivery) -> bool:
+        alert, others = delivery.certificate.alert, versions[delivery.warning_id]
+        return _is_message(alert, others, is_current=alert.is_live(now) or not _is_linked(alert, others))
+
+    deliveries = itertools.islice(filter(is_listed, reversed(state.history.deliveries)), _FEED_ENTRY_COUNT)
+    alerts = [delivery.certificate.alert for delivery in deliveries]
     feed = ElementTree.Element("feed", xmlns="http://www.w3.org/2005/Atom")
     feed_id = f"urn:quakemesh:{state.network_key}"
     updated_time = max((alert.issued_time for alert in alerts), default=0.0)

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from standardwebhooks import Webhook
 from yarl import URL
 
-from quakemesh.gateway.cap import CAP_CONTENT_TYPE, encode_cap_message
+from quakemesh.gateway.cap import CAP_CONTENT_TYPE, encode_cap_message, is_cap_message
 from quakemesh.gateway.config import WebhookConfig
 from quakemesh.gateway.notices import Notice
 from quakemesh.gateway.outputs.output import (
@@ -122,9 +122,13 @@ class WebhookOutput(HttpOutput):
         alert = message.delivery.certificate.alert
         return await self._post_signed_body(f"{alert.event_id}-{alert.version}", content_type, body)
 
-    def _queue_notice(self, notice: Notice) -> None:
-        if self._config.format == "json":
-            super()._queue_notice(notice)
+    def _queue_message(self, key: tuple[str, str], message: Message | Notice) -> None:
+        if self._config.format == "json" or (
+            isinstance(message, Message)
+            and not message.is_obsolete(self._state.get_time())
+            and is_cap_message(message.delivery, self._state)
+        ):
+            super()._queue_message(key, message)
 
     async def _send_notice(self, notice: Notice) -> bool:
         body = json.dumps(notice.build_record()).encode()
