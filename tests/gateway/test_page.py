@@ -15,6 +15,9 @@ from msgspec.structs import replace
 from playwright.async_api import expect
 
 from quakemesh.gateway.config import PageConfig
+from quakemesh.gateway.notices import build_explanation_notice
+from quakemesh.gateway.outputs.output import Message
+from quakemesh.gateway.push.notifications import build_alert_notification, build_explanation_notification
 from quakemesh.gateway.push.subscriptions import SubscriptionStore
 from quakemesh.gateway.texts import load_locales
 from quakemesh.seismology.ground_motion import predict_shaking
@@ -51,6 +54,19 @@ USE_SUBSCRIPTION = """({ endpoint, p256dh, auth }) => {
 CHANGE_SUBSCRIPTION = """
 new Promise((waitUntil) => dispatchEvent(Object.assign(new Event("pushsubscriptionchange"), { waitUntil })))
 """
+DELIVER_PUSH = """async (data) => {
+  const event = new PushEvent("push", { data });
+  await new Promise((waitUntil) => dispatchEvent(Object.assign(event, { waitUntil })));
+  return (await registration.getNotifications()).map(({ tag, body, silent }) => [tag, body, Boolean(silent)]);
+}"""
+STORE_OLD_HISTORY = """async (history) =>
+  (await caches.open("resident")).put("push-history", new Response(JSON.stringify(history)))"""
+CLICK_NOTIFICATION = """() => new Promise((resolve) => {
+  WindowClient.prototype.focus = async () => resolve("focus");
+  clients.openWindow = async () => resolve("open");
+  const fields = { notification: { close() {} }, waitUntil() {} };
+  dispatchEvent(Object.assign(new Event("notificationclick"), fields));
+})"""
 # The icon must be empty, because a browser downloads it before it shows the notification.
 LIST_NOTIFICATIONS = """
 navigator.locks.request("push-warnings", () => registration.getNotifications())
@@ -473,6 +489,115 @@ async def test_push_message_from_two_gateways_sounds_once(
     await worker.evaluate(USE_SUBSCRIPTION, renewed := Device(f"{service.url}/renewed", 38.3).subscription)
     await worker.evaluate(CHANGE_SUBSCRIPTION)
     assert renewed in [json.loads(row) async for row in SubscriptionStore(config).read_shard(0, 1)]
+
+
+async def open_service_worker(page, url):
+    await set_up_page(page, url)
+    await page.evaluate("navigator.serviceWorker.ready")
+    return (await wait_until(lambda: page.context.service_workers))[0]
+
+
+async def deliver_push(worker, notification):
+    """Return the tag, body and silence of each shown notification."""
+    return await worker.evaluate(DELIVER_PUSH, notification.payloads["en"].decode())
+
+
+async def test_push_history_of_release_0_2_is_kept(page, network, gateway):
+    def build_push(action, event_id, **fields):
+        return build_alert_notification(
+            Message(network.issue_alert(event_id, age_s=-600, **fields), action), (38, -122)
+        )
+
+    worker = await open_service_worker(page, gateway.url)
+    sounded, late = build_push("sound", "sounded"), build_push("sound", "false")
+    stored = [
+        json.loads(item.payloads["en"])
+        for item in (build_push("cancel", "false", status="cancelled"), sounded)
+    ]
+    history = [message | {"tag": message["event_id"], "sender_id": None} for message in stored]
+    await worker.evaluate(STORE_OLD_HISTORY, history)
+    assert await deliver_push(worker, sounded) == [["sounded", stored[1]["body"], True]]
+    assert ["false", stored[0]["body"], True] in await deliver_push(worker, late)
+
+
+async def test_repeated_explanation_does_not_replace_its_correction(page, network, gateway):
+    worker = await open_service_worker(page, gateway.url)
+    for signed in (network.explain_alert(en="A blast."), network.explain_alert(age_s=5, en="Thunder.")):
+        shown = await deliver_push(
+            worker, build_explanation_notification(build_explanation_notice(signed.explanation))
+        )
+        assert [body for _, body, _ in shown] == ["A blast."]
+
+
+async def test_click_on_a_notification_opens_the_page_only_if_no_tab_has_it(page, gateway):
+    worker = await open_service_worker(page, gateway.url)
+    assert await worker.evaluate(CLICK_NOTIFICATION) == "focus"
+    await page.goto(f"{gateway.url}/health")
+    assert await worker.evaluate(CLICK_NOTIFICATION) == "open"
+
+
+@pytest.mark.parametrize("is_page_open", [False, True])
+async def test_replaced_subscription_is_registered_after_an_outage(
+    page, start_gateway, start_receiver, tmp_path, exit_stack, is_page_open
+):
+    async def is_registered():
+        return renewed in [json.loads(row) async for row in SubscriptionStore(config).read_shard(0, 1)]
+
+    async def has_notifications(expected):
+        return await worker.evaluate(LIST_NOTIFICATIONS) == expected
+
+    service = await start_receiver()
+    catalog, config = create_push_setup(tmp_path, service.url)
+    gateway = await start_gateway(push=replace(config, shard_indexes=()))
+    worker, renewed = (
+        await open_service_worker(page, gateway.url),
+        Device(f"{service.url}/renewed", 38.3).subscription,
+    )
+    await page.evaluate(USE_SUBSCRIPTION, Device(service.url).subscription)
+    async with catalog.serve_catalog():
+        await page.get_by_role("button", name="Turn on notifications").click()
+        await expect(page.get_by_text("Notifications are on.")).to_be_visible()
+    if is_page_open:
+        await page.add_init_script(f"({USE_SUBSCRIPTION})({json.dumps(renewed)})")
+        await page.reload()
+        await expect(page.get_by_text("Notifications could not be set up")).to_be_visible()
+    else:
+        await worker.evaluate(USE_SUBSCRIPTION, renewed)
+        await worker.evaluate(f"void ({CHANGE_SUBSCRIPTION})")
+        await wait_until(lambda: has_notifications([["Earthquake notifications have stopped", True]]))
+    await exit_stack.enter_async_context(catalog.serve_catalog())
+    await wait_until(is_registered)
+    await wait_until(lambda: has_notifications([]))
+    await expect(page.get_by_text("Notifications are on.")).to_be_visible()
+
+
+async def test_reconnecting_page_gets_a_cancellation_that_reached_the_gateway_late(page, network, gateway):
+    network.clock_offset_s = -3600
+    gateway.publish(network.issue_alert(magnitude=7.0))
+    cancellation = network.issue_alert(magnitude=7.0, status="cancelled")
+    await set_up_page(page, gateway.url)
+    await expect(page.locator("#history")).to_contain_text("Magnitude 7.0")
+    gateway.is_shadow_mode = True
+    await expect(page.locator("#status")).to_contain_text("Trial operation")
+    await gateway.stop()
+    gateway.is_shadow_mode = False
+    await gateway.start()
+    gateway.publish(cancellation)
+    await expect(page.locator("#notice")).to_contain_text("Warning cancelled")
+
+
+async def test_forward_step_of_the_phones_clock_does_not_end_an_alarm(page, network, gateway):
+    await set_up_page(page, gateway.url)
+    gateway.publish(network.issue_alert(magnitude=7.0, origin_time=time.time() + 120))
+    await expect(page.get_by_role("alertdialog")).to_be_visible()
+    await gateway.stop()
+    await page.evaluate(
+        "() => { const { now } = Date; Date.now = () => now() + 600_000; outputs.length = 0; }"
+    )
+    await expect(page.get_by_role("alertdialog")).to_be_hidden()
+    await gateway.start()
+    await expect(page.get_by_role("timer")).to_be_visible()
+    assert await take_outputs(page) == ALARM_OUTPUTS
 
 
 @pytest.mark.skipif(NGINX is None or shutil.which("chromium") is None, reason="needs nginx and chromium")

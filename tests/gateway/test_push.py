@@ -103,7 +103,7 @@ async def test_nearest_area_is_first_and_a_stalled_service_delays_no_other(
 
 
 @pytest.mark.xfail(
-    reason="subscriptions made in bulk cannot be told from residents'", strict=True, raises=AssertionError
+    reason="bulk subscriptions from many networks look like residents'", strict=True, raises=AssertionError
 )
 async def test_later_bulk_subscriptions_do_not_delay_a_resident(
     network, start_receiver, start_sender, caplog
@@ -114,6 +114,34 @@ async def test_later_bulk_subscriptions_do_not_delay_a_resident(
     await wait_until(lambda: "has 11 subscriptions" in caplog.text)
     push_sender.publish_update(network.issue_alert())
     assert (await service.wait_for_requests(11))[-1].path != "/resident"
+
+
+@pytest.mark.parametrize("address_format", ["192.0.2.1", "2001:db8:0:{}::1"])
+async def test_bulk_subscriptions_from_one_network_follow_the_residents(
+    network, start_gateway, start_receiver, start_sender, caplog, monkeypatch, address_format
+):
+    async def register(device, address, ticket=""):
+        headers = {"X-Forwarded-For": address, routes.TICKET_HEADER: ticket}
+        body = device.subscription | {"is_bulk": False}
+        async with aiohttp.request("PUT", f"{gateway.url}/v1/push", json=body, headers=headers) as response:
+            return response.headers[routes.TICKET_HEADER]
+
+    monkeypatch.setattr(routes, "DAILY_SUBSCRIPTION_COUNT_MAX", 1, raising=False)
+    service = await start_receiver()
+    push_sender, config = await start_sender([service], [Device(f"{service.url}/resident", LATITUDE + 0.1)])
+    gateway = await start_gateway(push=replace(config, shard_indexes=()))
+    for index in range(5):
+        device, address = Device(f"{service.url}/{index}"), address_format.format(index)
+        await register(device, address, await register(device, address))
+    # A resident who shares that network has the usual priority after loading the page from another.
+    neighbor = Device(f"{service.url}/neighbor", LATITUDE + 0.05)
+    await register(neighbor, "192.0.2.2", await register(neighbor, address))
+    await register(Device(f"{service.url}/unaffected", LATITUDE + 5), "192.0.2.3")
+    await wait_until(lambda: "has 8 subscriptions" in caplog.text)
+    service.requests.clear()
+    push_sender.publish_update(network.issue_alert())
+    paths = [request.path for request in await service.wait_for_requests(7)]
+    assert paths[:3] == ["/0", "/neighbor", "/resident"]
 
 
 async def test_subscription_that_the_service_reports_gone_is_deleted(
@@ -331,9 +359,6 @@ async def test_restarted_sender_sends_an_explanation_until_its_correction(
     assert device.receive_request(service.requests[-1])["body"] == "A blast."
 
 
-@pytest.mark.xfail(
-    reason="push skips every explanation from the history file", raises=(AssertionError, TimeoutError)
-)
 async def test_restarted_sender_sends_a_stored_explanation_that_was_never_sent(
     network, start_receiver, start_sender
 ):
@@ -341,5 +366,13 @@ async def test_restarted_sender_sends_a_stored_explanation_that_was_never_sent(
     restored = RestoredExplanation(signed.explanation, signed.signature)
     history = [network.issue_alert(status="cancelled"), restored]
     await start_sender([service], [device := Device(service.url)], history=history)
-    await wait_until(lambda: len(service.requests) == 2, timeout_s=3)
+    await wait_until(lambda: len(service.requests) == 2)
     assert device.receive_request(service.requests[-1])["body"] == "Thunder."
+
+
+async def test_explanation_that_overtakes_its_warning_is_sent(network, start_receiver, start_sender):
+    service = await start_receiver()
+    push_sender, _ = await start_sender([service], [device := Device(service.url)])
+    push_sender.publish_update(network.explain_alert(en="Thunder."))
+    push_sender.publish_update(PastDelivery(network.issue_alert(age_s=60).certificate, "a"))
+    assert device.receive_request((await service.wait_for_requests(1))[0])["body"] == "Thunder."

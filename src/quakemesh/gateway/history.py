@@ -2,7 +2,6 @@
 
 import itertools
 import math
-from typing import ClassVar
 
 import msgspec
 from cachetools import FIFOCache
@@ -30,8 +29,6 @@ class RestoredDelivery(PastDelivery, frozen=True):
 
 class RestoredExplanation(SignedExplanation, frozen=True):
     """From the history file. Sending it again could undo a correction that this gateway has missed."""
-
-    is_news: ClassVar[bool] = False
 
 
 class WithheldAlert(msgspec.Struct, frozen=True):

@@ -1,6 +1,6 @@
 """The organizer's explanation of an alert to residents, signed with the network's key."""
 
-from typing import Annotated, ClassVar
+from typing import Annotated
 
 import msgspec
 from nacl.signing import SigningKey
@@ -40,8 +40,6 @@ class Explanation(msgspec.Struct, frozen=True):
 class SignedExplanation(msgspec.Struct, frozen=True):
     explanation: Explanation
     signature: Signature
-    is_news: ClassVar[bool] = True
-    """Whether Web Push sends it, which cannot read what phones already have."""
 
     def replaces(self, other: "SignedExplanation | None") -> bool:
         return other is None or self.explanation.issued_time_ms > other.explanation.issued_time_ms
@@ -49,8 +47,6 @@ class SignedExplanation(msgspec.Struct, frozen=True):
 
 class RenewedExplanation(SignedExplanation, frozen=True):
     """An earlier explanation, signed again after a rotation of the key."""
-
-    is_news: ClassVar[bool] = False
 
     def replaces(self, other: SignedExplanation | None) -> bool:
         return (

@@ -1,5 +1,6 @@
 """The content of push messages, which the page's service worker shows."""
 
+import hashlib
 import secrets
 from dataclasses import dataclass
 from enum import IntEnum, auto
@@ -7,6 +8,7 @@ from enum import IntEnum, auto
 import msgspec
 
 from quakemesh.gateway.frames import build_compact_record
+from quakemesh.gateway.notices import Notice
 from quakemesh.gateway.outputs.output import Message
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.gateway.texts import Wording, describe_alert, load_locales
@@ -61,6 +63,13 @@ def build_quiet_notification(
     message_type: str, wordings: dict[str, Wording], deadline: float
 ) -> Notification:
     return Notification(Rank.NOTICE, 0.0, deadline, _encode_payloads({"type": message_type}, wordings))
+
+
+def build_explanation_notification(notice: Notice) -> Notification:
+    """The service worker keeps the latest text. One topic for all texts would keep the last to arrive."""
+    fields = {"type": notice.type, "event_id": notice.key, "issued_time": notice.issued_time}
+    topic = hashlib.sha256(notice.message_id.encode()).hexdigest()[:32]
+    return Notification(Rank.NOTICE, 0.0, notice.deadline, _encode_payloads(fields, notice.wordings), topic)
 
 
 def _encode_payloads(fields: dict[str, object], wordings: dict[str, Wording]) -> dict[str, bytes]:

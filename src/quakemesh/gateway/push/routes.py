@@ -4,6 +4,7 @@ A subscription is stored only once its push service has accepted a message for i
 delay an alarm. The response's ticket spares the resident that message when the page registers again.
 """
 
+import contextlib
 import hmac
 import ipaddress
 import itertools
@@ -31,9 +32,12 @@ from quakemesh.gateway.texts import Wording, load_locales
 _logger = logging.getLogger(__name__)
 
 ADDRESS_REQUEST_COUNT_MAX = 60
+DAILY_SUBSCRIPTION_COUNT_MAX = 100
 TICKET_HEADER = "Push-Ticket"
 
 _RATE_WINDOW_S = 60
+_QUOTA_WINDOW_S = 24 * 3600
+_IPV6_PREFIX_LENGTH = 56
 _ADDRESS_COUNT_MAX = 10_000
 _CONFIRMATION_TTL_S = 60
 
@@ -55,12 +59,21 @@ def _get_client_address(request: web.Request) -> str:
     return request.remote
 
 
+def _get_client_network(request: web.Request) -> str:
+    """One IPv6 customer has a whole prefix."""
+    address = _get_client_address(request).removeprefix("::ffff:")
+    with contextlib.suppress(ValueError):
+        return str(ipaddress.IPv6Network((address, _IPV6_PREFIX_LENGTH), strict=False))
+    return address
+
+
 class _Registrar:
     def __init__(self, config: PushConfig) -> None:
         self._config = config
         self._store = SubscriptionStore(config)
         self._signer = VapidSigner(config)
         self._request_counters: TTLCache[str, Iterator[int]] = TTLCache(_ADDRESS_COUNT_MAX, _RATE_WINDOW_S)
+        self._quota_counters: TTLCache[str, Iterator[int]] = TTLCache(_ADDRESS_COUNT_MAX, _QUOTA_WINDOW_S)
         wordings = {
             language: Wording(texts["push_on"], "", texts["push_help"])
             for language, texts in load_locales().items()
@@ -87,18 +100,29 @@ class _Registrar:
             raise web.HTTPTooManyRequests(text=f"the limit is {ADDRESS_REQUEST_COUNT_MAX} requests a minute")
 
     async def _save_subscription(self, request: web.Request, body: bytes) -> str:
-        """Return the subscription's ticket."""
+        """Return the subscription's ticket. With that of a bulk one, it tries the quota again next time."""
         subscription = msgspec.json.decode(body, type=PushSubscription)
-        ticket = self._signer.compute_ticket(subscription.endpoint)
+        tickets = [self._signer.compute_ticket(prefix + subscription.endpoint) for prefix in ("", "bulk ")]
         offered_ticket = request.headers.get(TICKET_HEADER, "")
-        has_ticket = offered_ticket.isascii() and hmac.compare_digest(offered_ticket, ticket)
+        has_ticket, has_bulk_ticket = (
+            offered_ticket.isascii() and hmac.compare_digest(offered_ticket, ticket) for ticket in tickets
+        )
+        is_confirmed = has_ticket or has_bulk_ticket
         # Many phones can share an address, and each registers again whenever it loads the page.
-        self._count_request(ticket if has_ticket else _get_client_address(request))
+        self._count_request(offered_ticket if is_confirmed else _get_client_address(request))
         recipient, area = Recipient(self._config, subscription), Area.from_position(*subscription.area)
-        if not has_ticket:
+        if not is_confirmed:
             await self._send_confirmation(recipient)
-        await self._store.save_subscription(msgspec.structs.replace(subscription, area=area.center))
-        return ticket
+        is_bulk = not has_ticket and not self._take_quota(_get_client_network(request))
+        await self._store.save_subscription(
+            msgspec.structs.replace(subscription, area=area.center, is_bulk=is_bulk)
+        )
+        return tickets[is_bulk]
+
+    def _take_quota(self, network: str) -> bool:
+        return (
+            next(self._quota_counters.setdefault(network, itertools.count())) < DAILY_SUBSCRIPTION_COUNT_MAX
+        )
 
     async def _send_confirmation(self, recipient: Recipient) -> None:
         async with aiohttp.request(

@@ -18,7 +18,7 @@ from quakemesh.gateway.outputs.output import Message, describe_error
 from quakemesh.gateway.push.notifications import (
     Notification,
     build_alert_notification,
-    build_quiet_notification,
+    build_explanation_notification,
 )
 from quakemesh.gateway.push.recipients import Recipient
 from quakemesh.gateway.push.service import PushService
@@ -53,18 +53,23 @@ class PushSender:
         """By origin."""
         self._recipients: dict[str, Recipient] = {}
         """By stored JSON, so that a refresh keeps the prepared keys."""
-        self._area_recipients: dict[_Position, dict[str, list[Recipient]]] = {}
-        """By area, and then by origin."""
+        self._area_recipients: dict[_Position, dict[tuple[str, bool], list[Recipient]]] = {}
+        """By area, and then by origin and `is_bulk`."""
         self._alarms: dict[_Position, Alarm] = {}
         self._notifications: LRUCache[str, dict[_Position, Notification]] = LRUCache(EVENT_COUNT_MAX)
         """The alarm of each warning and area."""
-        self._explanations: LRUCache[str, dict[_Position, Notification]] = LRUCache(EVENT_COUNT_MAX)
+        self._explanations: LRUCache[str, dict[_Position, tuple[Explanation, Notification]]] = LRUCache(
+            EVENT_COUNT_MAX
+        )
 
     def publish_update(self, update: Update) -> None:
         self._state.apply_update(update)
         if isinstance(update, Delivery):
             self._queue_alert(update, self._alarms)
-        elif isinstance(update, SignedExplanation) and update.is_news:
+            # An explanation can overtake the version which shows where its warning sounded.
+            for event_id in update.event_ids & self._state.history.explanations.keys():
+                self._queue_explanation(self._state.history.explanations[event_id].explanation, self._alarms)
+        elif isinstance(update, SignedExplanation):
             self._queue_explanation(update.explanation, self._alarms)
 
     async def run(self, on_ready: Callable[[], object]) -> None:
@@ -95,24 +100,27 @@ class PushSender:
         self._queue_notification(notification, area)
 
     def _queue_explanation(self, explanation: Explanation, areas: Iterable[_Position]) -> None:
-        """Send it to the areas in which the event sounded."""
+        """Send it to the areas in which the event sounded, unless this process has sent them its text."""
         warning_id = self._state.history.find_warning_id({explanation.event_id})
         notice = build_explanation_notice(explanation)
         if warning_id is None or notice.is_obsolete(self._state.get_time()):
             return
-        notification = build_quiet_notification(notice.type, notice.wordings, notice.deadline)
-        notification.topic = f"explanation-{explanation.event_id}".ljust(28, "_")
+        notification = build_explanation_notification(notice)
         queued = self._explanations.setdefault(explanation.event_id, {})
         for area in areas:
-            if self._alarms[area].has_sounded(warning_id):
-                if area in queued:
-                    queued[area].deadline = 0.0  # A retry must not follow its correction.
-                queued[area] = notification
+            previous, previous_notification = queued.get(area, (None, None))
+            if (
+                self._alarms[area].has_sounded(warning_id)
+                and (previous and previous.texts) != explanation.texts
+            ):
+                if previous_notification is not None:
+                    previous_notification.deadline = 0.0  # A retry must not follow its correction.
+                queued[area] = explanation, notification
                 self._queue_notification(notification, area)
 
     def _queue_notification(self, notification: Notification, area: _Position) -> None:
-        for origin, recipients in self._area_recipients[area].items():
-            self._services[origin].queue_notification(notification, recipients)
+        for (origin, is_bulk), recipients in self._area_recipients[area].items():
+            self._services[origin].queue_notification(notification, recipients, is_bulk)
 
     async def _wait_until_idle(self) -> None:
         await asyncio.sleep(0)
@@ -164,7 +172,8 @@ class PushSender:
         self._adjust_services(served_counts)
         for recipient in self._recipients.values():
             if recipient.origin in served_counts:
-                self._area_recipients[recipient.subscription.area][recipient.origin].append(recipient)
+                area, is_bulk = recipient.subscription.area, recipient.subscription.is_bulk
+                self._area_recipients[area][recipient.origin, is_bulk].append(recipient)
         self._alarms = {area: alarm for area, alarm in self._alarms.items() if area in self._area_recipients}
         for area in self._area_recipients.keys() - self._alarms.keys():
             self._add_area(area)
@@ -192,8 +201,7 @@ class PushSender:
             if delivery.certificate.alert.issued_time > start_time:
                 self._queue_alert(delivery, [area])
         for signed in self._state.history.explanations.values():
-            if signed.is_news:
-                self._queue_explanation(signed.explanation, [area])
+            self._queue_explanation(signed.explanation, [area])
 
     def _log_outcomes(self) -> None:
         for origin, service in self._services.items():

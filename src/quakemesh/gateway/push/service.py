@@ -26,9 +26,10 @@ _GONE_STATUSES = {HTTPStatus.NOT_FOUND, HTTPStatus.GONE}
 
 
 class _Job(NamedTuple):
-    """The first four fields order the queue. `sequence` is unique."""
+    """The first five fields order the queue. `sequence` is unique."""
 
     rank: int
+    is_bulk: bool
     failure_count: int
     s_arrival_time: float
     sequence: int
@@ -66,9 +67,19 @@ class PushService:
             self._connection_tasks.pop().cancel()
 
     def queue_notification(
-        self, notification: Notification, recipients: Iterable[Recipient], failure_count: int = 0
+        self,
+        notification: Notification,
+        recipients: Iterable[Recipient],
+        is_bulk: bool,
+        failure_count: int = 0,
     ) -> None:
-        priority = (notification.rank, failure_count, notification.s_arrival_time, next(self._sequence))
+        priority = (
+            notification.rank,
+            is_bulk,
+            failure_count,
+            notification.s_arrival_time,
+            next(self._sequence),
+        )
         heapq.heappush(self._jobs, _Job(*priority, notification, iter(recipients)))
         self._has_jobs.set()
 
@@ -121,7 +132,7 @@ class PushService:
             backoff_s = min(_RETRY_DELAY_S_MIN * 2**job.failure_count, _RETRY_DELAY_S_MAX)
             delay_s = retry_after_s + backoff_s * random.uniform(0.5, 1.0)
             if self._get_time() + delay_s < job.notification.deadline:
-                retry = (job.notification, [recipient], job.failure_count + 1)
+                retry = (job.notification, [recipient], job.is_bulk, job.failure_count + 1)
                 asyncio.get_running_loop().call_later(delay_s, self.queue_notification, *retry)
             else:
                 self.outcome_counts["expired or cancelled"] += 1

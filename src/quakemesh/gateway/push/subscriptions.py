@@ -20,7 +20,7 @@ _ORIGIN_PATTERN = re.compile(r"https?://[a-z0-9.-]+(:[0-9]+)?(?=/|\Z)")
 Endpoint = Annotated[str, msgspec.Meta(pattern=r"\A[!-~]{1,2048}\Z")]
 
 
-class PushSubscription(msgspec.Struct, frozen=True, gc=False):
+class PushSubscription(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """`area` is the latitude and longitude of an `Area`'s center. The keys are base64url, as in browsers."""
 
     endpoint: Endpoint
@@ -28,6 +28,8 @@ class PushSubscription(msgspec.Struct, frozen=True, gc=False):
     auth: Annotated[str, msgspec.Meta(max_length=24)]
     area: tuple[float, float]
     language: str
+    is_bulk: bool = False
+    """Whether its network had exceeded its daily quota when it was registered. It is then served last."""
 
 
 def compute_subscription_id(endpoint: str) -> str:

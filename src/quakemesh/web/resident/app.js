@@ -11,6 +11,8 @@ const TEST_SOUND_S = 1.5;
 const COUNTDOWN_INTERVAL_MS = 100;
 const IDLE_INTERVAL_MS = 1000;
 const SETTINGS_RETRY_DELAY_MS = 3000;
+const PUSH_RETRY_DELAY_MS_MIN = 3000;
+const PUSH_RETRY_DELAY_MS_MAX = 600_000;
 
 const settings = await fetchSettings();
 const state = {
@@ -26,6 +28,7 @@ const state = {
   isMuted: true,
   sirenEndTime: null,
   renderTimer: null,
+  pushTimer: null,
   wakeLock: null,
 };
 const handlers = {
@@ -52,23 +55,33 @@ async function fetchSettings() {
 function getContext() {
   // A gateway that cannot warn may not have corrected its clock yet.
   const stream = streams.find(({ heartbeat }) => heartbeat?.can_warn) ?? streams.find(({ heartbeat }) => heartbeat);
-  if (stream && !stream.clock.hasStepped()) state.clockOffsetS = stream.clock.getOffsetS();
-  return { now: Date.now() / 1000 + state.clockOffsetS, position: state.position, settings };
+  const hasTime = Boolean(stream) && !stream.clock.hasStepped();
+  if (hasTime) state.clockOffsetS = stream.clock.getOffsetS();
+  const isTimeConfirmed = hasTime && stream.heartbeat.can_warn;
+  return { now: Date.now() / 1000 + state.clockOffsetS, isTimeConfirmed, position: state.position, settings };
 }
 
-/** An end is recorded, so that a clock that goes back cannot repeat an alarm. */
-function finishAlarms(now) {
+/**
+ * An end is recorded, so that a clock that goes back cannot repeat an alarm. If the time that ended it was not confirmed,
+ * as after a step of the phone's clock, the first confirmed time decides again.
+ */
+function finishAlarms({ now, isTimeConfirmed }) {
+  const reopened = isTimeConfirmed ? state.warnings.filter(({ unconfirmedEnd }) => unconfirmedEnd) : [];
+  for (const warning of reopened) Object.assign(warning, warning.unconfirmedEnd, { unconfirmedEnd: null });
   const silenced = state.warnings.filter(({ soundEndTime }) => soundEndTime && now >= soundEndTime);
   const finished = state.warnings.filter((warning) => !warning.isFinished && now >= getDisplayEndTime(warning));
+  for (const warning of isTimeConfirmed ? [] : [...silenced, ...finished]) {
+    warning.unconfirmedEnd ??= { soundEndTime: warning.soundEndTime, isFinished: false };
+  }
   for (const warning of silenced) warning.soundEndTime = 0;
   for (const warning of finished) warning.isFinished = true;
-  if (silenced.length + finished.length > 0) saveValue("warnings", state.warnings);
+  if (reopened.length + silenced.length + finished.length > 0) saveValue("warnings", state.warnings);
 }
 
 /** The only function that decides what the resident sees and hears. */
 function renderPage() {
   const context = getContext();
-  finishAlarms(context.now);
+  finishAlarms(context);
   const { warning, soundEndTime } = selectAlarm(state.warnings, context);
   updateSiren(state.isMuted ? null : soundEndTime, context.now);
   view.renderAlarm(warning, state.position, context.now);
@@ -136,7 +149,8 @@ async function requestWakeLock() {
   state.wakeLock = await navigator.wakeLock?.request("screen").catch(console.warn);
 }
 
-async function setPush(isEnabled) {
+async function setPush(isEnabled, retryDelayMs = PUSH_RETRY_DELAY_MS_MIN) {
+  clearTimeout(state.pushTimer);
   try {
     if (isEnabled && !state.position) {
       state.push = "needs_location";
@@ -148,12 +162,14 @@ async function setPush(isEnabled) {
   } catch (error) {
     console.warn(error);
     state.push = "failed";
+    const retry = () => refreshPush(Math.min(2 * retryDelayMs, PUSH_RETRY_DELAY_MS_MAX));
+    if (isEnabled) state.pushTimer = setTimeout(retry, retryDelayMs * (0.5 + Math.random()));
   }
   renderPage();
 }
 
-function refreshPush() {
-  if (settings.push_key && loadValue("push") === "on") setPush(true);
+function refreshPush(retryDelayMs) {
+  if (settings.push_key && loadValue("push") === "on") setPush(true, retryDelayMs);
 }
 
 function setPosition({ latitude, longitude }) {

@@ -6,9 +6,12 @@ import { roundToArea } from "./shaking.js";
 const CACHE_NAME = "push";
 const PREFERENCES_KEY = "push-preferences";
 const TICKET_HEADER = "Push-Ticket";
+const REQUEST_TIMEOUT_MS = 20_000;
+const FAILURE_TAG = "renewal-failure";
 
 async function sendSubscription(method, body, headers) {
-  const response = await fetch("v1/push", { method, headers, body: JSON.stringify(body) });
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const response = await fetch("v1/push", { method, headers, body: JSON.stringify(body), signal });
   if (!response.ok) throw new Error(`${method} v1/push: ${response.status} ${await response.text()}`);
   return response;
 }
@@ -17,13 +20,14 @@ async function loadPreferences() {
   return (await caches.match(PREFERENCES_KEY))?.json();
 }
 
-async function registerSubscription({ pushManager }, preferences) {
+async function registerSubscription(registration, preferences) {
   const { applicationServerKey, area, language, ticket = "" } = preferences;
-  const subscription = await pushManager.subscribe({ userVisibleOnly: true, applicationServerKey });
+  const subscription = await registration.pushManager.subscribe({ userVisibleOnly: true, applicationServerKey });
   const { endpoint, keys } = subscription.toJSON();
   const response = await sendSubscription("PUT", { endpoint, ...keys, area, language }, { [TICKET_HEADER]: ticket });
   const saved = JSON.stringify({ ...preferences, ticket: response.headers.get(TICKET_HEADER) });
   await (await caches.open(CACHE_NAME)).put(PREFERENCES_KEY, new Response(saved));
+  for (const notification of await registration.getNotifications({ tag: FAILURE_TAG })) notification.close();
 }
 
 export async function subscribeToPush(applicationServerKey, position, language) {
@@ -31,10 +35,16 @@ export async function subscribeToPush(applicationServerKey, position, language) 
   await registerSubscription(await navigator.serviceWorker.ready, preferences);
 }
 
-/** Register the subscription that replaces one that the push service has ended. */
+/** Register the subscription that replaces one that the push service has ended. The resident sees a failure. */
 export async function renewSubscription(registration) {
   const preferences = await loadPreferences();
-  if (preferences) await registerSubscription(registration, preferences);
+  try {
+    if (preferences) await registerSubscription(registration, preferences);
+  } catch (error) {
+    const texts = (await (await caches.match("settings.json")).json()).locales[preferences.language];
+    await registration.showNotification(texts.push_lost_title, { body: texts.push_lost, tag: FAILURE_TAG, silent: true });
+    throw error;
+  }
 }
 
 export async function unsubscribeFromPush() {

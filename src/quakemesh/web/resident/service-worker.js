@@ -9,7 +9,12 @@ const UPDATE_TIMEOUT_MS = 120_000;
 // A browser has six connections for each host, and the alert stream must not wait for one.
 const UPDATE_CONNECTION_COUNT = 2;
 const HISTORY_KEY = "push-warnings";
+const RELEASE_0_2_HISTORY_KEY = "push-history";
+const NOTICES_KEY = "push-notices";
+const NOTICE_COUNT_MAX = 100;
 const CLOCK_TIMEOUT_MS = 1000;
+const RENEWAL_SYNC_TAG = "renew-subscription";
+const RENEWAL_RETRY_DELAYS_S = [1, 2, 4, 8, 15, 30, 30, 30, 30];
 
 let cacheUpdate = null;
 
@@ -55,12 +60,8 @@ async function hasExpired({ expiry_time: expiryTime }) {
  * None has an icon, for whose download from the gateway the browser would delay it.
  */
 async function showMessage(message) {
-  if (message.type) {
-    const options = { body: message.body, tag: message.type, silent: true };
-    return self.registration.showNotification(message.title, options);
-  }
-  const cache = await caches.open(CACHE_NAME);
-  const warnings = (await (await cache.match(HISTORY_KEY))?.json()) ?? [];
+  if (message.type) return showNotice(message);
+  const warnings = (await loadRecord(HISTORY_KEY)) ?? convertHistory((await loadRecord(RELEASE_0_2_HISTORY_KEY)) ?? []);
   const warning = mergeAlert(warnings, message, message.sender_id);
   const eventIds = warning.alerts.map(({ event_id }) => event_id);
   // Merges are not pushed, so a cancellation also ends the other IDs of its warning.
@@ -77,7 +78,61 @@ async function showMessage(message) {
   for (const notification of await self.registration.getNotifications()) {
     if (notification.tag !== warning.tag && eventIds.includes(notification.tag)) notification.close();
   }
-  await cache.put(HISTORY_KEY, new Response(JSON.stringify(warnings)));
+  await saveRecord(HISTORY_KEY, warnings);
+}
+
+/** A gateway that has missed a correction can send the earlier text after it. */
+async function showNotice(message) {
+  const tag = [message.type, message.event_id].filter(Boolean).join("-");
+  const notices = (await loadRecord(NOTICES_KEY)) ?? [];
+  const latest = notices.find((known) => known.tag === tag && known.issued_time > message.issued_time) ?? { ...message, tag };
+  await self.registration.showNotification(latest.title, { body: latest.body, tag, silent: true });
+  await saveRecord(NOTICES_KEY, [latest, ...notices.filter((known) => known.tag !== tag)].slice(0, NOTICE_COUNT_MAX));
+}
+
+/** Releases 0.1 and 0.2 stored the messages that they had shown, the newest first. */
+function convertHistory(messages) {
+  const warnings = [];
+  for (const message of messages.reverse()) {
+    const warning = mergeAlert(warnings, message, RELEASE_0_2_HISTORY_KEY);
+    warning.tag = message.tag;
+    if (message.status === "active") warning.alarmTime = message.origin_time;
+  }
+  return warnings;
+}
+
+/** A failed storage must not keep an alarm from sounding. */
+async function loadRecord(key) {
+  try {
+    return await (await caches.match(key))?.json();
+  } catch (error) {
+    console.warn(`cannot load ${key}`, error);
+  }
+}
+
+async function saveRecord(key, value) {
+  await (await caches.open(CACHE_NAME)).put(key, new Response(JSON.stringify(value)));
+}
+
+/** A browser stops the worker within minutes. Where it has Background Sync, that starts it again. */
+async function retryRenewal() {
+  for (const delayS of RENEWAL_RETRY_DELAYS_S) {
+    try {
+      return await renewSubscription(self.registration);
+    } catch {
+      self.registration.sync?.register(RENEWAL_SYNC_TAG).catch(console.warn);
+      await new Promise((resolve) => setTimeout(resolve, 1000 * delayS));
+    }
+  }
+  await renewSubscription(self.registration);
+}
+
+/** A further tab would sound every later alarm too. */
+async function showPage() {
+  const tabs = await self.clients.matchAll({ type: "window", includeUncontrolled: true });
+  const scopePath = new URL(self.registration.scope).pathname;
+  const tab = tabs.find(({ url }) => [scopePath, `${scopePath}index.html`].includes(new URL(url).pathname));
+  await (tab ? tab.focus() : self.clients.openWindow("./"));
 }
 
 self.addEventListener("install", (event) => event.waitUntil(cachePage().then(() => self.skipWaiting())));
@@ -90,9 +145,11 @@ self.addEventListener("push", (event) => {
   event.waitUntil(navigator.locks.request(HISTORY_KEY, () => showMessage(event.data.json())));
 });
 
-self.addEventListener("pushsubscriptionchange", (event) => event.waitUntil(renewSubscription(self.registration)));
+self.addEventListener("pushsubscriptionchange", (event) => event.waitUntil(retryRenewal()));
+
+self.addEventListener("sync", (event) => event.waitUntil(renewSubscription(self.registration)));
 
 self.addEventListener("notificationclick", (event) => {
   event.notification.close();
-  event.waitUntil(self.clients.openWindow("./"));
+  event.waitUntil(showPage());
 });

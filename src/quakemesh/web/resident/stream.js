@@ -7,6 +7,8 @@ const CONNECT_TIMEOUT_MS = 15_000;
 const SILENCE_TIMEOUT_MS = 37_500;
 const RETRY_DELAY_MS_MIN = 500;
 const RETRY_DELAY_MS_MAX = 8000;
+// `since` selects by the time of issue, and a gateway that was cut off gets a version while the mesh still holds it.
+const VERSION_DELAY_S_MAX = 24 * 3600;
 
 export class GatewayStream {
   /** The latest `status` event of the current connection, or null. */
@@ -88,7 +90,9 @@ export class GatewayStream {
   #handleHeartbeat(heartbeat) {
     this.clock.recordHeartbeat(heartbeat.time);
     // The replay follows a connection's first heartbeat, so a later one proves it complete.
-    if (this.heartbeat?.can_warn && heartbeat.can_warn) this.#sinceTime = Math.floor(this.heartbeat.time);
+    if (this.heartbeat?.can_warn && heartbeat.can_warn) {
+      this.#sinceTime = Math.max(0, Math.floor(this.heartbeat.time - VERSION_DELAY_S_MAX));
+    }
     this.heartbeat = heartbeat;
     this.hasFailed = false;
     this.#heartbeatTimeMs = Date.now();

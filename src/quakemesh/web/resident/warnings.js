@@ -2,7 +2,7 @@
 //
 // A warning has `alerts`, the newest version of each of its event IDs, the `sources` (gateways) that sent them and
 // an `updateTime`, and may have an `explanation`. One that has raised an alarm also has `alarmTime` and
-// `soundEndTime`, and may have `cancelTime`, `isDismissed`, `isFinished` and `isPresumedDuplicate`.
+// `soundEndTime`, and may have `cancelTime`, `isDismissed`, `isFinished`, `unconfirmedEnd` and `isPresumedDuplicate`.
 
 import { computeDistanceKm, predictShaking, reachesIntensity } from "./shaking.js";
 
@@ -71,7 +71,7 @@ export function recordAlert(warnings, alert, { isExpired, source, now, position,
   warning.updateTime = now;
   if (warning.alarmTime && isCancelled(warning) !== Boolean(warning.cancelTime)) {
     const cancelTime = isCancelled(warning) ? now : null;
-    Object.assign(warning, { cancelTime, soundEndTime: 0, isDismissed: false, isFinished: false });
+    Object.assign(warning, { cancelTime, soundEndTime: 0, isDismissed: false, isFinished: false, unconfirmedEnd: null });
   }
   const isLive = ({ status, expiry_time }) => status === "active" && now <= expiry_time;
   const candidates = warnings.filter((other) => other.isPresumedDuplicate && isLive(getCurrentAlert(other)));
