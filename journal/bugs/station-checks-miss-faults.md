@@ -5,6 +5,16 @@
   missed too: `docs/station-checks.md` has the rates.
 - **Cause:** A station's ground and its gain scale the peaks alike. Ratios up to 6 are accepted as soft ground, so a
   tenfold gain passes where the ground halves the shaking.
-- **Fix:** None tried.
-- **Test:** `test_tenfold_gain_is_flagged_after_20_quakes[0.5]`, expected to fail. No such test covers a missed position, a
-  clone that runs while its original is off, or a transport delay that resembles a slow clock.
+- **No complete fix exists,** because each fault has a sound twin with the same data. A gain of 10 on ground that halves the shaking gives the
+  peaks of a gain of 1 on ground that amplifies five times. (On a sensor that keeps gravity, the node's own check finds it.) Quakes that are
+  equally far from the true and the listed position give the same times at both. A clone that runs while its original is off sends what the
+  original would after its card was restored from an image.
+- **Tried:** Lower limits, on seeds 0 to 23 and 10200 to 10223. Each trades misses for sound stations that an organizer would visit in vain, and
+  faults are far rarer than in this benchmark. The limits stay.
+
+  | Limit | Faulty stations flagged after 5 quakes | Sound ones, of 3,184 |
+  |---|--:|--:|
+  | Gain ratio **6**, 5, 4, 3.2 | 110, 118, 126, 128 of 132 with a gain of 10 or 0.1 | 1, 3, 12, 45 |
+  | Position evidence **6**, 4, 2 | 20, 26, 35 of 53 that are 8 km off | 0, 10, 60 |
+
+- **Test:** `tests/seismology/test_missed_station_faults.py` has a gain and a position, both expected to fail.

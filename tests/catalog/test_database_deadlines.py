@@ -5,13 +5,16 @@ import contextlib
 import os
 import signal
 
+import aiohttp
 import psycopg
 import pytest
 
 from quakemesh.catalog import database, health_check, postgresql
+from quakemesh.catalog.server import run_catalog
 from support.catalog.network import Network
 from support.catalog.small_disk import fill_disk, mount_small_disk
 from support.waiting import TIMEOUT_S, wait_until
+from tests.node.loopback import run_tasks
 
 
 async def post_pick(network):
@@ -78,3 +81,18 @@ async def test_health_fails_while_uploads_fail_on_a_full_disk(tmp_path):
                 assert not await network.is_healthy()
             assert await post_pick(network) == 200
             await wait_until(network.is_healthy, 30)
+
+
+async def test_health_fails_while_the_key_for_uploads_is_missing(tmp_path):
+    async def is_key_reported():
+        with contextlib.suppress(aiohttp.ClientError):
+            status, body = await network.send_request("/health")
+            assert (status, b"catalog.key" in body) == (503, True)
+            return True
+
+    network = Network(tmp_path)
+    moved_file = (tmp_path / "catalog.key").rename(tmp_path / "moved")
+    async with run_tasks(run_catalog(network.config)):
+        await wait_until(is_key_reported)
+        moved_file.rename(tmp_path / "catalog.key")
+        await wait_until(network.is_healthy)

@@ -1,5 +1,6 @@
 """Migrations, backup, restore, archiving and operator tokens, through the command line."""
 
+import concurrent.futures
 import contextlib
 import gzip
 import itertools
@@ -12,7 +13,7 @@ from alembic.autogenerate import compare_metadata
 from alembic.migration import MigrationContext
 from msgspec.structs import asdict, replace
 
-from quakemesh.catalog import archive, schema
+from quakemesh.catalog import archive, backup, schema
 from quakemesh.catalog.backup import write_backup
 from quakemesh.catalog.database import Database, create_sqlite_engine, open_database, upgrade_schema
 from quakemesh.catalog.pick_store import PickQuery, select_picks
@@ -233,3 +234,20 @@ async def test_data_of_another_network_are_neither_served_nor_restored(tmp_path)
     config = replace(new_network.config, data_directory=tmp_path / "new")
     with pytest.raises(InputError, match="needs an empty database"):
         run_catalog_command(config, "restore", tmp_path / "backup")
+
+
+def test_catalog_that_starts_during_a_restore_gets_the_restored_data(tmp_path, monkeypatch):
+    network, copy_pages, futures = Network(tmp_path), backup._copy_pages, []
+    network.ingest_records([network.build_pick(0)])
+    run_catalog_command(network.config, "backup", tmp_path / "backup")
+    config = replace(network.config, data_directory=tmp_path / "restored")
+
+    def copy_during_start(*arguments):
+        futures.append(executor.submit(stack.enter_context, open_database(config)))
+        concurrent.futures.wait(futures, 1)
+        copy_pages(*arguments)
+
+    monkeypatch.setattr(backup, "_copy_pages", copy_during_start)
+    with contextlib.ExitStack() as stack, concurrent.futures.ThreadPoolExecutor() as executor:
+        run_catalog_command(config, "restore", tmp_path / "backup")
+        assert len(futures[0].result().read(select_picks, PickQuery())) == 1

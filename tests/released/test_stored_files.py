@@ -17,6 +17,8 @@ from quakemesh.administration import invitations
 from quakemesh.administration.network import Network
 from quakemesh.administration.registrar import run_registrar
 from quakemesh.catalog.config import CatalogConfig
+from quakemesh.catalog.database import open_database
+from quakemesh.catalog.rollout import select_withdrawn_releases
 from quakemesh.catalog.server import run_catalog
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.gateway.config import GatewayConfig
@@ -79,7 +81,7 @@ def assert_contains(actual, expected):
         assert actual == expected
 
 
-async def assert_catalog_is_whole(config, expected, output_directory):
+async def assert_catalog_is_whole(config, expected, output_directory, rollout_state="stopped"):
     async with serve_catalog(config) as fetch_json:
         for path, response in expected["responses"].items():
             assert_contains(await fetch_json(path, expected["operator_token"]), response)
@@ -92,7 +94,9 @@ async def assert_catalog_is_whole(config, expected, output_directory):
             url, token = f"http://127.0.0.1:{config.port}{WAVEFORMS_PATH}", expected["operator_token"]
             waveforms = await asyncio.to_thread(send_request, url, None, 2**20, token=token)
             assert hashlib.sha256(waveforms).hexdigest() == expected["waveforms_sha256"]
-            assert run_catalog_command(config, "rollout-status") == "Release 90.0: stopped"
+            assert run_catalog_command(config, "rollout-status") == f"Release 90.0: {rollout_state}"
+            with open_database(config) as database:
+                assert database.read(select_withdrawn_releases) == {"90.0"}
     quake = next(event for event in expected["responses"][EVENTS_PATH]["events"] if not event["drill"])
     run_catalog_command(config, "export-event", quake["event_id"], output_directory)
     assert quake["event_id"] in (output_directory / "issued.jsonl").read_text()
@@ -107,7 +111,8 @@ async def test_catalog_backup_is_restored(expected, tmp_path, database_url):  # 
         tmp_path / "network", data_directory=tmp_path / "new", database_url=database_url
     )
     run_catalog_command(config, "restore", tmp_path / "catalog.backup", "--keep-operators")
-    await assert_catalog_is_whole(config, expected, tmp_path / "export")
+    rollout_state = "paused by a restore; run `start-rollout` or `roll-back`"
+    await assert_catalog_is_whole(config, expected, tmp_path / "export", rollout_state)
 
 
 @pytest.mark.parametrize("directory_name", ["network", "restored"])

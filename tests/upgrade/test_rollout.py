@@ -205,3 +205,21 @@ def test_failed_rollback_is_retried_after_a_day(connection, network):
     rollout.record_result(connection, 0, LeaseResult(lease.lease_id, "the node does not run"), "2.0")
     assert request_lease(connection, network, 0, release="2.0", now=2 * LEASE_S) is None
     assert request_lease(connection, network, 0, release="2.0", now=25 * LEASE_S).release is None
+
+
+@pytest.mark.parametrize("is_withdrawal_confirmed", [False, True])
+def test_restore_pauses_a_rollback_that_may_have_been_ended_since(network, tmp_path, is_withdrawal_confirmed):
+    with open_database(network.config) as database:
+        database.write(rollout.start_rollout, "2.0", 0)
+        database.write(rollout.start_rollback)
+    run_catalog_command(network.config, "backup", tmp_path / "backup")
+    config = replace(network.config, data_directory=tmp_path / "restored")
+    output = run_catalog_command(config, "restore", tmp_path / "backup")
+    with open_database(config) as database:
+        assert database.write(request_lease, network, 0, "2.0") is None
+        assert "2.0 is paused" in output and "paused" in run_catalog_command(config, "rollout-status")
+        if is_withdrawal_confirmed:
+            database.write(rollout.start_rollback)
+        else:
+            database.write(rollout.start_rollout, "2.0", 0)
+        assert (database.write(request_lease, network, 0, "2.0") is not None) == is_withdrawal_confirmed

@@ -16,6 +16,7 @@ from quakemesh.catalog.database import (
     Database,
     create_engine,
     create_sqlite_engine,
+    exclude_restore,
     insert_rows,
     upgrade_schema,
 )
@@ -55,12 +56,16 @@ def restore_backup(
         raise InputError(f"{path}: no such file")
     url = sa.URL.create("sqlite", database=path.resolve().as_uri(), query={"mode": "ro", "uri": "true"})
     try:
-        with contextlib.closing(Database(sa.create_engine(url))) as backup:
-            with contextlib.closing(Database(create_engine(config, BULK_STATEMENT_TIMEOUT_S))) as database:
-                database.read(_require_empty_database)
-                if not database.is_sqlite:
-                    backup.read(lambda source: database.write(_copy_tables, source, amend_copy))
-                    return database.read(_count_rows)
+        with (
+            contextlib.closing(Database(sa.create_engine(url))) as backup,
+            contextlib.closing(Database(create_engine(config, BULK_STATEMENT_TIMEOUT_S))) as database,
+            exclude_restore(config),
+        ):
+            if not database.is_sqlite:
+                backup.read(lambda source: database.write(_copy_tables, source, amend_copy))
+                return database.read(_count_rows)
+            database.read(_require_empty_database)
+            database.close()
             return _copy_to_file(backup, config.data_directory / DATABASE_FILE_NAME, amend_copy)
     except _COPY_ERRORS as error:
         raise InputError(f"{path}: nothing was restored: {error.__cause__ or error}") from error
@@ -103,6 +108,7 @@ def _copy_tables(
     target: sa.Connection, source: sa.Connection, amend_copy: Callable[[sa.Connection], None]
 ) -> None:
     """Copy at the schema revision of `source`, and then migrate `target` to the current one."""
+    _require_empty_database(target)
     upgrade_schema(target, _select_revision(source))
     metadata = sa.MetaData()
     metadata.reflect(target, only=lambda name, _: name != "alembic_version")

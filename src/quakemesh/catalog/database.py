@@ -16,6 +16,7 @@ import sqlalchemy as sa
 
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.errors import InputError, report_file_errors
+from quakemesh.formats.atomic_file import lock_directory
 
 DATABASE_FILE_NAME = "catalog.sqlite"
 DATABASE_ERRORS = (sa.exc.DBAPIError, sa.exc.TimeoutError)
@@ -78,13 +79,21 @@ def open_database(config: CatalogConfig) -> Iterator[Database]:
     """Connect to the configured database, and create or upgrade its schema."""
     with contextlib.closing(Database(create_engine(config))) as database:
         try:
-            if not database.read(_has_current_schema):
-                with contextlib.closing(Database(create_engine(config, BULK_STATEMENT_TIMEOUT_S))) as bulk:
-                    bulk.write(upgrade_schema, "head")
+            with exclude_restore(config):
+                if not database.read(_has_current_schema):
+                    with contextlib.closing(
+                        Database(create_engine(config, BULK_STATEMENT_TIMEOUT_S))
+                    ) as bulk:
+                        bulk.write(upgrade_schema, "head")
         except (sa.exc.DBAPIError, alembic.util.CommandError) as error:
             cause = error.orig if isinstance(error, sa.exc.DBAPIError) else f"unknown schema version: {error}"
             raise InputError(f"cannot open the database {database.engine.url}: {cause}") from error
         yield database
+
+
+def exclude_restore(config: CatalogConfig) -> contextlib.AbstractContextManager[None]:
+    """A restore replaces an empty SQLite file, which no process may begin to use meanwhile."""
+    return contextlib.nullcontext() if config.database_url else lock_directory(config.data_directory)
 
 
 def upgrade_schema(connection: sa.Connection, revision: str) -> None:

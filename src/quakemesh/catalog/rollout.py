@@ -69,10 +69,10 @@ def start_rollback(connection: sa.Connection, release: str | None = None) -> Non
 
 
 def pause_rollout(connection: sa.Connection) -> str | None:
-    """Grant no upgrade until the next `start_rollout`. Return the release, unless it is withdrawn."""
+    """Return the current release, which no node enters or leaves until it is started or withdrawn."""
     connection.execute(schema.rollout.update().values(is_paused=True))
     rollout = find_rollout(connection)
-    return None if rollout is None or rollout.is_rolled_back else rollout.release
+    return None if rollout is None else rollout.release
 
 
 def find_rollout(connection: sa.Connection) -> Rollout | None:
@@ -134,6 +134,8 @@ def plan_lease(
     has_failed_recently = state in _FAILURE_STATES and not _is_retry_due(connection, node_index, now)
     # A node that could not leave a withdrawn release tries the upgrade instead, until its retry is due.
     has_kept_failed_release = state == "failed" and rollout is not None and report.release == rollout.release
+    if rollout is not None and rollout.is_paused and report.release == rollout.release:
+        return None
     if report.release in select_withdrawn_releases(connection) and (
         has_kept_failed_release or not has_failed_recently
     ):
@@ -189,6 +191,7 @@ def _classify_failure(connection: sa.Connection, node_index: int, result: LeaseR
 
 def _withdraw_release(connection: sa.Connection, release: str) -> None:
     insert_rows(connection, withdrawn_releases, ("release",), [(release,)])
+    connection.execute(schema.rollout.update().filter_by(release=release).values(is_paused=False))
 
 
 def _is_retry_due(connection: sa.Connection, node_index: int, now: float) -> bool:

@@ -175,7 +175,7 @@ def restore_database(
             )
         if release := rollout.pause_rollout(connection):
             notices.append(
-                f"The rollout of release {release} is paused: it may have been rolled back since. "
+                f"The rollout of release {release} is paused: it may have been stopped or resumed since. "
                 f"Run `start-rollout {release}` or `roll-back`."
             )
 
@@ -261,10 +261,10 @@ def print_rollout_status(context: typer.Context, config_file: _ConfigOption = No
 
 
 def _describe_rollout(config: CatalogConfig, database: Database, current: rollout.Rollout) -> str:
-    if current.is_rolled_back:
-        return "stopped"
     if current.is_paused:
         return "paused by a restore; run `start-rollout` or `roll-back`"
+    if current.is_rolled_back:
+        return "stopped"
     directory = config.data_directory / rollout.RELEASES_DIRECTORY_NAME
     if not has_release(directory, current.release):
         return f"waiting, because {directory} lacks it or its signature has expired"

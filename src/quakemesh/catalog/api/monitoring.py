@@ -13,6 +13,7 @@ from quakemesh.catalog.api.parameters import Parameters, parse_parameters
 from quakemesh.catalog.console.snapshot import SNAPSHOTS, Snapshot
 from quakemesh.catalog.context import CATALOG
 from quakemesh.catalog.database import DATABASE_ERRORS
+from quakemesh.protocol.catalog_key_file import CATALOG_KEY_FILE_NAME
 from quakemesh.protocol.upload import COVERAGE_PATH, HEALTH_INTERVAL_S, CoverageSummary
 
 routes = web.RouteTableDef()
@@ -25,6 +26,10 @@ async def get_health(request: web.Request) -> web.Response:
     if failure := await catalog.health_check.find_failure():
         raise web.HTTPServiceUnavailable(text=failure)
     roster = catalog.roster
+    if roster.catalog_key is not None and roster.catalog_key not in catalog.keys:
+        raise web.HTTPServiceUnavailable(
+            text=f"{CATALOG_KEY_FILE_NAME} lacks the key of roster version {roster.version}"
+        )
     return web.json_response(
         {"status": "ok", "roster_version": roster.version, "shadow_mode": roster.is_shadow_mode}
     )

@@ -8,6 +8,10 @@ down_revision = "0011"
 
 
 def upgrade() -> None:
+    # Revision 0009 marked a stopped rollout as paused, which would now hold up its rollback.
+    op.execute(
+        'UPDATE rollout SET is_paused = false WHERE "release" IN (SELECT "release" FROM withdrawn_releases)'
+    )
     op.add_column("nodes", sa.Column("warnings_start_time_ms", sa.BigInteger))
     op.create_table(
         "received_warnings",
