@@ -87,3 +87,13 @@ async def test_missing_wheel_does_not_replace_the_key(repository, tmp_path):
     with pytest.raises(FileNotFoundError):
         sign_release(repository.directory, KEYS, tmp_path / "dist" / wheel_file.name, requirements_file)
     repository.sign_release("2.0", KEYS[0])
+
+
+@pytest.mark.parametrize("changed_index", [0, 1], ids=["wheel", "requirements"])
+def test_version_can_be_signed_again_only_with_the_same_contents(tmp_path, changed_index):
+    files = build_wheel(tmp_path, "1.0")
+    for keys in (KEYS[:1], KEYS):
+        sign_release(tmp_path / "releases", keys, *files)
+    files[changed_index].write_bytes(b"corrected")
+    with pytest.raises(InputError, match="higher version"):
+        sign_release(tmp_path / "releases", KEYS[1:], *files)

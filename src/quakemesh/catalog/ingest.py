@@ -26,7 +26,9 @@ from quakemesh.catalog.node_store import (
     insert_sensing_gaps,
     list_new_warnings,
     list_revised_times,
+    record_outage_end,
     select_node_statuses,
+    select_witnessed_times,
     upsert_node_statuses,
 )
 from quakemesh.catalog.pick_store import insert_picks
@@ -95,10 +97,14 @@ class _Transaction:
         record_roster(self._connection, self._roster, self._time_ms)
         statuses = {node_index: NodeStatus(node_index, 0, None) for node_index in uploads}
         statuses |= {item.node_index: item for item in select_node_statuses(self._connection, list(uploads))}
+        record_outage_end(self._connection, self._reachable_time_ms)
         stale_indexes = {
             index for index, upload in uploads.items() if upload.cursor != statuses[index].cursor
         }
         self.counts["upload", "stale"] += len(stale_indexes)
+        previous_statuses = [
+            statuses[index] for index in uploads.keys() - stale_indexes if not self._roster.is_revoked(index)
+        ]
         for index, upload in uploads.items():
             if index not in stale_indexes:
                 statuses[index] = self._apply_upload(statuses[index], upload, invalid_picks[index])
@@ -108,6 +114,9 @@ class _Transaction:
         upsert_node_statuses(self._connection, [statuses[index] for index in uploads.keys() - stale_indexes])
         insert_sensing_gaps(self._connection, self._sensing_gaps)
         insert_received_warnings(self._connection, self._warnings)
+        self._revised_times += select_witnessed_times(
+            self._connection, previous_statuses, self._sensing_gaps, self._now
+        )
         queue_windows(self._connection, self._revised_times, self._now)
         chain_ends = self._committee_records.list_chain_ends()
         return {

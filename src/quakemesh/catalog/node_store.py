@@ -9,7 +9,7 @@ import sqlalchemy as sa
 from msgspec.structs import astuple, replace
 
 from quakemesh.catalog.database import insert_rows
-from quakemesh.catalog.schema import nodes, received_warnings, sensing_gaps
+from quakemesh.catalog.schema import catalog_outage, events, nodes, received_warnings, sensing_gaps
 from quakemesh.protocol.health import ACTIVITY_ENTRY_COUNT_MAX, ACTIVITY_INTERVAL_S, Activity, Health
 from quakemesh.protocol.upload import HEALTH_INTERVAL_S, Cursor
 
@@ -122,6 +122,58 @@ def list_revised_times(status: NodeStatus, gaps: Sequence[SensingGap]) -> list[i
         time
         for gap in (gaps if status.is_sensing and status.contact_time_ms else ())
         for time in range(gap.start_time_ms // 1000, min(gap.end_time_ms // 1000 + 1, due_time - 1), 60)
+    ]
+
+
+def record_outage_end(connection: sa.Connection, time_ms: int) -> None:
+    """An outage that follows another within one report interval extends it."""
+    previous = connection.execute(sa.select(catalog_outage)).first()
+    if time_ms > (previous.end_time_ms if previous else 0):
+        is_extension = previous is not None and time_ms - previous.end_time_ms < 1000 * HEALTH_INTERVAL_S
+        column = catalog_outage.c.start_time_ms if is_extension else nodes.c.contact_time_ms
+        start_time_ms = connection.scalar(sa.select(sa.func.max(column))) or 0
+        connection.execute(catalog_outage.delete())
+        connection.execute(catalog_outage.insert().values((time_ms, start_time_ms)))
+
+
+def are_reports_awaited(connection: sa.Connection, now: float) -> bool:
+    """Return whether a node that was online before the catalog's outage seems off only because of it."""
+    outage, interval_ms = (
+        connection.execute(sa.select(catalog_outage)).first(),
+        round(HEALTH_INTERVAL_S * 1000),
+    )
+    if outage is None or abs(now * 1000 - outage.end_time_ms) > interval_ms:
+        return False
+    is_awaited = nodes.c.contact_time_ms.between(
+        outage.start_time_ms - interval_ms, round(now * 1000) - interval_ms
+    )
+    return bool(connection.scalar(sa.select(sa.exists().where(is_awaited))))
+
+
+def select_witnessed_times(
+    connection: sa.Connection, statuses: Collection[NodeStatus], gaps: Sequence[SensingGap], now: float
+) -> list[float]:
+    """Return the origin times of the backlog events at which a node of `statuses` was wrongly taken as off.
+
+    `statuses` are from before the reports at `now`, which have shown only `gaps`.
+    """
+    due_times = {
+        item.node_index: item.contact_time_ms / 1000 + HEALTH_INTERVAL_S
+        for item in statuses
+        if item.is_sensing
+    }
+    if (start_time := min(due_times.values(), default=now)) >= now:
+        return []
+    statement = sa.select(events.c.origin_time).where(
+        events.c.origin_time > start_time,
+        events.c.event_id.startswith("backlog"),
+        events.c.status == "active",
+    )
+    return [
+        time
+        for time in connection.scalars(statement)
+        if {index for index, due_time in due_times.items() if due_time < time}
+        - {gap.node_index for gap in gaps if gap.start_time_ms <= 1000 * time < gap.end_time_ms}
     ]
 
 

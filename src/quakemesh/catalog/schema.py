@@ -101,6 +101,14 @@ sensing_gaps = sa.Table(
     sa.Column("start_time_ms", sa.BigInteger, nullable=False),
 )
 
+# At most one row: the latest interval for which the database has no uploads, as after a restart or a restore.
+catalog_outage = sa.Table(
+    "catalog_outage",
+    metadata,
+    sa.Column("end_time_ms", sa.BigInteger, primary_key=True, autoincrement=False),
+    sa.Column("start_time_ms", sa.BigInteger, nullable=False),
+)
+
 epoch_changes = sa.Table(
     "epoch_changes",
     metadata,

@@ -41,6 +41,14 @@ def sign_release(
         f"{release}/{wheel_file.name}": wheel_file.read_bytes(),
         get_requirements_path(release): requirements_file.read_bytes(),
     }
+    if any(
+        contents.get(f"{release}/{path.name}") != path.read_bytes()
+        for path in directory.glob(f"{release}/[!.]*")
+    ):
+        raise InputError(
+            f"{directory / release} has other contents, and nodes tell releases apart only by version; "
+            "give this build a higher version"
+        )
     (directory / release).mkdir(parents=True, exist_ok=True)
     _update_root(directory, signers)
     for target_path, content in contents.items():

@@ -258,3 +258,40 @@ def test_report_of_a_power_cut_repeats_the_review(tmp_path, monkeypatch):
     assert review_events(network) == []
     report_health(3600, 1, build_report(60, (-900, -245)))
     assert len(review_events(network)) == 1
+
+
+@pytest.mark.parametrize("do_others_return", [True, False])
+@pytest.mark.parametrize("has_backup", [True, False])
+def test_nodes_that_have_yet_to_reach_a_restored_catalog_are_not_taken_as_off(
+    tmp_path, monkeypatch, has_backup, do_others_return
+):
+    def report_nodes(node_indexes, delay_s, reachable_delay_s, picks=()):
+        monkeypatch.setattr(ingest, "time", Mock(time=lambda: ORIGIN_TIME + delay_s))
+        with open_database(network.config) as database:
+            cursors = {item.node_index: item.cursor for item in database.read(select_node_statuses)}
+            uploads = {
+                index: Upload(
+                    cursors.get(index, Cursor()),
+                    None,
+                    [pick for pick in picks if pick.node_index == index],
+                    health=Health(uptime_s=9000 + delay_s),
+                )
+                for index in node_indexes
+            }
+            ingest.ingest_uploads(database, network.roster, uploads, ORIGIN_TIME + reachable_delay_s)
+
+    def review_statuses(delay_s):
+        return [status for status, _ in review_events(network, ORIGIN_TIME + delay_s)]
+
+    city = generate_city(300, "district", seed=1)
+    network = Network(tmp_path, city.stations)
+    arrivals = list(enumerate(compute_p_arrival_times(city, QUAKE).tolist()))
+    report_nodes(range(300 * has_backup), -600, -5000)
+    report_nodes(range(0, 300, 20), 1000, 1000, [network.build_pick(*item) for item in arrivals[::20]])
+    report_nodes([0], 1010, 1010)  # The catalog restarts once more.
+    assert review_statuses(1020) == ([] if has_backup else ["active"])
+    if do_others_return:
+        report_nodes(range(300), 1060, 1010)
+        assert review_statuses(1070) == ([] if has_backup else ["cancelled"])
+    else:
+        assert review_statuses(1320) == ["active"]

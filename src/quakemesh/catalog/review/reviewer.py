@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from quakemesh.catalog.database import DATABASE_ERRORS, ArgumentsT, Database, ResultT
 from quakemesh.catalog.decision_store import insert_event_roster
+from quakemesh.catalog.node_store import are_reports_awaited
 from quakemesh.catalog.pick_blocks import estimate_pick_count
 from quakemesh.catalog.pick_store import replace_event_picks
 from quakemesh.catalog.review.association import select_p_picks
@@ -71,6 +72,8 @@ class Reviewer:
             self._preview_time = now
             self._preview_interval_s = (time.thread_time() - start_cpu_time) / _PREVIEW_CPU_SHARE_MAX
         settled_windows = [window for window in windows if window.is_settled(now)]
+        if self._database.read(are_reports_awaited, now):
+            return 0
         self._review_groups(roster, settled_windows, now)
         self._station_review.refresh_findings(roster, settled_windows)
         return len(settled_windows)

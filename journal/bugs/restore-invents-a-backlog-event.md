@@ -1,0 +1,16 @@
+# After a restore, refused noise became a backlog event
+
+**Found by:** the tester of the operator's tools (a model).
+
+**Symptom:** Five of 20 nodes felt a burst after a backup. They were the first to reach the restored catalog, which listed an M4.6. It
+stayed after the other 15 had reported.
+
+**Cause:** A node counted as off from 300 s after its last stored contact, even if the catalog was the absent one. A later report that
+showed otherwise repeated no review.
+
+**Fix:** The catalog stores its latest outage. Final reviews wait until the nodes that were online before it have reported, for at most
+300 s. An overdue or first report also queues every backlog event during which that node turns out to have been running.
+
+**Cost:** Those 300 s. A catalog that starts empty knows of no node to wait for, so it can list such an event until the others report.
+
+**Test:** `test_nodes_that_have_yet_to_reach_a_restored_catalog_are_not_taken_as_off`.
