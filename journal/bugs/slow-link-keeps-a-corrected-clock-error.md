@@ -1,9 +1,10 @@
-# A node on a slow link keeps a clock error that NTP has corrected (open)
+# A node on a slow link kept a clock error that NTP had corrected
 
 - **Found by:** a mesh tester (a model), with 9 nodes.
-- **Symptom:** two nodes with a round trip of 0.6 s booted 0.5 s slow. After their hosts' clocks stepped to the true time, they kept a correction of -0.5 s
-  for the 160 s observed. Their picks were 0.5 s early, and `node status` reported a clock problem. All sirens sounded. It is a regression of aced810.
-- **Cause:** `Clock.add_sample` replaces a slow sample that agrees with the node's time by that time. The consensus then undoes the host's step, and each later
-  slow sample renews it. The error is at most about the round trip.
-- **Untested fix:** keep the measured value and tolerance, or count such a sample only in the denominator.
-- **Test:** `tests/mesh/test_open_link_faults.py` (xfail).
+- **Symptom:** Two nodes with a round trip of 0.6 s booted 0.5 s slow. After their hosts' clocks stepped to the true time, they kept a
+  correction of -0.5 s for the 160 s observed, and their picks were 0.5 s early. It was a regression of aced810.
+- **Cause:** `Clock.add_sample` replaced a slow sample that agreed with the node's time by that time, so the node voted for itself.
+- **Fix:** Every stored sample is a measurement. As in NTP's clock filter, a slow sample does not displace a peer's more precise one of the
+  last 90 s with which it agrees. The second most precise sample sets the clock, since slow samples also agree with one wrong peer on a fast link.
+- **Cost:** If all hosts step by less than the round trip just as a link becomes slow, that node follows after up to 90 s.
+- **Test:** The last three tests of `tests/mesh/test_clocks.py`.

@@ -68,3 +68,36 @@ def test_node_that_returns_with_a_clock_just_under_30_s_fast_is_warned():
     cluster.start_sensors(set(cluster.nodes) - {node})
     cluster.run_until(FIRST_P_S + 4)
     assert cluster.get_warning_counts() == {1}
+
+
+@pytest.mark.parametrize("round_trip_s", [0.2, 0.6])
+def test_clock_follows_the_host_after_ntp_corrects_it(round_trip_s):
+    clock = Clock()
+    for monotonic_s in range(0, 200, 10):
+        true_time = 1000 + monotonic_s
+        now = Instant(monotonic_s, true_time - (0.5 if monotonic_s < 25 else 0))
+        for peer in range(8):
+            clock.advance(now)
+            clock.add_sample(peer, true_time - round_trip_s / 2, round_trip_s)
+        assert clock.correction_s == 0 or monotonic_s < 25
+
+
+@pytest.mark.parametrize("offset_s", [-1, 5])
+def test_single_precise_peer_does_not_set_a_clock_behind_a_queue(offset_s):
+    clock, now = Clock(), Instant(10, 1000)
+    clock.advance(now)
+    clock.add_sample(0, now.wall + offset_s, 0.0)
+    for peer in range(1, 9):
+        clock.add_sample(peer, now.wall, 4.0)
+    clock.advance(now)
+    assert clock.wall == now.wall
+
+
+def test_precise_samples_expire_on_a_link_that_has_become_slow():
+    clock = Clock()
+    for monotonic_s in range(0, 130, 10):
+        round_trip_s, step_s = (0.6, 0.5) if monotonic_s else (0.0, 0.0)
+        for peer in range(8):
+            clock.advance(now := Instant(monotonic_s, 1000 + monotonic_s + step_s))
+            clock.add_sample(peer, now.wall - round_trip_s / 2, round_trip_s)
+    assert clock.correction_s == 0

@@ -37,6 +37,14 @@ class _Sample(Struct, frozen=True, gc=False):
     def agrees_with(self, wall_minus_monotonic: float) -> bool:
         return abs(self.wall_minus_monotonic - wall_minus_monotonic) <= self.tolerance_s
 
+    def is_better_than(self, later: "_Sample") -> bool:
+        """As in NTP's clock filter, a queue on the link does not displace a recent, more precise sample."""
+        return (
+            self.tolerance_s < later.tolerance_s
+            and later.agrees_with(self.wall_minus_monotonic)
+            and later.received_time - self.received_time < _SAMPLE_RENEWAL_S
+        )
+
 
 class Clock:
     """Follows the host's wall clock unless most peers agree on another time.
@@ -110,14 +118,8 @@ class Clock:
     def add_sample(self, peer: int, peer_wall: float, round_trip_s: float) -> None:
         value = peer_wall + round_trip_s / 2 - self.monotonic
         sample = _Sample(self.monotonic, value, max(CLOCK_TOLERANCE_S, round_trip_s))
-        if round_trip_s > CLOCK_TOLERANCE_S and sample.agrees_with(self._offset_s):
-            # It is too imprecise to move the clock, but is a vote against the peers that would.
-            tolerance_s = (
-                self._consensus.tolerance_s if self._consensus and self.correction_s else CLOCK_TOLERANCE_S
-            )
-            sample = _Sample(self.monotonic, self._offset_s, tolerance_s)
         previous = self._samples.pop(peer, None)
-        self._samples[peer] = sample
+        self._samples[peer] = previous if previous and previous.is_better_than(sample) else sample
         if len(self._samples) > _SAMPLE_COUNT_MAX:
             del self._samples[next(iter(self._samples))]
         self._update_consensus()
@@ -139,6 +141,10 @@ class Clock:
             if sample.agrees_with(median.wall_minus_monotonic)
             or median.agrees_with(sample.wall_minus_monotonic)
         ]
-        most_precise = min(median, *agreeing, key=lambda sample: sample.tolerance_s)
+        self._consensus = None
         # The host's own clock counts as one vote against.
-        self._consensus = most_precise if 2 * len(agreeing) > len(samples) + 1 else None
+        if 2 * len(agreeing) > len(samples) + 1:
+            # Imprecise samples also agree with a wrong peer, so the most precise one alone decides nothing.
+            tolerance_s = sorted(sample.tolerance_s for sample in agreeing)[1]
+            precise = [sample for sample in agreeing if sample.tolerance_s == tolerance_s]
+            self._consensus = median if median in precise else precise[len(precise) // 2]
