@@ -62,22 +62,7 @@ def test_fork_on_disk_converges_and_stays_resolved_after_a_restart(node_count, f
     assert get_current_epochs(cluster) == {epoch}
 
 
-@pytest.mark.parametrize(
-    ("node_count", "earlier_release_count"),
-    [
-        (40, 0),
-        (40, 27),
-        pytest.param(
-            28,
-            9,
-            marks=pytest.mark.xfail(
-                reason="members of an earlier release do not count against a rival branch",
-                raises=AssertionError,
-                strict=True,
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("node_count", "earlier_release_count"), [(40, 0), (40, 27), (28, 9)])
 def test_keys_of_a_past_epoch_cannot_make_members_follow_a_longer_branch(node_count, earlier_release_count):
     cluster = ScriptedCluster(node_count=node_count)
     for host in cluster.hosts:

@@ -81,14 +81,12 @@ class ForkResolver:
         for epoch in sorted(first_rivals, key=counts.__getitem__, reverse=True):
             rival = first_rivals[epoch]
             rival_count = sum(counts[other] for other in first_rivals if first_rivals[other] == rival)
-            own_count = sum(
+            # A peer of an earlier release reports no epoch, and must not leave the poll to a few stolen keys.
+            own_count = unreported_count + sum(
                 count
                 for other, count in counts.items()
                 if other.number >= rival.number and not chain.is_rival(other)
             )
-            # A peer of an earlier release reports no epoch, and must not leave the poll to a few stolen keys.
-            if rival_count <= unreported_count:
-                continue
             # Both sides break a tie in the same way.
             if (rival_count, rival.members) > (own_count, chain.list_epochs(rival.number)[0].members):
                 self._member.counters["epochs.switched"] += 1
