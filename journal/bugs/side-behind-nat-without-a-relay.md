@@ -1,14 +1,16 @@
-# Open: a side of a partition behind NAT, without a relay, may not alert
+# A side of a partition behind NAT, without a relay, may not alert
 
-**Found by:** the virtual NAT campaign.
-
-**Symptom:** Ten homes behind symmetric routers, cut off from all relays and gateways, raise no alert. Behind cone
-routers, some runs fail.
-
-**Cause:** No home can open a path to another without a member that accepts unsolicited datagrams.
-
-**Fix:** None is possible for symmetric routers. Seeds 1004 to 1009 now pass with cone and with mixed routers, among
-them the recorded mixed failure, 1006.
-
-**Test:** `test_side_of_a_partition_without_a_relay_alerts` in `tests/nat/test_virtual_homes.py`, which is expected to
-fail.
+- **Found by:** the virtual NAT campaign.
+- **Symptom:** Ten of 20 homes are cut off from all relays and gateways. Behind symmetric routers they raise no alert. Behind cone routers,
+  4 of 20 runs failed: those in which that side had no aggregator.
+- **Cause:** A home knew the current addresses only of the peers that it talks to in quiet time.
+- **Fix, for cone routers:** Each node exchanges addresses with the members of its cell at its start, and every two hours. It keeps no path open.
+  In a quake both ends send, which opens one. With all three aggregators on the other side, some homes were unwarned after 6 s in 12 of 12 runs
+  before, and in 1 of 12 after.
+- **Rejected:** Aggregators as further relays, since no failing side had one.
+- **Still open:** A symmetric router uses a new, unknown port for each destination, and drops what comes from any other. Two such homes can
+  exchange no datagram without a third party, so no fix exists. Behind cone routers, a home that makes no pick sends nothing until its next
+  heartbeat, and one whose address has changed since the last exchange cannot be found.
+- **Cost:** About ten datagrams for each pair of a cell every two hours, only in a network that has relays.
+- **Test:** `test_homes_behind_cone_routers_alert_without_a_relay_or_aggregator`, and for symmetric routers
+  `test_side_of_a_partition_without_a_relay_alerts`, which is expected to fail.

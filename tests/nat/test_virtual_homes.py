@@ -136,6 +136,18 @@ def test_committee_moves_to_nodes_that_have_become_reachable(forwarded_count, fi
     assert roster.is_reachable[list(epoch.members)].sum() == epoch.number == min(forwarded_count, 5)
 
 
+@pytest.mark.parametrize("seed", [11, 14])
+def test_homes_behind_cone_routers_alert_without_a_relay_or_aggregator(seed):
+    """The paths that their address exchanges opened have expired long before the quake."""
+    homes = build_homes(["cone"] * 20, first_p_s=150, seed=seed)
+    others = set(homes.nodes) - set(homes.list_holders("aggregator"))
+    nodes = sorted(others, key=homes.plan.world.true_quakes[0].p_arrival_times.__getitem__)[:10]
+    homes.add_fault(PartitionFault(at_s=149.9), nodes)
+    homes.start_sensors()
+    homes.run_until(156)
+    assert homes.get_warning_counts(nodes) == {1}
+
+
 @pytest.mark.xfail(
     reason="homes behind symmetric routers have no path to each other without a relay", strict=True
 )

@@ -18,6 +18,9 @@ _ROUNDS_PER_KEEPALIVE = 5
 _KEEPALIVE_AGE_S = (_ROUNDS_PER_KEEPALIVE - 0.5) * MAINTENANCE_INTERVAL_S
 _RESPONSE_TIMEOUT_S = 1.0
 _LOOKUP_COUNT_MAX = 6
+# After a power cut, all nodes look up their cells at once, so those of a large network go more slowly.
+_NETWORK_LOOKUP_COUNT = 1024
+_ADDRESS_AGE_S_MAX = 7200.0
 _REMEMBERED_AGE_S_MAX = 86_400.0
 _ROSTER_SPREAD_S = 600.0
 
@@ -39,6 +42,7 @@ class PathMaintainer:
         self._puncher = puncher
         self._relay_expiry_times: dict[int, float] = {}
         self._restored_addresses: dict[int, Address] = {}
+        self._next_lookup_times: dict[int, float] = {}
         self._start_time = math.inf
         self._round_count = 0
 
@@ -90,6 +94,9 @@ class PathMaintainer:
         if not assignment.is_needed:
             return math.inf
         self._look_up_unanswered_peers()
+        # The first round learns this node's own address.
+        if self._round_count > 1 and not has_no_relay:
+            self._look_up_cell_members()
         return MAINTENANCE_INTERVAL_S
 
     def _open_relay_links(self) -> list[Link]:
@@ -130,3 +137,25 @@ class PathMaintainer:
                 if self._puncher.start_exchange(link, relays):
                     link.needs_lookup = False
                     lookup_count += 1
+
+    def _look_up_cell_members(self) -> None:
+        """Homes that know each other's addresses can open a path without a relay, if both of them send.
+
+        The keepalives to the relays keep those addresses valid, so the path itself needs none.
+        """
+        table, now = self._table, self._table.clock.monotonic
+        if (cell := table.roster.topology.get_cell(table.node_index)) is None:
+            return
+        remaining_count = min(_LOOKUP_COUNT_MAX, math.ceil(_NETWORK_LOOKUP_COUNT / len(table.roster)))
+        # An exchange informs both ends, so each node begins with its successors.
+        for peer in sorted(table.roster.topology.cell_members[cell].tolist(), key=table.node_index.__gt__):
+            if now < self._next_lookup_times.get(peer, now) or (link := table.open_link(peer)) is None:
+                continue
+            is_known = now - link.direct_time < _ADDRESS_AGE_S_MAX
+            self._next_lookup_times[peer] = (link.direct_time if is_known else now) + _ADDRESS_AGE_S_MAX
+            if not is_known and self._puncher.start_exchange(
+                link, table.relay_assignment.select_relays(peer)
+            ):
+                remaining_count -= 1
+                if not remaining_count:
+                    return
