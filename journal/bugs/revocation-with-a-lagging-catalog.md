@@ -8,9 +8,10 @@ nodes refused the chain from there on.
 **Cause:** The publication chose its anchor from the catalog's changes alone, and the catalog learns of one only with a
 node's upload.
 
-**Fix:** It also asks each of `gateway_urls`, since a gateway is told of a change at once. If none answers and the
-catalog lags, `publish --reset-committee` is still the remedy.
+**Fix:** It also asks every gateway and reachable witness at its mesh address, since the committee tells those of a
+change at once, and each of `gateway_urls` by HTTP. If none answers and the catalog lags, the server cannot know of the
+changes, and `publish --reset-committee` is the remedy.
 
-**Cost:** A revocation waits for the timeout of a gateway that does not answer.
+**Cost:** A revocation waits 2 s if one of those members does not answer, and for the timeout of each such URL.
 
-**Test:** `test_revocation_uses_the_changes_that_only_a_gateway_has` in `tests/administration/test_committee.py`.
+**Test:** The last two tests of `tests/administration/test_committee.py`.

@@ -13,12 +13,16 @@ from quakemesh.catalog.event_store import insert_epoch_change
 from quakemesh.catalog.server import run_catalog
 from quakemesh.errors import InputError
 from quakemesh.formats.toml_file import read_toml
+from quakemesh.member.endpoint import open_endpoint
+from quakemesh.member.environment import Environment
+from quakemesh.node.config import NodeConfig
 from quakemesh.protocol.alerts import Epoch, EpochChange
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.keys import read_signing_key
 from quakemesh.protocol.roster import build_roster
 from quakemesh.protocol.votes import sign_vote
 from support.administration.organizer import NODE_IDS, run_server
+from support.ports import find_free_port
 from support.protocol.signing import BALLOT, sign_epoch_change
 
 
@@ -102,11 +106,7 @@ async def test_fresh_verifier_reaches_the_committee_if_the_catalog_lacks_a_chang
     assert fresh_chain.current.members[:3] == epoch.members[2:]
 
 
-NEEDS_GATEWAY_URLS = pytest.mark.xfail(reason="only the gateways in gateway_urls are asked", strict=True)
-
-
-@pytest.mark.parametrize("url_count", [1, pytest.param(0, marks=NEEDS_GATEWAY_URLS)])
-async def test_revocation_uses_the_changes_that_only_a_gateway_has(organizer, changes, url_count):
+async def test_revocation_uses_the_changes_that_only_a_gateway_has(organizer, changes):
     async def get_epochs(_request):
         return web.Response(body=msgspec.msgpack.encode(changes))
 
@@ -117,8 +117,29 @@ async def test_revocation_uses_the_changes_that_only_a_gateway_has(organizer, ch
     async with test_utils.TestServer(gateway) as server:
         settings = msgspec.toml.decode(settings_file.read_bytes())
         settings_file.write_bytes(
-            msgspec.toml.encode(settings | {"gateway_urls": [str(server.make_url("/"))] * url_count})
+            msgspec.toml.encode(settings | {"gateway_urls": [str(server.make_url("/"))]})
         )
+        organizer.run_command("revoke", "home-1", "home-2")
+        chain = EpochChain(await asyncio.to_thread(organizer.publish_roster))
+
+    for change in changes:
+        chain.add_change(change)
+    assert chain.current == changes[-1].successor
+
+
+async def test_revocation_uses_the_changes_that_only_a_member_has(organizer, changes):
+    with open_database(read_toml(organizer.directory / "catalog.toml", CatalogConfig)) as database:
+        database.write(lambda connection: connection.execute(schema.epoch_changes.delete()).rowcount)
+    keys = [read_signing_key(organizer.root / node_id / "member.key") for node_id in NODE_IDS]
+    for number in range(4, 9):
+        successor = Epoch(number, (1, 2, 3) if number == 7 else (5, 6, 7))
+        changes.append(sign_epoch_change(changes[-1].successor, successor, get_key=keys.__getitem__))
+    for node_id in ("home-0", "home-3"):
+        organizer.run_command("set-address", node_id, f"127.0.0.1:{find_free_port()}")
+    config = read_toml(organizer.root / "home-0/node.toml", NodeConfig).mesh
+    config = msgspec.structs.replace(config, host="127.0.0.1", port=None, registrar_url=None)
+    config.roster_file.write_bytes(organizer.publish_roster().data)
+    async with open_endpoint(config, Environment(), lambda _effects: None, changes):
         organizer.run_command("revoke", "home-1", "home-2")
         chain = EpochChain(await asyncio.to_thread(organizer.publish_roster))
 

@@ -70,18 +70,3 @@ async def test_new_roster_precedes_past_alerts_and_offers_live_ones_again(networ
     node.roster, node.is_roster_outdated = network.roster, False
     await wait_until(lambda: list_event_ids() == ["live", "live", "past"])
     await cancel_task(task)
-
-
-@pytest.mark.xfail(reason="a live alert does not wait for a newer roster", strict=True, raises=AssertionError)
-def test_node_that_missed_the_start_of_shadow_mode_sounds_no_siren(network, tmp_path):
-    change_time = time.time() - 600
-    timeline = RosterTimeline(change_time, (), (change_time,))
-    content = build_roster(network.signing_key, network.members, 2, is_shadow_mode=True, timeline=timeline)
-    config = NodeConfig(MeshConfig(network.network_key, tmp_path, tmp_path), tmp_path)
-    runtime = NodeRuntime(config, Environment(), Mock())
-    node = Mock(roster=network.roster, is_roster_outdated=True, node_index=0)
-    runtime.endpoint, runtime.siren = Mock(node=node), Mock()
-    runtime.handle_effects(Effects(deliveries=[network.issue_alert(age_s=10)]))
-    node.roster, node.is_roster_outdated = Roster(content, bytes.fromhex(network.network_key)), False
-    runtime.handle_effects(Effects())
-    runtime.siren.handle_delivery.assert_not_called()

@@ -89,3 +89,15 @@ def test_new_quake_after_a_cancellation_is_a_new_warning():
     cluster.assert_promises()
     assert list(cluster.get_statuses(cluster.gateways[0]).values()) == ["cancelled", "active"]
     assert cluster.get_warning_counts() == {2}
+
+
+def test_event_that_later_ones_have_moved_to_the_archive_is_cancelled_by_its_merged_id():
+    cluster, *event_ids = start_partitioned_quake(heal_s=14)
+    for index in range(26):
+        cluster.schedule_call(43 + 0.2 * index, cluster.start_drill, f"drill{index}")
+    cluster.run_until(50)
+    statuses = cluster.get_statuses(cluster.gateways[0])
+    survivor_id, merged_id = sorted(event_ids, key=statuses.get)
+    cluster.cancel_event(merged_id)
+    cluster.run_for(2)
+    assert {cluster.get_statuses(member)[survivor_id] for member in cluster.members} == {"cancelled"}

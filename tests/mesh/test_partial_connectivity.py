@@ -1,16 +1,19 @@
 """Links that are not transitive, and partitions that heal late in a live alert."""
 
+import math
 from functools import partial
 from itertools import product
 
 import pytest
 
+from quakemesh.mesh import local_member
 from quakemesh.protocol import wire
 from quakemesh.protocol.messages import Announcement
 from quakemesh.protocol.roster import build_roster
 from quakemesh.protocol.topology import CELL_SIZE_MAX
 from quakemesh.simulation.scenario import OfflineFault, PartitionFault, PauseFault, QuakeSpec
 from quakemesh.simulation.virtual import cluster as virtual_cluster
+from quakemesh.simulation.virtual.network import build_address
 from support.mesh.harness import FIRST_P_S, ScriptedCluster
 
 CUT_TIMES_S = [4.0, FIRST_P_S - 0.05]
@@ -54,6 +57,41 @@ def test_member_that_reaches_both_sides_is_warned_when_the_majority_has_no_quoru
     )
     cluster.start_sensors()
     cluster.assert_promises()
+    assert cluster.get_warning_counts() == {1}
+
+
+@pytest.mark.parametrize("cut_s", CUT_TIMES_S)
+@pytest.mark.parametrize("period_s", [math.inf, 0.7, 3.0])
+def test_only_member_that_reaches_the_majority_of_a_large_network_is_warned(monkeypatch, cut_s, period_s):
+    """Its links to the majority work for the first half of each `period_s`."""
+    monkeypatch.setattr(local_member, "_SMALL_NETWORK_SIZE", 0)
+    cluster = ScriptedCluster(node_count=60)
+    majority, ranking = cluster.committee, cluster.roster.topology.committee_ranking
+    bridge = max(cluster.ordinary_nodes, key=ranking.index)
+    cluster.schedule_call(cut_s, cluster.cut_links, majority, set(cluster.members) - {*majority, bridge})
+
+    def receive_datagram(payload, source):
+        is_link_up = abs(cluster.network.now - FIRST_P_S) % period_s < period_s / 2
+        if is_link_up or source not in map(build_address, majority):
+            cluster.hosts[bridge].receive_datagram(payload, source)
+
+    cluster.network.receivers[bridge] = receive_datagram
+    cluster.start_sensors(set(cluster.nodes) - set(majority))
+    cluster.run_until_warned(cluster.gateways[0])
+    cluster.run_for(5)
+    assert cluster.get_warning_counts() == {1}
+
+
+@pytest.mark.parametrize("cut_s", CUT_TIMES_S)
+@pytest.mark.parametrize(("node_count", "cut_count"), [(20, 4), (40, 20)])
+def test_node_without_picks_is_warned_despite_failed_aggregator_links(cut_s, node_count, cut_count):
+    cluster = ScriptedCluster(node_count=node_count)
+    silent_nodes = cluster.ordinary_nodes[:cut_count]
+    cluster.schedule_call(cut_s, cluster.cut_links, silent_nodes, cluster.list_holders("aggregator"))
+    cluster.disable_sensors(silent_nodes)
+    cluster.start_sensors(set(cluster.nodes) - set(silent_nodes))
+    cluster.run_until_warned(cluster.committee[0])
+    cluster.run_for(1)
     assert cluster.get_warning_counts() == {1}
 
 

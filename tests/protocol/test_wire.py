@@ -150,6 +150,7 @@ def build_largest_messages():
     ballot, votes = alerts.Ballot(integer, node, integer), (alerts.Vote(node, bytes(64)),) * 3
     epoch = alerts.Epoch(2**32 - 1, (node,) * alerts.COMMITTEE_SIZE)
     alert = alerts.Alert(event_id, integer, "cancelled", time_ms, solution, evidence, links, event_id)
+    live_alert = msgspec.structs.replace(alert, status="active", merged_into=None)
     records = (
         messages.EventRecord(ballot, event_id, integer, solution, True),
     ) * messages.EVENT_RECORD_COUNT_MAX
@@ -175,7 +176,15 @@ def build_largest_messages():
         messages.Lead(epoch, ballot, (integer,) * alerts.COMMITTEE_SIZE, records),
         messages.Accept(epoch, ballot, alert),
         messages.Accepted(messages.Accept(epoch, ballot, alert), votes),
-        messages.Announcement(messages.Role.MEMBER, alerts.Certificate(alert, epoch, ballot, votes)),
+        messages.Accepted(messages.Accept(epoch, ballot, live_alert), votes, integer),
+        messages.Announcement(
+            messages.Role.MEMBER, alerts.Certificate(alert, epoch, ballot, votes), withholding_cause=None
+        ),
+        messages.Announcement(
+            messages.Role.MEMBER,
+            alerts.Certificate(live_alert, epoch, ballot, votes),
+            withholding_cause=integer,
+        ),
         messages.Inventory(integer, table.list_inventory(), True),
         messages.ArchivePage(time_ms, integer, integer, table.list_inventory()[: messages.ARCHIVE_PAGE_SIZE]),
         messages.EpochUpdate((alerts.EpochChange(epoch, ballot, votes),) * messages.EPOCH_CHANGE_COUNT_MAX),

@@ -3,7 +3,8 @@
 import contextlib
 from collections.abc import Sequence
 
-from quakemesh.administration.network import NetworkSettings
+from quakemesh.administration.network import Network
+from quakemesh.administration.roster_query import extend_chain_from_members
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway.api import EPOCHS_PATH
 from quakemesh.http.client import send_request
@@ -15,7 +16,7 @@ from quakemesh.protocol.roster_transfer import ROSTER_BYTES_MAX, ROSTER_EPOCHS_P
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 
 
-def select_initial_epoch(settings: NetworkSettings, previous: Roster, candidate: Roster) -> Epoch:
+def select_initial_epoch(network: Network, previous: Roster, candidate: Roster) -> Epoch:
     """Carry the anchor over, but advance it past every epoch change that a revoked member signed.
 
     After the anchor, a change with two revoked voters is refused. The catalog may still lack one that the
@@ -28,11 +29,13 @@ def select_initial_epoch(settings: NetworkSettings, previous: Roster, candidate:
     revoked_indexes = set(filter(candidate.is_revoked, range(len(candidate))))
     if revoked_indexes.isdisjoint(old_indexes):
         return previous.initial_epoch
-    chain = fetch_epoch_chain(settings.catalog_url, previous)
+    chain = fetch_epoch_chain(network.settings.catalog_url, previous)
     # A gateway learns of a change at once, and the catalog only with a node's next upload.
-    for url in settings.gateway_urls:
+    # One of release 0.2 serves its changes only by HTTP.
+    for url in network.settings.gateway_urls:
         with contextlib.suppress(OSError, VerificationError):
             _fetch_changes(f"{url.rstrip('/')}{EPOCHS_PATH}?after={previous.initial_epoch.number}", chain)
+    extend_chain_from_members(chain, previous, network.read_signing_key())
     kept_members = [member for member in chain.current.members if member not in revoked_indexes]
     if chain.is_forked and previous.is_upgrade_finished:
         # Only the members know which branch they follow.

@@ -135,7 +135,7 @@ def _build_next_roster(
     if reset_committee:
         epoch = select_new_committee(previous, candidate)
     else:
-        epoch = select_initial_epoch(network.settings, previous, candidate)
+        epoch = select_initial_epoch(network, previous, candidate)
     return version, build(epoch, root_epochs=tuple(dict.fromkeys((*previous.root_epochs, epoch))))
 
 

@@ -1,4 +1,4 @@
-"""Asks the catalog and the members for the newest roster, which a restored server may lack."""
+"""Asks the catalog and the members for the newest roster, and the members for the newest epoch."""
 
 import contextlib
 import random
@@ -12,9 +12,17 @@ from quakemesh.errors import InputError, VerificationError
 from quakemesh.http.client import send_request
 from quakemesh.mesh.membership.roster_download import RosterDownload
 from quakemesh.protocol import roster_datagrams
+from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.roster import Roster
-from quakemesh.protocol.roster_datagrams import SERVER_INDEX, BlockFragment, RosterMessage, RosterOffer
+from quakemesh.protocol.roster_datagrams import (
+    SERVER_INDEX,
+    BlockFragment,
+    EpochPage,
+    EpochRequest,
+    RosterMessage,
+    RosterOffer,
+)
 from quakemesh.protocol.roster_transfer import (
     ROSTER_BYTES_MAX,
     ROSTER_PATH,
@@ -55,6 +63,12 @@ def fetch_newest_roster(roster: Roster, keys: Sequence[SigningKey], catalog_url:
     return roster
 
 
+def extend_chain_from_members(chain: EpochChain, roster: Roster, key: SigningKey) -> None:
+    """Add the changes of the gateways and witnesses that answer. A committee tells those of each at once."""
+    with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
+        _MemberQuery(roster, [key], udp_socket).extend_chain(chain)
+
+
 class _MemberQuery:
     def __init__(self, roster: Roster, keys: Sequence[SigningKey], udp_socket: socket.socket) -> None:
         self._roster = roster
@@ -76,6 +90,25 @@ class _MemberQuery:
                 f"member {self._roster.get_node_id(sources[0])!r} has roster version {newest.version}, "
                 f"whose download failed: {error}; try again, or restore with that member's roster.bin"
             ) from error
+
+    def extend_chain(self, chain: EpochChain) -> None:
+        roster, attempt_count = self._roster, 0
+        witnesses = (witness for witness in roster.topology.witnesses if roster.is_reachable[witness])
+        pending = set(filter(roster.get_address, (*roster.gateway_indexes, *witnesses)))
+        while pending and attempt_count < _QUERY_ATTEMPT_COUNT:
+            number = chain.current.number
+            for node_index in pending:
+                self._send_message(node_index, EpochRequest(number))
+            for sender, message in self._receive_messages():
+                if isinstance(message, EpochPage):
+                    with contextlib.suppress(VerificationError):
+                        for change in message.changes:
+                            chain.add_change(change)
+                    if message.epoch_number == chain.current.number:
+                        pending.discard(sender)
+                if not pending or chain.current.number > number:
+                    break
+            attempt_count = 0 if chain.current.number > number else attempt_count + 1
 
     def _collect_later_offers(self) -> dict[int, RosterOffer]:
         roster, offers = self._roster, {}

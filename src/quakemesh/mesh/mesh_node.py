@@ -86,7 +86,12 @@ class MeshNode:
         self.silent_test = SilentTestOrigin(member, channel, rng)
         self._test_relay = SilentTestRelay(member, clock, channel, routes, self._roles.can_vote)
         self._roster_exchange = RosterExchange(
-            links.table, key, scheduler, rng, lambda blocks: effects.pending.roster_blocks.extend(blocks)
+            links.table,
+            key,
+            member.chain,
+            scheduler,
+            rng,
+            lambda blocks: effects.pending.roster_blocks.extend(blocks),
         )
         self._clock_monitor = ClockMonitor(
             member, scheduler, channel, detector, events, rng, self._handle_clock_corrected
@@ -315,6 +320,11 @@ class MeshNode:
     def _handle_message(self, sender: int, message: messages.Message) -> None:
         try:
             match message:
+                case messages.Announcement() | messages.Accepted() if (
+                    message.roster_version_min > self.roster.version
+                ):
+                    # A false claim withholds only the sender's own message.
+                    self._roster_exchange.handle_peer_version(sender, message.roster_version_min)
                 case messages.Announcement() | messages.Inventory() | messages.EpochUpdate():
                     self._gossip.handle_message(sender, message)
                 case messages.ArchiveNotice() | messages.ArchiveQuery() | messages.ArchivePage():

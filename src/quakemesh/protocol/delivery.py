@@ -18,6 +18,12 @@ def began_in_shadow_mode(roster: Roster, alert: Alert, now: float) -> bool:
     return roster.was_shadow_mode(alert.solution.origin_time)
 
 
+def compute_roster_version_min(roster: Roster, alert: Alert, now: float) -> int:
+    """Return the roster version that a receiver needs to withhold `alert`, or 0 if it needs none."""
+    is_withheld = alert.is_live(now) and not alert.drill and began_in_shadow_mode(roster, alert, now)
+    return roster.version if is_withheld else 0
+
+
 def began_after_shadow_mode(roster: Roster, alert: Alert) -> bool:
     """If so, only a receiver with an outdated roster has withheld it. Release 0.2 recorded no such times."""
     origin_time = alert.solution.origin_time

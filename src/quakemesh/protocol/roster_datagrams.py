@@ -15,6 +15,7 @@ from nacl.exceptions import CryptoError
 from nacl.secret import SecretBox
 
 from quakemesh.errors import VerificationError
+from quakemesh.protocol.alerts import EpochChange
 from quakemesh.protocol.key_chain import VERSIONS_PER_KEY, KeyChain, KeyRotation
 from quakemesh.protocol.keys import PUBLIC_KEY_BYTES, Signature
 from quakemesh.protocol.picks import SafeInteger
@@ -26,13 +27,14 @@ DATAGRAM_TYPE = b"R"
 """Takes the place of the protocol version of other datagrams."""
 
 SERVER_INDEX = 2**32 - 1
-"""The sender index of a restored server, which authenticates with the network's key."""
+"""The sender index of the server, which authenticates with the network's key."""
 
 MANIFEST_INDEX = -1
 """Names the block that consists of the hashes of all others."""
 
 MANIFEST_BYTES_MAX = BLOCK_COUNT_MAX * HASH_BYTES
 FRAGMENT_BYTES = 1024
+EPOCH_PAGE_SIZE = 3
 REQUESTED_BLOCK_COUNT_MAX = 4
 OFFERED_ROTATION_COUNT_MAX = 8
 
@@ -84,7 +86,18 @@ class BlockFragment(_Message, frozen=True, tag=2):
     data: bytes
 
 
-RosterMessage = RosterOffer | BlockRequest | BlockFragment
+class EpochRequest(_Message, frozen=True, tag=3):
+    """From the server, which needs the changes after `epoch_number` before it publishes a revocation."""
+
+    epoch_number: SafeInteger
+
+
+class EpochPage(_Message, frozen=True, tag=4):
+    epoch_number: SafeInteger
+    changes: Annotated[tuple[EpochChange, ...], Meta(max_length=EPOCH_PAGE_SIZE)]
+
+
+RosterMessage = RosterOffer | BlockRequest | BlockFragment | EpochRequest | EpochPage
 
 _DECODER: msgspec.msgpack.Decoder[RosterMessage] = msgspec.msgpack.Decoder(RosterMessage)
 

@@ -83,7 +83,7 @@ class Driver:
         self._filter = RequestFilter(
             self._replica, self._election, planner, self._merger, clock, quorum, routes
         )
-        self._tally = Tally(member, channel, detector, events)
+        self._tally = Tally(member, clock, channel, detector, events)
         self._pages = PageBuffer()
         self._epoch_time = self._expiry_time = clock.monotonic
         self._quake_time = math.inf

@@ -71,6 +71,9 @@ class EventPlanner:
         if order not in self._orders:
             self._orders = [*self._orders[1 - _ORDER_COUNT_MAX :], order]
 
+    def list_ordered_ids(self) -> list[str]:
+        return [order.event_id for order in self._orders]
+
     def is_idle(self, now: float) -> bool:
         self._remove_expired(now)
         return not self._reports and not self._orders

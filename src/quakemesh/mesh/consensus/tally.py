@@ -4,6 +4,7 @@ from functools import lru_cache
 
 from cachetools import LRUCache
 
+from quakemesh.mesh.clock import Clock
 from quakemesh.mesh.consensus.core.outputs import VoteRequest
 from quakemesh.mesh.consensus.core.quorum import is_decided
 from quakemesh.mesh.consensus.core.records import claims_quake
@@ -13,6 +14,7 @@ from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.protocol.alerts import COMMITTEE_SIZE, Alert, Certificate, Epoch, EpochChange, Vote
+from quakemesh.protocol.delivery import compute_roster_version_min
 from quakemesh.protocol.messages import (
     Accept,
     Accepted,
@@ -36,9 +38,15 @@ _sign_vote_cached = lru_cache(maxsize=1)(sign_vote)
 
 class Tally:
     def __init__(
-        self, member: LocalMember, channel: Channel, detector: FailureDetector, events: EventTable
+        self,
+        member: LocalMember,
+        clock: Clock,
+        channel: Channel,
+        detector: FailureDetector,
+        events: EventTable,
     ) -> None:
         self._member = member
+        self._clock = clock
         self._channel = channel
         self._detector = detector
         self._events = events
@@ -87,7 +95,9 @@ class Tally:
         return tuple(sorted(votes, key=lambda vote: vote.node_index != self._member.node_index)[:count])
 
     def _share_votes(self, request: Accept) -> None:
-        accepted, key = Accepted(request, self._select_votes(request)), (Accepted, request.alert.event_id)
+        version_min = compute_roster_version_min(self._member.roster, request.alert, self._clock.wall)
+        accepted = Accepted(request, self._select_votes(request), version_min)
+        key = (Accepted, request.alert.event_id)
         others = [member for member in request.epoch.members if member != self._member.node_index]
         has_spare_voter = sum(map(self._detector.is_answering, others)) >= request.epoch.majority
         if has_spare_voter and is_expired_merge(request.alert):

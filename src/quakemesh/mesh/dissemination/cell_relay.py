@@ -16,7 +16,9 @@ from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
+from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.local_member import LocalMember
+from quakemesh.mesh.roles.candidates import RESULT_AGE_S_MAX
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.messages import Role
@@ -38,6 +40,7 @@ class CellRelay:
         scheduler: Scheduler,
         channel: Channel,
         detector: FailureDetector,
+        probes: ProbeScheduler,
         events: EventTable,
         routes: Routes,
     ) -> None:
@@ -46,6 +49,7 @@ class CellRelay:
         self._scheduler = scheduler
         self._channel = channel
         self._detector = detector
+        self._probes = probes
         self._events = events
         self._routes = routes
         self._entries: FIFOCache[str, TableEntry] = FIFOCache(_EVENT_COUNT_MAX)
@@ -79,8 +83,24 @@ class CellRelay:
 
     def _update_absent_members(self, candidates: Iterable[int]) -> None:
         self._send_digests(list(filterfalse(self._is_absent, self._absent_members)))
-        members = dict.fromkeys(self._absent_members + sorted(candidates))
-        self._absent_members = list(filter(self._is_absent, members))
+        new_members = sorted(filter(self._is_absent, set(candidates).difference(self._absent_members)))
+        self._absent_members = [*filter(self._is_absent, self._absent_members), *new_members]
+        self._probe_through_members(new_members)
+
+    def _probe_through_members(self, absent_members: list[int]) -> None:
+        """A member without a pick sends nothing, and so notices no failed link to an aggregator."""
+        aggregators = self._list_aggregators()
+        if (
+            absent_members
+            and self._member.node_index in aggregators
+            and not self._detector.health.is_congested
+        ):
+            # The other aggregators have tried their own links.
+            answering = filterfalse(self._is_absent, self._list_members())
+            relays = [
+                peer for peer in answering if peer not in aggregators
+            ] or self._member.chain.current.members
+            self._probes.request_indirect_results(absent_members, relays, RESULT_AGE_S_MAX)
 
     def _list_members(self) -> list[int]:
         cell = self._member.cell
@@ -103,7 +123,13 @@ class CellRelay:
         if needs_ack:
             self._sent_times = dict.fromkeys(members, self._clock.monotonic)
         announce_entry(
-            self._channel, self._clock, members[start:] + members[:start], Role.MEMBER, entry, needs_ack
+            self._channel,
+            self._member.roster,
+            self._clock,
+            members[start:] + members[:start],
+            Role.MEMBER,
+            entry,
+            needs_ack,
         )
         self._digest_timer.start(DIGEST_INTERVAL_S * (position + 1) / REPLICA_COUNT)
 
@@ -117,7 +143,9 @@ class CellRelay:
             if is_live := entry.can_start_warning(self._clock.wall):
                 self._sent_times |= dict.fromkeys(members, self._clock.monotonic)
             needs_ack = is_live and not self._detector.health.is_congested
-            announce_entry(self._channel, self._clock, members, Role.MEMBER, entry, needs_ack)
+            announce_entry(
+                self._channel, self._member.roster, self._clock, members, Role.MEMBER, entry, needs_ack
+            )
 
     def _send_digests_to_absent_members(self) -> None:
         """A node does not notice the end of a dropout, and its next heartbeat may be too late."""
@@ -126,6 +154,7 @@ class CellRelay:
             self._update_absent_members(filterfalse(self._detector.is_awaited, self._list_members()))
             absent = self._absent_members
             self._send_digests(absent[:_DIGEST_COUNT_MAX])
+            self._probe_through_members(absent[:_DIGEST_COUNT_MAX])
             self._absent_members = absent[_DIGEST_COUNT_MAX:] + absent[:_DIGEST_COUNT_MAX]
 
     def _send_digests(self, members: list[int]) -> None:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from quakemesh.mesh.dissemination.announcements import announce_entry
 from quakemesh.mesh.dissemination.deliverer import Deliverer
 from quakemesh.mesh.dissemination.event_table import EventTable
+from quakemesh.mesh.dissemination.repair import Repair
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
@@ -12,10 +13,11 @@ from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.timers import Scheduler
-from quakemesh.protocol.messages import Role
+from quakemesh.protocol.messages import Announcement, Role
 
 _PROBE_AGE_S_MAX = 0.1
 _FAILURE_AGE_S_MAX = 1.5
+_EXCHANGE_INTERVAL_S = 0.5
 
 
 class EmergencyTrust:
@@ -29,17 +31,27 @@ class EmergencyTrust:
         quorum: QuorumMonitor,
         events: EventTable,
         deliverer: Deliverer,
+        repair: Repair,
         on_events_changed: Callable[[], None],
     ) -> None:
         self._member = member
         self._clock = scheduler.clock
+        self._add_jitter = scheduler.add_jitter
         self._channel = channel
         self._detector = detector
         self._probes = probes
         self._quorum = quorum
         self._events = events
         self._deliverer = deliverer
+        self._repair = repair
         self._on_events_changed = on_events_changed
+        self._exchange_count = 0
+        self._exchange_timer = scheduler.create_timer(self._exchange_with_committee)
+
+    def handle_announcement(self, entry: TableEntry, announcement: Announcement) -> None:
+        """A sender that acts on an emergency certificate misses the majority, and relays no regular one."""
+        if not (entry.is_trusted or announcement.is_untrusted):
+            self._exchange_timer.start(2 * self._detector.health.timeout_s)
 
     def review_entry(self, entry: TableEntry, sender: int) -> None:
         if self._quorum.is_majority_missing(_FAILURE_AGE_S_MAX):
@@ -70,11 +82,27 @@ class EmergencyTrust:
         alert = entry.alert
         if self._member.cell is None:
             # A gateway may reach both sides of a partition, so it passes the certificate on.
-            announce_entry(self._channel, self._clock, self._member.chain.current.members, Role.MEMBER, entry)
+            announce_entry(
+                self._channel,
+                self._member.roster,
+                self._clock,
+                self._member.chain.current.members,
+                Role.MEMBER,
+                entry,
+            )
         elif alert.is_live(self._clock.wall) or any(
             map(self._deliverer.has_delivered, alert.related_event_ids)
         ):
             self._quorum.request_results(_PROBE_AGE_S_MAX)
+
+    def _exchange_with_committee(self) -> None:
+        """Give the majority the certificates that this member has refused, and fetch the regular ones."""
+        if not self._events.list_unconfirmed_alerts(self._clock.wall):
+            return
+        self._exchange_timer.start(self._add_jitter(_EXCHANGE_INTERVAL_S * self._detector.health.slowdown))
+        members = self._member.chain.current.members
+        self._exchange_count += 1
+        self._repair.send_inventory(members[(self._member.node_index + self._exchange_count) % len(members)])
 
     def _complete_probe(self, entries: list[TableEntry]) -> None:
         """Probe the members that have no result, since suspicions are dropped after a presumed dropout."""

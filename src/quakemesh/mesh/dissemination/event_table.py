@@ -10,6 +10,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from quakemesh.mesh.consensus.event_merging import KnownEvent, match_event
 from quakemesh.mesh.dissemination.event_archive import EventArchive
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.protocol.alerts import Alert, Certificate
@@ -44,6 +45,18 @@ class EventTable:
         """Include the archived entries."""
         entries = [entry for key, entry in self._entries.items() if key[0] == event_id]
         return entries + [record.decode_entry() for record in self.archive.list_records(event_id)]
+
+    def list_unconfirmed_alerts(self, now: float) -> list[Alert]:
+        """Return the live, untrusted alerts of quakes of which this member has delivered no warning."""
+        known_events = [KnownEvent(entry.alert) for entry in self if entry.warning_id]
+        return [
+            entry.alert
+            for entry in self
+            if entry.has_authority
+            and not entry.is_trusted
+            and entry.can_start_warning(now)
+            and match_event(entry.alert.solution, known_events) is None
+        ]
 
     def find_entry(self, certificate: Certificate) -> TableEntry | None:
         """Return the entry that holds the same version as `certificate`."""

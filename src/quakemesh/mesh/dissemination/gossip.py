@@ -72,23 +72,32 @@ class Gossip:
         self._events = events
         self._effects = effects
         self._clock_monitor = clock_monitor
-        self._relay = Relay(member, scheduler, channel, detector, events, routes)
+        self._relay = Relay(member, scheduler, channel, detector, probes, events, routes)
         self._deliverer = Deliverer(
             member, scheduler, channel, phase, events, effects, self._relay, on_events_changed
         )
+        self._repair = Repair(member, scheduler.clock, channel, detector, events)
         self._emergency_trust = EmergencyTrust(
-            member, scheduler, channel, detector, probes, quorum, events, self._deliverer, on_events_changed
+            member,
+            scheduler,
+            channel,
+            detector,
+            probes,
+            quorum,
+            events,
+            self._deliverer,
+            self._repair,
+            on_events_changed,
         )
         self._archive_server = ArchiveServer(member, scheduler, channel, events)
         self._archive_reader = ArchiveReader(member, scheduler, channel, detector.health, events)
         self._archive_timer = scheduler.create_timer(self._synchronize_archive)
         events.archive.on_added = self._handle_record_archived
-        self._repair = Repair(member, scheduler.clock, channel, detector, events)
         self._fork_resolver = ForkResolver(
             member, scheduler, detector, probes, self._repair, rng, self._follow_branch
         )
         channel.on_peer_epoch = self._fork_resolver.handle_peer_epoch
-        self._gateway_tally = Tally(member, channel, detector, events)
+        self._gateway_tally = Tally(member, scheduler.clock, channel, detector, events)
         self._on_events_changed = on_events_changed
         self._on_epoch_changed = on_epoch_changed
 
@@ -238,7 +247,15 @@ class Gossip:
         entry = self._events.archive.find_superseding_entry(certificate, is_trusted or is_recent)
         if entry is not None:
             if entry.is_trusted and entry.alert.version > certificate.alert.version:
-                announce_entry(self._channel, self._clock, [sender], Role.MEMBER, entry, needs_ack=False)
+                announce_entry(
+                    self._channel,
+                    self._member.roster,
+                    self._clock,
+                    [sender],
+                    Role.MEMBER,
+                    entry,
+                    needs_ack=False,
+                )
         elif is_recent:
             self._add_recent_certificate(sender, announcement, is_trusted)
         else:
@@ -270,6 +287,7 @@ class Gossip:
             self._deliverer.deliver_entry(entry)
         else:
             self._emergency_trust.review_entry(entry, sender)
+            self._emergency_trust.handle_announcement(entry, announcement)
         if self._events.find_entry(certificate) is None:
             # The table evicted `entry` at once, so its archived record lacks the trust that it has gained.
             self._events.archive.add_entry(entry)
@@ -283,6 +301,7 @@ class Gossip:
             entry.is_expired = False
             if entry.is_trusted and entry.warning_id is None:
                 self._deliverer.deliver_again(entry)
+        self._emergency_trust.handle_announcement(entry, announcement)
         if entry.is_trusted or entry.relayed_roles:
             self._relay.relay_entry(entry)
 

@@ -15,6 +15,7 @@ from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
+from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Scheduler
@@ -32,6 +33,7 @@ class Relay:
         scheduler: Scheduler,
         channel: Channel,
         detector: FailureDetector,
+        probes: ProbeScheduler,
         events: EventTable,
         routes: Routes,
     ) -> None:
@@ -44,7 +46,7 @@ class Relay:
         self._sent_time = -math.inf
         self._absent_cells: set[int] = set()
         self._digest_timer = scheduler.create_timer(self._send_digests_to_absent_cells)
-        self._cell_relay = CellRelay(member, scheduler, channel, detector, events, routes)
+        self._cell_relay = CellRelay(member, scheduler, channel, detector, probes, events, routes)
 
     def relay_entry(self, entry: TableEntry) -> None:
         """Relay `entry` once in each role in which that was requested."""
@@ -65,8 +67,17 @@ class Relay:
 
     def _relay_from_committee(self, entry: TableEntry, own_district: int) -> None:
         roster = self._member.roster
-        announce_entry(self._channel, self._clock, roster.gateway_indexes, Role.MEMBER, entry)
-        announce_entry(self._channel, self._clock, entry.certificate.epoch.members, Role.COMMITTEE, entry)
+        announce_entry(
+            self._channel, self._member.roster, self._clock, roster.gateway_indexes, Role.MEMBER, entry
+        )
+        announce_entry(
+            self._channel,
+            self._member.roster,
+            self._clock,
+            entry.certificate.epoch.members,
+            Role.COMMITTEE,
+            entry,
+        )
         # The districts of the evidence are shaken first; district 0 is the root of the tree.
         shaken = [roster.topology.get_district(pick.node_index) for pick in entry.alert.evidence]
         districts = [district for district in shaken if district is not None]
@@ -83,7 +94,7 @@ class Relay:
         if entry.can_start_warning(self._clock.wall):
             self._sent_time = self._clock.monotonic
             self._digest_timer.start(DIGEST_INTERVAL_S * (position + 1) / REPLICA_COUNT)
-        announcement = build_announcement(self._clock, Role.AGGREGATOR, entry)
+        announcement = build_announcement(self._member.roster, self._clock, Role.AGGREGATOR, entry)
         for cell in topology.district_cells[district]:
             route = self._routes.get_cell_route(cell)
             route.publish(entry.alert.event_id, announcement, position=position)
@@ -115,7 +126,7 @@ class Relay:
     def _announce_to_districts(
         self, districts: Iterable[int], entry: TableEntry, position: int | None = None
     ) -> None:
-        announcement = build_announcement(self._clock, Role.ASSOCIATOR, entry)
+        announcement = build_announcement(self._member.roster, self._clock, Role.ASSOCIATOR, entry)
         for district in dict.fromkeys(districts):
             self._routes.get_district_route(district).publish(
                 entry.alert.event_id, announcement, position=position

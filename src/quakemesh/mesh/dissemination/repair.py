@@ -112,7 +112,9 @@ class Repair:
                     # A peer that has just returned is still a suspect, and may not ask again in time.
                     is_urgent = entry.can_start_warning(self._clock.wall)
                     needs_ack = not is_congested and (is_urgent or peer not in self._detector.suspects)
-                    announce_entry(self._channel, self._clock, [peer], Role.MEMBER, entry, needs_ack)
+                    announce_entry(
+                        self._channel, self._member.roster, self._clock, [peer], Role.MEMBER, entry, needs_ack
+                    )
                 elif not is_congested:
                     old_entries.append(entry)
         # An overloaded peer falls behind, and would fall further if its repair traffic grew with the gap.
@@ -123,4 +125,6 @@ class Repair:
             old_entries,
             lambda entry: (entry.alert.event_id in known_ids, entry.alert.issued_time),
         ):
-            announce_entry(self._channel, self._clock, [peer], Role.MEMBER, entry, needs_ack=False)
+            announce_entry(
+                self._channel, self._member.roster, self._clock, [peer], Role.MEMBER, entry, needs_ack=False
+            )

@@ -20,12 +20,16 @@ from quakemesh.mesh.membership.roster_download import RosterDownload
 from quakemesh.mesh.timers import Scheduler, Timer
 from quakemesh.mesh.transport.link_table import PATH_LIFETIME_S, LinkTable
 from quakemesh.mesh.transport.token_bucket import TokenBucket
+from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.roster import Address
 from quakemesh.protocol.roster_datagrams import (
+    EPOCH_PAGE_SIZE,
     FRAGMENT_BYTES,
     MANIFEST_INDEX,
     BlockFragment,
     BlockRequest,
+    EpochPage,
+    EpochRequest,
     RosterOffer,
 )
 from quakemesh.protocol.roster_transfer import Block, RosterBlocks
@@ -49,12 +53,14 @@ class RosterExchange:
         self,
         table: LinkTable,
         key: SigningKey,
+        chain: EpochChain,
         scheduler: Scheduler,
         rng: random.Random,
         on_downloaded: Callable[[list[Block]], None],
     ) -> None:
         self.peer_version_max = 0
         self._table = table
+        self._chain = chain
         self._rng = rng
         self._on_downloaded = on_downloaded
         self._channel = RosterChannel(table, key)
@@ -114,6 +120,9 @@ class RosterExchange:
                     self._serve_request(contact, message)
                 case BlockFragment():
                     self._handle_fragment(contact, message)
+                case EpochRequest() if contact.network_key is not None:
+                    changes = self._chain.get_changes_after(message.epoch_number)[:EPOCH_PAGE_SIZE]
+                    self._channel.send_reply(contact, EpochPage(message.epoch_number, tuple(changes)))
         except VerificationError:
             self._table.counters["dropped.unauthenticated"] += 1
 

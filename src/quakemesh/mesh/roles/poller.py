@@ -6,7 +6,6 @@ therefore polled only after a sample of its aggregators has shown a new outage.
 
 import math
 
-from quakemesh.mesh.consensus.event_merging import KnownEvent, match_event
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
@@ -117,13 +116,10 @@ class Poller:
 
     def _has_unconfirmed_alert(self) -> bool:
         """Return whether an emergency alert cites picks of this district, and has warned nobody here."""
-        known_events = [KnownEvent(entry.alert) for entry in self._events if entry.warning_id]
         topology, (_, district) = self._member.roster.topology, self._member.get_groups()
         return any(
-            topology.get_cell(entry.alert.evidence[0].node_index) in topology.get_covered_cells(district)
-            and match_event(entry.alert.solution, known_events) is None
-            for entry in self._events
-            if entry.has_authority and not entry.is_trusted and entry.can_start_warning(self._clock.wall)
+            topology.get_cell(alert.evidence[0].node_index) in topology.get_covered_cells(district)
+            for alert in self._events.list_unconfirmed_alerts(self._clock.wall)
         )
 
     def _poll_for_unconfirmed_alert(self) -> None:
