@@ -226,6 +226,15 @@ class TestOneEvent:
         history.outages.append(Outage("n0", "offline", 150.0, 170.0))
         assert list_violations(history) == {"one_event: late_merge"}
 
+    def test_partition_of_other_nodes_does_not_postpone_the_merge(self):
+        history = build_partitioned_history(merge_time=181.0)
+        history.partitions.append(Partition([["n4"]], 150.0, 170.0))
+        assert list_violations(history) == {"one_event: late_merge"}
+
+    def test_kill_after_the_deadline_excuses_no_missing_merge(self):
+        history = replace(build_partitioned_history(), outages=[Outage("n11", "kill", 250.0, 251.0)])
+        assert list_violations(history) == {"one_event: unmerged_id"}
+
     def test_catalog_adds_an_event_only_for_a_quake_without_an_alert(self):
         history = build_alerted_history()
         history.catalog_statuses = {"a": "active", "backlog": "active"}
@@ -341,6 +350,30 @@ class TestDetection:
         history = build_alerted_history()
         history.subscriber_gateways = {"s": ["g"]} if kind == "subscriber" else {}
         deliver_alert(history, build_alert(history), time, receiver_id, kind=kind)
+        assert list_violations(history) == expected
+
+    def test_unwarned_gateway(self):
+        history = replace(build_silent_history(), gateway_ids=["g"])
+        for station in history.stations:
+            deliver_alert(history, build_alert(history), 100.8, station.node_id)
+        assert list_violations(history, ignored_kinds=()) == {"no_missed_quake: unwarned_node"}
+
+    @pytest.mark.parametrize(
+        ("time", "expected"), [(119.9, set()), (120.1, {"no_missed_quake: late_warning"})]
+    )
+    def test_flapping_node_is_due_after_10_s_of_connection(self, time, expected):
+        history = build_alerted_history()
+        history.outages = [Outage("n9", "offline", start, start + 1.0) for start in range(100, 140, 2)]
+        deliver_alert(history, build_alert(history), time, "n9")
+        assert list_violations(history) == expected
+
+    @pytest.mark.parametrize(
+        ("is_emergency", "expected"), [(True, set()), (False, {"no_missed_quake: late_warning"})]
+    )
+    def test_node_that_can_only_receive_is_due_a_regular_alert(self, is_emergency, expected):
+        history = replace(build_silent_history(), outages=[Outage("n9", "no_outbound", 90.0, 110.0)])
+        for time, node_id in ((100.8, "n5"), (111.0, "n9")):
+            deliver_alert(history, build_alert(history, is_emergency=is_emergency), time, node_id)
         assert list_violations(history) == expected
 
     def test_false_alert(self):

@@ -29,4 +29,5 @@ def convert_certificate(certificate: Certificate, get_node_id: Callable[[int], s
         alert.linked_event_ids,
         alert.merged_into,
         alert.drill,
+        certificate.epoch.emergency,
     )

@@ -4,6 +4,7 @@ import math
 
 from quakemesh.formats.timestamps import format_time
 from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
+from quakemesh.simulation.checker.reachability import ANY_OUTAGE, INBOUND_OUTAGE
 from quakemesh.simulation.checker.timeliness import PICK_AGE_S_MAX
 from quakemesh.simulation.checker.verdict import Verdict
 
@@ -23,25 +24,29 @@ def _find_deadline(truth: GroundTruth, quake: QuakeTruth, member_id: str) -> flo
     if not any(exemption.is_enrolling for exemption in exemptions):
         for first in map(truth.first_receipts.__getitem__, quake.event_ids):
             end_time = first.received_time + _DELIVERY_WINDOW_S
-            if reachability.is_reachable(member_id, first.receiver_id, quake.first_p_time, end_time):
+            # A member that cannot send cannot check an emergency certificate either.
+            kinds = ANY_OUTAGE if first.alert.is_emergency else INBOUND_OUTAGE
+            if reachability.is_reachable(member_id, first.receiver_id, quake.first_p_time, end_time, kinds):
                 deadline = min(deadline, end_time)
     return deadline
 
 
-def _has_returned_in_time(truth: GroundTruth, quake: QuakeTruth, node_id: str) -> bool:
-    """Return whether `node_id` was connected to the source of an alert for the last part of its life."""
-    reachability, end_time = truth.reachability, quake.first_p_time + PICK_AGE_S_MAX
-    start_time = end_time - _CATCH_UP_WINDOW_S
-    if end_time > truth.history.end_time or reachability.get_exemptions(
-        node_id, quake.first_p_time, end_time
-    ):
-        return False
-    return any(
-        first.received_time < start_time
-        and not reachability.get_outages(first.receiver_id, first.received_time, end_time)
-        and reachability.is_reachable(node_id, first.receiver_id, start_time, end_time)
+def _find_catch_up_deadline(truth: GroundTruth, quake: QuakeTruth, member_id: str) -> float:
+    """Return when a warning is due at `member_id` despite its faults, or infinity after the expiry."""
+    reachability, end_time = (
+        truth.reachability,
+        min(quake.first_p_time + PICK_AGE_S_MAX, truth.history.end_time),
+    )
+    if reachability.get_exemptions(member_id, quake.first_p_time, end_time):
+        return math.inf
+    deadline = min(
+        reachability.find_contact_time(
+            member_id, first.receiver_id, first.received_time, end_time, _CATCH_UP_WINDOW_S
+        )
         for first in map(truth.first_receipts.__getitem__, quake.event_ids)
-    ) and all(receipt.alert.status != "cancelled" for receipt in quake.receipts)
+    )
+    is_due = deadline < math.inf and all(receipt.alert.status != "cancelled" for receipt in quake.receipts)
+    return deadline if is_due else math.inf
 
 
 def _check_deadlines(truth: GroundTruth, quake: QuakeTruth, name: str, verdict: Verdict) -> None:
@@ -52,9 +57,11 @@ def _check_deadlines(truth: GroundTruth, quake: QuakeTruth, name: str, verdict: 
                 continue
             member_ids = gateway_ids.get(receiver_id, [receiver_id])
             deadline = min((_find_deadline(truth, quake, item) for item in member_ids), default=math.inf)
-            if time > deadline and not truth.reachability.get_outages(
-                receiver_id, quake.first_p_time, deadline
-            ):
+            if kind != "subscriber":
+                deadline = min(deadline, _find_catch_up_deadline(truth, quake, receiver_id))
+            elif truth.reachability.get_outages(receiver_id, quake.first_p_time, deadline):
+                continue
+            if time > deadline:
                 message = f"{receiver_id} was warned of {name} {delay_s:.1f} s after its first alert"
                 verdict.add_violation("late_warning", message)
 
@@ -81,9 +88,10 @@ def check_missed_quakes(truth: GroundTruth) -> Verdict:
             if any(could_receive_alert(truth, quake, gateway_id) for gateway_id in gateway_ids):
                 verdict.add_violation("unwarned_subscriber", f"{subscriber_id} received no alert for {name}")
         if warned_ids and quake.receipts[0].received_time + _DELIVERY_WINDOW_S <= truth.history.end_time:
-            for node_id in truth.geometry.node_ids:
+            for node_id in dict.fromkeys((*truth.geometry.node_ids, *truth.history.gateway_ids)):
                 if node_id not in warned_ids and (
-                    could_receive_alert(truth, quake, node_id) or _has_returned_in_time(truth, quake, node_id)
+                    could_receive_alert(truth, quake, node_id)
+                    or _find_catch_up_deadline(truth, quake, node_id) < math.inf
                 ):
                     verdict.add_violation("unwarned_node", f"{node_id} received no alert for {name}")
         _check_deadlines(truth, quake, name, verdict)

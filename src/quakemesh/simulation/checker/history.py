@@ -15,7 +15,7 @@ CATALOG_ID = "catalog"
 
 PickKey = tuple[str, int]
 ReceiverKind = Literal["node", "gateway", "subscriber"]
-OutageKind = Literal["kill", "pause", "offline"]
+OutageKind = Literal["kill", "pause", "offline", "no_outbound"]
 
 
 class TrueQuake(msgspec.Struct, frozen=True):
@@ -68,6 +68,7 @@ class AlertRecord(msgspec.Struct, frozen=True, array_like=True, cache_hash=True)
     linked_event_ids: tuple[str, ...] = ()
     merged_into: str | None = None
     drill: bool = False
+    is_emergency: bool = False
 
     @property
     def quorum(self) -> tuple[PickRecord, ...]:
@@ -103,7 +104,7 @@ class EventLookup(msgspec.Struct, frozen=True):
 
 
 class Outage(msgspec.Struct, frozen=True):
-    """`member_id` could neither send nor receive. A kill also erases its memory."""
+    """`member_id` could not send, nor receive unless `kind` is "no_outbound". A kill erases its memory."""
 
     member_id: str
     kind: OutageKind
@@ -156,6 +157,8 @@ class History(msgspec.Struct, kw_only=True):
     exemptions: list[Exemption] = msgspec.field(default_factory=list)
     partitions: list[Partition] = msgspec.field(default_factory=list)
     disk_losses: list[DiskLoss] = msgspec.field(default_factory=list)
+    gateway_ids: list[str] = msgspec.field(default_factory=list)
+    """The gateways whose deliveries are all in `receipts`."""
     subscriber_gateways: dict[str, list[str]] = msgspec.field(default_factory=dict)
     cancelled_event_ids: list[str] = msgspec.field(default_factory=list)
     catalog_picks: list[PickRecord] | None = None

@@ -1,12 +1,14 @@
 """Who could reach whom, from the recorded outages and partitions alone."""
 
+import math
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from itertools import pairwise
 
 from quakemesh.simulation.checker.history import Exemption, History, Outage, OutageKind, Partition
 
-ANY_OUTAGE: tuple[OutageKind, ...] = ("kill", "pause", "offline")
+INBOUND_OUTAGE: tuple[OutageKind, ...] = ("kill", "pause", "offline")
+ANY_OUTAGE: tuple[OutageKind, ...] = (*INBOUND_OUTAGE, "no_outbound")
 
 Side = tuple[tuple[int, int], ...]
 """For each relevant partition, its index and a group's index. The empty tuple is the whole network."""
@@ -61,9 +63,16 @@ class Reachability:
             self._group_indexes[index].get(member_id, _UNLISTED_GROUP) == group for index, group in side
         )
 
-    def is_reachable(self, member_id: str, source_id: str, start_time: float, end_time: float) -> bool:
+    def is_reachable(
+        self,
+        member_id: str,
+        source_id: str,
+        start_time: float,
+        end_time: float,
+        kinds: tuple[OutageKind, ...] = ANY_OUTAGE,
+    ) -> bool:
         """Return whether `member_id` was up and on the side of `source_id` for the whole interval."""
-        return not self.get_outages(member_id, start_time, end_time) and self.is_on_side(
+        return not self.get_outages(member_id, start_time, end_time, kinds) and self.is_on_side(
             member_id, self.get_side(source_id, start_time, end_time)
         )
 
@@ -71,13 +80,8 @@ class Reachability:
         self, member_ids: Collection[str], source_id: str, start_time: float, end_time: float
     ) -> float:
         """Return for how much of the interval `source_id` could reach no majority of `member_ids`."""
-        outages = (outage for member_id in member_ids for outage in self._outages.get(member_id, ()))
-        faults: list[Outage | Partition] = [*outages, *self._partitions]
-        times = {time for fault in faults for time in (fault.start_time, fault.end_time)}
         loss_s = 0.0
-        for first, last in pairwise(
-            [start_time, *sorted(t for t in times if start_time < t < end_time), end_time]
-        ):
+        for first, last in self._split_interval(member_ids, start_time, end_time):
             time = (first + last) / 2
             if 2 * sum(self.is_reachable(item, source_id, time, time) for item in member_ids) <= len(
                 member_ids
@@ -85,15 +89,46 @@ class Reachability:
                 loss_s += last - first
         return loss_s
 
+    def find_contact_time(
+        self, member_id: str, source_id: str, start_time: float, end_time: float, duration_s: float
+    ) -> float:
+        """Return when one boot of `member_id` has reached `source_id` for `duration_s` in total.
+
+        Return infinity if that is after `end_time`, or after `source_id` has lost its memory.
+        """
+        remaining_s = duration_s
+        for first, last in self._split_interval((member_id, source_id), start_time, end_time):
+            time = (first + last) / 2
+            if self.get_outages(source_id, time, time, ("kill",)):
+                break
+            if self.get_outages(member_id, time, time, ("kill",)):
+                remaining_s = duration_s
+            elif self.is_reachable(member_id, source_id, time, time) and not self.get_outages(
+                source_id, time, time
+            ):
+                if last - first >= remaining_s:
+                    return first + remaining_s
+                remaining_s -= last - first
+        return math.inf
+
     def count_kills(self, member_id: str, time: float) -> int:
         """Return how often `member_id` lost its memory before `time`."""
         return sum(
             outage.kind == "kill" and outage.start_time < time for outage in self._outages.get(member_id, ())
         )
 
-    def find_heal_time(self, member_ids: Collection[str], start_time: float, stable_s: float) -> float:
-        """Return the first time from `start_time` that begins `stable_s` without a partition or outage."""
-        faults: list[tuple[float, float]] = [(item.start_time, item.end_time) for item in self._partitions]
+    def find_heal_time(
+        self, member_ids: Collection[str], peer_ids: Collection[str], start_time: float, stable_s: float
+    ) -> float:
+        """Return the first time from `start_time` that begins `stable_s` without a relevant fault.
+
+        That is an outage of one of `member_ids`, or a partition among them and `peer_ids`.
+        """
+        faults = [
+            (partition.start_time, partition.end_time)
+            for partition, groups in zip(self._partitions, self._group_indexes, strict=True)
+            if len(set(map(groups.get, (*member_ids, *peer_ids)))) > 1
+        ]
         for member_id in member_ids:
             faults += [(outage.start_time, outage.end_time) for outage in self._outages.get(member_id, ())]
         heal_time = start_time
@@ -101,3 +136,12 @@ class Reachability:
             if fault_start_time < heal_time + stable_s:
                 heal_time = max(heal_time, fault_end_time)
         return heal_time
+
+    def _split_interval(
+        self, member_ids: Collection[str], start_time: float, end_time: float
+    ) -> Iterator[tuple[float, float]]:
+        """Yield the subintervals in which no partition, or outage of `member_ids`, begins or ends."""
+        outages = (outage for member_id in member_ids for outage in self._outages.get(member_id, ()))
+        faults: list[Outage | Partition] = [*outages, *self._partitions]
+        times = {time for fault in faults for time in (fault.start_time, fault.end_time)}
+        return pairwise([start_time, *sorted(t for t in times if start_time < t < end_time), end_time])

@@ -50,7 +50,8 @@ def measure_merge_delays(truth: GroundTruth, quake: QuakeTruth) -> dict[str, flo
     for key, active_time in active_times.items():
         receiver_id, merged_time = key[0], merged_times.get(key, math.inf)
         heal_time = _find_heal_time(truth, quake, receiver_id)
-        has_lost_memory = reachability.get_outages(receiver_id, active_time, merged_time, ("kill",))
+        due_time = min(merged_time, heal_time + MERGE_DELAY_S_MAX)
+        has_lost_memory = reachability.get_outages(receiver_id, active_time, due_time, ("kill",))
         if heal_time < truth.history.end_time and not has_lost_memory:
             delays_s[receiver_id] = max(delays_s.get(receiver_id, 0.0), merged_time - heal_time)
     return delays_s
@@ -71,16 +72,18 @@ def _find_duplicate_ids(quake: QuakeTruth) -> set[str]:
 
 def _find_heal_time(truth: GroundTruth, quake: QuakeTruth, receiver_id: str) -> float:
     last_issue_time = truth.first_receipts[quake.event_ids[-1]].received_time
+    issuer_ids = {member for item in quake.event_ids for member in truth.first_receipts[item].alert.committee}
     # An issuer postpones the deadline only if its outage can have caused the second ID, and it returns.
-    issuer_ids = {
+    failed_ids = {
         member
-        for event_id in quake.event_ids
-        for member in truth.first_receipts[event_id].alert.committee
+        for member in issuer_ids
         if truth.reachability.get_outages(member, quake.first_p_time, last_issue_time)
         and not _is_down_at_end(truth, member)
     }
     path = {receiver_id, *truth.history.subscriber_gateways.get(receiver_id, ())}
-    return truth.reachability.find_heal_time(issuer_ids | path, last_issue_time, MERGE_DELAY_S_MAX)
+    return truth.reachability.find_heal_time(
+        failed_ids | path, issuer_ids, last_issue_time, MERGE_DELAY_S_MAX
+    )
 
 
 def _is_down_at_end(truth: GroundTruth, member_id: str) -> bool:
@@ -97,7 +100,7 @@ def _check_versions(truth: GroundTruth, verdict: Verdict) -> None:
     contents: dict[tuple[str, int], AlertRecord] = {}
     for alert in dict.fromkeys(receipt.alert for receipt in truth.receipts):
         # A later epoch may certify the same version again.
-        content = msgspec.structs.replace(alert, committee=())
+        content = msgspec.structs.replace(alert, committee=(), is_emergency=False)
         if contents.setdefault((alert.event_id, alert.version), content) != content:
             message = f"event {alert.event_id} version {alert.version} has two contents"
             verdict.add_violation("conflicting_version", message)

@@ -61,6 +61,7 @@ class VirtualCluster:
             for quake in plan.world.true_quakes
         ]
         self.history = History(stations=plan.world.stations, end_time=START_TIME, quakes=quakes)
+        self.history.gateway_ids = [plan.member_ids[member] for member in self.roster.gateway_indexes]
         if hardware is not None:
             cores = CorePool(self.network, math.ceil(len(self.roster) / hardware.nodes_per_core))
             host_type = partial(ChargedHost, cores, hardware.slowdown)
@@ -80,7 +81,9 @@ class VirtualCluster:
         for fault in resolve_faults(plan.scenario, self.roster, plan.center, plan.settings.seed):
             self.schedule_fault(fault)
         for impairment in anomalies.impairments:
-            self._record_outage(impairment.member, "offline", impairment.start_s, impairment.end_s)
+            kind: OutageKind = "no_outbound" if impairment.kind == "no_outbound" else "offline"
+            for interval_s in impairment.list_outages_s():
+                self._record_outage(impairment.member, kind, *interval_s)
 
     def build_roster(self, members: list[Member], version: int) -> Roster:
         initial_epoch = self.roster.initial_epoch if version > 1 else None

@@ -33,6 +33,12 @@ def draw_failed_links(rng: random.Random, plan: Plan) -> tuple[str, Iterable[tup
     return "failed links between roles", product(first, second)
 
 
+def draw_failed_cell_links(rng: random.Random, plan: Plan) -> tuple[str, Iterable[tuple[int, int]]]:
+    """Like `draw_failed_links`, for the links between some nodes and their aggregators."""
+    nodes = rng.sample(range(plan.node_count), round(plan.node_count * rng.choice([0.05, 0.2, 0.5])))
+    return "failed links to aggregators", product(nodes, _sample_holders(rng, plan, "aggregator"))
+
+
 def _sample_holders(rng: random.Random, plan: Plan, role: Role) -> list[int]:
     """Return at least half of the replicas of each cell, district or committee."""
     groups = list_replica_groups(plan.roster)[role]

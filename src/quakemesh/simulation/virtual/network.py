@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+import math
 import random
 from collections import Counter
 from collections.abc import Callable
@@ -45,6 +46,14 @@ class Impairment:
                 return (now - self.start_s) % self.period_s < self.period_s / 2
             case "lossy_pairs":
                 return hash((sender, receiver, self.start_s)) % 3 == 0
+
+    def list_outages_s(self) -> list[tuple[float, float]]:
+        """Return the intervals in which `member` can complete a round trip with no peer."""
+        if self.kind == "flapping":
+            period_count = math.ceil((self.end_s - self.start_s) / self.period_s)
+            starts_s = (self.start_s + index * self.period_s for index in range(period_count))
+            return [(start_s, min(self.end_s, start_s + self.period_s / 2)) for start_s in starts_s]
+        return [] if self.kind == "lossy_pairs" else [(self.start_s, self.end_s)]
 
 
 @dataclass(frozen=True)

@@ -21,11 +21,13 @@ from quakemesh.simulation.scenario import (
 )
 from quakemesh.simulation.virtual.cluster import VirtualCluster
 from quakemesh.simulation.virtual.cpu import Hardware
-from quakemesh.simulation.virtual.link_failures import draw_failed_links
+from quakemesh.simulation.virtual.link_failures import draw_failed_cell_links, draw_failed_links
 from quakemesh.simulation.virtual.network import Anomalies, Impairment, LinkFailure
 
 LINK_FAILURE_SEED_MIN = 1_000_000_000
 """From this seed on, one of the faults is a failure of single links."""
+CELL_LINK_FAILURE_SEED_MIN = 2_000_000_000
+"""From this seed on, those are links between nodes and their aggregators."""
 
 # Layout, node count, district size limit, and how often that network is drawn.
 _NETWORKS: list[tuple[Literal["citywide", "district"], int, int, int]] = [
@@ -164,7 +166,8 @@ def build_random_cluster(seed: int, hardware: Hardware | None = None) -> tuple[V
     )
     link_failure = None
     if seed >= LINK_FAILURE_SEED_MIN:
-        name, pairs = draw_failed_links(rng, plan)
+        draw_links = draw_failed_links if seed < CELL_LINK_FAILURE_SEED_MIN else draw_failed_cell_links
+        name, pairs = draw_links(rng, plan)
         link_failure = LinkFailure(frozenset(pairs), trial.draw_start_s())
         trial.names.append(name)
     anomalies = Anomalies(
