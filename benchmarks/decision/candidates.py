@@ -8,6 +8,7 @@ from quakemesh.seismology.classification.decision_rule import NOISE_CLASSES, Ver
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 
 LABEL_NAMES = ("age_s", "live_site_count", "latency_s", "is_due", "true_count", "true_share", "sample_weight")
+OVERLAP_FAMILIES = ("summed-coda", "summed-mixed", "summed-noise", "summed-second-quake")
 FAMILY_CLASSES = {
     **dict.fromkeys(
         ("burst", "2-bursts", "3-bursts", "many-bursts", "simulated-burst", "summed-coda", "train"),

@@ -7,8 +7,8 @@ import typer
 
 from benchmarks.decision.candidates import FAMILY_CLASSES, find_peaks, load_candidates
 from benchmarks.decision.evaluate import DEADLINE_S, LIVE_COUNT_EDGES, UNTIMED_FAMILIES
-from quakemesh.seismology.classification.decision_rule import compute_threshold
-from quakemesh.seismology.classification.model import load_model
+from quakemesh.seismology.classification.decision_rule import CODA_LOG_ODDS_GAIN_MAX, compute_threshold
+from quakemesh.seismology.classification.model import CODA_FEATURE_NAME, CODA_WEIGHTS_PATH, load_model
 
 MARGINS = (-2, 0, 2, 4)
 LOG_ODDS_EDGES = np.arange(-6, 9, 2)
@@ -46,6 +46,9 @@ def print_curves(candidates, log_odds, is_noise):
 def main(paths: list[Path]):
     candidates = load_candidates(paths)
     log_odds = candidates.compute_log_odds(load_model())
+    coda_log_odds = candidates.compute_log_odds(load_model(CODA_WEIGHTS_PATH))
+    gains = CODA_LOG_ODDS_GAIN_MAX * candidates.columns[CODA_FEATURE_NAME]
+    np.minimum(coda_log_odds, log_odds + gains, out=log_odds, where=gains > 0)
     print_calibration(find_peaks(candidates, log_odds))
     print_curves(candidates, log_odds, np.isin(candidates.cases.family, list(FAMILY_CLASSES)))
 

@@ -3,6 +3,9 @@
 The loss is a cross-entropy that counts decisions. A case of noise counts once, by the sum of the odds of its
 candidates, and the candidates of a quake count until an earlier one would have alerted. Batches prefer the
 candidates with a high loss, and are reweighted to stay unbiased.
+
+With `--initial`, the fit continues from those weights. A penalty keeps their outputs for the families outside
+`benchmarks.decision.overlaps`, and so stands in for the many cases to which they were fitted.
 """
 
 import json
@@ -18,8 +21,14 @@ import numpy as np
 import optax
 import typer
 
-from benchmarks.decision.candidates import NOISE_LOG_WEIGHT, label_candidates, load_candidates
+from benchmarks.decision.candidates import (
+    NOISE_LOG_WEIGHT,
+    OVERLAP_FAMILIES,
+    label_candidates,
+    load_candidates,
+)
 from quakemesh.seismology.classification.decision_rule import NOISE_CLASSES
+from quakemesh.seismology.classification.model import load_model
 
 # A penalty keeps the log odds from falling with the first group of features, or rising with the second.
 INCREASING_FEATURES = ("evidence", "source_prior", "outside_", "order", "amplitude", "growth", "persistence")
@@ -37,6 +46,8 @@ MONOTONICITY_WEIGHT = 0.1
 MONOTONICITY_BATCH_SIZE = 192
 LATE_QUAKE_WEIGHT_MIN = 0.05
 ALERT_ODDS = 30.0
+CONTINUED_LEARNING_RATE = 0.001
+ANCHOR_WEIGHT = 1.0
 
 
 def compute_outputs(layers, inputs):
@@ -57,18 +68,18 @@ def compute_losses(layers, inputs, classes):
     return optax.sigmoid_binary_cross_entropy(log_odds, classes == 0)
 
 
-def compute_objective(layers, weights, steps, inputs, classes):
+def compute_objective(layers, weights, steps, inputs, classes, anchors, is_anchored):
     """Each of `steps` changes one feature of a candidate in a way that cannot make a quake less likely."""
     drops = compute_log_odds(layers, inputs)[: len(steps)] - compute_log_odds(
         layers, inputs[: len(steps)] + steps
     )
-    class_losses = optax.softmax_cross_entropy(
-        -compute_outputs(layers, inputs), jax.nn.one_hot(classes - 1, len(NOISE_CLASSES))
-    )
+    outputs = compute_outputs(layers, inputs)
+    class_losses = optax.softmax_cross_entropy(-outputs, jax.nn.one_hot(classes - 1, len(NOISE_CLASSES)))
     return (
         compute_losses(layers, inputs, classes) @ weights
         + NOISE_CLASS_WEIGHT * class_losses.mean()
         + MONOTONICITY_WEIGHT * jax.nn.relu(drops).mean()
+        + ANCHOR_WEIGHT * (optax.huber_loss(outputs, anchors) * is_anchored[:, None]).mean()
     )
 
 
@@ -85,19 +96,21 @@ def compute_decision_weights(labels, losses):
     )
 
 
-def fit_network(inputs, signs, labels, hidden_sizes, seed):
-    rng, sizes = np.random.default_rng(seed), (len(signs), *hidden_sizes, len(NOISE_CLASSES))
-    layers = [
-        jnp.array(rng.normal(0, 0.5 / rows**0.5, (rows + 1, columns))) for rows, columns in pairwise(sizes)
-    ]
-    schedule = optax.cosine_decay_schedule(LEARNING_RATE, ROUND_COUNT * STEPS_PER_ROUND)
+def fit_network(inputs, signs, labels, is_anchored, seed, initial_layers):
+    rng, sizes = np.random.default_rng(seed), (len(signs), *HIDDEN_SIZES, len(NOISE_CLASSES))
+    means, deviations = inputs.mean(axis=0, dtype=float), inputs.std(axis=0, dtype=float)
+    if initial_layers:
+        (*matrix, bias), *layers = initial_layers
+        layers.insert(0, np.vstack([matrix * deviations[:, None], bias + means @ matrix]))
+    else:
+        layers = [rng.normal(0, 0.5 / rows**0.5, (rows + 1, columns)) for rows, columns in pairwise(sizes)]
+    layers = list(map(jnp.array, layers))
+    learning_rate = CONTINUED_LEARNING_RATE if initial_layers else LEARNING_RATE
+    schedule = optax.cosine_decay_schedule(learning_rate, ROUND_COUNT * STEPS_PER_ROUND)
     optimizer = optax.chain(optax.clip_by_global_norm(1.0), optax.adamw(schedule, weight_decay=WEIGHT_DECAY))
-    state, means, deviations = (
-        optimizer.init(layers),
-        inputs.mean(axis=0, dtype=float),
-        inputs.std(axis=0, dtype=float),
-    )
+    state = optimizer.init(layers)
     columns = ((inputs - means) / deviations).astype(np.float32, order="C"), labels.classes
+    anchors = np.array(compute_outputs(layers, columns[0])), is_anchored
 
     @jax.jit
     def take_step(layers, state, *batch):
@@ -116,26 +129,51 @@ def fit_network(inputs, signs, labels, hidden_sizes, seed):
             steps = rng.exponential(0.7) * rng.choice(np.diag(signs), MONOTONICITY_BATCH_SIZE)
             batch_weights = weights[rows] / probabilities[rows] / BATCH_SIZE
             layers, state = take_step(
-                layers, state, batch_weights, steps, *(column[rows] for column in columns)
+                layers, state, batch_weights, steps, *(column[rows] for column in (*columns, *anchors))
             )
     matrix = layers[0][:-1] / deviations[:, None]
     return [np.vstack([matrix, layers[0][-1] - means @ matrix]), *layers[1:]]
 
 
-def main(paths: list[Path], output: Annotated[Path, typer.Option()]):
+def split_networks(model, feature_count, offset):
+    """Return each network's layers without the calibration `offset`. Further features get weights of 0."""
+    first, *layers = (layer.copy() for layer in model.layers)
+    layers[-1][:, -1] -= offset
+    first = np.insert(first, [-1] * (feature_count - len(model.feature_names)), 0.0, axis=1)
+    return list(zip(first, *layers, strict=True))
+
+
+def main(
+    paths: list[Path],
+    output: Annotated[Path, typer.Option()],
+    initial: Path | None = None,
+    offset: float = 0.0,
+):
+    """`offset` is the one that `benchmarks.decision.calibrate` added to `initial`. The output keeps it."""
     candidates = load_candidates(paths)
     names, features = candidates.feature_names, candidates.stack_features(candidates.feature_names)
-    lowest, highest = limits = np.quantile(features, (0.0001, 0.9999), axis=0).round(2)
+    limits, initial_networks = (
+        np.quantile(features, (0.0001, 0.9999), axis=0).round(2),
+        [None] * NETWORK_COUNT,
+    )
+    if initial:
+        model = load_model(initial)
+        if names[: len(model.feature_names)] != model.feature_names:
+            raise typer.BadParameter(f"the recorded features must begin with those of {initial}")
+        limits[:, : len(model.feature_names)] = model.limits
+        initial_networks = split_networks(model, len(names), offset)
+    is_anchored = ~np.isin(candidates.cases.family, OVERLAP_FAMILIES)[candidates.case_indexes] & bool(initial)
+    lowest, highest = limits
     inputs = (2 * (features - lowest) / (highest - lowest) - 1).clip(-1, 1)
     signs = [name.startswith(INCREASING_FEATURES) - name.startswith(DECREASING_FEATURES) for name in names]
     with ThreadPoolExecutor() as executor:
-        networks = executor.map(
-            partial(fit_network, inputs, signs, label_candidates(candidates), HIDDEN_SIZES),
-            range(NETWORK_COUNT),
-        )
+        fit = partial(fit_network, inputs, signs, label_candidates(candidates), is_anchored)
+        networks = executor.map(fit, range(NETWORK_COUNT), initial_networks)
+    layers = [np.array(layer, dtype=float) for layer in zip(*networks, strict=True)]
+    layers[-1][:, -1] += offset
     fields = {
         "limits": dict(zip(names, limits.T.tolist(), strict=True)),
-        "layers": [np.array(layer, dtype=float).round(3).tolist() for layer in zip(*networks, strict=True)],
+        "layers": [layer.round(3).tolist() for layer in layers],
     }
     output.write_text(json.dumps(fields, separators=(",", ":")) + "\n")
 

@@ -6,7 +6,6 @@ from benchmarks.decision.evaluate import FIRST_TEST_SEED, run_seed
 from quakemesh.seismology.settings import DEFAULT_SETTINGS
 
 
-@pytest.mark.xfail(reason="the weights were fitted to concatenated picks", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     ("case_set", "seed"), [("overlaps", 24), ("overlaps", 57), ("coda-noise", 3), ("coda-noise", 8)]
 )

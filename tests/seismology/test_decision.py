@@ -11,7 +11,7 @@ from benchmarks.decision.extract import record_seed
 from benchmarks.detection.common import find_decision_time
 from quakemesh.replay.engine import ReceivedPick
 from quakemesh.seismology.classification.decision_rule import Verdict, compute_threshold
-from quakemesh.seismology.classification.model import load_model
+from quakemesh.seismology.classification.model import CODA_WEIGHTS_PATH, load_model
 from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.types import Observation
 from tests.seismology.networks import ORIGIN_TIME, build_stations, draw_stations, observe_wave
@@ -84,4 +84,6 @@ def test_threshold_is_continuous_in_network_size_and_never_rises_with_time(has_a
 
 def test_weights_are_those_of_the_features_that_the_fit_records():
     table = next(table for _, table in record_seed("train", "general", 5) if table is not None)
-    assert [name for name in table.dtype.names if name not in LABEL_NAMES] == load_model().feature_names
+    names = [name for name in table.dtype.names if name not in LABEL_NAMES]
+    assert names == load_model(CODA_WEIGHTS_PATH).feature_names
+    assert [name for name in names if not name.startswith("earlier_")] == load_model().feature_names

@@ -120,6 +120,15 @@ class PickBuffer:
                 records[0] = _append_record(records[0], later.first)
         return records
 
+    def list_earlier_quake_picks(self, row: int) -> list[Observation]:
+        """Return the claimed picks that the site of `row` made before that row."""
+        pick = self._picks[row]
+        return [
+            other.first
+            for other in self._site_picks[pick.site]
+            if other.first.arrival_time < pick.first.arrival_time and self._is_claimed(other)
+        ]
+
     def find_strongest_time(self, row: int, end_time: float) -> float:
         """Return the arrival time of the strongest pick of the site of `row`, from that row to `end_time`."""
         strongest = first = self._picks[row].first

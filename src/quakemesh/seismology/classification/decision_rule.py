@@ -10,7 +10,7 @@ import numpy as np
 
 from quakemesh.seismology.classification import gates
 from quakemesh.seismology.classification.features import CandidateContext, compute_features
-from quakemesh.seismology.classification.model import load_model
+from quakemesh.seismology.classification.model import CODA_FEATURE_NAME, CODA_WEIGHTS_PATH, Model, load_model
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 
 _EVIDENCE_MIN = 12.0
@@ -20,6 +20,9 @@ _LOG_SITE_COUNTS = np.log([3, 10, 30, 300, 2000])
 _LIVE_THRESHOLDS = ((2.5, 2.5, 2.5, 3.0, 3.5), (-4.5, -3.0, -2.0, -1.0, 3.0))
 _FILE_THRESHOLDS = ((0.3, 0.3, 0.3, 0.3, 1.8), (-10.2, -5.7, -4.2, -1.2, 1.3))
 _AGES_S = (0.3, 1.0)
+
+CODA_LOG_ODDS_GAIN_MAX = 5.0
+"""The coda weights rest on fewer cases of noise, so their gain has a limit that fades with the coda."""
 
 
 class Verdict(Enum):
@@ -42,13 +45,23 @@ def judge_candidate(context: CandidateContext) -> Verdict:
     """Return `QUAKE`, the gate that refuses the candidate, or its most probable other cause."""
     if verdict := find_failed_gate(context):
         return verdict
-    model, features = load_model(), compute_features(context)
-    (log_odds,) = model.compute_log_odds(np.array([[features[name] for name in model.feature_names]]))
+    # Both are loaded by the warm-up, so that no decision waits for the disk.
+    quiet_model, coda_model, features = load_model(), load_model(CODA_WEIGHTS_PATH), compute_features(context)
+    log_odds, noise_class = _apply_model(quiet_model, features)
+    if features[CODA_FEATURE_NAME]:
+        coda_log_odds, noise_class = _apply_model(coda_model, features)
+        log_odds = min(coda_log_odds, log_odds + CODA_LOG_ODDS_GAIN_MAX * features[CODA_FEATURE_NAME])
     is_live = context.picks.has_amplitude_updates
     threshold = compute_threshold(context.sites.live_site_count, context.threshold_age_s, is_live)
-    if -np.logaddexp.reduce(-log_odds) >= threshold + context.settings.evidence_margin:
+    if log_odds >= threshold + context.settings.evidence_margin:
         return Verdict.QUAKE if gates.has_quorum(context) else Verdict.NO_QUORUM
-    return NOISE_CLASSES[log_odds.argmin()]
+    return noise_class
+
+
+def _apply_model(model: Model, features: dict[str, float]) -> tuple[float, Verdict]:
+    """Return the log odds of a quake against all noise, and the most probable class of noise."""
+    (log_odds,) = model.compute_log_odds(np.array([[features[name] for name in model.feature_names]]))
+    return float(-np.logaddexp.reduce(-log_odds)), NOISE_CLASSES[log_odds.argmin()]
 
 
 def find_failed_gate(context: CandidateContext) -> Verdict | None:

@@ -11,7 +11,12 @@ from quakemesh.seismology.association.pick_buffer import UNCLAIMED, PickBuffer
 from quakemesh.seismology.association.site_map import SiteMap
 from quakemesh.seismology.association.trigger_counts import NODE_NOISE_RATE_HZ
 from quakemesh.seismology.classification import extent, timing
-from quakemesh.seismology.classification.shaking import Shaking, measure_shaking, sample_shaking
+from quakemesh.seismology.classification.shaking import (
+    Shaking,
+    measure_earlier_shaking,
+    measure_shaking,
+    sample_shaking,
+)
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, QUORUM_SITE_COUNT, fits_one_footprint
 from quakemesh.seismology.settings import DetectorSettings
 from quakemesh.seismology.types import BoolArray, PhaseHint, StationTable
@@ -117,4 +122,5 @@ def compute_features(context: CandidateContext) -> dict[str, float]:
         **{f"outside_{count}_bursts": math.log1p((bursts >= count).sum()) for count in extent.BURST_COUNTS},
         **timing.measure_timing(sites, picks, candidate, is_outside_bursts=bursts >= 2),
         **measure_shaking(context.shaking),
+        **measure_earlier_shaking(picks, candidate.rows),
     }

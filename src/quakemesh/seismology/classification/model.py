@@ -11,6 +11,9 @@ from quakemesh.seismology.association.wave import compute_logistic
 from quakemesh.seismology.types import FloatArray
 
 WEIGHTS_PATH = Path(__file__).with_name("weights.json")
+CODA_WEIGHTS_PATH = Path(__file__).with_name("coda_weights.json")
+CODA_FEATURE_NAME = "earlier_recency"
+"""The weights of `CODA_WEIGHTS_PATH` apply to the candidates for which this feature is not 0."""
 
 
 class Model(NamedTuple):

@@ -13,6 +13,7 @@ _SAMPLE_COUNT_MAX = 40
 _FIRST_UPDATE_AGE_S = 0.35
 _SUSTAINED_DURATION_S = 0.45
 _SUSTAINED_SHARE = 0.25
+_EARLIER_SHAKING_DECAY_S = 8.0
 # Growth and frequency mean different things early and late in a record, and noise just ahead of a quake has
 # longer records than the quake.
 _DURATION_RANGES_S = {"short": (0.0, 0.4), "medium": (0.4, 0.9), "long": (0.9, math.inf)}
@@ -85,3 +86,23 @@ def measure_shaking(shaking: Shaking) -> dict[str, float]:
         "onset_frequency": measures[-1].sum() / len(weights),
         "has_frequencies": float(shaking.frequencies_hz.any()),
     }
+
+
+def measure_earlier_shaking(picks: PickBuffer, rows: IndexArray) -> dict[str, float]:
+    """Describe how an earlier quake has shaken the sites of `rows`. All values are 0 if none has.
+
+    The amplitudes of a pick include that coda, so there a weak source seems strong and seems to grow.
+    """
+    sample, totals = select_evenly(rows, _SAMPLE_COUNT_MAX), np.zeros(4)
+    for row, item in zip(sample.tolist(), picks.get_first_observations(sample), strict=True):
+        if picks.has_amplitude_updates and (earlier := picks.list_earlier_quake_picks(row)):
+            peak = max(_LOWEST.item(0), *(other.peak_amplitude for other in earlier))
+            lapse_s = item.arrival_time - max(other.arrival_time for other in earlier)
+            totals += (
+                1.0,
+                math.log1p(peak / _TYPICAL.item(0)),
+                math.exp(-lapse_s / _EARLIER_SHAKING_DECAY_S),
+                peak / (peak + item.peak_amplitude),
+            )
+    names = ("earlier_site_share", "earlier_amplitude", "earlier_recency", "earlier_amplitude_share")
+    return dict(zip(names, (totals / len(sample)).tolist(), strict=True))
