@@ -284,9 +284,20 @@ def test_rupture_that_has_shaken_for_long_can_outlast_its_estimate():
     assert run_seed("inside", (10, 150), 28)[1] == [(0, "due")]
 
 
-@pytest.mark.xfail(reason="a quake 4 to 6 s after a nearby one resembles a part of that rupture", strict=True)
-def test_quake_that_begins_before_the_previous_shaking_has_decayed_gets_its_own_id():
-    assert {name for _, name in run_seed("swarm", (10, 150), 2)[1]} == {"due"}
+def test_long_rupture_under_a_city_gets_one_id():
+    assert run_seed("inside", (5000, 6000), 87)[1] == [(0, "due")]
+
+
+RESEMBLES_RUPTURE = pytest.mark.xfail(
+    reason="a quake 4 s after a nearby one resembles a part of that rupture",
+    strict=True,
+    raises=AssertionError,
+)
+
+
+@pytest.mark.parametrize("seed", [2, 14, 34, pytest.param(4, marks=RESEMBLES_RUPTURE)])
+def test_quake_that_begins_before_the_previous_shaking_has_decayed_gets_its_own_id(seed):
+    assert {name for _, name in run_seed("swarm", (10, 150), seed)[1]} == {"due"}
 
 
 @pytest.mark.parametrize("delay_s", [25.0, 32.0])

@@ -9,7 +9,6 @@ from benchmarks.decision.evaluate import DEADLINE_S, UNTIMED_FAMILIES, run_seed
 from benchmarks.detection import cancellation
 from benchmarks.detection.forgery import is_forgery_confirmed
 from benchmarks.detection.waveform_picks import pick_blocks, sort_picks
-from benchmarks.quakes import identity
 from quakemesh.replay.engine import ReceivedPick, replay_picks
 from quakemesh.seismology.alarm_rule import compute_alarm_magnitude
 from quakemesh.seismology.settings import DEFAULT_SETTINGS
@@ -76,8 +75,3 @@ def test_noise_in_a_small_network_is_no_quake(case_set, seed):
 def test_every_quake_with_a_quorum_is_detected_in_time():
     for item in run_seed(DEFAULT_SETTINGS, "general", 23668):
         assert item.is_noise or item.family in UNTIMED_FAMILIES or (item.latency_s or np.inf) <= DEADLINE_S
-
-
-@mark_open_fault("a later part of a large rupture can arrive after the duration that its estimate allows")
-def test_long_rupture_under_a_city_gets_one_id():
-    assert identity.run_seed("inside", (5000, 6000), 87)[1] == [(0, "due")]

@@ -1,13 +1,11 @@
-"""Known errors of the limit on a regional S wave's delay. journal/bugs/ has their causes."""
+"""A late horizontal wave can be the S wave of a regional quake, or the P wave of a shallow one."""
 
 import pytest
 
 from tests.seismology.networks import draw_stations
 from tests.seismology.test_identity import add_quake, build_signals, count_event_ids
-from tests.seismology.test_open_faults import mark_open_fault
 
 
-@mark_open_fault("outside the network, the limit on the foreshock's S delay exceeds 25 s")
 @pytest.mark.parametrize("seed", [0, 2])
 def test_shallow_main_shock_20_km_away_and_25_s_after_a_foreshock_gets_its_own_id(seed):
     stations = draw_stations(8, side_km=4)
@@ -16,7 +14,6 @@ def test_shallow_main_shock_20_km_away_and_25_s_after_a_foreshock_gets_its_own_i
     assert count_event_ids(stations, signals) == 2
 
 
-@mark_open_fault("the solution is too near, so the limit on its S delay is below the true delay")
 @pytest.mark.parametrize("seed", [0, 2])
 def test_s_wave_of_a_quake_220_km_from_a_small_network_gets_no_second_id(seed):
     stations = draw_stations(8, side_km=8)

@@ -38,6 +38,11 @@ _LOCATED_UNCERTAINTY_KM = 6.0
 _LOCATED_SITE_COUNT = 12
 _LEAD_S_MIN = 1.0
 _REGIONAL_DISTANCE_RATIO = 4.0
+# An S wave has about 0.5 to 0.8 of the frequency of its P wave.
+_S_FREQUENCY_RATIO_MAX = 0.85
+_S_DELAY_MARGIN_S = 1.0
+# Scattering spreads the picks of a distant S wave over seconds.
+_S_DELAY_RATIO_MAX = 1.3
 _REGIONAL_S_DELAY_S_MAX = 36.0  # About 300 km.
 _SHARED_WARNING_S_MAX = PICK_AGE_S_MAX / 2
 # An S wave is usually two to five times as strong as its P wave.
@@ -70,7 +75,7 @@ class KnownQuake(NamedTuple):
 
 def explains_track(quake: KnownQuake, track: Track, live_site_count: int) -> bool:
     """Return whether `quake` can have caused the picks of `track`."""
-    solution, rupture_s = quake.solution, _compute_rupture_s_max(quake, track.onset.time)
+    solution, rupture_s = quake.solution, _compute_rupture_s_max(quake, track)
     return (
         _is_inseparable(solution, track)
         or (quake.track is not None and _may_continue_p_wave(quake.track, quake.certified_arrivals, track))
@@ -87,18 +92,57 @@ def is_horizontal_shaking(quake: KnownQuake, track: Track) -> bool:
     """Return whether `track` is an S wave, or is horizontal while `quake` still shakes.
 
     The P wave of a shallow quake is horizontal too, so afterwards the moveout must be that of its S wave.
-    Its delay may be several times the limit, since a small network puts a regional quake far too near.
     """
-    duration_s = _compute_rupture_s_max(quake, track.onset.time) + _CODA_S
-    s_delays_s = _compute_line_delays_s(quake, track, np.array(_VP_VS_RATIOS))
-    s_delay_s_max = min(
-        _REGIONAL_DISTANCE_RATIO * compute_s_delay_s_max(quake.solution), _REGIONAL_S_DELAY_S_MAX
-    )
+    if track.phase_hint is not PhaseHint.S:
+        # The first few picks of an S wave can be too evenly divided for a hint.
+        return (
+            2 * int(track.site_is_horizontal.sum()) >= track.solution.site_count
+            and _is_late(quake, track)
+            and not _is_late_p_wave(quake, track)
+            and _fits_regional_s_wave(quake, track)
+        )
+    if track.wave.is_s_wave:
+        return True
+    duration_s = _compute_rupture_s_max(quake, track) + _CODA_S
+    delay_s = compute_median(_compute_line_delays_s(quake, track, np.array(_VP_VS_RATIOS))).min()
+    if delay_s > _measure_s_delay_s_max(quake, track) + duration_s or _is_late_p_wave(quake, track):
+        return False
     solutions = filter(None, (quake.solution, quake.certified_solution))
-    return track.phase_hint is PhaseHint.S and (
-        track.wave.is_s_wave
-        or any(is_in_shaking(item, track.solution, duration_s) for item in solutions)
-        or _has_constant_delay(track, s_delays_s, s_delay_s_max)
+    is_shaking = any(is_in_shaking(item, track.solution, duration_s) for item in solutions)
+    return is_shaking or _fits_regional_s_wave(quake, track)
+
+
+def _fits_regional_s_wave(quake: KnownQuake, track: Track) -> bool:
+    """A small network puts a regional quake far too near, so an S wave that is still due can be far later."""
+    if math.isfinite(_measure_s_delay_s_max(quake, track)):
+        return False
+    limit_s = _REGIONAL_S_DELAY_S_MAX
+    if quake.track is None or quake.track.lacks_frequency or track.lacks_frequency:
+        limit_s = min(limit_s, _REGIONAL_DISTANCE_RATIO * compute_s_delay_s_max(quake.solution))
+    return _has_constant_delay(track, _compute_line_delays_s(quake, track, np.array(_VP_VS_RATIOS)), limit_s)
+
+
+def _measure_s_delay_s_max(quake: KnownQuake, track: Track) -> float:
+    """Return a limit of the time from P to S, which is infinite unless S was picked before `track`."""
+    delay_s = quake.track.measure_s_delay_s(track.site_arrivals) if quake.track else math.inf
+    return max(delay_s + _S_DELAY_MARGIN_S, _S_DELAY_RATIO_MAX * delay_s)
+
+
+def _is_late(quake: KnownQuake, track: Track) -> bool:
+    """Return whether the alert of `quake` expires too soon to warn of `track`."""
+    return track.onset.time - get_onset(quake.solution).time >= _SHARED_WARNING_S_MAX
+
+
+def _is_late_p_wave(quake: KnownQuake, track: Track) -> bool:
+    """Return whether `track` has the P frequency of `quake`, after its decay and its expected S wave."""
+    if quake.track is None or not _is_late(quake, track):
+        return False
+    state = quake.track.get_state_before(track.onset.time)
+    solutions = filter(None, (state.solution, quake.certified_solution))
+    return (
+        not state.is_sustained
+        and track.onset.time - quake.track.onset.time > max(map(compute_s_delay_s_max, solutions))
+        and track.frequency_hz >= _S_FREQUENCY_RATIO_MAX * quake.track.frequency_hz
     )
 
 
@@ -107,8 +151,11 @@ def needs_own_warning(quake: KnownQuake, track: Track) -> bool:
 
     The uncertain distance of a tiny quake allows an S wave half a minute later, when that alert has expired.
     """
-    is_late = track.onset.time - get_onset(quake.solution).time >= _SHARED_WARNING_S_MAX
-    return is_late and _exceeds_s_wave(quake, track) and not _is_inseparable(quake.solution, track)
+    return (
+        _is_late(quake, track)
+        and _exceeds_s_wave(quake, track)
+        and not _is_inseparable(quake.solution, track)
+    )
 
 
 def _exceeds_s_wave(quake: KnownQuake, track: Track) -> bool:
@@ -206,8 +253,9 @@ def _fits_phase(quake: KnownQuake, rupture_s: float, track: Track, clock_error_s
     wave of any part of the rupture, and the velocity ratio for an S wave.
     """
     solution, is_p_wave = quake.solution, track.phase_hint is PhaseHint.P or _exceeds_s_wave(quake, track)
-    slopes = np.array([1.0] if is_p_wave else [1.0, *_VP_VS_RATIOS])
-    s_delay_s_max = compute_s_delay_s_max(solution) + compute_rupture_s(solution.magnitude)
+    slopes = np.array([1.0] if is_p_wave or _is_late_p_wave(quake, track) else [1.0, *_VP_VS_RATIOS])
+    s_delay_s_max = min(compute_s_delay_s_max(solution), _measure_s_delay_s_max(quake, track))
+    s_delay_s_max += compute_rupture_s(solution.magnitude)
     delay_limits_s = np.where(slopes > 1, s_delay_s_max, rupture_s)
     delays_s = _compute_line_delays_s(quake, track, slopes) - clock_error_s
     median_delays_s = compute_median(delays_s)
@@ -271,8 +319,9 @@ def compute_rupture_s(magnitude: float) -> float:
     return _RUPTURE_S_AT_M5 * math.pow(10, _RUPTURE_DECADES_PER_MAGNITUDE * (magnitude - 5))
 
 
-def _compute_rupture_s_max(quake: KnownQuake, time: float) -> float:
-    """Return how long the rupture can last. Shaking after `time` may be a new quake, and does not count."""
+def _compute_rupture_s_max(quake: KnownQuake, track: Track) -> float:
+    """Return how long the rupture can last. The shaking of `track` may be a new quake, and does not count."""
+    time = track.onset.time
     state = quake.track.get_state_before(time) if quake.track else ShakingState(time, quake.solution, False)
     magnitude = min(item.magnitude + item.magnitude_uncertainty for item in (quake.solution, state.solution))
     if state.is_sustained and (wider := quake.wider_solution):
@@ -282,4 +331,5 @@ def _compute_rupture_s_max(quake: KnownQuake, time: float) -> float:
         magnitude += min(quake.solution.magnitude_uncertainty, state.solution.magnitude_uncertainty)
     # Later parts of a rupture trigger again only until its S wave masks them.
     continued_s = compute_s_delay_s_max(state.solution) if state.is_sustained else 0.0
+    continued_s = min(continued_s, _measure_s_delay_s_max(quake, track))
     return max(compute_rupture_s(magnitude), _NUCLEATION_S_MAX, continued_s)

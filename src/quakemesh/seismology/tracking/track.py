@@ -57,6 +57,11 @@ _CLOCK_ERROR_S_MIN = 0.8
 _S_HINTS_PER_P_HINT_MAX = 2
 # At tilted sensors, about half of them are.
 _P_HINTS_PER_S_HINT_MIN = 1.5
+# An S wave triggers only the sites at which it far exceeds the P wave.
+_S_PICKING_SHARE_MIN = 0.15
+_S_PICK_LEAD_S_MIN = 1.0
+# The frequency of a longer record is that of its latest second, which may be the S wave or noise.
+_FREQUENCY_DURATION_S_MAX = 1.0
 
 
 def _find_onset(sites: SiteMap, candidate: Candidate) -> Onset:
@@ -121,6 +126,7 @@ class Track:
         self.clock_error_s = error_s if abs(error_s) > _CLOCK_ERROR_S_MIN else 0.0
         self._magnitude_max = -math.inf
         self._has_decayed = False
+        self._node_frequencies_hz: dict[int, float] = {}
         self.phase_hint = PhaseHint.UNKNOWN
         self._set_wave(candidate.wave, thin_data(candidate.data))
         self._set_picks(candidate, (), _EVIDENCE_SITE_COUNT_MAX)
@@ -139,6 +145,19 @@ class Track:
         """The median peak (m/s²) of the records, or 0 without amplitude updates."""
         peaks = [item.peak_amplitude for item in self._observations if item.duration_s]
         return statistics.median_low(peaks) if len(peaks) >= QUORUM_SITE_COUNT else 0.0
+
+    @property
+    def frequency_hz(self) -> float:
+        """The median dominant frequency in the first second of the records, or NaN if it is unknown."""
+        values = self._node_frequencies_hz.values()
+        return statistics.median(values) if len(values) >= QUORUM_SITE_COUNT else math.nan
+
+    @property
+    def lacks_frequency(self) -> bool:
+        """Whether `frequency_hz` will stay unknown, as in a picks file or a backlog."""
+        return math.isnan(self.frequency_hz) and (
+            self.peak_amplitude > 0 or not self._picks.has_amplitude_updates
+        )
 
     @property
     def is_reported(self) -> bool:
@@ -172,6 +191,23 @@ class Track:
     def get_state_before(self, time: float) -> ShakingState:
         return self._history[max(bisect(self._history, time, key=attrgetter("time")) - 1, 0)]
 
+    def measure_s_delay_s(self, later_arrivals: FloatArray) -> float:
+        """Return the median time from P to S, or infinity if no S wave was picked before `later_arrivals`.
+
+        A site whose P pick was horizontal does not count, since its sensor may be on its side.
+        """
+        picks, s_times = self._picks, np.full(self._sites.site_count, -np.inf)
+        is_s_pick = (picks.phase_hints == PhaseHint.S) & (picks.claims != UNCLAIMED)
+        is_s_pick |= (picks.phase_hints == PhaseHint.UNKNOWN) & (picks.claims == self._number)
+        is_s_pick &= picks.times > self.site_times[picks.sites]
+        is_s_pick &= picks.times < later_arrivals[picks.sites] - _S_PICK_LEAD_S_MIN
+        np.maximum.at(s_times, picks.sites[is_s_pick], picks.times[is_s_pick])
+        is_counted = self.site_has_pick & ~self.site_is_horizontal
+        delays_s = (s_times - self.site_times)[is_counted & np.isfinite(s_times)]
+        if len(delays_s) < max(QUORUM_SITE_COUNT, _S_PICKING_SHARE_MIN * is_counted.sum()):
+            return math.inf
+        return compute_median(delays_s).item()
+
     def update(
         self, now: float, other_quakes: Sequence["Track"], untracked_arrivals: Sequence[FloatArray]
     ) -> None:
@@ -185,7 +221,7 @@ class Track:
         if self.is_reported:
             self._search_first_arrivals(is_usable, now)
         is_near = np.abs(picks.times - self.site_arrivals[picks.sites]) < _FIT_MARGIN_S
-        rows = picks.drop_repeats(np.flatnonzero(is_near & is_usable))
+        rows = picks.drop_repeats(np.flatnonzero(is_near & is_usable & ~self._find_s_picks()))
         has_grown = len(rows) > _REFIT_GROWTH_RATIO * self._fitted_row_count
         has_changed = (
             picks.has_amplitude_updates or self._origin is None or len(rows) > self._updated_row_count
@@ -241,6 +277,16 @@ class Track:
             is_usable &= picks.claims != other._number
         return is_usable
 
+    def _find_s_picks(self) -> BoolArray:
+        """Return the horizontal picks that are nearer in time to the S wave than to this P wave.
+
+        Near the epicenter they are within `_FIT_MARGIN_S`, and would make the wave seem diffuse.
+        """
+        picks, (p_times, s_times) = self._picks, self.wave.predict_phases(self._sites.positions)
+        is_late = picks.times > ((p_times + s_times) / 2)[picks.sites]
+        is_s_pick: BoolArray = is_late & (picks.phase_hints == PhaseHint.S) & (self.phase_hint is PhaseHint.P)
+        return is_s_pick
+
     def _list_undecided_arrivals(self, now: float) -> list[FloatArray]:
         """Return the site times of renewed shaking, if any, that may yet be confirmed as another quake."""
         picks, times = self._picks, np.full(self._sites.site_count, np.inf)
@@ -285,14 +331,23 @@ class Track:
             self.onset_shaking = sample_shaking(self._picks, candidate.rows, candidate.horizon_time)
         self.site_has_pick, self.site_times = candidate.site_has_pick, np.full(self._sites.site_count, np.inf)
         self.site_times[candidate.sites] = candidate.times
+        self.site_is_horizontal = np.zeros_like(self.site_has_pick)
+        self.site_is_horizontal[candidate.sites] = self._picks.phase_hints[candidate.rows] == PhaseHint.S
         self._windows = build_phase_windows(self.wave, self._sites.positions, self.site_times, self._picks)
         shaking = SiteRecords(self._picks, select_evenly(candidate.rows, count_max), other_arrivals)
         self._observations = shaking.observations
+        for item in shaking.observations:
+            if item.frequency_hz and 0 < item.duration_s <= _FREQUENCY_DURATION_S_MAX:
+                self._node_frequencies_hz[item.node_index] = item.frequency_hz
         if len(shaking.records) >= QUORUM_SITE_COUNT or not other_arrivals:
             self._update_source(shaking)
 
     def _update_source(self, shaking: SiteRecords) -> None:
-        self._origin = None if self.wave.is_s_wave else estimate_origin(*shaking.find_s_picks(self._picks))
+        if self.wave.is_s_wave:
+            self._origin = None
+        elif self._origin is None or not self._has_decayed:
+            # Once an S wave has decayed, a stronger wave is another quake, and does not show the distance.
+            self._origin = estimate_origin(*shaking.find_s_picks(self._picks))
         positions = self._sites.positions[:, shaking.sites]
         self._source = estimate_source(self._hypocenters, self._origin, positions, shaking.records)
         # Most quakes are tiny, and their first estimate is mostly the prior.
