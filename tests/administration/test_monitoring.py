@@ -62,3 +62,15 @@ def test_log_record_is_one_logfmt_line_whatever_its_text():
     time_field, other_fields = line.split(" ", 1)
     assert re.fullmatch(r"time=[\d-]{10}T[\d:]{8}\.\d{3}Z", time_field)
     assert other_fields == r'level=INFO logger=x msg="a\nlevel=ERROR \"b\"" roster_version=7' + "\n"
+
+
+@pytest.mark.parametrize(("member_count", "expected_status"), [(4, 200), (5, 503)])
+async def test_first_roster_is_overdue_once_a_committee_has_enrolled(
+    organizer, monkeypatch, member_count, expected_status
+):
+    monkeypatch.setattr("quakemesh.administration.monitoring._PUBLICATION_DURATION_S_MAX", 0)
+    organizer.register_members(*NODE_IDS[:member_count])
+    await asyncio.sleep(2 * organizer.network.settings.registrar.publication_interval_s)
+    add_monitoring(app := web.Application(), organizer.network)
+    async with TestClient(TestServer(app)) as client:
+        assert (await client.get("/health")).status == expected_status

@@ -1,6 +1,9 @@
+import gzip
+
 import pytest
 
 from quakemesh.errors import InputError
+from quakemesh.formats.csv_table import read_table
 from quakemesh.formats.picks_csv import PickRow, read_picks, write_picks
 from quakemesh.formats.stations_csv import read_station_rows, read_stations, write_stations
 from quakemesh.seismology.types import Station
@@ -152,3 +155,13 @@ def test_unclosed_quote_in_the_header_drops_no_row(write_file, note):
     rows = "".join(f"n{index},s,1,2,3,{note if index == 9 else ''}\n" for index in range(150))
     with pytest.raises(InputError, match="row 1: a quote in the header is not closed"):
         read_stations(write_file(STATION_HEADER.replace("\n", ',"Notes\n') + rows))
+
+
+def test_compressed_table_is_read_unless_it_is_truncated(tmp_path):
+    path, content = tmp_path / "picks.csv.gz", gzip.compress(b"node_id\nhome\n")
+    path.write_bytes(content)
+    assert [row.get_text("node_id") for row in read_table(path, ["node_id"])] == ["home"]
+    for damaged in (content[:-4], content[1:], content[:10] + b"\xff" * 20):
+        path.write_bytes(damaged)
+        with pytest.raises(InputError, match="not a whole gzip file"):
+            list(read_table(path, ["node_id"]))

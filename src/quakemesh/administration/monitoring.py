@@ -10,6 +10,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Counter, G
 
 from quakemesh.administration.enrollment_protocol import ENROLLMENT_PATH
 from quakemesh.administration.network import Network
+from quakemesh.administration.publication import is_awaiting_first_committee
 from quakemesh.administration.registry import open_registry
 from quakemesh.errors import InputError
 
@@ -18,7 +19,7 @@ _GAUGE_DESCRIPTIONS = {
     "roster_version": "The last published roster version, or 0.",
     "members": "Members in the registry, revoked ones included.",
     "enrolled_members": "Members that have registered a key.",
-    "unpublished_change_age_seconds": "The age of the oldest change that no roster contains, or 0.",
+    "unpublished_change_age_seconds": "The age of the oldest change that is due for publication, or 0.",
 }
 
 _logger = logging.getLogger(__name__)
@@ -58,8 +59,7 @@ class _Monitor:
         totals = await asyncio.to_thread(self._read_totals)
         age_s = totals.unpublished_change_age_seconds
         age_s_max = self._network.settings.registrar.publication_interval_s + _PUBLICATION_DURATION_S_MAX
-        # The first version waits for a full committee, however long that takes.
-        if totals.roster_version and age_s > age_s_max:
+        if age_s > age_s_max:
             raise web.HTTPServiceUnavailable(text=f"a change is unpublished after {age_s:.0f} s; see the log")
         return web.json_response({"status": "ok", "roster_version": totals.roster_version})
 
@@ -73,7 +73,9 @@ class _Monitor:
         try:
             self._network.read_signing_key()
             with open_registry(self._network.registry_file, "registrar", is_read_only=True) as registry:
-                change_time = registry.get_first_change_time()
+                change_time = (
+                    None if is_awaiting_first_committee(registry) else registry.get_first_change_time()
+                )
                 age_s = 0.0 if change_time is None else time.time() - change_time
                 version = registry.get_published_version()
                 return _Totals(version, registry.count_entries(), registry.get_next_index(), age_s)

@@ -15,6 +15,7 @@ from quakemesh.administration.registry import Registry
 from quakemesh.administration.roster_adoption import adopt_roster
 from quakemesh.administration.roster_query import fetch_newest_roster
 from quakemesh.errors import InputError
+from quakemesh.protocol.alerts import COMMITTEE_SIZE
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.roster import Member, Roster, build_roster
 from quakemesh.protocol.roster_header import RosterTimeline
@@ -45,6 +46,14 @@ def publish_roster(
     registry.log_action(describe_publication(version, key_chain) + suffix)
     network.write_roster(content)
     return version
+
+
+def is_awaiting_first_committee(registry: Registry) -> bool:
+    """The first version fixes the first committee, so the registrar waits for enough members to fill one."""
+    if registry.get_published_version():
+        return False
+    members = registry.list_roster_members()
+    return sum(not (member.is_gateway or member.is_revoked) for member in members) < COMMITTEE_SIZE
 
 
 def publish_new_key(network: Network, registry: Registry, key: SigningKey) -> None:

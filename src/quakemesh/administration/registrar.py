@@ -17,12 +17,15 @@ from quakemesh.administration.enrollment_protocol import ENROLLMENT_PATH, MESSAG
 from quakemesh.administration.invitations import redeem_code
 from quakemesh.administration.monitoring import add_monitoring
 from quakemesh.administration.network import Network
-from quakemesh.administration.publication import catch_up_after_restore, publish_roster
+from quakemesh.administration.publication import (
+    catch_up_after_restore,
+    is_awaiting_first_committee,
+    publish_roster,
+)
 from quakemesh.administration.reachability import apply_address_report, select_public_host, send_port_probes
 from quakemesh.administration.roster_recovery import add_recovery_routes
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.http.server import serve_application
-from quakemesh.protocol.alerts import COMMITTEE_SIZE
 from quakemesh.protocol.reachability import ADDRESS_REPORT_PATH, PORT_PROBE_PATH, decode_address_report
 from quakemesh.protocol.roster_transfer import LOST_ROSTER_PATH
 
@@ -126,11 +129,8 @@ async def _publish_periodically(network: Network) -> None:
 def _publish_changes(network: Network, poll_index: int) -> int | None:
     network.reload_settings()
     with network.open_registry(_ACTOR) as registry:
-        # The first version fixes the first committee, so it waits for enough members to fill one.
-        if registry.get_published_version() == 0:
-            members = registry.list_roster_members()
-            if sum(not (member.is_gateway or member.is_revoked) for member in members) < COMMITTEE_SIZE:
-                return None
+        if is_awaiting_first_committee(registry):
+            return None
         if poll_index % _POLLS_PER_CATCH_UP == 0 and not registry.has_unpublished_changes():
             catch_up_after_restore(network, registry)
         return publish_roster(network, registry)

@@ -4,10 +4,13 @@ The header row is found by its column names, which also identifies the separator
 extra columns, padding, empty rows and title rows above the header do not matter.
 """
 
+import contextlib
 import csv
+import gzip
 import math
 import re
 import unicodedata
+import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import chain, islice
@@ -112,12 +115,22 @@ class TableRow:
 def read_table(path: Path, required_columns: Sequence[str]) -> Iterator[TableRow]:
     """Yield the data rows of the UTF-8 file `path`. Columns are addressed in lower case with underscores."""
     try:
-        with report_file_errors(path), path.open(encoding="utf-8-sig", newline="") as lines:
+        with report_file_errors(path), _open_table(path) as lines:
             yield from _read_rows(*_read_header(path, lines, required_columns))
     except UnicodeDecodeError as error:
         raise InputError(f"{path}: the file is not UTF-8 text; save it as CSV UTF-8") from error
     except csv.Error as error:
         raise InputError(f"{path}: {error}") from error
+
+
+@contextlib.contextmanager
+def _open_table(path: Path) -> Iterator[Iterator[str]]:
+    open_file = gzip.open if path.suffix == ".gz" else open
+    try:
+        with open_file(path, "rt", encoding="utf-8-sig", newline="") as lines:
+            yield lines
+    except (gzip.BadGzipFile, EOFError, zlib.error) as error:
+        raise InputError(f"{path} is not a whole gzip file: {error}") from error
 
 
 def write_table(path: Path, columns: Sequence[str], rows: Iterable[Sequence[str | float]]) -> None:
