@@ -46,3 +46,15 @@ async def test_standby_promoted_during_a_reconnect_storm(tmp_path):
                     assert (await second.send_request("/health"))[0] == 503
                     standby.run_program("pg_ctl", "promote")
                 assert await second.fetch_pick_keys() == first.get_pick_keys(picks)
+
+
+async def test_process_that_missed_an_upload_answers_with_the_current_cursor(tmp_path, database_url):
+    first = Network(tmp_path, database_url=database_url)
+    second = copy.copy(first)
+    second.config = replace(first.config, port=find_free_port())
+    first_upload = first.encode_records(0)
+    async with first.serve_catalog(), second.serve_catalog():
+        await first.upload_records(0)
+        expected_cursor = (await second.upload_records(0)).cursor
+        _, receipt = await first.post_upload(first_upload)
+    assert (receipt.is_stale, receipt.cursor) == (True, expected_cursor)

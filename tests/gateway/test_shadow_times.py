@@ -48,6 +48,7 @@ def test_new_gateway_and_siren_follow_the_mode_at_the_origin_time(
 
     runtime = NodeRuntime(NodeConfig(config, tmp_path), Environment(), Mock())
     runtime.endpoint, runtime.siren = endpoint, Mock()
+    runtime.sensing = Mock(get_network_time=time.time)
     runtime.handle_effects(Effects(deliveries=[delivery]))
     assert runtime.siren.handle_delivery.called != is_hidden
 

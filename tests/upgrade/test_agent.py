@@ -11,6 +11,7 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from quakemesh import __version__
 from quakemesh.catalog import rollout
@@ -250,3 +251,18 @@ async def test_failed_upgrade_keeps_the_way_back_from_the_running_release(
     assert await machine.run_agent() == "90.0"
     run_catalog_command(network.config, "roll-back", "90.0")
     assert await machine.run_agent() == __version__
+
+
+@pytest.mark.parametrize("is_quarantined", [True, False])
+async def test_quarantine_during_a_trial_is_no_failure_of_the_release(
+    network, machine, monkeypatch, is_quarantined
+):
+    def run_checks(_service):
+        if is_on_trial := machine.installation.get_release() == "90.0":
+            network.members[0] = replace(network.members[0], is_quarantined=is_quarantined)
+            network.write_roster()
+        return {"node": not is_on_trial, "sensor": True}
+
+    monkeypatch.setattr(node_service.NodeService, "run_checks", run_checks)
+    machine.service = node_service.NodeService(Path(), machine.service.config_file, ["true"], 0, 0)
+    assert await machine.run_agent() == ("90.0" if is_quarantined else __version__)

@@ -23,6 +23,7 @@ from quakemesh.catalog.api import (
     rosters,
     unverified_records,
 )
+from quakemesh.catalog.api.fdsn_errors import format_fdsn_errors
 from quakemesh.catalog.api.uploads import UploadService
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.console.routes import add_console_routes
@@ -71,7 +72,9 @@ async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef
 
 
 def build_app(catalog: Catalog, extra_routes: Sequence[web.RouteDef] = ()) -> web.Application:
-    app = web.Application(middlewares=[_handle_database_errors], client_max_size=UPLOAD_BYTES_MAX)
+    app = web.Application(
+        middlewares=[format_fdsn_errors, _handle_database_errors], client_max_size=UPLOAD_BYTES_MAX
+    )
     app[CATALOG] = catalog
     app.add_routes(
         [

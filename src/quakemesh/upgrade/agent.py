@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
+from nacl.signing import SigningKey
 from packaging.version import Version
 
 from quakemesh.errors import InputError, VerificationError
@@ -23,7 +24,7 @@ from quakemesh.protocol.rollout import (
     LeaseResult,
     RolloutReport,
 )
-from quakemesh.protocol.roster import read_roster
+from quakemesh.protocol.roster import Roster, read_roster
 from quakemesh.upgrade.installation import INSTALL_TIMEOUT_S, Installation
 from quakemesh.upgrade.node_service import NodeService
 
@@ -92,8 +93,23 @@ class UpgradeAgent:
         with self._fall_back_on_error():
             self._installation.select_release(lease.release)
             self._service.restart_node()
-            self._service.wait_until_stable(required_checks)
+            self._wait_for_trial(required_checks)
             self._installation.confirm_upgrade()
+
+    def _wait_for_trial(self, required_checks: set[str]) -> None:
+        """A quarantine fails the check "node" whatever the release, and can begin during the trial."""
+        try:
+            self._service.wait_until_stable(required_checks)
+        except TimeoutError:
+            if "node" not in required_checks or not self._is_quarantined():
+                raise
+            self._service.wait_until_stable(required_checks - {"node"})
+
+    def _is_quarantined(self) -> bool:
+        with contextlib.suppress(InputError):  # A release that damages these files must still be rolled back.
+            _, roster, node_index = self._read_membership()
+            return roster.is_quarantined(node_index)
+        return False
 
     def _prepare_trial(self, lease_id: int, release: str) -> None:
         # TUF refuses only metadata older than this machine has seen, and `install.sh` shows it none.
@@ -159,12 +175,16 @@ class UpgradeAgent:
         self._send_report(result=result)
         self._result_file.unlink(missing_ok=True)
 
-    def _send_report(self, is_healthy: bool = False, result: LeaseResult | None = None) -> Lease | None:
+    def _read_membership(self) -> tuple[SigningKey, Roster, int]:
         mesh = self._settings.mesh
         key, roster = read_signing_key(mesh.key_file), read_roster(mesh.roster_file, mesh.network_key)
         node_index = roster.find_index_by_key(bytes(key.verify_key))
         if node_index is None:
             raise InputError(f"{mesh.roster_file} lacks this node's key")
+        return key, roster, node_index
+
+    def _send_report(self, is_healthy: bool = False, result: LeaseResult | None = None) -> Lease | None:
+        key, roster, node_index = self._read_membership()
         uploader = Uploader(self._url, node_index, key, lambda: roster.catalog_key)
         return uploader.send_request(
             ROLLOUT, RolloutReport(self._installation.get_release(), is_healthy, result)

@@ -172,3 +172,16 @@ async def test_bounds_apply_to_the_published_values(sqlite_network, offset):
     query += f"&starttime={event['origin_time']}&endtime={event['origin_time']}"
     for text, expected_status in ((query, 200), ("minmagnitude=4.501", 204), ("maxmagnitude=4.499", 204)):
         assert (await sqlite_network.send_request(f"{QUERY_PATH}?{text}"))[0] == expected_status
+
+
+async def test_event_type_takes_wildcards_and_errors_have_the_standard_layout(sqlite_network):
+    network, path = sqlite_network, "/fdsnws/event/1/query?"
+    await network.upload_records(0, certificates=[network.build_certificate("e1", status="cancelled")])
+    for pattern, expected_status in (("not*", 200), ("earth?uake", 204)):
+        assert (await network.send_request(f"{path}eventtype={pattern}"))[0] == expected_status
+    for query, heading in (
+        ("minmag=x", b"Error 400: Bad Request\n"),
+        ("nodata=404", b"Error 404: Not Found\n"),
+    ):
+        body = (await network.send_request(path + query))[1]
+        assert body.startswith(heading) and body.endswith(b"Service version:\n1.2.0\n")

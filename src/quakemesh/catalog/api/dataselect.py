@@ -9,6 +9,7 @@ import sqlalchemy as sa
 from aiohttp import web
 from pymseed import DataEncoding, MS3TraceList, nslc2sourceid
 
+from quakemesh.catalog.api.fdsn_errors import SERVICE_VERSIONS
 from quakemesh.catalog.api.fdsn_parameters import encode_wadl
 from quakemesh.catalog.api.parameters import Parameters, Timestamp, parse_parameters
 from quakemesh.catalog.context import CATALOG
@@ -46,7 +47,7 @@ class _QueryParameters(Parameters, frozen=True):
 
 @routes.get(_BASE_PATH + "version")
 async def get_version(_request: web.Request) -> web.Response:
-    return web.Response(text="1.1.0")
+    return web.Response(text=SERVICE_VERSIONS[_BASE_PATH])
 
 
 @routes.get(_BASE_PATH + "application.wadl")
@@ -61,7 +62,9 @@ async def query_waveforms(request: web.Request) -> web.Response:
     await require_operator(request, DIGEST_CHALLENGE)
     parameters = parse_parameters(request, _QueryParameters, _ALIASES)
     if not (body := await request.app[CATALOG].read(_encode_waveforms, parameters)):
-        return web.Response(status=int(parameters.nodata))
+        if parameters.nodata == "404":
+            raise web.HTTPNotFound(text="no data match the query")
+        return web.Response(status=204)
     return web.Response(body=body, content_type="application/vnd.fdsn.mseed")
 
 

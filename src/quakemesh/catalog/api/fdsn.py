@@ -1,8 +1,11 @@
 """The FDSN event web service, version 1.2. It never returns a drill."""
 
+from fnmatch import fnmatchcase
+
 import sqlalchemy as sa
 from aiohttp import web
 
+from quakemesh.catalog.api.fdsn_errors import SERVICE_VERSIONS
 from quakemesh.catalog.api.fdsn_parameters import ALIASES, QueryParameters, encode_wadl
 from quakemesh.catalog.api.geojson import build_geojson_response
 from quakemesh.catalog.api.parameters import parse_parameters
@@ -33,7 +36,7 @@ routes = web.RouteTableDef()
 
 @routes.get(_BASE_PATH + "version")
 async def get_version(_request: web.Request) -> web.Response:
-    return web.Response(text="1.2.0")
+    return web.Response(text=SERVICE_VERSIONS[_BASE_PATH])
 
 
 @routes.get(_BASE_PATH + "application.wadl")
@@ -60,7 +63,9 @@ async def query_events(request: web.Request) -> web.Response:
         await catalog.wait_for_writers()
     events = await catalog.read(_select_matching_events, parameters)
     if not events:
-        return web.Response(status=int(parameters.nodata))
+        if parameters.nodata == "404":
+            raise web.HTTPNotFound(text="no data match the query")
+        return web.Response(status=204)
     if parameters.format == "text":
         return web.Response(text=_TEXT_HEADER + "".join(map(_format_text_row, events)))
     if parameters.format == "geojson":
@@ -109,7 +114,7 @@ def _is_match(event: Event, parameters: QueryParameters) -> bool:
     return (
         (west <= longitude <= east if west <= east else not east < longitude < west)
         and parameters.minradius <= distance_km / KM_PER_DEGREE <= parameters.maxradius
-        and (get_event_type(event) in event_types or "*" in event_types)
+        and any(fnmatchcase(get_event_type(event), pattern.strip()) for pattern in event_types)
     )
 
 

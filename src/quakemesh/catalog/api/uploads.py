@@ -17,6 +17,7 @@ from quakemesh.catalog.api.member_requests import answer_member
 from quakemesh.catalog.context import Catalog
 from quakemesh.catalog.database import DATABASE_ERRORS
 from quakemesh.catalog.ingest import ingest_uploads
+from quakemesh.catalog.node_store import select_node_statuses
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.upload import HEALTH_INTERVAL_S, UPLOADS, Receipt, Upload
 
@@ -158,10 +159,18 @@ class UploadService:
 
     async def _apply_upload(self, _catalog: Catalog, node_index: int, upload: Upload) -> Receipt:
         sender = self._senders.setdefault(node_index, _Sender())
-        if sender.receipt is not None and upload.cursor.upload_count < sender.receipt.cursor.upload_count:
-            # Anyone can replay an upload, so it reaches neither the node's token bucket nor the database.
-            self._outcomes.labels("upload", "stale").inc()
-            return msgspec.structs.replace(sender.receipt, is_stale=True)
+        if (receipt := sender.receipt) and upload.cursor.upload_count < receipt.cursor.upload_count:
+            # Anyone can replay an upload, so it reaches neither the node's token bucket nor the write lock.
+            # The cursor is read, because another process may have advanced it since `receipt`.
+            for status in await self._catalog.read(select_node_statuses, [node_index]):
+                if status.cursor != upload.cursor:
+                    self._outcomes.labels("upload", "stale").inc()
+                    return msgspec.structs.replace(
+                        receipt,
+                        cursor=status.cursor,
+                        cursor_time_ms=status.contact_time_ms or None,
+                        is_stale=True,
+                    )
         return await self._commit_upload(node_index, sender, upload)
 
     async def _commit_upload(self, node_index: int, sender: _Sender, upload: Upload) -> Receipt:
