@@ -123,3 +123,14 @@ async def test_late_healing_is_one_update_on_either_side(network, start_gateway,
         alert["identifier"],
         update["identifier"],
     }
+
+
+@pytest.mark.xfail(
+    reason="a gateway without a disk cannot know what it has sent", strict=True, raises=AssertionError
+)
+async def test_cancellation_references_a_message_that_no_source_replays(network, gateway):
+    (first,) = await fetch_messages(gateway, network.issue_alert())
+    await gateway.stop()
+    await gateway.start()
+    (cancellation,) = await fetch_messages(gateway, network.issue_alert(status="cancelled"))
+    assert cancellation.get("references") == format_references(first)

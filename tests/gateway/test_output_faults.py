@@ -60,7 +60,7 @@ class Mosquitto:
 
     def __init__(self, start_program, directory, exit_stack):
         self.port, self._start_program, self._directory = find_free_port(), start_program, directory
-        self._exit_stack, self._event_ids = exit_stack, []
+        self._exit_stack, self.records = exit_stack, []
 
     async def start(self, settings=""):
         (path := self._directory / "mosquitto.conf").write_text(
@@ -77,8 +77,8 @@ class Mosquitto:
 
     async def list_ids(self):
         while len(self._reader.messages):
-            self._event_ids.append(json.loads((await anext(self._reader.messages)).payload)["event_id"])
-        return self._event_ids
+            self.records.append(json.loads((await anext(self._reader.messages)).payload))
+        return [record["event_id"] for record in self.records]
 
     async def read_payloads(self, topic):
         async with asyncio.timeout(TIMEOUT_S), aiomqtt.Client("127.0.0.1", self.port) as client:
@@ -171,6 +171,32 @@ async def test_sides_of_a_partition_sound_once_for_each_quake(
     await wait_for_ids(server, 1)
     gateways[0].publish(west)
     assert await list_alarms_before_drills(network, server, gateways) == expected_ids
+
+
+async def test_cancellation_names_the_alarm_of_the_other_side_of_a_partition(network, server, start_gateways):
+    gateways = await start_gateways(server.build_config(), server.build_config())
+    origin_time = time.time()
+    gateways[1].publish(network.issue_alert("east", origin_time=origin_time))
+    await wait_for_ids(server, 1)
+    gateways[0].publish(network.issue_alert("west", origin_time=origin_time))
+    assert await list_alarms_before_drills(network, server, gateways[:1]) == ["east"]
+    gateways[0].publish(network.issue_alert("west", status="cancelled", origin_time=origin_time))
+    if isinstance(server, Ntfy):
+        assert await wait_for_ids(server, 1, priority=3) == ["east"]
+    else:
+        await wait_for_ids(server, 3)
+        assert server.records[-1]["linked_event_ids"] == ["east"]
+
+
+async def test_refused_discovery_is_logged_and_blocks_no_alarm(
+    network, start_program, start_gateways, tmp_path, exit_stack, caplog
+):
+    (acl_file := tmp_path / "acl").write_text("topic quakemesh/#\n")
+    await (server := Mosquitto(start_program, tmp_path, exit_stack)).start(f"acl_file {acl_file}\n")
+    (gateway,) = await start_gateways(server.build_config())
+    gateway.publish(network.issue_alert())
+    assert await wait_for_ids(server, 1) == ["a"]
+    assert "refused a message to homeassistant/event" in caplog.text
 
 
 @pytest.fixture

@@ -59,6 +59,10 @@ DELIVER_PUSH = """async (data) => {
   await new Promise((waitUntil) => dispatchEvent(Object.assign(event, { waitUntil })));
   return (await registration.getNotifications()).map(({ tag, body, silent }) => [tag, body, Boolean(silent)]);
 }"""
+DELAY_REQUESTS = """() => {
+  const { fetch } = self;
+  self.fetch = (...args) => new Promise((resolve) => setTimeout(resolve, 1500)).then(() => fetch(...args));
+}"""
 STORE_OLD_HISTORY = """async (history) =>
   (await caches.open("resident")).put("push-history", new Response(JSON.stringify(history)))"""
 CLICK_NOTIFICATION = """() => new Promise((resolve) => {
@@ -527,6 +531,25 @@ async def test_repeated_explanation_does_not_replace_its_correction(page, networ
             worker, build_explanation_notification(build_explanation_notice(signed.explanation))
         )
         assert [body for _, body, _ in shown] == ["A blast."]
+
+
+async def test_late_push_is_silent_although_the_gateway_is_slow(page, network, gateway):
+    worker = await open_service_worker(page, gateway.url)
+    await worker.evaluate(DELAY_REQUESTS)
+    notification = build_alert_notification(Message(network.issue_alert(age_s=45), "sound"), (38, -122))
+    assert await deliver_push(worker, notification) == [["a", "", True]]
+
+
+async def test_seventh_tab_is_warned(page, network, gateway):
+    context = await page.context.browser.new_context()
+    for _ in range(7):
+        await (tab := await context.new_page()).goto(gateway.url)
+        await expect(tab.locator("#status")).to_contain_text("Connected")
+    gateway.publish(network.issue_alert(age_s=-600))
+    await expect(tab.get_by_role("alertdialog")).to_be_visible()
+    for tab in context.pages[1:]:
+        await tab.goto("about:blank")
+    await expect(context.pages[0].get_by_role("alertdialog")).to_be_visible()
 
 
 async def test_click_on_a_notification_opens_the_page_only_if_no_tab_has_it(page, gateway):

@@ -2,6 +2,7 @@
 
 import itertools
 from collections import defaultdict
+from collections.abc import Callable
 from datetime import UTC, datetime
 from xml.etree import ElementTree
 
@@ -44,7 +45,7 @@ def encode_cap_message(delivery: Delivery, state: FeedState, send_time: float = 
     It asks for no action if it has expired when it is issued, or at `send_time`.
     """
     alert, sender = delivery.certificate.alert, _format_sender(state)
-    earlier = _list_earlier_versions(alert, _group_versions(state)[delivery.warning_id])
+    earlier = _list_earlier_versions(alert, _index_versions(state)(delivery))
     references = [
         f"{sender},{_format_identifier(known)},{_format_time(known.issued_time)}" for known in earlier
     ]
@@ -70,7 +71,7 @@ def encode_cap_message(delivery: Delivery, state: FeedState, send_time: float = 
 
 def is_cap_message(delivery: Delivery, state: FeedState) -> bool:
     alert = delivery.certificate.alert
-    return _is_message(alert, _group_versions(state)[delivery.warning_id], alert.is_live(state.get_time()))
+    return _is_message(alert, _index_versions(state)(delivery), alert.is_live(state.get_time()))
 
 
 def _is_message(alert: Alert, versions: list[Alert], is_current: bool) -> bool:
@@ -113,12 +114,18 @@ def _find_survivor(alert: Alert, earlier: list[Alert]) -> Alert:
     return next((known for known in reversed(earlier) if known.event_id == alert.merged_into), alert)
 
 
-def _group_versions(state: FeedState) -> dict[str, list[Alert]]:
-    """Return the history by warning ID."""
-    versions = defaultdict(list)
-    for delivery in state.history.deliveries:
-        versions[delivery.warning_id].append(delivery.certificate.alert)
-    return versions
+def _index_versions(state: FeedState) -> Callable[[Delivery], list[Alert]]:
+    """Return a function that lists the versions of a delivery's warning, and of those that it links."""
+    deliveries, indexes, warning_ids = state.history.deliveries, defaultdict(list), {}
+    for index, known in enumerate(deliveries):
+        indexes[known.warning_id].append(index)
+        warning_ids[known.certificate.alert.event_id] = known.warning_id
+
+    def list_versions(delivery: Delivery) -> list[Alert]:
+        groups = (indexes[key] for key in {warning_ids.get(item, item) for item in delivery.event_ids})
+        return [deliveries[index].certificate.alert for index in sorted(itertools.chain(*groups))]
+
+    return list_versions
 
 
 def _list_earlier_versions(alert: Alert, versions: list[Alert]) -> list[Alert]:
@@ -169,10 +176,10 @@ def _add_info_blocks(root: ElementTree.Element, alert: Alert, is_expired: bool) 
 
 
 def _encode_feed(state: FeedState) -> bytes:
-    versions, now = _group_versions(state), state.get_time()
+    list_versions, now = _index_versions(state), state.get_time()
 
     def is_listed(delivery: Delivery) -> bool:
-        alert, others = delivery.certificate.alert, versions[delivery.warning_id]
+        alert, others = delivery.certificate.alert, list_versions(delivery)
         return _is_message(alert, others, is_current=alert.is_live(now) or not _is_linked(alert, others))
 
     deliveries = itertools.islice(filter(is_listed, reversed(state.history.deliveries)), _FEED_ENTRY_COUNT)

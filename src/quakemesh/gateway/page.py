@@ -1,6 +1,8 @@
 """Serves the resident's page from memory."""
 
 import functools
+from collections.abc import Callable
+from email.utils import formatdate
 from pathlib import PurePath
 
 import msgspec
@@ -21,7 +23,9 @@ _CONTENT_TYPES = {
 }
 
 
-def add_page_routes(application: web.Application, config: GatewayConfig) -> None:
+def add_page_routes(
+    application: web.Application, config: GatewayConfig, get_time: Callable[[], float]
+) -> None:
     files = {
         path.name: path.read_bytes()
         for path in PAGE_DIRECTORY.iterdir()
@@ -42,8 +46,12 @@ def add_page_routes(application: web.Application, config: GatewayConfig) -> None
     }
 
     async def get_file(name: str, _request: web.Request) -> web.Response:
+        # The service worker judges a late push by this time.
+        date_header = {"Date": formatdate(get_time(), usegmt=True)}
         return web.Response(
-            body=files[name], content_type=_CONTENT_TYPES[PurePath(name).suffix], headers=headers
+            body=files[name],
+            content_type=_CONTENT_TYPES[PurePath(name).suffix],
+            headers=headers | date_header,
         )
 
     application.router.add_get("/", functools.partial(get_file, "index.html"))

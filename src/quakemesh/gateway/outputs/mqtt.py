@@ -28,6 +28,7 @@ from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, Message, Output
 from quakemesh.gateway.outputs.standby import Standby
 from quakemesh.gateway.outputs.warning_ids import find_foreign_ids, get_public_onset, list_warning_ids
 from quakemesh.member.alarm import Alarm
+from quakemesh.mesh.effects import Delivery
 from quakemesh.seismology.ground_motion import predict_shaking
 from quakemesh.seismology.tracking.solutions import Onset
 from quakemesh.waiting import wait_for_event
@@ -142,7 +143,11 @@ class MqttOutput(Output):
         }
         for component, payload in (("event", entity), ("binary_sensor", status_entity)):
             topic = f"{self._config.discovery_prefix}/{component}/{object_id}/config"
-            await client.publish_payload(topic, json.dumps(payload), retain=True)
+            try:
+                await client.publish_payload(topic, json.dumps(payload), qos=1, retain=True)
+            except aiomqtt.MqttError as error:
+                _logger.warning("%s: Home Assistant cannot discover the entities: %s", self._name, error)
+                return
 
     async def _publish_status(self, client: MqttClient) -> None:
         """A gateway that can warn overrules the `offline` of any other."""
@@ -209,7 +214,15 @@ class MqttOutput(Output):
         if message.action == "sound":
             foreign_ids = find_foreign_ids(message.delivery, self._state.history, self._onsets)
             event_ids |= {key for key in foreign_ids if not self._standby.has_message((key, "cancelled"))}
+        else:
+            event_ids |= self._list_alarm_ids(message.delivery)
         return any(self._standby.has_message((event_id, _get_event_type(message))) for event_id in event_ids)
+
+    def _list_alarm_ids(self, delivery: Delivery) -> set[str]:
+        """Return the IDs under which the topic has the warning's alarm, perhaps from across a partition."""
+        own_ids = list_warning_ids(delivery, self._state.history)
+        alarm_ids = {event_id for event_id in own_ids if self._standby.has_message((event_id, "earthquake"))}
+        return alarm_ids or find_foreign_ids(delivery, self._state.history, self._onsets)
 
     async def _publish_alert(self, client: MqttClient, message: Message) -> None:
         config, alert = self._config, message.delivery.certificate.alert
@@ -220,6 +233,9 @@ class MqttOutput(Output):
         }
         if message.action is not None:
             record["event_type"] = _get_event_type(message)
+        if message.action == "cancel":
+            alarm_ids = self._list_alarm_ids(message.delivery) - {alert.event_id}
+            record["linked_event_ids"] = sorted(alarm_ids.union(alert.linked_event_ids))
         # The expiry keeps the broker from delivering a live message later to a subscriber that was offline.
         deadline = alert.expiry_time if record["live"] else message.deadline
         properties = _build_properties(deadline - self._state.get_time())

@@ -201,9 +201,11 @@ class NtfyOutput(HttpOutput):
         """Return the sequence IDs that lack `message`. A cancellation replaces each alarm."""
         delivery, history = message.delivery, self._state.history
         event_ids = list_warning_ids(delivery, history)
+        foreign_ids = find_foreign_ids(delivery, history, self._server.onsets) & self._sequences.keys()
         if message.action == "sound":
-            foreign_ids = find_foreign_ids(delivery, history, self._server.onsets) & self._sequences.keys()
             event_ids |= {event_id for event_id in foreign_ids if not self._sequences[event_id].is_cancelled}
+        elif not any(self._sequences[event_id].alarm for event_id in event_ids & self._sequences.keys()):
+            event_ids |= foreign_ids  # The other side's alarm has stood for this warning.
         sent_ids = {event_id for event_id in event_ids if self._standby.has_message((event_id, title))}
         alarm_ids = {key for key in event_ids & self._sequences.keys() if self._sequences[key].alarm}
         if message.action == "cancel" and alarm_ids:

@@ -4,6 +4,7 @@ import { getDisplayEndTime, selectAlarm, selectCards, selectDismissedAlarms, sel
 import { audioContext, enableSound, startSiren, stopSiren } from "./siren.js";
 import { loadValue, saveValue } from "./storage.js";
 import { GatewayStream } from "./stream.js";
+import { raiseClaim, repeatClaim } from "./tabs.js";
 import * as view from "./view.js";
 import { recordAlert, recordExplanation } from "./warnings.js";
 
@@ -132,6 +133,7 @@ function dismissAlarm(event) {
 function handleTap() {
   state.isMuted = false;
   enableSound();
+  raiseClaim();
   requestWakeLock();
   renderPage();
 }
@@ -226,6 +228,7 @@ document.addEventListener("click", handleTap);
 // A phone can drop the connections of a hidden page without an error event.
 document.addEventListener("visibilitychange", () => {
   if (document.hidden) return;
+  raiseClaim();
   connectStreams();
   requestWakeLock();
 });
@@ -240,5 +243,7 @@ view.getElement("push").hidden = !(settings.push_key && "PushManager" in window)
 setLanguage(state.language);
 connectStreams();
 setInterval(() => streams.forEach((stream) => stream.checkSilence()), IDLE_INTERVAL_MS);
+repeatClaim();
+setInterval(repeatClaim, IDLE_INTERVAL_MS);
 requestWakeLock();
 navigator.serviceWorker?.register("service-worker.js", { type: "module" }).catch(console.warn);

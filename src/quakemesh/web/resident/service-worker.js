@@ -13,6 +13,8 @@ const RELEASE_0_2_HISTORY_KEY = "push-history";
 const NOTICES_KEY = "push-notices";
 const NOTICE_COUNT_MAX = 100;
 const CLOCK_TIMEOUT_MS = 1000;
+const LONG_CLOCK_TIMEOUT_MS = 8000;
+const CLOCK_OFFSET_KEY = "clock-offset";
 const RENEWAL_SYNC_TAG = "renew-subscription";
 const RENEWAL_RETRY_DELAYS_S = [1, 2, 4, 8, 15, 30, 30, 30, 30];
 
@@ -20,9 +22,11 @@ let cacheUpdate = null;
 
 async function cachePage() {
   const [signal, responses] = [AbortSignal.timeout(UPDATE_TIMEOUT_MS), new Map()];
+  let clockOffsetMs;
   async function downloadFile(url) {
     const response = await fetch(url, { signal });
     if (!response.ok) throw new Error(`${url} has status ${response.status}`);
+    clockOffsetMs = Date.parse(response.headers.get("Date")) - Date.now();
     responses.set(url, response.clone());
     return response.text();
   }
@@ -33,6 +37,7 @@ async function cachePage() {
   await Promise.all(downloads);
   const cache = await caches.open(CACHE_NAME);
   await Promise.all([...responses].map(([url, response]) => cache.put(url, response)));
+  await saveRecord(CLOCK_OFFSET_KEY, clockOffsetMs);
 }
 
 /** A navigation replaces the whole cache or none of it, because the modules of two releases do not work together. */
@@ -47,26 +52,38 @@ async function fetchWithFallback(event) {
   return (await caches.match(event.request, { ignoreSearch: true })) ?? fetch(event.request);
 }
 
-/** The phone's clock may be wrong, so only the gateway's can silence an alarm. */
+/**
+ * The phone's clock may be wrong, so only the gateway's can silence an alarm. The wait for that is long only if the alarm
+ * has expired also by the offset that was measured at the last visit.
+ */
 async function hasExpired({ expiry_time: expiryTime }) {
-  if (Date.now() <= expiryTime * 1000) return false;
-  const options = { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(CLOCK_TIMEOUT_MS) };
+  const offsetsMs = [0, (await loadRecord(CLOCK_OFFSET_KEY)) ?? NaN];
+  const verdicts = offsetsMs.map((offsetMs) => Date.now() + offsetMs > expiryTime * 1000);
+  if (!verdicts.includes(true)) return false;
+  const timeoutMs = verdicts.includes(false) ? CLOCK_TIMEOUT_MS : LONG_CLOCK_TIMEOUT_MS;
+  const options = { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(timeoutMs) };
   const response = await fetch("settings.json", options).catch(() => null);
   return Date.parse(response?.headers.get("Date")) > expiryTime * 1000;
+}
+
+/** The check precedes the lock, so that a late message does not hold up a live alarm. */
+async function handlePush(message) {
+  const isExpired = message.status === "active" && (await hasExpired(message));
+  await navigator.locks.request(HISTORY_KEY, () => showMessage(message, isExpired));
 }
 
 /**
  * Two gateways send every message. Browsers require a notification for each, so the second is silent.
  * None has an icon, for whose download from the gateway the browser would delay it.
  */
-async function showMessage(message) {
+async function showMessage(message, isMessageExpired) {
   if (message.type) return showNotice(message);
   const warnings = (await loadRecord(HISTORY_KEY)) ?? convertHistory((await loadRecord(RELEASE_0_2_HISTORY_KEY)) ?? []);
   const warning = mergeAlert(warnings, message, message.sender_id);
   const eventIds = warning.alerts.map(({ event_id }) => event_id);
   // Merges are not pushed, so a cancellation also ends the other IDs of its warning.
   const current = warning.alerts.find(({ status }) => status === "cancelled") ?? getCurrentAlert(warning);
-  const isExpired = current.status === "active" && (await hasExpired(current));
+  const isExpired = current.status === "active" && isMessageExpired;
   const isAlarm = current.status === "active" && !isExpired && raiseAlarm(warnings, warning, Date.now() / 1000);
   warning.tag ??= message.event_id;
   await self.registration.showNotification((isExpired && current.expired_title) || current.title, {
@@ -141,9 +158,7 @@ self.addEventListener("fetch", (event) => {
   if (!new URL(event.request.url).pathname.includes("/v1/")) event.respondWith(fetchWithFallback(event));
 });
 
-self.addEventListener("push", (event) => {
-  event.waitUntil(navigator.locks.request(HISTORY_KEY, () => showMessage(event.data.json())));
-});
+self.addEventListener("push", (event) => event.waitUntil(handlePush(event.data.json())));
 
 self.addEventListener("pushsubscriptionchange", (event) => event.waitUntil(retryRenewal()));
 

@@ -2,6 +2,7 @@
 
 import { GatewayClock } from "./clock.js";
 import { roundToArea } from "./shaking.js";
+import { mayConnect } from "./tabs.js";
 
 const CONNECT_TIMEOUT_MS = 15_000;
 const SILENCE_TIMEOUT_MS = 37_500;
@@ -39,12 +40,13 @@ export class GatewayStream {
   /** Call this periodically. It returns true if it drops the connection, whose buffered events may be old. */
   checkSilence() {
     const isSilent = this.heartbeat && Date.now() - this.#heartbeatTimeMs > SILENCE_TIMEOUT_MS;
-    const isStale = this.#source !== null && (isSilent || this.clock.hasStepped());
+    const isStale = this.#source !== null && (isSilent || this.clock.hasStepped() || !mayConnect());
     if (isStale) this.scheduleReconnect();
     return isStale;
   }
 
   connect() {
+    if (!mayConnect()) return this.scheduleReconnect();
     this.#source?.close();
     this.heartbeat = null;
     const position = this.#handlers.getPosition();

@@ -1,0 +1,8 @@
+# The seventh tab of the page never connected
+
+- **Found by:** the connectors tester (a model).
+- **Symptom:** The tab in front said "Not connected", and showed no alarm.
+- **Cause:** Each tab held one of the browser's six HTTP/1.1 connections to the gateway.
+- **Fix:** Tabs tell each other when they were last used, and only the latest four connect.
+- **Cost:** If those crash, an older hidden tab returns after up to 75 s and one reconnection delay.
+- **Test:** `test_seventh_tab_is_warned`.

@@ -1,0 +1,28 @@
+// A browser has six connections for each host, and each tab's stream holds one. So only the tabs last used connect.
+
+const CONNECTED_TAB_COUNT_MAX = 4;
+// A tab can crash without a message. A hidden one runs its timers at least once a minute.
+const CLAIM_LIFETIME_MS = 75_000;
+
+const channel = globalThis.BroadcastChannel && new BroadcastChannel("tabs");
+const ownClaim = { tabId: Math.random(), rank: Date.now() };
+const claims = new Map();
+
+export function mayConnect() {
+  const precedes = ({ rank, timeMs }) => rank > ownClaim.rank && performance.now() - timeMs < CLAIM_LIFETIME_MS;
+  return [...claims.values()].filter(precedes).length < CONNECTED_TAB_COUNT_MAX;
+}
+
+/** Call this periodically. */
+export function repeatClaim() {
+  channel?.postMessage(ownClaim);
+}
+
+/** Call this when the resident returns to this tab. */
+export function raiseClaim() {
+  ownClaim.rank = 1 + Math.max(ownClaim.rank, ...[...claims.values()].map(({ rank }) => rank));
+  repeatClaim();
+}
+
+channel?.addEventListener("message", ({ data }) => claims.set(data.tabId, { ...data, timeMs: performance.now() }));
+window.addEventListener("pagehide", () => channel?.postMessage({ ...ownClaim, rank: -Infinity }));
