@@ -9,7 +9,8 @@ from functools import cache
 from pathlib import Path
 
 # Ascending, because client sockets take their ports from 32768 up, and on some machines from 16384 up.
-_candidate_ports = iter(range(10_000, 32_768))
+# Browsers refuse to connect to port 10080.
+_candidate_ports = iter(range(10_081, 32_768))
 
 
 @cache

@@ -147,6 +147,19 @@ async def test_client_that_was_away_for_an_hour_gets_the_cancellation(network, g
     assert await client.wait_for_alerts(2) == [first.certificate, cancellation.certificate]
 
 
+@pytest.mark.xfail(
+    reason="a new client cannot know what an earlier one yielded", strict=True, raises=AssertionError
+)
+async def test_restarted_client_gets_the_cancellation(network, gateway, connect_client):
+    gateway.publish(network.issue_alert())
+    await (client := await connect_client(gateway.url)).wait_for_alerts(1)
+    await cancel_task(client.task)
+    gateway.publish(cancellation := network.issue_alert(status="cancelled"))
+    client = await connect_client(gateway.url)
+    gateway.publish(network.issue_alert("drill", drill=True))
+    assert (await client.wait_for_alerts(1))[0] == cancellation.certificate
+
+
 async def test_keys_and_epochs_are_loaded_before_the_alert(network, gateway, connect_client, monkeypatch):
     network.change_epoch((5, 4, 3, 2, 1))
     gateway.publish(EpochsUpdate(tuple(network.epoch_changes)))

@@ -78,6 +78,16 @@ async def test_stalled_worker_is_replaced(network, start_gateway, monkeypatch):
     assert has_exited(stalled_worker)
 
 
+async def test_worker_that_stalls_while_it_starts_is_replaced(start_gateway, monkeypatch):
+    monkeypatch.setattr(worker_pool, "STALL_TIMEOUT_S", 5.0)
+    other_children = set(psutil.Process().children())
+    start = asyncio.create_task(start_gateway(worker_count=2))
+    stalled_worker, *_ = await wait_until(lambda: set(psutil.Process().children()) - other_children)
+    stalled_worker.suspend()
+    await asyncio.wait_for(start, TIMEOUT_S)
+    assert has_exited(stalled_worker)
+
+
 async def test_metrics_count_the_streams_of_all_workers(start_gateway, exit_stack):
     gateway = await start_gateway(worker_count=2)
     for _ in range(20):

@@ -540,6 +540,17 @@ async def test_late_push_is_silent_although_the_gateway_is_slow(page, network, g
     assert await deliver_push(worker, notification) == [["a", "", True]]
 
 
+async def test_second_gateways_push_leaves_the_alarm_on_the_screen(page, network, gateway):
+    worker = await open_service_worker(page, gateway.url)
+    for _ in range(2):
+        await deliver_push(
+            worker, build_alert_notification(Message(network.issue_alert(age_s=-600), "sound"), (38, -122))
+        )
+    assert await worker.evaluate(
+        "registration.getNotifications().then(([shown]) => shown.requireInteraction)"
+    )
+
+
 async def test_seventh_tab_is_warned(page, network, gateway):
     context = await page.context.browser.new_context()
     for _ in range(7):

@@ -420,13 +420,7 @@ def check_cap_messages(system):
 async def test_every_receiver_agrees_with_the_model(system, seed):
     for step in generate_steps(seed):
         print(step)
-        try:
-            await system.run_step(step)
-        except AssertionError:
-            print(
-                await system.page.evaluate("localStorage.warnings"), await system.page.inner_text("#status")
-            )
-            raise
+        await system.run_step(step)
     await check_versions(system)
     await system.wait_until_idle()
     await check_cancellations(system)

@@ -28,7 +28,7 @@ from quakemesh.service import run_service
 _logger = logging.getLogger(__name__)
 
 STALL_TIMEOUT_S = 20.0
-_START_TIMEOUT_S = 120.0
+_START_TIMEOUT_S_MAX = 120.0
 _RESTART_DELAY_S = 0.5
 _PUSH_NICENESS = 10
 _LENGTH_PREFIX = struct.Struct("<I")
@@ -80,6 +80,7 @@ class WorkerPool:
     async def _supervise_child(self, job: Job, is_ready: asyncio.Event) -> None:
         # The parent keeps the socket open, so connections wait in its backlog while a worker restarts.
         descriptors = [job.socket_descriptor] if isinstance(job, StreamJob) else []
+        start_timeout_s = STALL_TIMEOUT_S
         while True:
             process = await asyncio.create_subprocess_exec(
                 *_CHILD_COMMAND,
@@ -88,22 +89,26 @@ class WorkerPool:
                 pass_fds=descriptors,
             )
             try:
-                await self._feed_child(process, job, is_ready)
+                has_started = await self._feed_child(process, job, is_ready, start_timeout_s)
             finally:
                 with contextlib.suppress(ProcessLookupError):
                     process.kill()
                 await process.wait()
+            # A child that has not started may have stalled, or its host may be slow.
+            start_timeout_s = (
+                STALL_TIMEOUT_S if has_started else min(2 * start_timeout_s, _START_TIMEOUT_S_MAX)
+            )
             await asyncio.sleep(_RESTART_DELAY_S)
             _logger.error("restarting worker %d, which exited with code %s", process.pid, process.returncode)
 
     async def _feed_child(
-        self, process: asyncio.subprocess.Process, job: Job, is_ready: asyncio.Event
-    ) -> None:
-        """Return when the child has exited or stalled. The timeout also bounds the pipe's buffer."""
+        self, process: asyncio.subprocess.Process, job: Job, is_ready: asyncio.Event, start_timeout_s: float
+    ) -> bool:
+        """Once the child exits or stalls, return whether it had started. Timeouts bound its pipe."""
         assert process.stdin is not None and process.stdout is not None
         process.stdin.write(_encode_message((job, self._state.build_snapshot())))
         self._stream_counts[process.stdin] = 0
-        timeout_s = _START_TIMEOUT_S
+        has_started, timeout_s = False, start_timeout_s
         try:
             while True:
                 async with asyncio.timeout(timeout_s):
@@ -113,13 +118,14 @@ class WorkerPool:
                 else:
                     self._stream_counts[process.stdin] = message
                 is_ready.set()
-                timeout_s = STALL_TIMEOUT_S
+                has_started, timeout_s = True, STALL_TIMEOUT_S
         except (asyncio.IncompleteReadError, ConnectionError):
-            return
+            pass
         except TimeoutError:
             _logger.error("worker %d did not respond within %g s", process.pid, timeout_s)
         finally:
             del self._stream_counts[process.stdin]
+        return has_started
 
 
 def run_child() -> None:

@@ -90,7 +90,8 @@ async function showMessage(message, isMessageExpired) {
     body: isExpired ? "" : current.body,
     tag: warning.tag,
     timestamp: current.origin_time * 1000,
-    ...(isAlarm ? { renotify: true, requireInteraction: true, vibrate: [400, 100, 400, 100, 400] } : { silent: true }),
+    requireInteraction: current.status === "active" && !isExpired,
+    ...(isAlarm ? { renotify: true, vibrate: [400, 100, 400, 100, 400] } : { silent: true }),
   });
   for (const notification of await self.registration.getNotifications()) {
     if (notification.tag !== warning.tag && eventIds.includes(notification.tag)) notification.close();
