@@ -3,7 +3,7 @@ import contextlib
 import os
 import threading
 import urllib.error
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -75,6 +75,17 @@ async def test_new_member_waits_for_the_catalog_and_then_follows_each_version(ne
             await wait_until(lambda: endpoint.node.roster.is_revoked(7))
     assert config.roster_file.read_bytes() == network.config.roster_file.read_bytes()
     assert config.roster_file.stat().st_mode & 0o077 == 0
+
+
+async def test_failed_poll_is_retried_with_backoff(config, monkeypatch):
+    updater = roster_sync._RosterUpdater(config, Mock(**{"node.roster.gateway_indexes": ()}), True)
+    outcomes = [*[OSError] * 7, None, OSError, asyncio.CancelledError]
+    monkeypatch.setattr(updater, "_poll_catalog", AsyncMock(side_effect=outcomes))
+    monkeypatch.setattr(roster_sync, "asyncio", Mock(sleep=(sleep := AsyncMock())))
+    with pytest.raises(asyncio.CancelledError):
+        await updater.follow_catalog("", Mock())
+    delays_s = [call.args[0] for call in sleep.call_args_list[1:]]
+    assert delays_s == pytest.approx([10, 20, 40, 80, 160, 300, 300, 300, 10], rel=0.21)
 
 
 @pytest.mark.parametrize("is_disk_ok", [True, False])

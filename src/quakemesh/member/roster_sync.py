@@ -39,6 +39,7 @@ RecordPoll = Callable[[Exception | None], None]
 _GATEWAY_POLL_INTERVAL_S_MAX = 5.0
 _RETRY_DELAY_S_MIN = 1.0
 _RETRY_DELAY_S_MAX = 30.0
+_POLL_RETRY_DELAY_S_MIN = 10.0
 _STORE_TIMEOUT_S = 1.0
 _SAVE_RETRY_INTERVAL_S = 5.0
 _DOWNLOAD_ERRORS = (OSError, InputError, VerificationError, msgspec.DecodeError)
@@ -136,15 +137,18 @@ class _RosterUpdater:
             interval_s = min(interval_s, _GATEWAY_POLL_INTERVAL_S_MAX)
         # The delays are random because the end of a power cut starts thousands of nodes together.
         await asyncio.sleep(interval_s * random.uniform(0, 0.1))
+        retry_delay_s = 0.0
         while True:
             try:
                 await self._poll_catalog(catalog_url)
             except _DOWNLOAD_ERRORS as error:
                 record_poll(error)
                 logger.warning("cannot update the roster", extra={"url": catalog_url, "error": error})
+                retry_delay_s = min(max(2 * retry_delay_s, _POLL_RETRY_DELAY_S_MIN), interval_s)
             else:
                 record_poll(None)
-            await asyncio.sleep(interval_s * random.uniform(0.8, 1))
+                retry_delay_s = 0.0
+            await asyncio.sleep((retry_delay_s or interval_s) * random.uniform(0.8, 1))
 
     async def release_replaced_rosters(self) -> None:
         """Reference cycles keep a replaced roster alive. Members must not all stall to collect it."""

@@ -42,6 +42,7 @@ class LocalMember:
         self.active_roles: set[Role] = set()
         self.is_sensing = True
         self.is_late = False
+        self.is_revoked = False
         self.is_cell_dense = _is_cell_dense(roster, node_index)
         self._clock = clock
         self._replaced_rosters: list[tuple[float, int]] = []

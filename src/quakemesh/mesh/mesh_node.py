@@ -251,6 +251,10 @@ class MeshNode:
             self._heartbeat_timer.start_throttled(1.0)
         return self._finish_input()
 
+    def set_revoked(self, is_revoked: bool) -> None:
+        """Revoked nodes keep their last roster, so their picks would otherwise form a quorum of their own."""
+        self._member.is_revoked = is_revoked
+
     def submit_order(self, signed_order: SignedOrder, now: Instant) -> Effects:
         """Send an operator's order to the committee. Raises VerificationError if it is invalid or old."""
         self._begin_input(now)

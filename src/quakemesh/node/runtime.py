@@ -96,6 +96,7 @@ class NodeRuntime:
 
     def handle_receipt(self, receipt: Receipt) -> None:
         self.is_revoked = receipt.is_revoked
+        self.endpoint.node.set_revoked(receipt.is_revoked)
 
     def get_slot_delay_s(self) -> float:
         return self._upload_slot.get_delay_s(len(self.endpoint.node.roster))

@@ -78,7 +78,11 @@ class Reporter:
 
     def _send_report(self, report: PickReport, needs_ack: bool, replica_count: int | None = None) -> None:
         pick = report.pick
-        if self._member.cell is None or not self._clock.is_fresh(pick.arrival_time):
+        if (
+            self._member.cell is None
+            or self._member.is_revoked
+            or not self._clock.is_fresh(pick.arrival_time)
+        ):
             return
         route = self._routes.get_cell_route(self._member.cell)
         if self._member.is_cell_dense and self._phase.current is Phase.WARNED:
