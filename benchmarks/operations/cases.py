@@ -80,7 +80,7 @@ async def restore_after_revocation(pilot):
     async with procedures.roll_back_catalog(pilot):
         await pilot.wait_for_quakes(2)
         leader, *_, member = await pilot.find_committee()
-        async with kill_machines(pilot, [member]), pilot.quiet_period:
+        async with kill_machines(pilot, [member]):
             await wait_until(partial(count_epoch_changes, leader), "a new epoch", _REPLACEMENT_TIMEOUT_S)
         await pilot.wait_for_quakes(1)
         await procedures.revoke_nodes(pilot, [leader])

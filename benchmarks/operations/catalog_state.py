@@ -42,12 +42,6 @@ def fetch_all_picks(pilot):
     return picks + [pick for pick in archived if pick.key not in keys]
 
 
-def fetch_delivered_times(pilot):
-    """Return the arrival time of each node's last pick in the catalog."""
-    picks = sorted(fetch_all_picks(pilot), key=lambda pick: pick.arrival_time)
-    return {pick.node_id: pick.arrival_time for pick in picks}
-
-
 def _read_archive(directory):
     for path in directory.glob("*.csv.gz"):
         with gzip.open(path, "rt") as archive_file:

@@ -34,12 +34,13 @@ async def pause_machines(pilot, machines):
 
 @asynccontextmanager
 async def withhold_roster(pilot, machines):
-    """Cut `machines` off from the catalog alone, so that they keep their roster version."""
+    """Cut `machines` off from the catalog alone, so that they get a new roster only from their peers."""
     _logger.info("withhold the roster from %s", [machine.name for machine in machines])
-    start_time = time.time()
+    start_time, members = time.time(), pilot.list_machines("node", "gateway")
     with pilot.firewall.block_traffic(machines, [pilot.catalog]):
         yield
-    pilot.record.roster_outages.append(Outage(CATALOG_ID, "offline", start_time, time.time()))
+    if set(machines) >= set(members):
+        pilot.record.roster_outages.append(Outage(CATALOG_ID, "offline", start_time, time.time()))
     _logger.info("released the roster")
 
 

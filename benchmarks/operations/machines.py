@@ -105,6 +105,13 @@ class Machine:
         entry = f":{self.port:04X} 00000000:0000"
         await wait_until(lambda: entry in table.read_text(), f"the socket of {self.name}")
 
+    def read_cpu_wait_s(self):
+        """Return how long the main thread has been runnable without a core, or 0 if it is not running."""
+        with contextlib.suppress(OSError):
+            if self.process is not None:
+                return int(Path(f"/proc/{self.process.pid}/schedstat").read_text().split()[1]) / 1e9
+        return 0.0
+
     def fetch_text(self, path):
         return send_request(self.url + path, None, 2**24).decode()
 

@@ -20,13 +20,11 @@ from benchmarks.operations.world import World
 from quakemesh.catalog.client import fetch_events
 from quakemesh.formats.stations_csv import write_stations
 from quakemesh.protocol.roster import read_roster
-from quakemesh.simulation.checker.history import CATALOG_ID, Exemption, Outage
+from quakemesh.simulation.checker.history import CATALOG_ID, Outage
 from quakemesh.simulation.waveforms import SAMPLE_RATE_HZ
 
 _GATEWAY_COUNT = 2
 _WARM_UP_S = 15.0
-# A trigger compares a sample with the noise before it, so a node cannot pick in its first seconds.
-_PICKER_WARM_UP_S = 3.0
 _ALERT_DELAY_S = 4.0
 _EVENT_POLL_INTERVAL_S = 2.0
 _SENSOR_TABLE = {"kind": "stdin", "sample_rate_hz": SAMPLE_RATE_HZ, "counts_per_m_s2": 1}
@@ -159,6 +157,7 @@ class Pilot:
             async with self.quiet_period:
                 self.world.start_quake()
             _logger.info("quake %d", len(self.world.true_quakes))
+            self._tasks.create_task(self._log_cpu_wait(len(self.world.true_quakes)))
             await asyncio.sleep(interval_s)
 
     async def wait_for_quakes(self, quake_count):
@@ -174,6 +173,13 @@ class Pilot:
                 for event in await asyncio.to_thread(fetch_events, self.catalog.url):
                     if event["status"] != "active":
                         self.merge_times.setdefault(event["event_id"], time.time())
+
+    async def _log_cpu_wait(self, quake_number):
+        """It excuses nothing, but shows whether a late alert's processes had to wait for a core."""
+        waits_s = {machine: machine.read_cpu_wait_s() for machine in self.list_machines("node", "gateway")}
+        await asyncio.sleep(_ALERT_DELAY_S)
+        wait_s = max(machine.read_cpu_wait_s() - previous_s for machine, previous_s in waits_s.items())
+        _logger.info("during quake %d, a member waited up to %.2f s for a core", quake_number, wait_s)
 
     def _add_machine(self, name, *arguments, directory_name=None):
         directory = self.directory / (directory_name or name)
@@ -196,9 +202,8 @@ class Pilot:
         if machine.kind != "subscribe":
             await machine.wait_for_socket()
         if machine.kind == "node":
-            station_id, position, _ = self.record.placements[machine.name][-1]
+            position = self.record.placements[machine.name][-1].position
             self._tasks.create_task(self.world.write_samples(position, machine.process.stdin))
-            self.record.exemptions.append(Exemption(station_id, time.time(), time.time() + _PICKER_WARM_UP_S))
         _logger.info("started %s", machine.name)
         self.record.outages = [
             replace(outage, end_time=min(outage.end_time, time.time()))

@@ -10,7 +10,7 @@ from contextlib import asynccontextmanager
 
 import tomli_w
 
-from benchmarks.operations.catalog_state import ARCHIVE_DIRECTORY_NAME, fetch_delivered_times
+from benchmarks.operations.catalog_state import ARCHIVE_DIRECTORY_NAME
 from benchmarks.operations.faults import kill_machines
 from benchmarks.operations.machines import TrialError
 from benchmarks.operations.pilot import configure_member
@@ -97,10 +97,8 @@ async def revoke_nodes(pilot, nodes=None):
 
 
 async def _remove_nodes(pilot, nodes, *arguments):
-    delivered_times = await asyncio.to_thread(fetch_delivered_times, pilot)
     for node in nodes:
         pilot.removed_machines.add(node)
-        pilot.record.delivered_times[node.name] = delivered_times.get(node.name, -math.inf)
         pilot.record.outages.append(Outage(node.name, "offline", time.time(), math.inf))
     await pilot.run_command("network", *arguments)
 
@@ -160,7 +158,6 @@ async def restore_registry(pilot):
 async def roll_back_catalog(pilot):
     """Back the catalog up on entry. Lose its database on exit, and restore that backup."""
     backup_file = _build_path(pilot, "catalog.sqlite")
-    backup_times = await asyncio.to_thread(fetch_delivered_times, pilot)
     await pilot.run_command("catalog", "backup", backup_file)
     yield
     async with kill_machines(pilot, [pilot.catalog]):
@@ -168,9 +165,6 @@ async def roll_back_catalog(pilot):
             path.unlink()
         await pilot.run_command("catalog", "restore", backup_file)
     await replace_operator(pilot)
-    for node in pilot.removed_machines:
-        if node.process is None:
-            pilot.record.delivered_times[node.name] = backup_times.get(node.name, -math.inf)
 
 
 async def restore_catalog(pilot):

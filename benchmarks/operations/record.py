@@ -17,7 +17,7 @@ from quakemesh.node.log_frames import decode_frames
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.picks import Pick
 from quakemesh.simulation.checker.history import (
-    DiskLoss,
+    CATALOG_ID,
     History,
     ObservedPick,
     Outage,
@@ -59,12 +59,10 @@ class Record:
     outages: list = field(default_factory=list)
     partitions: list = field(default_factory=list)
     roster_outages: list = field(default_factory=list)
-    """The intervals in which some members could not download a roster."""
+    """The intervals in which no member could download a roster."""
     exemptions: list = field(default_factory=list)
     exclusions: list = field(default_factory=list)
     """The exemptions in which a node's picks must not count: quarantines and revocations."""
-    delivered_times: dict = field(default_factory=dict)
-    """For each revoked node, the arrival time of its last pick that the catalog must hold."""
     shadow_interval: tuple = (math.inf, math.inf)
     """Its quakes are not part of the `History`, because they must warn nobody."""
     cancelled_event_ids: list = field(default_factory=list)
@@ -83,12 +81,12 @@ class Record:
 
     def find_spread_time(self, publication_time):
         """Return the time by which every member must use a roster version."""
-        outages = [item for item in self.outages if math.isfinite(item.end_time - item.start_time)]
-        outages += self.roster_outages
+        outages = [item for item in self.outages + self.roster_outages if item.member_id == CATALOG_ID]
         faults = History(stations=[], end_time=math.inf, outages=outages, partitions=self.partitions)
-        member_ids = {outage.member_id for outage in outages}
         return (
-            Reachability(faults).find_heal_time(member_ids, publication_time, ROSTER_SPREAD_S)
+            Reachability(faults).find_heal_time(
+                [CATALOG_ID], self.placements, publication_time, ROSTER_SPREAD_S
+            )
             + ROSTER_SPREAD_S
         )
 
@@ -183,11 +181,6 @@ def build_history(pilot, deliveries, catalog, end_time):
             )
             for item in record.partitions
         ],
-        disk_losses=[
-            DiskLoss(station_id, time + 0.001, math.inf)
-            for node_id, time in record.delivered_times.items()
-            for station_id in record.list_station_ids(node_id)
-        ],
         subscriber_gateways={item.name: [gateway.name] for gateway, item in pilot.subscribers.items()},
         cancelled_event_ids=record.cancelled_event_ids,
         catalog_picks=list(map(record.assign_station, catalog.picks)),
@@ -239,13 +232,13 @@ def _list_receipts(pilot, deliveries, get_node_id):
     for receiver_id, kind, received_time, fields in deliveries:
         # A version that no node has stored fails `check_catalog_versions`.
         if alert := alerts[fields["event_id"]].get(int(fields["version"])):
-            # Logs have no warning ID, so a repeated warning at a node shows only as a repeated siren.
             pick_time = max((pick.arrival_time for pick in alert.evidence), default=received_time)
             quake_number = sum(quake.origin_time < pick_time for quake in pilot.world.true_quakes)
             if kind == "node":
                 # A node that moves during a quake remains one receiver of it, whatever IDs the quake has.
                 first_time = first_times.setdefault((receiver_id, quake_number), received_time)
                 receiver_id = pilot.record.get_placement(receiver_id, first_time).station_id
+            # Releases 0.1 and 0.2 log no warning ID, so a repeat shows only in their sirens.
             yield Receipt(
                 receiver_id, kind, received_time, alert, fields.get("warning_id", f"quake-{quake_number}")
             )

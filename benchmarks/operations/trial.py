@@ -88,6 +88,8 @@ async def run_trial(settings):
         await CASES[settings.case_name](pilot)
         await pilot.wait_for_quakes(1)
         quake_task.cancel()
+        # A node that was revoked while it was off must deliver its saved picks when it returns.
+        await pilot.start_machines([node for node in pilot.removed_machines if node.process is None])
         write_report(pilot, *await wait_for_verdicts(pilot))
         merge_task.cancel()
         for node in pilot.list_machines("node", include_removed=True):
