@@ -14,6 +14,8 @@ until it has started with no opposite one running. A repeated alarm first kills 
 **Tried and failed:** The same rule with a task for each action. A repeated cancellation could start between an alarm's
 receipt and its command, and 11 of 1,200 generated sequences failed, some through a fault of the test. Killing `command`
 at a cancellation was rejected, because a script that switches its relay off on exit would leave it on.
+Restarting with SIGKILL left a script's lock in place and the alarm silent, as a tester (a model) showed. The group now gets
+SIGTERM and 0.25 s to exit. That tester also found that a cancellation from before a boot stopped a later drill; it now waits for that drill.
 
 **Cost:** `cancel_command` runs at least twice if `command` was still running. An alarm during a slow `cancel_command`
 is interrupted for its restart, and is not restarted once it has expired.

@@ -15,8 +15,10 @@ So late sites are no longer awaited if most timely sites have sustained shaking 
 By default that is 0.27 to 0.41 m/s², at least seven times the median peak of a generated bus.
 
 **Rejected:** Not counting late stations at all. A burst at the homes then sounded every siren, with no fault.
+The first version of the exception let 0.8 m/s² at four sites within 150 m alert, as a tester (a model) showed. It now needs
+mostly timely picks, spread over a radius of at least 200 m.
 
-**Cost:** A local source above that level can alert if no timely site is outside it, as it can in a compact network.
+**Cost:** A local source of that strength and extent can alert if no timely site is outside it, as it can in a compact network.
 
 **Still open:** Weaker shaking waits for the late picks, or until their feeds are found dead. Until then the detector has
 the same input from a quake as from a strong local source, so any rule either waits or alerts for both.

@@ -53,6 +53,21 @@ def test_late_sensors_count_against_a_local_source_only(layout, is_late, event_c
     assert len(cluster.get_event_ids()) == event_count
 
 
+def test_strong_burst_at_late_sensors_does_not_alert():
+    cluster, _ = build_cluster(math.inf)
+    for node in cluster.nodes:
+        cluster.hosts[node].apply_input(lambda node, now: node.set_sensing(False, now, is_late=True))
+    cluster.run_until(20)
+    assert not cluster.get_event_ids()
+
+
+def test_strong_burst_within_one_block_does_not_alert(monkeypatch):
+    monkeypatch.setattr("quakemesh.seismology.classification.gates._FOOTPRINT_RADII_KM", (1.0, 2.0))
+    cluster, _ = build_cluster(math.inf)
+    cluster.run_until(20)
+    assert not cluster.get_event_ids()
+
+
 @pytest.mark.parametrize("delay_s", [4, 10, 20])
 def test_quake_alerts_once_late_sensors_are_found_dead(delay_s):
     cluster, late_hosts = build_cluster()

@@ -187,6 +187,36 @@ async def test_old_cancellation_does_not_stop_a_real_alarm_after_the_loss_of_the
         assert not siren._cancel_tasks and not siren._cancellation_count
 
 
+async def test_cancellation_from_before_the_boot_does_not_stop_a_later_drill(tmp_path):
+    network = Network()
+    cancellation = network.issue_alert(drill=True, status="cancelled")
+    network.clock_offset_s = 5
+    async with open_siren(tmp_path) as siren:
+        siren.handle_delivery(network.issue_alert("b", drill=True))
+        siren.handle_undelivered_certificate(cancellation.certificate)
+        await asyncio.wait(siren._tasks)
+        assert not siren._cancellation_count
+
+
+async def test_restarted_command_can_release_its_lock(tmp_path, monkeypatch):
+    monkeypatch.setattr("quakemesh.node.siren._EXIT_WAIT_S_MAX", 3.0)
+    (log_file := tmp_path / "log").touch()
+    os.mkfifo(pipe := tmp_path / "pipe")
+    script = """[ $QUAKEMESH_DRILL = 1 ] && exit; cd "$0"; mkdir lock || exit
+        trap 'rmdir lock; exit' TERM; echo $$ >> log; while sleep 0.05; do :; done"""
+    config = SirenConfig(("sh", "-c", script, str(tmp_path)), ("cat", str(pipe)))
+    network, siren = Network(), Siren(config, SCHOOL, SirenHistory(tmp_path))
+    for status in ("active", "cancelled"):
+        siren.handle_delivery(network.issue_alert(drill=True, status=status))
+    await wait_until(lambda: siren._cancellation_count)
+    siren.handle_delivery(network.issue_alert("b", age_s=-100))
+    await wait_until(log_file.read_text)
+    await asyncio.to_thread(pipe.write_text, "")
+    await wait_until(lambda: len(log_file.read_text().split()) == 2)
+    psutil.Process(int(log_file.read_text().split()[-1])).kill()
+    await wait_until(lambda: not siren._tasks)
+
+
 async def test_cancellation_that_overtakes_a_slow_read_of_the_history_is_run(tmp_path):
     network, path = Network(), SirenHistory(tmp_path).path
     await sound_and_stop(tmp_path, network.issue_alert())

@@ -50,7 +50,9 @@ class Device:
         self._tasks.append(task := asyncio.create_task(self._run_command(process.pid, action, event_id)))
         return process
 
-    def kill_group(self, process_id, _signal_number):
+    def kill_group(self, process_id, signal_number):
+        if not signal_number:
+            raise ProcessLookupError
         self._tasks[process_id - 2**30].cancel()
         if not self._is_relay:
             self.sounding.pop(process_id, None)

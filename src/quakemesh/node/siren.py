@@ -37,6 +37,7 @@ _POLL_INTERVAL_S = 0.1
 _DRILL_WAIT_S_MAX = 5.0
 _COMMAND_WAIT_S_MAX = 0.5
 """A command gets this long to take effect before the opposite one starts."""
+_EXIT_WAIT_S_MAX, _EXIT_POLL_INTERVAL_S = 0.25, 0.01
 _CATCH_UP_S = 2.0
 """After a boot, past alerts arrive in any order within this time."""
 
@@ -244,13 +245,10 @@ class Siren:
                 self._start_sound_command(activation)
 
     def _start_sound_command(self, activation: _Activation) -> None:
-        # One alarm must not have two players, even if its command has left one in the background.
-        if activation.task is not None:
-            activation.task.cancel()
-        if activation.process is not None:
-            _kill_group(activation.process)
-        activation.start_time, activation.process = time.monotonic(), None
-        activation.task = self._track_command(self._sound_alert(activation), self._sound_tasks)
+        if (previous_task := activation.task) is not None:
+            previous_task.cancel()
+        activation.start_time = time.monotonic()
+        activation.task = self._track_command(self._sound_alert(activation, previous_task), self._sound_tasks)
 
     def _start_cancel_command(self, cancellation: _Cancellation) -> None:
         self._pending_cancellations.remove(cancellation)
@@ -278,12 +276,19 @@ class Siren:
             self._pending_cancellations.remove(item)
             self._history.add_delivery(item.delivery)
 
-    async def _sound_alert(self, activation: _Activation) -> None:
+    async def _sound_alert(self, activation: _Activation, previous_task: asyncio.Task[None] | None) -> None:
         def record_start(process: Process) -> None:
             activation.process = process
             self._history.add_delivery(delivery)
 
         variables = self._build_variables(delivery := activation.delivery)
+        if previous_task is not None:
+            # One alarm must not have two players, even if its command has left one in the background.
+            await asyncio.wait([previous_task])
+            if activation.process is not None:
+                await _stop_group(activation.process)
+            if activation.is_cancelled:
+                return
         if delivery.is_expired:
             activation.is_cancelled = True
             _logger.error("warning %s expired before the siren command could start", delivery.warning_id)
@@ -321,7 +326,9 @@ class Siren:
         start_time, duration_s = activation.start_time, self._config.timeout_s
         is_running = activation.task in self._sound_tasks
         # A cancellation that has been deferred must not stop a drill that began meanwhile.
-        is_later = activation.task is not None and start_time > received_time
+        is_later = activation.task is not None and (
+            start_time > received_time or alert.issued_time > cancelled_alert.issued_time
+        )
         if activation.is_cancelled or (alert.drill and not is_later):
             return False
         if is_running:
@@ -366,13 +373,24 @@ def _format_variables(event_id: str, is_drill: bool, magnitude: float, shaking: 
     }
 
 
-def _kill_group(process: Process) -> bool:
-    """Return whether the group was signalled. It is not if another process has reused the ID."""
-    if process.returncode is None or not os.path.exists(f"/proc/{process.pid}"):
-        with contextlib.suppress(ProcessLookupError, PermissionError):
-            os.killpg(process.pid, signal.SIGKILL)
-            return True
-    return False
+async def _stop_group(process: Process) -> None:
+    """End the process group. SIGTERM comes first, so that a script can release its lock or relay."""
+    if process.returncode is not None and os.path.exists(f"/proc/{process.pid}"):
+        return  # Another process has reused the ID.
+    with contextlib.suppress(ProcessLookupError, PermissionError):
+        try:
+            await _signal_group(process.pid, signal.SIGTERM)
+        finally:
+            await _signal_group(process.pid, signal.SIGKILL)
+
+
+async def _signal_group(group_id: int, signal_number: int) -> None:
+    """Raise ProcessLookupError once the group is empty, or return after `_EXIT_WAIT_S_MAX`."""
+    os.killpg(group_id, signal_number)
+    deadline = time.monotonic() + _EXIT_WAIT_S_MAX
+    while time.monotonic() < deadline:
+        await asyncio.sleep(_EXIT_POLL_INTERVAL_S)
+        os.killpg(group_id, 0)
 
 
 async def _wait_for_exit(process: Process, timeout_s: float) -> str | None:
@@ -382,6 +400,6 @@ async def _wait_for_exit(process: Process, timeout_s: float) -> str | None:
         return f"exceeded timeout_s={timeout_s:g}"
     finally:
         # Also when the node stops, since nothing would enforce `timeout_s` afterwards.
-        if process.returncode is None and _kill_group(process):
-            await process.wait()
+        if process.returncode is None:
+            await _stop_group(process)
     return f"exited with code {exit_code}" if exit_code else None

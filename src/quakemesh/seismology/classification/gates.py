@@ -42,6 +42,10 @@ def is_weak_within_footprint(context: CandidateContext) -> bool:
     if 2 * context.pick_count <= context.sites.live_site_count + len(context.sites.muted_nodes):
         return True
     if 2 * context.pick_count <= context.sites.count_working_sites() + len(context.sites.muted_nodes):
+        # One machine can shake a block that strongly, and late picks gain little from not waiting.
+        is_block = context.candidate.radius_km < _FOOTPRINT_RADII_KM[0]
+        if is_block or context.sites.are_most_late(context.candidate.sites):
+            return True
         ratio_min *= _LATE_MAJORITY_SHAKING_RATIO
     # A record that is received late has decayed, but a node extends one only if its shaking has lasted.
     lasting_peaks = [
