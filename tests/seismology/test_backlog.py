@@ -4,8 +4,13 @@ from collections import deque
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from quakemesh.seismology.association.pick_buffer import PickBuffer
+from quakemesh.seismology.association.site_map import SiteMap
 from quakemesh.seismology.detector import Detector
+from quakemesh.seismology.tracking.site_records import SiteRecords
+from quakemesh.seismology.types import Observation, PhaseHint
 from quakemesh.simulation import synthetic_world
 from quakemesh.simulation.city import generate_city_in_area
 from quakemesh.simulation.plan import Plan, RunSettings
@@ -13,6 +18,8 @@ from quakemesh.simulation.scenario import QuakeSpec, Scenario
 from quakemesh.simulation.virtual.host import START_TIME
 from quakemesh.simulation.virtual.lateness import convert_outputs
 from quakemesh.simulation.virtual.sensors import compute_picker_outputs
+from tests.seismology.networks import draw_stations, stream_observations
+from tests.seismology.test_identity import observe_polarized_wave
 
 NODE_COUNT = 12
 
@@ -59,7 +66,43 @@ def test_resumed_quake_does_not_count_the_shaking_of_the_next_one(
     assert all(item.magnitude < certified[0].magnitude + 0.5 for item in resumed)
 
 
-@pytest.mark.xfail(reason="the model refuses decayed records in a coda", raises=AssertionError, strict=True)
-def test_uncertified_second_quake_in_a_backlog_is_detected(monkeypatch):
-    plan, inputs = generate_swarm(monkeypatch, 6)
-    assert len(detect_quakes(plan, inputs, 25.0, 26.0, detect_quakes(plan, inputs, 11.0, 21.0))) == 2
+DECAYED_RECORDS = pytest.mark.xfail(
+    reason="the model can refuse records that have decayed for 8 s in a coda",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize(
+    ("seed", "start_s"), [(6, 25.0), (19, 24.0), (31, 25.0), pytest.param(19, 29.0, marks=DECAYED_RECORDS)]
+)
+def test_uncertified_second_quake_in_a_backlog_is_detected(monkeypatch, seed, start_s):
+    plan, inputs = generate_swarm(monkeypatch, seed)
+    certified = detect_quakes(plan, inputs, 11.0, 21.0)
+    assert len(detect_quakes(plan, inputs, start_s, start_s + 1, certified)) == 2
+
+
+def test_signed_picks_whose_updates_were_lost_do_not_hide_a_decay():
+    picks = PickBuffer(SiteMap(draw_stations(9, side_km=10), np.arange(9)))
+    for node in range(9):
+        update = (6.0, 0.01) if node >= 5 else ()
+        picks.add_observation(Observation(node, 0.1 * node, 0.2, 0.8, *update))
+    assert SiteRecords(picks, np.array(picks.admit_rows(9.0)), ()).has_decayed
+
+
+@pytest.mark.parametrize(
+    ("lead_s", "duration_s"), [(0.1, 4.0), (2.5, 0.5)], ids=["backlog in transit", "lost updates"]
+)
+def test_quake_with_missing_amplitude_updates_does_not_absorb_the_next_one(lead_s, duration_s):
+    stations = draw_stations(12, side_km=4)
+    first = observe_polarized_wave(stations, 0.0, 0.3, PhaseHint.P)
+    second = observe_polarized_wave(stations, 6.0, 0.3, PhaseHint.P)
+    (certified,) = stream_observations(Detector(stations, np.arange(12)), first)
+    detector = Detector(stations, np.arange(12))
+    detector.set_known_events([certified.solution])
+    for item in first:
+        if item.duration_s < 1:
+            detector.add_observation(item)
+    detector.add_observation(replace(first[2], duration_s=duration_s))
+    assert detector.evaluate(second[0].arrival_time - lead_s).detections
+    assert len(stream_observations(detector, second)) == 2

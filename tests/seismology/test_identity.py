@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from benchmarks.detection.waveform_picks import pick_blocks, sort_picks
 from benchmarks.quakes import distant, pairs
-from benchmarks.quakes.identity import run_seed
+from benchmarks.quakes.identity import generate_case, list_faults, run_seed
 from quakemesh.node.sensors.miniseed import split_block
-from quakemesh.replay.engine import replay_picks
+from quakemesh.replay.engine import ReceivedPick, replay_picks
 from quakemesh.seismology.association.candidate import associate_picks, build_window
 from quakemesh.seismology.association.pick_buffer import PickBuffer
 from quakemesh.seismology.association.site_map import SiteMap
@@ -282,6 +282,19 @@ def test_strong_wave_is_not_absorbed_by_a_weak_quake_whose_alert_is_expiring(
 
 def test_rupture_that_has_shaken_for_long_can_outlast_its_estimate():
     assert run_seed("inside", (10, 150), 28)[1] == [(0, "due")]
+
+
+@pytest.mark.parametrize("seed", [8, 10, 14])
+def test_wave_in_a_picks_file_that_has_its_own_s_wave_is_not_the_s_wave_of_the_previous_quake(seed):
+    case = generate_case("swarm", (10, 150), seed)
+    picks = [
+        ReceivedPick(
+            time, sequence, Observation(item.node_index, item.arrival_time, item.peak_amplitude, item.quality)
+        )
+        for time, sequence, item in case.picks
+        if not item.duration_s
+    ]
+    assert {name for _, name in list_faults(case, replay_picks(case.stations, picks))} <= {"due", "late"}
 
 
 def test_long_rupture_under_a_city_gets_one_id():

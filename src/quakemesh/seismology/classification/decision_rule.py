@@ -50,7 +50,9 @@ def judge_candidate(context: CandidateContext) -> Verdict:
     log_odds, noise_class = _apply_model(quiet_model, features)
     if features[CODA_FEATURE_NAME]:
         coda_log_odds, noise_class = _apply_model(coda_model, features)
-        log_odds = min(coda_log_odds, log_odds + CODA_LOG_ODDS_GAIN_MAX * features[CODA_FEATURE_NAME])
+        # The quiet weights take most decayed records in a coda for chance, so they cannot limit a backlog.
+        gain_max = math.inf if context.is_backlog else CODA_LOG_ODDS_GAIN_MAX * features[CODA_FEATURE_NAME]
+        log_odds = min(coda_log_odds, log_odds + gain_max)
     is_live = context.picks.has_amplitude_updates
     threshold = compute_threshold(context.sites.live_site_count, context.threshold_age_s, is_live)
     if log_odds >= threshold + context.settings.evidence_margin:

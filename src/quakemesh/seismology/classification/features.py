@@ -22,6 +22,7 @@ from quakemesh.seismology.settings import DetectorSettings
 from quakemesh.seismology.types import BoolArray, PhaseHint, StationTable
 
 _AGE_S_MAX = 3.0
+_BACKLOG_DELAY_S_MIN = 2.0
 _FOOTPRINT_AGE_S_MAX = 0.6
 _RECOVERY_S = 8.0
 _MASKING_S = 0.6
@@ -44,6 +45,13 @@ class CandidateContext:
     @property
     def pick_count(self) -> int:
         return len(self.candidate.sites)
+
+    @property
+    def is_backlog(self) -> bool:
+        """Whether the first picks were received seconds late, as after a failover."""
+        return bool(
+            self.picks.delays_s[self.candidate.rows[:QUORUM_NODE_COUNT]].min() >= _BACKLOG_DELAY_S_MIN
+        )
 
     @cached_property
     def age_s(self) -> float:

@@ -224,7 +224,7 @@ def _may_continue_rupture(known: Track, rupture_s: float, track: Track) -> bool:
     A dense network resolves the parts of one fault, so their waves do not fit the P times of the hypocenter.
     """
     elapsed_s, first, second = track.onset.time - known.onset.time, known.solution, track.solution
-    if not (0 < elapsed_s < rupture_s and known.get_state_before(track.onset.time).is_sustained):
+    if not (0 < elapsed_s < rupture_s and known.is_sustained_until(track)):
         return False
     distance_km = compute_distance_km(first.latitude, first.longitude, second.latitude, second.longitude)
     error_km = math.hypot(first.horizontal_uncertainty_km, second.horizontal_uncertainty_km)
@@ -253,7 +253,8 @@ def _fits_phase(quake: KnownQuake, rupture_s: float, track: Track, clock_error_s
     wave of any part of the rupture, and the velocity ratio for an S wave.
     """
     solution, is_p_wave = quake.solution, track.phase_hint is PhaseHint.P or _exceeds_s_wave(quake, track)
-    slopes = np.array([1.0] if is_p_wave or _is_late_p_wave(quake, track) else [1.0, *_VP_VS_RATIOS])
+    is_p_wave = is_p_wave or _is_late_p_wave(quake, track) or track.has_own_s_wave()
+    slopes = np.array([1.0] if is_p_wave else [1.0, *_VP_VS_RATIOS])
     s_delay_s_max = min(compute_s_delay_s_max(solution), _measure_s_delay_s_max(quake, track))
     s_delay_s_max += compute_rupture_s(solution.magnitude)
     delay_limits_s = np.where(slopes > 1, s_delay_s_max, rupture_s)
@@ -324,12 +325,13 @@ def _compute_rupture_s_max(quake: KnownQuake, track: Track) -> float:
     time = track.onset.time
     state = quake.track.get_state_before(time) if quake.track else ShakingState(time, quake.solution, False)
     magnitude = min(item.magnitude + item.magnitude_uncertainty for item in (quake.solution, state.solution))
-    if state.is_sustained and (wider := quake.wider_solution):
+    is_sustained = quake.track is not None and quake.track.is_sustained_until(track)
+    if is_sustained and (wider := quake.wider_solution):
         magnitude = max(magnitude, wider.magnitude + wider.magnitude_uncertainty)
-    if state.is_sustained and state.record_duration_s >= DECAY_UPDATE_DURATIONS_S[0]:
+    if is_sustained and state.record_duration_s >= DECAY_UPDATE_DURATIONS_S[0]:
         # Shaking that outlasts a small quake makes the estimate a lower bound.
         magnitude += min(quake.solution.magnitude_uncertainty, state.solution.magnitude_uncertainty)
     # Later parts of a rupture trigger again only until its S wave masks them.
-    continued_s = compute_s_delay_s_max(state.solution) if state.is_sustained else 0.0
+    continued_s = compute_s_delay_s_max(state.solution) if is_sustained else 0.0
     continued_s = min(continued_s, _measure_s_delay_s_max(quake, track))
     return max(compute_rupture_s(magnitude), _NUCLEATION_S_MAX, continued_s)

@@ -1,7 +1,7 @@
 """The shaking that the sites of one quake have reported since its wave arrived."""
 
 from collections.abc import Iterable
-from itertools import chain
+from itertools import chain, compress
 from operator import attrgetter
 
 import numpy as np
@@ -14,6 +14,7 @@ RECORD_COUNT_MAX = 96
 
 _OTHER_QUAKE_MARGIN_S = 0.5
 _DECAYED_SHARE = 0.5
+_UPDATE_DELAY_S_MAX = 2.0
 _S_PEAK_SHARE_MIN = 0.7
 
 
@@ -38,11 +39,19 @@ class SiteRecords:
         self.records: list[Observation] = [joined[index][0] for index in indexes.tolist()]
         self.sites: IndexArray = sites[indexes]
         self._end_times = end_times[indexes]
+        # After a failover, many sites have only their signed picks, which cannot show a decay.
+        due_time = record_end_times.max(initial=-np.inf) - _UPDATE_DELAY_S_MAX
+        first_picks = picks.get_first_observations(rows[indexes])
+        self.last_update_time = max(
+            (item.arrival_time + item.duration_s for item in first_picks if item.duration_s), default=-np.inf
+        )
+        is_current = (item.duration_s > 0 or item.arrival_time > due_time for item in first_picks)
+        self._current_records = list(compress(self.records, is_current))
 
     @property
     def has_decayed(self) -> bool:
         """Whether the shaking has decayed at most of the sites that the wave reached first."""
-        records = self.records[: len(self.records) // 3 + 1]
+        records = self._current_records[: len(self._current_records) // 3 + 1]
         count = sum(0 < item.recent_amplitude < _DECAYED_SHARE * item.peak_amplitude for item in records)
         return 2 * count > len(records)
 

@@ -16,19 +16,20 @@ from quakemesh.seismology.association.candidate import (
     build_window,
 )
 from quakemesh.seismology.association.pick_buffer import UNCLAIMED, PickBuffer
-from quakemesh.seismology.association.site_map import SiteMap
+from quakemesh.seismology.association.site_map import SiteMap, mark_first_occurrences
 from quakemesh.seismology.association.wave import Wave, WaveData
 from quakemesh.seismology.association.wave_fit import fit_wave
 from quakemesh.seismology.association.wave_search import search_wave, select_evenly, thin_data
 from quakemesh.seismology.classification.shaking import sample_shaking
 from quakemesh.seismology.geometry import compute_median
+from quakemesh.seismology.picking.amplitude import UPDATE_DURATIONS_S
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.claims import build_phase_windows
 from quakemesh.seismology.tracking.location import sample_hypocenters
 from quakemesh.seismology.tracking.site_records import RECORD_COUNT_MAX, SiteRecords
 from quakemesh.seismology.tracking.solutions import Onset, build_solution, get_onset
 from quakemesh.seismology.tracking.source import OriginEstimate, estimate_origin, estimate_source
-from quakemesh.seismology.types import BoolArray, Detection, FloatArray, PhaseHint, Solution
+from quakemesh.seismology.types import BoolArray, Detection, FloatArray, IndexArray, PhaseHint, Solution
 
 _UPDATE_INTERVAL_S_MIN = 0.15
 _UPDATE_INTERVAL_S_MAX = 4.0
@@ -51,6 +52,8 @@ _ONSET_TOLERANCE_S = 2.5
 _SLOWEST_P_VELOCITY_KM_S = 5.0
 _PICK_DELAY_S = 0.2
 _DECISION_S_MAX = 0.75
+_BACKLOG_TRANSFER_S = 1.0
+_UPDATE_DELAY_S_MAX = 1.5
 # A smaller difference between receipt and arrival is the usual variation of that delay.
 _CLOCK_ERROR_S_MIN = 0.8
 # Up to a sixth of the picks of an S wave are vertical.
@@ -60,6 +63,7 @@ _P_HINTS_PER_S_HINT_MIN = 1.5
 # An S wave triggers only the sites at which it far exceeds the P wave.
 _S_PICKING_SHARE_MIN = 0.15
 _S_PICK_LEAD_S_MIN = 1.0
+_S_TRIGGER_RATIO_MIN = 2.0
 # The frequency of a longer record is that of its latest second, which may be the S wave or noise.
 _FREQUENCY_DURATION_S_MAX = 1.0
 
@@ -95,6 +99,8 @@ class ShakingState(NamedTuple):
     is_sustained: bool
     peak_amplitude: float = 0.0
     record_duration_s: float = 0.0
+    updated_duration_s: float = 0.0
+    """The time from the onset to the latest amplitude update."""
 
 
 class Track:
@@ -126,6 +132,7 @@ class Track:
         self.clock_error_s = error_s if abs(error_s) > _CLOCK_ERROR_S_MIN else 0.0
         self._magnitude_max = -math.inf
         self._has_decayed = False
+        self._backlog_end_time = -math.inf
         self._node_frequencies_hz: dict[int, float] = {}
         self.phase_hint = PhaseHint.UNKNOWN
         self._set_wave(candidate.wave, thin_data(candidate.data))
@@ -181,32 +188,46 @@ class Track:
         return self._picks.has_amplitude_updates and self._magnitude_max < magnitude_min
 
     def add_certified_state(self, event: Solution) -> None:
-        """Use `event` for the time before this track, whose first state may include a later quake."""
+        """Use `event` for the time before this track, whose first state may include a later quake.
+
+        A backlog arrives in parts, so `event` also replaces the states until that is complete.
+        """
         self._history.insert(0, ShakingState(-math.inf, event, is_sustained=False))
+        if self.start_time - self.onset.time > UPDATE_DURATIONS_S[-1]:
+            self._backlog_end_time = self.start_time + _BACKLOG_TRANSFER_S
 
     def adopt_identity(self, event: Solution) -> None:
         self.onset = get_onset(event)
         self.solution = replace(self._build_solution(), separation_ms=event.separation_ms)
 
     def get_state_before(self, time: float) -> ShakingState:
+        if time < self._backlog_end_time:
+            return self._history[0]
         return self._history[max(bisect(self._history, time, key=attrgetter("time")) - 1, 0)]
 
-    def measure_s_delay_s(self, later_arrivals: FloatArray) -> float:
-        """Return the median time from P to S, or infinity if no S wave was picked before `later_arrivals`.
+    def is_sustained_until(self, later: "Track") -> bool:
+        """Return whether amplitude updates have shown that the shaking lasted until the onset of `later`.
 
-        A site whose P pick was horizontal does not count, since its sensor may be on its side.
+        While a node shakes, each update at most doubles its record. A failover or a partition can lose them.
         """
-        picks, s_times = self._picks, np.full(self._sites.site_count, -np.inf)
-        is_s_pick = (picks.phase_hints == PhaseHint.S) & (picks.claims != UNCLAIMED)
-        is_s_pick |= (picks.phase_hints == PhaseHint.UNKNOWN) & (picks.claims == self._number)
-        is_s_pick &= picks.times > self.site_times[picks.sites]
-        is_s_pick &= picks.times < later_arrivals[picks.sites] - _S_PICK_LEAD_S_MIN
-        np.maximum.at(s_times, picks.sites[is_s_pick], picks.times[is_s_pick])
-        is_counted = self.site_has_pick & ~self.site_is_horizontal
-        delays_s = (s_times - self.site_times)[is_counted & np.isfinite(s_times)]
-        if len(delays_s) < max(QUORUM_SITE_COUNT, _S_PICKING_SHARE_MIN * is_counted.sum()):
-            return math.inf
-        return compute_median(delays_s).item()
+        state = self.get_state_before(later.onset.time)
+        elapsed_s = later.onset.time + min(later.clock_error_s, 0.0) - self.onset.time
+        due_s = 2 * state.updated_duration_s * (1 + _UPDATE_INTERVAL_AGE_SHARE) + _UPDATE_DELAY_S_MAX
+        return state.is_sustained and elapsed_s < due_s
+
+    def measure_s_delay_s(self, later_arrivals: FloatArray) -> float:
+        """Return the median time from P to S, or infinity if no S wave was picked before `later_arrivals`."""
+        picks, rows = self._picks, self._find_s_wave_rows(later_arrivals - _S_PICK_LEAD_S_MIN)
+        delays_s = picks.times[rows] - self.site_times[picks.sites[rows]]
+        return compute_median(delays_s).item() if len(rows) else math.inf
+
+    def has_own_s_wave(self) -> bool:
+        """Return whether a stronger wave has followed at the time of S, which shows that this one is P."""
+        rows = select_evenly(self._find_s_wave_rows(self._windows.s_end), RECORD_COUNT_MAX)
+        if not len(rows):
+            return False
+        amplitude_min = _S_TRIGGER_RATIO_MIN * compute_median(self.onset_shaking.trigger_amplitudes).item()
+        return 0 < amplitude_min < statistics.median(self._picks.get_trigger_amplitudes(rows))
 
     def update(
         self, now: float, other_quakes: Sequence["Track"], untracked_arrivals: Sequence[FloatArray]
@@ -287,6 +308,22 @@ class Track:
         is_s_pick: BoolArray = is_late & (picks.phase_hints == PhaseHint.S) & (self.phase_hint is PhaseHint.P)
         return is_s_pick
 
+    def _find_s_wave_rows(self, end_times: FloatArray) -> IndexArray:
+        """Return each site's last S pick before its `end_times`, or no rows if too few sites have one.
+
+        A site whose P pick was horizontal does not count, since its sensor may be on its side.
+        """
+        picks, is_counted = self._picks, self.site_has_pick & ~self.site_is_horizontal
+        is_s_pick = (picks.phase_hints == PhaseHint.S) & (picks.claims != UNCLAIMED)
+        is_s_pick |= (picks.phase_hints == PhaseHint.UNKNOWN) & (picks.claims == self._number)
+        is_s_pick &= (self.site_times[picks.sites] < picks.times) & (picks.times < end_times[picks.sites])
+        rows = np.flatnonzero(is_s_pick & is_counted[picks.sites])
+        rows = rows[(-picks.times[rows]).argsort()]
+        rows = rows[mark_first_occurrences(picks.sites[rows], self._sites.site_count)]
+        return (
+            rows if len(rows) >= max(QUORUM_SITE_COUNT, _S_PICKING_SHARE_MIN * is_counted.sum()) else rows[:0]
+        )
+
     def _list_undecided_arrivals(self, now: float) -> list[FloatArray]:
         """Return the site times of renewed shaking, if any, that may yet be confirmed as another quake."""
         picks, times = self._picks, np.full(self._sites.site_count, np.inf)
@@ -335,7 +372,7 @@ class Track:
         self.site_is_horizontal[candidate.sites] = self._picks.phase_hints[candidate.rows] == PhaseHint.S
         self._windows = build_phase_windows(self.wave, self._sites.positions, self.site_times, self._picks)
         shaking = SiteRecords(self._picks, select_evenly(candidate.rows, count_max), other_arrivals)
-        self._observations = shaking.observations
+        self._observations, self._last_update_time = shaking.observations, shaking.last_update_time
         for item in shaking.observations:
             if item.frequency_hz and 0 < item.duration_s <= _FREQUENCY_DURATION_S_MAX:
                 self._node_frequencies_hz[item.node_index] = item.frequency_hz
@@ -358,7 +395,8 @@ class Track:
     def _build_state(self, now: float) -> ShakingState:
         is_sustained = self._picks.has_amplitude_updates and not self._has_decayed
         duration_s = max(item.duration_s for item in self._observations)
-        return ShakingState(now, self.solution, is_sustained, self.peak_amplitude, duration_s)
+        updated_s = max(self._last_update_time - self.onset.time, 0.0)
+        return ShakingState(now, self.solution, is_sustained, self.peak_amplitude, duration_s, updated_s)
 
     def _build_solution(self) -> Solution:
         site_count = int(np.count_nonzero(self.site_has_pick))
