@@ -10,7 +10,8 @@ never arrived.
 **Fix:** It grows by 1 MiB a day, about 10,000 picks.
 
 **Follow-up:** The catalog still acknowledged and discarded every pick that was dated after the revocation: those of a node that kept
-running, and earlier ones of a node whose clock was ahead. The filter stopped no thief, who can sign any date, and was removed. The
+running, and earlier ones of a node whose clock was ahead. They are now kept among the unverified records, within the quota. Listing them
+with the other picks was tried first, and undone: released documents promise that `/v1/picks` omits them. The
 quota also shrank if the revocation had been recorded while the catalog's clock was ahead, and the station checks read marked picks.
 
 **Cost:** A stolen key can store that much each day. Its picks stay marked, and the review ignores them.

@@ -85,7 +85,7 @@ async def test_emergency_evidence_must_be_a_quorum_within_one_roster_version(tmp
         assert "quorum in no roster version" in (await fetch_unverified_records(network))[0]["reason"]
 
 
-async def test_revoked_key_delivers_every_saved_pick_marked_and_within_a_quota(network, monkeypatch):
+async def test_revoked_key_delivers_only_earlier_picks_marked_and_within_a_quota(network, monkeypatch):
     monkeypatch.setattr(roster_history, "REVOKED_UPLOAD_BYTES_MAX", 1000)
     delivered, undelivered, later = (
         network.build_pick(3, time.time() + offset_s) for offset_s in (-9, -5, 900)
@@ -99,13 +99,15 @@ async def test_revoked_key_delivers_every_saved_pick_marked_and_within_a_quota(n
         await network.upload_records(3, picks=[network.build_pick(3) for _ in range(10)])
     ).cursor == cursor
 
-    assert await network.fetch_pick_keys() == network.get_pick_keys([delivered, undelivered, later])
-    assert await network.fetch_pick_keys(after_revocation="true") == network.get_pick_keys(
-        [undelivered, later]
-    )
+    assert await network.fetch_pick_keys() == network.get_pick_keys([delivered, undelivered])
+    assert await network.fetch_pick_keys(after_revocation="true") == network.get_pick_keys([undelivered])
     assert await network.fetch_pick_keys(after_revocation="false") == network.get_pick_keys([delivered])
-    assert await network.fetch_ingest_count("upload", "revoked") == 1
-    assert [record["kind"] for record in await fetch_unverified_records(network)] == ["snapshot"]
+    assert await network.fetch_ingest_count("pick", "revoked") == 1
+    await network.publish_roster()
+    await network.upload_records(0)
+    records = await fetch_unverified_records(network)
+    assert sorted(record["kind"] for record in records) == ["pick", "snapshot"]
+    assert await network.fetch_pick_keys() == network.get_pick_keys([delivered, undelivered])
     with open_database(network.config) as database:
         assert database.read(select_node_statuses)[0].health.sensor_state == "stalled"
 
@@ -194,9 +196,7 @@ async def test_restored_catalog_dates_roster_changes_by_their_publication(tmp_pa
         assert not (
             await network.upload_records(1, certificates=[network.build_certificate("e1")])
         ).is_revoked
-        assert await network.fetch_pick_keys(after_revocation="true") == network.get_pick_keys(
-            [earlier, later]
-        )
+        assert await network.fetch_pick_keys() == network.get_pick_keys([earlier])
     run_catalog_command(network.config, "export-event", "e1", tmp_path / "export")
     assert f"node-2,site-2,{former_latitude}" in (tmp_path / "export/stations.csv").read_text()
 

@@ -33,7 +33,7 @@ from quakemesh.catalog.node_store import (
 )
 from quakemesh.catalog.pick_store import insert_picks
 from quakemesh.catalog.review.windows import queue_windows
-from quakemesh.catalog.roster_history import charge_revoked_upload, record_roster
+from quakemesh.catalog.roster_history import charge_revoked_upload, record_roster, select_revocation_time
 from quakemesh.catalog.unverified_store import RECORD_KINDS, UnverifiedRecord
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Certificate, EpochChange
@@ -151,7 +151,9 @@ class _Transaction:
             self._revised_times += list_revised_times(status, gaps)
             self._warnings += list_new_warnings(status, updated)
             status = updated
-        elif not self._charge_quota(node_index, upload):
+        elif self._charge_quota(node_index, upload):
+            upload = self._separate_later_picks(node_index, upload)
+        else:
             self.counts["upload", "revoked"] += 1
             return status
         self._picks += [pick for pick in upload.picks if pick not in invalid_picks]
@@ -171,6 +173,20 @@ class _Transaction:
         records = (*upload.picks, *upload.certificates, *upload.snapshots)
         byte_count = sum(len(msgspec.msgpack.encode(record)) for record in records)
         return charge_revoked_upload(self._connection, node_index, byte_count, self._time_ms)
+
+    def _separate_later_picks(self, node_index: int, upload: Upload) -> Upload:
+        """Return `upload` without the picks from after the revocation, which stay unverified for good."""
+        revocation_time = select_revocation_time(self._connection, self._roster, node_index)
+        for pick in upload.picks:
+            if pick.arrival_time > revocation_time:
+                item = UnverifiedRecord(
+                    node_index, pick, "it was made after its node's revocation", self._time_ms
+                )
+                unverified_store.insert_unverified_record(self._connection, item, 0)
+                self.counts["pick", "revoked"] += 1
+        return replace(
+            upload, picks=tuple(pick for pick in upload.picks if pick.arrival_time <= revocation_time)
+        )
 
     def _apply_record(self, sender_index: int, record: Record, received_time_ms: int) -> None:
         try:
