@@ -17,6 +17,7 @@ from quakemesh.member import roster_sync
 from quakemesh.member.endpoint import MeshConfig, open_endpoint
 from quakemesh.member.environment import Environment
 from quakemesh.member.roster_sync import ensure_roster, run_roster_sync, supply_roster
+from quakemesh.protocol.catalog_key_file import add_catalog_key
 from quakemesh.protocol.keys import read_signing_key, write_signing_key
 from quakemesh.protocol.roster import Roster, build_roster
 from quakemesh.protocol.roster_transfer import (
@@ -225,6 +226,8 @@ async def test_offline_member_follows_two_rotations_and_nobody_follows_a_fork(ne
     keys = [network.signing_key, *(SigningKey.generate() for _ in range(5))]
     rotated = sign_rotated_roster(network.members, keys[:3])
     fork = sign_rotated_roster(network.members, [keys[0], *keys[3:]])
+    for key in keys:
+        add_catalog_key(network.config.roster_file.parent, key)
     catalog_file = RosterFile(network.config)
 
     replace_file(network.config.roster_file, rotated.data, 0o600)
@@ -241,9 +244,9 @@ async def test_offline_member_follows_two_rotations_and_nobody_follows_a_fork(ne
 
 
 async def test_member_that_followed_a_fork_recovers_when_it_is_given_the_new_key(network, config):
-    rotated, fork = (
-        sign_rotated_roster(network.members, [network.signing_key, SigningKey.generate()]) for _ in range(2)
-    )
+    keys = [SigningKey.generate() for _ in range(2)]
+    rotated, fork = (sign_rotated_roster(network.members, [network.signing_key, key]) for key in keys)
+    add_catalog_key(network.config.roster_file.parent, keys[0])
     replace_file(network.config.roster_file, rotated.data, 0o600)
     config.roster_file.write_bytes(fork.data)
     async with network.serve_catalog():
