@@ -27,3 +27,9 @@ roster and reaching the registrar. A roster of a retired key is refused, since a
 
 **Test:** `tests/administration/test_roster_recovery.py`, which replaces the expected failure in `test_restore.py` (that
 one ran no registrar), and `test_two_restores_from_one_roster_use_different_versions`
+
+**After review:** The tester of this fix (a model) found two gaps. After a lost committee reset the members kept their
+epoch, which the catalog and new subscribers refused. The next roster now vouches for the recovered epochs, appoints a
+committee above them, and keeps a lost `finish-upgrade`. And the restart for a new index discarded that node's own
+offer, which is now sent first. Tests: `test_lost_committee_resets_are_vouched_for_and_superseded`,
+`test_member_offers_its_roster_before_it_restarts`.

@@ -21,6 +21,7 @@ from quakemesh.formats.toml_file import read_toml
 from quakemesh.http.client import send_request
 from quakemesh.member.endpoint import open_endpoint
 from quakemesh.member.environment import Environment
+from quakemesh.member.roster_offer import RosterOfferQueue
 from quakemesh.member.roster_sync import run_roster_sync
 from quakemesh.node.config import NodeConfig
 from quakemesh.protocol.picks import sign_pick
@@ -163,3 +164,34 @@ async def test_roster_of_a_retired_key_is_refused(organizer, restore_server):
         with pytest.raises(OSError, match="not signed with the current key"):
             await asyncio.to_thread(send_request, url, body)
     assert "revoked" not in organizer.run_command("list")
+
+
+async def test_lost_committee_resets_are_vouched_for_and_superseded(organizer, restore_server):
+    organizer.publish_roster("--reset-committee")
+    restore_server("home-0")
+    organizer.register_members("home-6")
+    organizer.publish_roster()
+    async with run_services(organizer), run_member(organizer, "home-0") as (node, _):
+        lost_epochs = node.roster.root_epochs
+        await wait_until(lambda: node.roster.initial_epoch.number > lost_epochs[-1].number)
+    assert set(lost_epochs) < set(node.roster.root_epochs)
+    assert node.chain.current == node.roster.initial_epoch
+    organizer.register_members("home-7")
+    assert organizer.publish_roster().initial_epoch == node.roster.initial_epoch
+
+
+async def test_member_offers_its_roster_before_it_restarts(organizer, restore_server, monkeypatch):
+    organizer.register_members("home-6")
+    (organizer.root / "home-0/roster.bin").write_bytes(organizer.publish_roster().data)
+    organizer.run_command("revoke", "home-5")
+    restore_server("home-6")
+    organizer.register_members("home-7")
+    organizer.publish_roster()
+    async with run_services(organizer):
+        async with run_member(organizer, "home-0") as (node, _):
+            await wait_until(lambda: len(node.roster) == 8)
+        monkeypatch.setattr(RosterOfferQueue, "send_offers", lambda _self: asyncio.sleep(3600))
+        async with run_member(organizer, "home-6") as (_, task):
+            with pytest.raises(InputError, match="index 7 instead of 6"):
+                await asyncio.wait_for(task, 30)
+    assert "1 revoked" in organizer.run_command("list")

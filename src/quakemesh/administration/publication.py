@@ -16,6 +16,7 @@ from quakemesh.administration.roster_adoption import adopt_roster
 from quakemesh.administration.roster_query import fetch_newest_roster
 from quakemesh.errors import InputError
 from quakemesh.protocol.alerts import COMMITTEE_SIZE
+from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.roster import Member, Roster, build_roster
 from quakemesh.protocol.roster_header import RosterTimeline
@@ -110,7 +111,12 @@ def _build_next_roster(
     reset_committee: bool = False,
     finish_upgrade: bool = False,
 ) -> tuple[int, bytes]:
-    is_upgrade_finished = previous is None or previous.is_upgrade_finished or finish_upgrade
+    predecessors = [] if previous is None else [previous]
+    if previous is not None and registry.get_version_min():
+        predecessors.insert(0, Roster(registry.get_restored_state().roster_content, previous.network_key))
+    is_upgrade_finished = (
+        previous is None or finish_upgrade or any(roster.is_upgrade_finished for roster in predecessors)
+    )
     members = registry.list_roster_members()
     # Rounding changes the cells, and members with release 0.1 would switch to them minutes apart.
     if is_upgrade_finished:
@@ -141,11 +147,16 @@ def _build_next_roster(
         return version, build()
     _validate_successor(network, previous, members)
     candidate = Roster(build(previous.initial_epoch), previous.network_key)
-    if reset_committee:
-        epoch = select_new_committee(previous, candidate)
+    root_epochs = dict.fromkeys(epoch for roster in predecessors for epoch in roster.root_epochs)
+    # Members may follow either side of a lost reset, and its indexes may have other owners now.
+    has_lost_reset = any(
+        epoch.number % EPOCHS_PER_ROOT == 0 for epoch in root_epochs.keys() - previous.root_epochs
+    )
+    if reset_committee or (has_lost_reset and is_upgrade_finished):
+        epoch = select_new_committee(max(predecessors, key=lambda item: item.initial_epoch.number), candidate)
     else:
         epoch = select_initial_epoch(network, previous, candidate)
-    return version, build(epoch, root_epochs=tuple(dict.fromkeys((*previous.root_epochs, epoch))))
+    return version, build(epoch, root_epochs=tuple(root_epochs | {epoch: None}))
 
 
 def _round_positions(members: Iterable[Member]) -> list[Member]:

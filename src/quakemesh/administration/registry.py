@@ -220,8 +220,8 @@ class Registry:
         rows = {"recovered": roster_version, "restored": msgspec.msgpack.encode(state)}
         if skips_versions:
             rows["version_min"] = roster_version + random.choice(_SKIPPED_VERSION_COUNTS)
-        elif roster_version > self.get_published_version():
-            self._record_change()  # Its holders follow only a higher version.
+        else:
+            self._record_change()  # The next roster must exceed its version, and continue its epochs.
         self._connection.executemany("REPLACE INTO flags VALUES (?, ?)", rows.items())
 
     def get_published_version(self) -> int:

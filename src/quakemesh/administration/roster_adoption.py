@@ -73,7 +73,11 @@ def adopt_superseded_roster(registry: Registry, roster: Roster) -> list[str]:
         if merged != known:
             registry.save_entry(merged)
             changed_ids.append(merged.node_id)
-    state = replace(base, entries=base.entries | {entry.node_id: entry for entry in entries})
+    state = replace(
+        base,
+        roster_content=bytes(roster.data),
+        entries=base.entries | {entry.node_id: entry for entry in entries},
+    )
     registry.save_restored_state(state, roster.version, skips_versions=False)
     return changed_ids
 

@@ -38,15 +38,20 @@ class RosterOfferQueue:
     async def send_offers(self) -> None:
         while await self._is_pending.wait():
             await asyncio.sleep(self._retry_interval_s * random.uniform(0, 0.1))
-            assert self._registrar_url is not None and self._roster is not None
-            try:
-                await run_in_daemon_thread(partial(_offer_roster, self._registrar_url, self._roster))
-            except (OSError, VerificationError) as error:
-                logger.info("cannot offer a roster to the registrar", extra={"error": error})
+            await self.send_pending_offer()
+            if self._is_pending.is_set():
                 await asyncio.sleep(self._retry_interval_s)
-            else:
-                self._roster = None
-                self._is_pending.clear()
+
+    async def send_pending_offer(self) -> None:
+        if self._registrar_url is None or self._roster is None:
+            return
+        try:
+            await run_in_daemon_thread(partial(_offer_roster, self._registrar_url, self._roster))
+        except (OSError, VerificationError) as error:
+            logger.info("cannot offer a roster to the registrar", extra={"error": error})
+        else:
+            self._roster = None
+            self._is_pending.clear()
 
 
 def _offer_roster(registrar_url: str, roster: Roster) -> None:

@@ -211,6 +211,7 @@ class _RosterUpdater:
                     f"roster version {roster.version} of a restored server gives this member "
                     f"index {node_index} instead of {node.node_index}; start it again"
                 )
+                await self.offers.send_pending_offer()
                 self.fatal_errors.put_nowait(InputError(message))
                 return
             # Computed in advance, because it would stall the event loop.
