@@ -207,7 +207,7 @@ class Pilot:
         _logger.info("started %s", machine.name)
         self.record.outages = [
             replace(outage, end_time=min(outage.end_time, time.time()))
-            if outage.member_id == machine.name
+            if (outage.member_id, outage.kind) == (machine.name, "kill")
             else outage
             for outage in self.record.outages
         ]

@@ -99,6 +99,7 @@ async def revoke_nodes(pilot, nodes=None):
 async def _remove_nodes(pilot, nodes, *arguments):
     for node in nodes:
         pilot.removed_machines.add(node)
+        pilot.record.revocation_times[node.name] = time.time()
         pilot.record.outages.append(Outage(node.name, "offline", time.time(), math.inf))
     await pilot.run_command("network", *arguments)
 

@@ -10,6 +10,7 @@ from quakemesh.http.client import send_request
 from quakemesh.simulation.checker.verdict import Verdict
 
 _DELIVERY_WINDOW_S = 5.0
+_LATER_PICK_REASON = "it was made after its node's revocation"
 
 
 def check_operations(pilot, truth, deliveries, catalog):
@@ -109,7 +110,7 @@ def check_shadow_mode(pilot, catalog):
 
 
 def check_unverified_records(pilot):
-    """The catalog verifies every upload, except the snapshots of revoked nodes."""
+    """The catalog verifies every upload, except the snapshots and later picks of revoked nodes."""
     if "quakemesh_catalog_unverified_records" not in pilot.catalog.fetch_text("/metrics"):
         return  # Release 0.1.0 keeps no such records.
     url = f"{pilot.catalog.url}/v1/unverified-records?limit=1000"
@@ -117,7 +118,8 @@ def check_unverified_records(pilot):
     reasons = [
         (item["node_id"], item["kind"], item["reason"])
         for item in json.loads(send_request(url, None, 2**24, token=pilot.operator_token))["records"]
-        if item["node_id"] not in revoked_ids or item["kind"] != "snapshot"
+        if item["node_id"] not in revoked_ids
+        or (item["kind"] != "snapshot" and item["reason"] != _LATER_PICK_REASON)
     ]
     yield not reasons, f"the catalog could not verify {reasons}"
 

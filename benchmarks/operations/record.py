@@ -63,6 +63,8 @@ class Record:
     exemptions: list = field(default_factory=list)
     exclusions: list = field(default_factory=list)
     """The exemptions in which a node's picks must not count: quarantines and revocations."""
+    revocation_times: dict = field(default_factory=dict)
+    """When each node's `revoke` or `replace` began. Only its later picks may be missing from the catalog."""
     shadow_interval: tuple = (math.inf, math.inf)
     """Its quakes are not part of the `History`, because they must warn nobody."""
     cancelled_event_ids: list = field(default_factory=list)
@@ -156,6 +158,8 @@ def build_history(pilot, deliveries, catalog, end_time):
     shadow_ids = record.list_shadow_event_ids()
     deliveries = [item for item in deliveries if item[-1]["event_id"] not in shadow_ids]
     receipts = list(_list_receipts(pilot, deliveries, get_node_id))
+    picks = [convert_pick(pick, get_node_id) for pick in record.picks]
+    catalog_keys = {pick.key for pick in catalog.picks}
     return History(
         stations=[world.get_station(item.position, item.station_id) for item in placements],
         end_time=end_time,
@@ -164,7 +168,12 @@ def build_history(pilot, deliveries, catalog, end_time):
             for quake in world.true_quakes
             if not record.is_in_shadow_mode(quake.origin_time)
         ],
-        picks=[_observe_pick(pilot, convert_pick(pick, get_node_id)) for pick in record.picks],
+        picks=[
+            _observe_pick(pilot, pick)
+            for pick in picks
+            if pick.key in catalog_keys
+            or pick.arrival_time < record.revocation_times.get(pick.node_id, math.inf)
+        ],
         receipts=receipts,
         outages=list(_list_outages(record)),
         exemptions=[

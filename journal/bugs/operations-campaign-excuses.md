@@ -4,8 +4,8 @@
 
 | Excuse | Now |
 |---|---|
-| A revoked or replaced node's undelivered picks were booked as a lost disk. | All must be catalogued. A node that was off returns at the end to deliver them. |
-| A revoked node's picks could stay unverified. | They fail the trial. |
+| A revoked or replaced node's undelivered picks were booked as a lost disk. | All from before the command must be catalogued. A node that was off returns at the end to deliver them. |
+| A revoked node's picks could stay unverified. | Only those made after the revocation may, as the guarantees say. |
 | No alert was expected from a node for 3 s after each start. By mistake, the roster's spread time was added, which made it at least 15.5 s. | Removed, after [the warm-up was shortened](picker-blind-after-start-or-gap.md). |
 | A node's warning ID was derived from the true quake. | Nodes log their own. |
 | New, moved and released nodes were exempt until 12.5 s had passed without a fault on any member. | Only a partition, or a catalog that no member reaches, extends the 12.5 s. |

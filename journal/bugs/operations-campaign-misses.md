@@ -6,7 +6,7 @@ The failures of earlier runs were not repeated exactly, because each trial has n
 | Failure | Cause | State |
 |---|---|---|
 | The upgrade from 0.1.0 missed 3 of 35 quakes (seed 7900). | Each time, the one upgraded associator proposed the quake, and the two on 0.1.0 did not. The same trial on 0.1.0 alone missed 2 of 30. | It ends with the second associator's upgrade. Accepting one proposal was rejected, because one stolen key could then raise an alert. |
-| In virtual time, two sides of a partition alerted after 2.8 and 3.3 s (`benchmarks.operations.virtual 311 1 --only partition`). | In the first, two associators started 0.1 s before the P wave. Their backlog showed no decay of the previous quake, so they took the new one for more of its rupture. | Open |
+| In virtual time, two sides of a partition alerted after 2.8 and 3.3 s (`benchmarks.operations.virtual 311 1 --only partition`). | In the first, two associators started 0.1 s before the P wave. Their backlog showed no decay of the previous quake, so they took the new one for more of its rupture. | Fixed in the tracker |
 | Alerts took 1.53 and 1.57 s (`mixed` 8404). | The 32 processes shared two cores with other work. In those 4 s, a member waited 1.8 and 2.3 s for a core; the median of all quakes was 1.35 s. | Saturated CPUs delay alerts. `trial.log` now has this wait for each quake. It excuses nothing. |
 | An alert took 1.85 s (`mixed` 8405). | Probably the same: the catalog started, and every member installed a roster, during the P wave. With such a roster change in virtual time, 32 alerts took at most 0.76 s. | As above |
 | Quakes just after all nodes restarted | [The picker's warm-up](picker-blind-after-start-or-gap.md) | Fixed |

@@ -127,8 +127,7 @@ async def test_faulty_sensor_is_reported_and_its_silence_is_no_evidence(configs,
     assert f"sensor   PROBLEM  {expected_text}" in output
 
 
-async def test_node_is_no_witness_from_its_first_heartbeat_until_its_picker_is_ready(configs, monkeypatch):
-    monkeypatch.setattr("quakemesh.seismology.picking.picker.compute_warm_up_s", lambda _: 3.0)
+async def test_node_is_no_witness_from_its_first_heartbeat_until_its_picker_is_ready(configs):
     reports, run_timers = [], MeshNode.run_timers
 
     def record_state(node, now, *arguments):

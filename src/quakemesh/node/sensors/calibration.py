@@ -22,7 +22,7 @@ from quakemesh.node.sensors.checks import (
 from quakemesh.node.sensors.config import SensorConfig
 from quakemesh.node.sensors.feed import BlockStream
 from quakemesh.protocol.waveforms import select_valid_samples
-from quakemesh.seismology.picking.picker import Picker, compute_warm_up_s
+from quakemesh.seismology.picking.picker import WARM_UP_S, Picker
 from quakemesh.seismology.types import SampleBlock
 
 SAMPLE_COUNT_MIN = 30
@@ -92,7 +92,7 @@ def _measure_armed_share(blocks: Sequence[SampleBlock]) -> float:
     for block in blocks:
         picker.process_block(block)
         block_s = len(block.vertical) / block.sample_rate_hz
-        armed_s += block_s * (picker.is_armed or duration_s < compute_warm_up_s(block.sample_rate_hz))
+        armed_s += block_s * (picker.is_armed or duration_s < WARM_UP_S)
         duration_s += block_s
     return armed_s / duration_s
 

@@ -30,6 +30,7 @@ from quakemesh.seismology.types import AmplitudeUpdate, PhaseHint, SampleBlock, 
 STA_S = 0.1
 LTA_S = 10.0
 TRIGGER_RATIO = 4.0
+WARM_UP_S = 3.0
 CONFIRMATION_S = 0.03
 GLITCH_TIMEOUT_S = 0.3
 GAP_S_MAX = 0.25
@@ -41,9 +42,9 @@ _JITTER_S_MAX = 0.105
 _STA_LENGTH_MIN = 8
 _CONFIRMATION_LENGTH_MIN = 2
 # The LTA starts as a mean of all samples, so the STA cannot exceed it `TRIGGER_RATIO` times any sooner.
-_WARM_UP_STA_COUNT = TRIGGER_RATIO + 1
-# The first seconds can be a lull in a site's noise, so a higher noise floor applies to them.
-_INITIAL_S, _INITIAL_NOISE_FLOOR_M_S2 = 3.0, 0.002
+_READY_STA_COUNT = int(TRIGGER_RATIO) + 1
+# The warm-up can be a lull in a site's noise, so a higher noise floor applies to it.
+_INITIAL_NOISE_FLOOR_M_S2 = 0.002
 _RETEST_INTERVAL_S = 0.01
 _DEGLITCHED_RATIO = 2.5
 # At these times (s) after a crossing, a lower ratio over all its samples confirms a weak onset. The longer
@@ -66,12 +67,8 @@ class _Crossing:
     is_whitened: bool
 
 
-def compute_warm_up_s(sample_rate_hz: float) -> float:
-    return _WARM_UP_STA_COUNT * max(STA_S, _STA_LENGTH_MIN / sample_rate_hz)
-
-
 class Picker:
-    """Picks one sensor's stream. Each new sample rate starts a warm-up of `compute_warm_up_s`."""
+    """Picks one sensor's stream. For `WARM_UP_S` at each new sample rate, it picks only clear onsets."""
 
     def __init__(self) -> None:
         self._stream: _StreamPicker | None = None
@@ -109,15 +106,15 @@ class _StreamPicker:
         # Halfway between two samples, where rounding errors cannot change the comparison.
         self._gap_s_max = (self._count_samples(GAP_S_MAX) + 0.5) / sample_rate_hz
         self._latest_time = self._end_time = start_time
-        self._ready_count = self._count_samples(compute_warm_up_s(sample_rate_hz))
+        self._ready_count = min(_READY_STA_COUNT * self._sta_length, self._count_samples(WARM_UP_S))
         """An earlier crossing may be shaking that began before the first sample, or inside a gap."""
-        self._initial_count = self._count_samples(_INITIAL_S)
+        self._initial_count = self._count_samples(WARM_UP_S)
         self._crossing: _Crossing | None = None
         self._trackers: list[AmplitudeTracker] = []
 
     @property
     def is_armed(self) -> bool:
-        is_ready = self._sta_lta.sample_count >= self._ready_count
+        is_ready = self._sta_lta.sample_count >= max(self._ready_count, self._initial_count)
         return is_ready and self._measure_gap_s(self._end_time) <= self._gap_s_max
 
     def iterate_outputs(self, block: SampleBlock) -> Iterator[tuple[int, Trigger | AmplitudeUpdate]]:
