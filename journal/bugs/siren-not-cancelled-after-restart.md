@@ -7,7 +7,7 @@
 - **Fix:** The mesh reports the trusted versions that it does not deliver, and the siren matches them with its history.
   A slow read completes in the background, and the history holds 64 entries. The alarm state follows merges, so the
   survivor's cancellation also ends an alarm under a merged ID.
-- **Without a history,** the node cancels each past alert that reaches its threshold, as gateways do. It first waits 2 s for
+- **Without a history,** the node runs the command for each past cancellation, since any may have sounded. It first waits 2 s for
   the other past alerts, so that an old cancellation does not stop a recent real alarm.
 - **Cost:** A larger history file. A new node runs `cancel_command` once for each such cancellation of the last day.
   Still open: a node whose file is readable, but lacks the alarm because that write failed, does not cancel after a restart.

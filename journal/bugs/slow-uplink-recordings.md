@@ -6,6 +6,6 @@
 - **Fix:** If the request fails, the node sends parts of 8 kB, which need 4.5 kbit/s by calculation. The catalog joins them in
   memory, and confirms only the stored whole.
 - **Rejected:** Sending a shortened recording, because the node would then count it as delivered.
-- **Cost:** A slow node spends 15 s on the failed request first. The catalog holds up to 256 partial recordings, usually of
-  108 kB. With several catalog processes, the node repeats the parts until one process has them all.
+- **Cost:** A slow node spends 15 s on the failed request first. The catalog holds up to 128 MiB of parts, or over 1,100
+  recordings, and then drops the oldest. With several catalog processes, the node repeats the parts until one process has them all.
 - **Test:** `test_recording_is_uploaded_at_32_kbit_per_s`.

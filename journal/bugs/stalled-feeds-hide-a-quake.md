@@ -10,18 +10,17 @@ Nothing searched again when the feeds were found dead.
 
 **Fix:** The loss of a late site starts a search over all unclaimed picks.
 
-The alert then came after 8.0 s (one run, load average 24), and after 2.2 and 2.7 s with healthy feeds of 6 s packets.
-So late sites are no longer awaited if most timely sites have sustained shaking of three times `strong_shaking_m_s2`.
-By default that is 0.27 to 0.41 m/s², at least seven times the median peak of a generated bus.
+**Still open:** The alert then comes after 8.0 s (one run, load average 24), and after 2.2 and 2.7 s with healthy feeds of 6 s
+packets, against 0.6 s in release 0.2.0.
 
-**Rejected:** Not counting late stations at all. A burst at the homes then sounded every siren, with no fault.
-The first version of the exception let 0.8 m/s² at four sites within 150 m alert, as a tester (a model) showed. It now needs
-mostly timely picks, spread over a radius of at least 200 m.
+| Tried and undone | Gain | Why it failed |
+|---|---|---|
+| Not counting late stations | 0.6 s | A bus sounded every siren. |
+| Not awaiting them at three times `strong_shaking_m_s2` (`efc754a`) | An M5.5 alerted in 0.63 s (one run), and a burst of 0.2 m/s² did not. | Bursts of 0.5 and 0.8 m/s² at four homes alerted in 5 of 5 runs of a tester (a model), against 0 of 2 before. |
+| The same, only for timely picks over a radius of 200 m (`b8184eb`) | It refused those bursts. | They alerted with the homes 450 m apart. |
 
-**Cost:** A local source of that strength and extent can alert if no timely site is outside it, as it can in a compact network.
+Until the late stations report or are found dead, a quake and an equally strong local source give the detector the same input. Any rule
+therefore waits for both or alerts for both.
 
-**Still open:** Weaker shaking waits for the late picks, or until their feeds are found dead. Until then the detector has
-the same input from a quake as from a strong local source, so any rule either waits or alerts for both.
-
-**Test:** `test_quake_alerts_once_late_sensors_are_found_dead` and `test_adjacent_homes_alert_in_time_when_late_feeds_stop`,
-whose cases at 0.25 m/s² are expected to fail.
+**Test:** `test_quake_alerts_once_late_sensors_are_found_dead`. `test_adjacent_homes_alert_in_time_when_late_feeds_stop` is expected
+to fail: its input is that of `test_late_sensors_count_against_a_local_source_only`, which must not alert.

@@ -1,6 +1,6 @@
 """A sensor that picks seconds late is no witness against a quake, but it still counts as working."""
 
-import math
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -8,11 +8,9 @@ from msgspec.structs import replace
 from quakemesh.mesh.roles.aggregator import Aggregator
 from quakemesh.mesh.roles.cell_view import CellView
 from quakemesh.seismology.types import Trigger
+from quakemesh.simulation.city import generate_city_in_area
 from support.mesh.harness import QUAKE, ScriptedCluster
 from tests.mesh.test_silent_test import run_silent_test
-
-BURST_M_S2 = 0.25
-"""Six times the median peak of a generated bus."""
 
 
 def test_network_of_late_sensors_passes_the_silent_test():
@@ -23,18 +21,10 @@ def test_network_of_late_sensors_passes_the_silent_test():
     assert run_silent_test(cluster).get_proof() is not None
 
 
-def limit_amplitudes(output, amplitude_max):
-    names = {"peak_amplitude", "recent_amplitude"}.intersection(output.value.__struct_fields__)
-    amplitudes = {name: min(getattr(output.value, name), amplitude_max) for name in names}
-    return output._replace(value=replace(output.value, **amplitudes))
-
-
-def build_cluster(amplitude_max=BURST_M_S2, layout="district", is_late=True, magnitude=6.0):
+def build_cluster(layout="district", is_late=True):
     """Return a cluster in which 6 neighbors pick, and the hosts of the other 14 nodes."""
-    cluster = ScriptedCluster(quakes=[replace(QUAKE, magnitude=magnitude)], layout=layout, node_count=20)
-    for node in (shaken_nodes := cluster.select_neighbors(6)):
-        outputs = [limit_amplitudes(output, amplitude_max) for output in cluster.get_picker_outputs(node)]
-        cluster.schedule_picker_outputs(node, outputs)
+    cluster = ScriptedCluster(quakes=[replace(QUAKE, magnitude=6.0)], layout=layout, node_count=20)
+    cluster.start_sensors(shaken_nodes := cluster.select_neighbors(6))
     cluster.run_until(1)
     late_hosts = [cluster.hosts[node] for node in cluster.nodes if node not in shaken_nodes]
     for host in late_hosts:
@@ -53,17 +43,23 @@ def test_late_sensors_count_against_a_local_source_only(layout, is_late, event_c
     assert len(cluster.get_event_ids()) == event_count
 
 
+def test_picks_count_if_every_sensor_is_late_or_faulty():
+    cluster = ScriptedCluster(node_count=20)
+    cluster.start_sensors()
+    cluster.disable_sensors(cluster.nodes)
+    for node in cluster.nodes:
+        pick_time_s = cluster.get_picker_outputs(node)[0].emitted_s
+        cluster.schedule_call(
+            pick_time_s, cluster.hosts[node].apply_input, lambda node, now: node.set_sensing(False, now, True)
+        )
+    cluster.assert_promises()
+    assert len(cluster.get_event_ids()) == 1
+
+
 def test_strong_burst_at_late_sensors_does_not_alert():
-    cluster, _ = build_cluster(math.inf)
+    cluster, _ = build_cluster()
     for node in cluster.nodes:
         cluster.hosts[node].apply_input(lambda node, now: node.set_sensing(False, now, is_late=True))
-    cluster.run_until(20)
-    assert not cluster.get_event_ids()
-
-
-def test_strong_burst_within_one_block_does_not_alert(monkeypatch):
-    monkeypatch.setattr("quakemesh.seismology.classification.gates._FOOTPRINT_RADII_KM", (1.0, 2.0))
-    cluster, _ = build_cluster(math.inf)
     cluster.run_until(20)
     assert not cluster.get_event_ids()
 
@@ -79,22 +75,12 @@ def test_quake_alerts_once_late_sensors_are_found_dead(delay_s):
     assert len(cluster.get_event_ids()) == 1
 
 
-@pytest.mark.parametrize(
-    "amplitude_max",
-    [
-        math.inf,
-        pytest.param(
-            BURST_M_S2,
-            marks=pytest.mark.xfail(
-                reason="moderate shaking looks like a local source", strict=True, raises=AssertionError
-            ),
-        ),
-    ],
+@pytest.mark.xfail(
+    reason="a dead feed looks like a late one for up to 10 s", strict=True, raises=AssertionError
 )
-@pytest.mark.parametrize("magnitude", [5.0, 6.0])
-def test_adjacent_homes_alert_in_time_when_late_feeds_stop(magnitude, amplitude_max):
-    cluster, _ = build_cluster(amplitude_max, magnitude=magnitude)
-    cluster.run_until(QUAKE.first_p_s + 1.5)
+def test_adjacent_homes_alert_in_time_when_late_feeds_stop():
+    cluster, _ = build_cluster()
+    cluster.run_until(QUAKE.first_p_s + 3)
     assert cluster.get_event_ids()
 
 
@@ -110,17 +96,26 @@ def test_late_sensors_count_against_a_local_source_during_an_upgrade(
 
     handle_message = getattr(receiver_type, method_name)
     monkeypatch.setattr(receiver_type, method_name, handle_known_fields)
-    cluster, _ = build_cluster(math.inf)
+    cluster, _ = build_cluster()
     cluster.run_until(20)
     assert not cluster.get_event_ids()
 
 
 def test_late_sensors_are_no_witnesses_after_their_own_picks():
-    cluster, late_hosts = build_cluster(math.inf)
-    for index, host in enumerate(late_hosts):
-        cluster.run_until(pick_time_s := 2 + index * 5 % 14 * 0.3)
-        host.report_picker_output(Trigger(pick_time_s - index, 0.01, 0.3))
-    cluster.run_until(QUAKE.first_p_s)
+    with patch(
+        "quakemesh.simulation.synthetic_world.generate_city", return_value=generate_city_in_area(30, 60.0, 77)
+    ):
+        cluster = ScriptedCluster(
+            quakes=[replace(QUAKE, first_p_s=28.0)], duration_s=35.0, node_count=30, seed=77
+        )
+        cluster.start_sensors(cluster.nodes[:6])
+    cluster.run_until(1)
+    for node in cluster.nodes[6:]:
+        cluster.hosts[node].apply_input(lambda node, now: node.set_sensing(False, now, is_late=True))
+    for index, node in enumerate(cluster.nodes[6:]):
+        cluster.run_until(pick_time_s := 2 + 0.8 * index)
+        cluster.hosts[node].report_picker_output(Trigger(pick_time_s, 0.01, 0.3))
+    cluster.run_until(28)
     assert not cluster.get_event_ids()
-    cluster.run_until(QUAKE.first_p_s + 2.5)
+    cluster.run_until(30.5)
     assert len(cluster.get_event_ids()) == 1

@@ -168,12 +168,15 @@ async def test_restarted_siren_cancels_only_what_it_sounded_and_sounds_nothing_u
         assert await wait_for_commands(tmp_path, 1) == ["cancel a 0", "sound a 0"]
 
 
-async def test_restarted_siren_cancels_after_the_loss_of_its_history(tmp_path):
+@pytest.mark.parametrize("last_fields", [{}, {"magnitude": 2.0}])
+async def test_restarted_siren_cancels_after_the_loss_of_its_history(tmp_path, last_fields):
     network = Network()
     await sound_and_stop(tmp_path, network.issue_alert())
     SirenHistory(tmp_path).path.unlink()
     async with open_siren(tmp_path) as siren:
-        siren.handle_undelivered_certificate(network.issue_alert(status="cancelled").certificate)
+        siren.handle_undelivered_certificate(
+            network.issue_alert(status="cancelled", **last_fields).certificate
+        )
         await wait_until(lambda: not siren._tasks)
         assert await wait_for_commands(tmp_path, 1) == ["cancel a 0", "sound a 0"]
 
@@ -184,7 +187,10 @@ async def test_old_cancellation_does_not_stop_a_real_alarm_after_the_loss_of_the
         for fields in ({"status": "cancelled", "age_s": 3600}, {"event_id": "real", "age_s": 40}):
             siren.handle_undelivered_certificate(network.issue_alert(**fields).certificate)
         await asyncio.wait(siren._tasks)
-        assert not siren._cancel_tasks and not siren._cancellation_count
+        await asyncio.sleep(0.3)
+        assert await wait_for_commands(tmp_path, 0) == []
+        siren.handle_undelivered_certificate(network.issue_alert("real", status="cancelled").certificate)
+        assert await wait_for_commands(tmp_path, 2) == ["cancel a 0", "cancel real 0"]
 
 
 async def test_cancellation_from_before_the_boot_does_not_stop_a_later_drill(tmp_path):
@@ -195,7 +201,8 @@ async def test_cancellation_from_before_the_boot_does_not_stop_a_later_drill(tmp
         siren.handle_delivery(network.issue_alert("b", drill=True))
         siren.handle_undelivered_certificate(cancellation.certificate)
         await asyncio.wait(siren._tasks)
-        assert not siren._cancellation_count
+        await asyncio.sleep(0.3)
+        assert await wait_for_commands(tmp_path, 1) == ["sound b 1"]
 
 
 async def test_restarted_command_can_release_its_lock(tmp_path, monkeypatch):

@@ -19,7 +19,7 @@ from quakemesh.protocol.upload_encryption import CatalogKeys
 _RECENT_ACTION_COUNT_MAX = 4096
 _RECENT_ACTION_AGE_S_MAX = 3600.0
 _BARRIER_INTERVAL_S = 0.1
-_PARTIAL_RECORDING_COUNT_MAX = 256
+_RECORDING_PART_COUNT_MAX = 16_384
 _PARTIAL_RECORDING_AGE_S_MAX = 3 * 3600.0
 
 
@@ -37,7 +37,7 @@ class Catalog:
         """The operator names and requests that the audit log already has."""
         self.unsaved_actions: list[OperatorAction] = []
         self.recording_parts: TTLCache[tuple[int, bytes], dict[int, bytes]] = TTLCache(
-            _PARTIAL_RECORDING_COUNT_MAX, _PARTIAL_RECORDING_AGE_S_MAX
+            _RECORDING_PART_COUNT_MAX, _PARTIAL_RECORDING_AGE_S_MAX, getsizeof=len
         )
         """By node index and digest. A node sends the parts again until the whole recording is stored."""
         self._barrier_lock = asyncio.Lock()

@@ -22,7 +22,13 @@ import msgspec
 
 from quakemesh.errors import InputError
 from quakemesh.formats.timestamps import format_time
-from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY, Alarm, AlarmAction, Intensity
+from quakemesh.member.alarm import (
+    DEFAULT_ALARM_INTENSITY,
+    Alarm,
+    AlarmAction,
+    Intensity,
+    predict_upper_intensity,
+)
 from quakemesh.mesh.effects import Delivery
 from quakemesh.node.siren_history import SirenHistory
 from quakemesh.protocol.alerts import Certificate
@@ -95,9 +101,7 @@ class Siren:
         self._station = station
         self._alarm = Alarm(station.latitude, station.longitude, config.alarm_intensity)
         self._activations: deque[_Activation] = deque(maxlen=_ACTIVATION_COUNT_MAX)
-        self._unrecorded_alarm = Alarm(
-            station.latitude, station.longitude, config.alarm_intensity, cancels_unknown=True
-        )
+        self._unrecorded_alarm = Alarm(station.latitude, station.longitude, -math.inf, cancels_unknown=True)
         self._unrecorded_activations: deque[_Activation] = deque(maxlen=_ACTIVATION_COUNT_MAX)
         self._restore_deliveries(history.deliveries)
         history.on_loaded = self._restore_deliveries
@@ -109,8 +113,7 @@ class Siren:
 
     def set_station(self, station: Station) -> None:
         self._station = station
-        for alarm in (self._alarm, self._unrecorded_alarm):
-            alarm.set_position(station.latitude, station.longitude)
+        self._alarm.set_position(station.latitude, station.longitude)
 
     def handle_delivery(self, delivery: Delivery) -> None:
         """Start the command that `delivery` calls for, if any, on the running event loop."""
@@ -158,14 +161,15 @@ class Siren:
             self._start_action("cancel", cancellation)
 
     def _handle_unrecorded_delivery(self, delivery: Delivery) -> None:
-        """Without a history, any past alert that reaches the threshold may have sounded before the boot."""
-        alarm, alert = self._unrecorded_alarm, delivery.certificate.alert
+        """Without a history, any past alert may have sounded: its earlier versions are unknown."""
+        alert, station = delivery.certificate.alert, self._station
         if any(map(self._alarm.has_sounded, delivery.event_ids)):
             return
-        for cancellation, _ in alarm.list_actions(delivery):
+        for cancellation, _ in self._unrecorded_alarm.list_actions(delivery):
             self._start_task(self._cancel_unrecorded_alert(cancellation))
         is_recent = time.time() < alert.issued_time + self._config.timeout_s
-        if alert.status == "active" and is_recent and alarm.has_sounded(delivery.warning_id):
+        intensity = predict_upper_intensity(alert.solution, station.latitude, station.longitude)
+        if alert.status == "active" and is_recent and intensity >= self._config.alarm_intensity:
             self._unrecorded_activations.append(_Activation(delivery, time.monotonic(), is_restored=True))
 
     async def _cancel_unrecorded_alert(self, cancellation: Delivery) -> None:

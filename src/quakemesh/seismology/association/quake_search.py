@@ -75,7 +75,7 @@ class QuakeSearch:
         positions = sites.positions[:2, picks.sites[rows]]
         central_rows = rows[np.hypot(*(positions - compute_median(positions)[:, None])) < FOOTPRINT_RADIUS_KM]
         is_one_burst = len(rows) - len(central_rows) <= _STRAY_PICKS_PER_EXPECTED * expected_count
-        if is_one_burst and 2 * len(rows) <= sites.live_site_count:
+        if is_one_burst and 2 * len(rows) <= sites.count_working_sites():
             # Most searches end here, before the cost of a fit.
             return Refusal(Verdict.LOCAL_SOURCES, central_rows) if len(central_rows) >= count_min else None
         return self._test_window(rows, count_min, focus_time + half_window_s, now)

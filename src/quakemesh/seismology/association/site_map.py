@@ -132,18 +132,15 @@ class SiteMap:
         late_sites = set(map(self.get_site, self.late_nodes - self.muted_nodes))
         return self.live_site_count + sum(site is not None and not self.is_live[site] for site in late_sites)
 
-    def are_most_late(self, sites: IndexArray) -> bool:
-        is_timely = self._mark_live_sites(self.muted_nodes | self.late_nodes)
-        return 2 * int(np.count_nonzero(is_timely[sites])) < len(sites)
-
     @contextmanager
     def exclude_late_sites(self, picked_sites: IndexArray) -> Iterator[None]:
         """Count the late sites outside `picked_sites` as not live, unless most of those are late too."""
         previous = self.is_live, self.live_site_count
-        if self.late_nodes and not self.are_most_late(picked_sites):
+        if self.late_nodes:
             is_live = self._mark_live_sites(self.muted_nodes | self.late_nodes)
-            is_live[picked_sites] = self.is_live[picked_sites]
-            self.is_live, self.live_site_count = is_live, int(np.count_nonzero(is_live))
+            if 2 * np.count_nonzero(is_live[picked_sites]) >= len(picked_sites):
+                is_live[picked_sites] = self.is_live[picked_sites]
+                self.is_live, self.live_site_count = is_live, int(np.count_nonzero(is_live))
         try:
             yield
         finally:

@@ -15,8 +15,6 @@ _QUORUM_SEARCH_SITE_COUNTS = (8, 128)
 # The smaller the area, the more strongly a local source can shake most of it.
 _FOOTPRINT_RADII_KM = (0.2, 0.5)
 _FOOTPRINT_SHAKING_RATIOS = (1.5, 1.0)
-# If only late sites could confirm the picks, they are awaited unless the shaking is this much stronger.
-_LATE_MAJORITY_SHAKING_RATIO = 3.0
 _REACHED_NODE_COUNT_MIN = FORGED_NODE_COUNT_MAX + 4
 _OUTER_WITNESS_COUNT_MIN = 3
 _WITNESS_TIMEOUT_S = 0.85
@@ -39,14 +37,8 @@ def is_weak_within_footprint(context: CandidateContext) -> bool:
     if not context.fits_one_footprint:
         return False
     ratio_min = float(np.interp(context.candidate.radius_km, _FOOTPRINT_RADII_KM, _FOOTPRINT_SHAKING_RATIOS))
-    if 2 * context.pick_count <= context.sites.live_site_count + len(context.sites.muted_nodes):
-        return True
     if 2 * context.pick_count <= context.sites.count_working_sites() + len(context.sites.muted_nodes):
-        # One machine can shake a block that strongly, and late picks gain little from not waiting.
-        is_block = context.candidate.radius_km < _FOOTPRINT_RADII_KM[0]
-        if is_block or context.sites.are_most_late(context.candidate.sites):
-            return True
-        ratio_min *= _LATE_MAJORITY_SHAKING_RATIO
+        return True
     # A record that is received late has decayed, but a node extends one only if its shaking has lasted.
     lasting_peaks = [
         item.peak_amplitude * (item.duration_s > UPDATE_DURATIONS_S[-1])
