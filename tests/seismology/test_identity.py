@@ -142,15 +142,18 @@ def count_event_ids(stations, signals):
     return len({alert.event_id for alert in list_alerts(stations, signals)})
 
 
-def add_quake(signals, stations, source_km, peak, seed, delay_s=0.0, p_shares=(0.5, 1.0)):
+def add_quake(
+    signals, stations, source_km, peak, seed, delay_s=0.0, p_shares=(0.5, 1.0), frequencies_hz=(8.0, 4.0)
+):
     """Add a short P and S wave. `p_shares` are the horizontal and the vertical share of `peak` in P."""
+    p_hz, s_hz = frequencies_hz
     for item in observe_wave(stations, source_km):
         key, travel_s = 1000 * seed + item.node_index, item.arrival_time - ORIGIN_TIME
         signal, origin_s = signals[item.node_index], 5 + delay_s
         for packet in (
-            WavePacket(origin_s + travel_s, *(peak * np.array(p_shares)), 8.0, 0.4, 0.3, 0.5, 1.3, key),
+            WavePacket(origin_s + travel_s, *(peak * np.array(p_shares)), p_hz, 0.4, 0.3, 0.5, 1.3, key),
             WavePacket(
-                origin_s + 1.71 * travel_s, 2.2 * peak, 0.9 * peak, 4.0, 0.4, 0.3, 0.6, 1.4, key + 500
+                origin_s + 1.71 * travel_s, 2.2 * peak, 0.9 * peak, s_hz, 0.4, 0.3, 0.6, 1.4, key + 500
             ),
         ):
             signal.samples += packet.compute_acceleration(signal.times)

@@ -37,9 +37,7 @@ _UPDATE_DELAY_S = 0.5
 _LOCATED_UNCERTAINTY_KM = 6.0
 _LOCATED_SITE_COUNT = 12
 _LEAD_S_MIN = 1.0
-_REGIONAL_DISTANCE_RATIO = 4.0
-# An S wave has about 0.5 to 0.8 of the frequency of its P wave.
-_S_FREQUENCY_RATIO_MAX = 0.85
+_REGIONAL_DISTANCE_RATIO = 5.0
 _S_DELAY_MARGIN_S = 1.0
 # Scattering spreads the picks of a distant S wave over seconds.
 _S_DELAY_RATIO_MAX = 1.3
@@ -95,17 +93,18 @@ def is_horizontal_shaking(quake: KnownQuake, track: Track) -> bool:
     """
     if track.phase_hint is not PhaseHint.S:
         # The first few picks of an S wave can be too evenly divided for a hint.
+        was_horizontal = quake.track.site_is_horizontal if quake.track else np.False_
         return (
-            2 * int(track.site_is_horizontal.sum()) >= track.solution.site_count
+            2 * int((track.site_is_horizontal & ~was_horizontal).sum()) >= track.solution.site_count
             and _is_late(quake, track)
-            and not _is_late_p_wave(quake, track)
+            and not _has_ended_before(quake, track)
             and _fits_regional_s_wave(quake, track)
         )
     if track.wave.is_s_wave:
         return True
     duration_s = _compute_rupture_s_max(quake, track) + _CODA_S
     delay_s = compute_median(_compute_line_delays_s(quake, track, np.array(_VP_VS_RATIOS))).min()
-    if delay_s > _measure_s_delay_s_max(quake, track) + duration_s or _is_late_p_wave(quake, track):
+    if delay_s > _measure_s_delay_s_max(quake, track) + duration_s or _has_ended_before(quake, track):
         return False
     solutions = filter(None, (quake.solution, quake.certified_solution))
     is_shaking = any(is_in_shaking(item, track.solution, duration_s) for item in solutions)
@@ -116,9 +115,9 @@ def _fits_regional_s_wave(quake: KnownQuake, track: Track) -> bool:
     """A small network puts a regional quake far too near, so an S wave that is still due can be far later."""
     if math.isfinite(_measure_s_delay_s_max(quake, track)):
         return False
-    limit_s = _REGIONAL_S_DELAY_S_MAX
-    if quake.track is None or quake.track.lacks_frequency or track.lacks_frequency:
-        limit_s = min(limit_s, _REGIONAL_DISTANCE_RATIO * compute_s_delay_s_max(quake.solution))
+    limit_s = min(
+        _REGIONAL_DISTANCE_RATIO * _compute_earlier_s_delay_s_max(quake, track), _REGIONAL_S_DELAY_S_MAX
+    )
     return _has_constant_delay(track, _compute_line_delays_s(quake, track, np.array(_VP_VS_RATIOS)), limit_s)
 
 
@@ -133,17 +132,23 @@ def _is_late(quake: KnownQuake, track: Track) -> bool:
     return track.onset.time - get_onset(quake.solution).time >= _SHARED_WARNING_S_MAX
 
 
-def _is_late_p_wave(quake: KnownQuake, track: Track) -> bool:
-    """Return whether `track` has the P frequency of `quake`, after its decay and its expected S wave."""
+def _has_ended_before(quake: KnownQuake, track: Track) -> bool:
+    """Return whether `track` is late, and both the records and the distance show that the S wave has passed.
+
+    Neither suffices: the P wave of a regional quake also grows, and its distance can be underestimated.
+    """
     if quake.track is None or not _is_late(quake, track):
         return False
     state = quake.track.get_state_before(track.onset.time)
-    solutions = filter(None, (state.solution, quake.certified_solution))
-    return (
-        not state.is_sustained
-        and track.onset.time - quake.track.onset.time > max(map(compute_s_delay_s_max, solutions))
-        and track.frequency_hz >= _S_FREQUENCY_RATIO_MAX * quake.track.frequency_hz
-    )
+    limit_s = _S_DELAY_RATIO_MAX * _compute_earlier_s_delay_s_max(quake, track)
+    is_overdue = track.onset.time - quake.track.onset.time > limit_s
+    return is_overdue and state.has_recorded_s_wave and not state.is_sustained
+
+
+def _compute_earlier_s_delay_s_max(quake: KnownQuake, track: Track) -> float:
+    """Use the estimate before `track`, whose absorbed shaking makes `quake` seem distant."""
+    solution = quake.track.get_state_before(track.onset.time).solution if quake.track else quake.solution
+    return max(map(compute_s_delay_s_max, filter(None, (solution, quake.wider_solution))))
 
 
 def needs_own_warning(quake: KnownQuake, track: Track) -> bool:
@@ -253,7 +258,7 @@ def _fits_phase(quake: KnownQuake, rupture_s: float, track: Track, clock_error_s
     wave of any part of the rupture, and the velocity ratio for an S wave.
     """
     solution, is_p_wave = quake.solution, track.phase_hint is PhaseHint.P or _exceeds_s_wave(quake, track)
-    is_p_wave = is_p_wave or _is_late_p_wave(quake, track) or track.has_own_s_wave()
+    is_p_wave = is_p_wave or _has_ended_before(quake, track) or track.has_own_s_wave()
     slopes = np.array([1.0] if is_p_wave else [1.0, *_VP_VS_RATIOS])
     s_delay_s_max = min(compute_s_delay_s_max(solution), _measure_s_delay_s_max(quake, track))
     s_delay_s_max += compute_rupture_s(solution.magnitude)

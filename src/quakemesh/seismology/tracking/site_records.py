@@ -8,6 +8,7 @@ import numpy as np
 
 from quakemesh.seismology.association.pick_buffer import PickBuffer
 from quakemesh.seismology.association.wave_search import select_evenly
+from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.types import FloatArray, IndexArray, Observation, PhaseHint
 
 RECORD_COUNT_MAX = 96
@@ -16,6 +17,33 @@ _OTHER_QUAKE_MARGIN_S = 0.5
 _DECAYED_SHARE = 0.5
 _UPDATE_DELAY_S_MAX = 2.0
 _S_PEAK_SHARE_MIN = 0.7
+_P_DURATION_S_MAX = 1.0
+_S_PEAK_RATIO_MIN = 1.25
+_S_FREQUENCY_RATIO_MAX = 0.8
+_S_RECORD_SHARE_MIN = 0.33
+
+
+class SWaveRecords:
+    """Finds an S wave that did not trigger: after the first second, the peak grows at a lower frequency."""
+
+    def __init__(self) -> None:
+        self._p_records: dict[int, Observation] = {}
+        self._s_nodes: set[int] = set()
+
+    @property
+    def has_s_wave(self) -> bool:
+        return len(self._s_nodes) >= max(QUORUM_SITE_COUNT, _S_RECORD_SHARE_MIN * len(self._p_records))
+
+    def add_records(self, records: Iterable[Observation]) -> None:
+        for record in records:
+            if 0 < record.duration_s <= _P_DURATION_S_MAX:
+                self._p_records[record.node_index] = record
+            elif (
+                (p_record := self._p_records.get(record.node_index))
+                and record.peak_amplitude > _S_PEAK_RATIO_MIN * p_record.peak_amplitude
+                and record.frequency_hz < _S_FREQUENCY_RATIO_MAX * p_record.frequency_hz
+            ):
+                self._s_nodes.add(record.node_index)
 
 
 class SiteRecords:

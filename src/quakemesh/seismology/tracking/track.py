@@ -26,7 +26,7 @@ from quakemesh.seismology.picking.amplitude import UPDATE_DURATIONS_S
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.claims import build_phase_windows
 from quakemesh.seismology.tracking.location import sample_hypocenters
-from quakemesh.seismology.tracking.site_records import RECORD_COUNT_MAX, SiteRecords
+from quakemesh.seismology.tracking.site_records import RECORD_COUNT_MAX, SiteRecords, SWaveRecords
 from quakemesh.seismology.tracking.solutions import Onset, build_solution, get_onset
 from quakemesh.seismology.tracking.source import OriginEstimate, estimate_origin, estimate_source
 from quakemesh.seismology.types import BoolArray, Detection, FloatArray, IndexArray, PhaseHint, Solution
@@ -64,8 +64,6 @@ _P_HINTS_PER_S_HINT_MIN = 1.5
 _S_PICKING_SHARE_MIN = 0.15
 _S_PICK_LEAD_S_MIN = 1.0
 _S_TRIGGER_RATIO_MIN = 2.0
-# The frequency of a longer record is that of its latest second, which may be the S wave or noise.
-_FREQUENCY_DURATION_S_MAX = 1.0
 
 
 def _find_onset(sites: SiteMap, candidate: Candidate) -> Onset:
@@ -101,6 +99,7 @@ class ShakingState(NamedTuple):
     record_duration_s: float = 0.0
     updated_duration_s: float = 0.0
     """The time from the onset to the latest amplitude update."""
+    has_recorded_s_wave: bool = False
 
 
 class Track:
@@ -133,7 +132,7 @@ class Track:
         self._magnitude_max = -math.inf
         self._has_decayed = False
         self._backlog_end_time = -math.inf
-        self._node_frequencies_hz: dict[int, float] = {}
+        self._s_wave_records = SWaveRecords()
         self.phase_hint = PhaseHint.UNKNOWN
         self._set_wave(candidate.wave, thin_data(candidate.data))
         self._set_picks(candidate, (), _EVIDENCE_SITE_COUNT_MAX)
@@ -152,19 +151,6 @@ class Track:
         """The median peak (m/s²) of the records, or 0 without amplitude updates."""
         peaks = [item.peak_amplitude for item in self._observations if item.duration_s]
         return statistics.median_low(peaks) if len(peaks) >= QUORUM_SITE_COUNT else 0.0
-
-    @property
-    def frequency_hz(self) -> float:
-        """The median dominant frequency in the first second of the records, or NaN if it is unknown."""
-        values = self._node_frequencies_hz.values()
-        return statistics.median(values) if len(values) >= QUORUM_SITE_COUNT else math.nan
-
-    @property
-    def lacks_frequency(self) -> bool:
-        """Whether `frequency_hz` will stay unknown, as in a picks file or a backlog."""
-        return math.isnan(self.frequency_hz) and (
-            self.peak_amplitude > 0 or not self._picks.has_amplitude_updates
-        )
 
     @property
     def is_reported(self) -> bool:
@@ -373,9 +359,7 @@ class Track:
         self._windows = build_phase_windows(self.wave, self._sites.positions, self.site_times, self._picks)
         shaking = SiteRecords(self._picks, select_evenly(candidate.rows, count_max), other_arrivals)
         self._observations, self._last_update_time = shaking.observations, shaking.last_update_time
-        for item in shaking.observations:
-            if item.frequency_hz and 0 < item.duration_s <= _FREQUENCY_DURATION_S_MAX:
-                self._node_frequencies_hz[item.node_index] = item.frequency_hz
+        self._s_wave_records.add_records(shaking.records)
         if len(shaking.records) >= QUORUM_SITE_COUNT or not other_arrivals:
             self._update_source(shaking)
 
@@ -396,7 +380,15 @@ class Track:
         is_sustained = self._picks.has_amplitude_updates and not self._has_decayed
         duration_s = max(item.duration_s for item in self._observations)
         updated_s = max(self._last_update_time - self.onset.time, 0.0)
-        return ShakingState(now, self.solution, is_sustained, self.peak_amplitude, duration_s, updated_s)
+        return ShakingState(
+            now,
+            self.solution,
+            is_sustained,
+            self.peak_amplitude,
+            duration_s,
+            updated_s,
+            self._s_wave_records.has_s_wave,
+        )
 
     def _build_solution(self) -> Solution:
         site_count = int(np.count_nonzero(self.site_has_pick))
