@@ -303,3 +303,22 @@ async def test_history_of_release_0_2_is_restored_whole(tmp_path):
     await cancel_task(reader)
     tables = (state.history.deliveries, state.history.explanations, state.history.withheld)
     assert list(map(len, tables)) == list(map(len, msgspec.msgpack.decode(path.read_bytes())))
+
+
+@pytest.mark.parametrize("past_ids", ["a", "b", "ab"])
+def test_second_id_joins_its_warning_although_the_source_has_not_seen_every_version(network, past_ids):
+    history, origin_time = History(), time.time() - 60
+
+    def admit_version(event_id, warning_id, delivery_type=Delivery, **fields):
+        certificate = network.issue_alert(event_id, **{"origin_time": origin_time} | fields).certificate
+        history.add_delivery(delivery := history.admit_delivery(delivery_type(certificate, warning_id)))
+        return delivery.warning_id
+
+    for event_id in past_ids:
+        admit_version(event_id, event_id, PastDelivery)
+    if "a" in past_ids:
+        assert admit_version("b", "b") == "a"
+    else:
+        assert admit_version("a", "a") == admit_version("b", "a")
+    assert admit_version("drill", "drill", drill=True) == "drill"
+    assert admit_version("next", "next", origin_time=origin_time + 4, separation_ms=4000) == "next"

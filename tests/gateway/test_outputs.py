@@ -16,6 +16,8 @@ from quakemesh.gateway.config import MqttConfig, NtfyConfig, WebhookConfig
 from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery, RestoredDelivery, RestoredExplanation
 from quakemesh.gateway.notices import OperatorNotice
 from quakemesh.gateway.outputs import output, standby
+from quakemesh.gateway.outputs.ntfy import create_ntfy_outputs
+from quakemesh.gateway.outputs.ntfy_server import TopicEvent
 from quakemesh.gateway.outputs.webhook import WebhookOutput
 from support.gateway.network import LATITUDE, LONGITUDE, Network
 from support.ports import find_free_port
@@ -274,6 +276,19 @@ async def test_ntfy_replay_that_follows_a_live_announcement_leaves_the_gateway_p
         await start_gateway(ntfy=(NtfyConfig(str(server.make_url("/centro")), LATITUDE, LONGITUDE),))
         await wait_until(lambda: standbys[0]._sent_keys)
     assert standbys[0].primary_id == standbys[0].gateway_id
+
+
+def test_gateways_agree_on_the_primary_if_ntfy_reorders_their_announcements():
+    outputs = [
+        create_ntfy_outputs([NtfyConfig("http://127.0.0.1/area", LATITUDE, LONGITUDE)])[0] for _ in range(2)
+    ]
+    events = [
+        TopicEvent("message_clear", sequence_id=f"gateway-{item._standby.gateway_id}_1") for item in outputs
+    ]
+    for item, ordered_events in zip(outputs, (events[::-1], events), strict=True):
+        for event in ordered_events:
+            item.handle_event(event, is_cached=False)
+    assert sum(item._standby.is_primary for item in outputs) == 1
 
 
 async def test_ntfy_tells_only_the_operator_of_a_failure(network, start_gateway, ntfy_url):

@@ -70,7 +70,12 @@ LIST_PAGE_STATUSES = """async () => {
 }"""
 DELIVER_PUSH = """async (data) => {
   let shown;
-  registration.showNotification = async (title, { tag, silent }) => (shown = [tag, title, Boolean(silent)]);
+  self.titles ??= {};
+  registration.showNotification = async (title, { tag, silent }) => {
+    [titles[tag], shown] = [title, [tag, Boolean(silent)]];
+  };
+  registration.getNotifications = async () =>
+    Object.keys(titles).map((tag) => ({ tag, close: () => delete titles[tag] }));
   const event = new PushEvent("push", { data });
   await new Promise((waitUntil) => dispatchEvent(Object.assign(event, { waitUntil })));
   return shown;
@@ -169,7 +174,7 @@ class System:
                 if item.is_live and item.record["magnitude"] > 5
             },
             "page": await self.page.evaluate("[...alarms]"),
-            "push": [tag for tag, _, is_silent in self.notifications if not is_silent],
+            "push": [tag for tag, is_silent in self.notifications if not is_silent],
         } | await self.list_topic_ids(is_cancellation=False)
         return {name: sorted(event_id[0] for event_id in ids) for name, ids in event_ids.items()}
 
@@ -376,7 +381,7 @@ async def check_cancellations(system):
     async def list_open_alarms():
         await system.list_alarms()
         alarms, cancellations = await system.list_topic_ids(False), await system.list_topic_ids(True)
-        titles = {tag: title for tag, title, _ in system.notifications}
+        titles = await system.worker.evaluate("self.titles ?? {}")
         open_alarms = {"push": {tag[0] for tag, title in titles.items() if "cancelled" not in title}}
         for name, event_ids in cancellations.items():
             # ntfy replaces by the exact ID.

@@ -116,13 +116,16 @@ def _find_survivor(alert: Alert, earlier: list[Alert]) -> Alert:
 
 def _index_versions(state: FeedState) -> Callable[[Delivery], list[Alert]]:
     """Return a function that lists the versions of a delivery's warning, and of those that it links."""
-    deliveries, indexes, warning_ids = state.history.deliveries, defaultdict(list), {}
+    deliveries, indexes, warning_ids = state.history.deliveries, defaultdict(list), defaultdict(set)
     for index, known in enumerate(deliveries):
         indexes[known.warning_id].append(index)
-        warning_ids[known.certificate.alert.event_id] = known.warning_id
+        warning_ids[known.certificate.alert.event_id].add(known.warning_id)
 
     def list_versions(delivery: Delivery) -> list[Alert]:
-        groups = (indexes[key] for key in {warning_ids.get(item, item) for item in delivery.event_ids})
+        groups = (
+            indexes[key]
+            for key in delivery.event_ids.union(*(warning_ids[item] for item in delivery.event_ids))
+        )
         return [deliveries[index].certificate.alert for index in sorted(itertools.chain(*groups))]
 
     return list_versions

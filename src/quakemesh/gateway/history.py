@@ -9,6 +9,7 @@ from cachetools import FIFOCache
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.explanations import SignedExplanation
+from quakemesh.seismology.tracking.events import find_same_quake
 
 EVENT_COUNT_MAX = 128
 """A stream can replay the newest version and the explanation of this many events."""
@@ -66,15 +67,25 @@ class History:
         """Return what to publish for `delivery`, whose source may have restarted or may repeat itself."""
         alert = delivery.certificate.alert
         if (newest := self._find_newest(alert.event_id)) is None:
-            warning_id = self.find_warning_id(delivery.event_ids) or delivery.warning_id
+            warning_id = (
+                self.find_warning_id(delivery.event_ids)
+                or self._match_past_quake(delivery)
+                or delivery.warning_id
+            )
             return msgspec.structs.replace(delivery, warning_id=warning_id)
-        known = newest.certificate.alert
+        known, warning_id = newest.certificate.alert, newest.warning_id
+        if isinstance(newest, PastDelivery) and warning_id == alert.event_id:
+            # The source compares an ID with other quakes only once it delivers a version.
+            if delivery.warning_id != warning_id and not isinstance(delivery, PastDelivery):
+                warning_id = self.find_warning_id({delivery.warning_id}) or warning_id
+            else:
+                warning_id = self._match_past_quake(delivery) or warning_id
         if alert.version > known.version or isinstance(delivery, PastDelivery):
             is_repeated = alert.version in self._versions[alert.event_id]
-            return None if is_repeated else msgspec.structs.replace(delivery, warning_id=newest.warning_id)
+            return None if is_repeated else msgspec.structs.replace(delivery, warning_id=warning_id)
         if isinstance(newest, PastDelivery) and known.status == "active":
             deadline = delivery.deadline + known.expiry_time - alert.expiry_time
-            return Delivery(newest.certificate, newest.warning_id, deadline)
+            return Delivery(newest.certificate, warning_id, deadline)
         return None
 
     def add_delivery(self, delivery: Delivery) -> None:
@@ -92,6 +103,24 @@ class History:
         versions[alert.version] = delivery
         if len(self.deliveries) > VERSION_COUNT_MAX + EVENT_COUNT_MAX:
             self._evict_delivery()
+
+    def _match_past_quake(self, delivery: Delivery) -> str | None:
+        """Return the warning that the source would have named if it had delivered the past versions too."""
+        alert = delivery.certificate.alert
+        if isinstance(delivery, PastDelivery) or alert.drill:
+            return None
+        newest = [
+            versions[max(versions)] for key, versions in self._versions.items() if key != alert.event_id
+        ]
+        ended_ids = {item.warning_id for item in newest if item.certificate.alert.status == "cancelled"}
+        candidates = (
+            (item.warning_id, item.certificate.alert.solution)
+            for item in newest
+            if isinstance(item, PastDelivery)
+            and not item.certificate.alert.drill
+            and item.warning_id not in ended_ids
+        )
+        return find_same_quake(alert.solution, candidates)
 
     def _find_newest(self, event_id: str) -> Delivery | None:
         versions = self._versions.get(event_id)

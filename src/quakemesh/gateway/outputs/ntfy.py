@@ -10,6 +10,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from email.utils import mktime_tz, parsedate_tz
 from http import HTTPStatus
+from typing import NamedTuple
 
 import aiohttp
 from cachetools import FIFOCache
@@ -37,9 +38,18 @@ _MAINTENANCE_INTERVAL_S = 1.0
 _ALARM_PRIORITY, _CANCELLATION_PRIORITY, _SILENT_PRIORITY = 5, 3, 2
 _SUBSCRIPTION_TOPIC_COUNT_MAX = 100  # Their names fit the 8 KiB request line of a reverse proxy.
 _ANNOUNCEMENT_PREFIX = "gateway-"
+_ANNOUNCEMENT_PATTERN = re.compile(_ANNOUNCEMENT_PREFIX + r"([0-9a-z]+)(?:_(\d+))?")
 _ONSET_PATTERN = re.compile(r"onset_([0-9a-z]+)_(\d+)_(-?\d+)_(-?\d+)")
 _ONSET_SCALE = 100
 _DEADLINE_TEMPLATE = '{{if ge (now | unixEpoch | atoi) %d}}{{fail "expired"}}{{end}}{{.}}'
+
+
+class _Announcement(NamedTuple):
+    """`time` is the server's, in whole seconds. `term` exceeds the last that its sender had read."""
+
+    time: float
+    term: int
+    gateway_id: str
 
 
 @dataclass(slots=True)
@@ -86,6 +96,7 @@ class NtfyOutput(HttpOutput):
         self._standby = Standby()
         self._sequences: FIFOCache[str, _Sequence] = FIFOCache(EVENT_COUNT_MAX)
         self._unsent_markers: list[str] = []
+        self._announcement = _Announcement(0.0, 0, "")
         self._must_announce = False
         self._needs_maintenance = asyncio.Event()
         self._replacement_lock = asyncio.Lock()
@@ -132,8 +143,14 @@ class NtfyOutput(HttpOutput):
             self._must_announce &= not event.sequence_id.startswith(_ANNOUNCEMENT_PREFIX)
 
     def _read_announcement(self, event: TopicEvent) -> None:
-        if event.sequence_id.startswith(_ANNOUNCEMENT_PREFIX):
-            self._standby.primary_id = event.sequence_id.removeprefix(_ANNOUNCEMENT_PREFIX)
+        """Subscribers can get concurrent announcements in different orders, and must agree on the last."""
+        if (match := _ANNOUNCEMENT_PATTERN.fullmatch(event.sequence_id)) is None:
+            return
+        # Release 0.2 sends no term.
+        announcement = _Announcement(event.time, int(match[2] or self._announcement.term + 1), match[1])
+        is_concurrent = abs(announcement.time - self._announcement.time) <= REQUEST_TIMEOUT_S
+        self._announcement = max(announcement, self._announcement) if is_concurrent else announcement
+        self._standby.primary_id = self._announcement.gateway_id
 
     def _record_message(self, event: TopicEvent, age_s: float = 0.0) -> None:
         """`event` has no ID if it stands for this gateway's own request."""
@@ -313,7 +330,9 @@ class NtfyOutput(HttpOutput):
             del self._unsent_markers[0]
         if self._must_announce and self._server.budget.has_surplus:
             self._standby.primary_id = self._standby.gateway_id
-            await self._send_marker(_ANNOUNCEMENT_PREFIX + self._standby.gateway_id)
+            await self._send_marker(
+                f"{_ANNOUNCEMENT_PREFIX}{self._standby.gateway_id}_{self._announcement.term + 1}"
+            )
             self._must_announce = False
 
     async def _send_marker(self, sequence_id: str) -> None:
