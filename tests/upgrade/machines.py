@@ -29,7 +29,7 @@ def build_wheel(directory, release, source=WORKING_MAIN):
     files |= {f"quakemesh-{release}.dist-info/{name}": text for name, text in metadata.items()}
     with zipfile.ZipFile(wheel_file := directory / f"quakemesh-{release}-py3-none-any.whl", "w") as wheel:
         for name, text in files.items():
-            wheel.writestr(name, text)
+            wheel.writestr(zipfile.ZipInfo(name), text)  # With a fixed date, so that a rebuild is identical.
     (requirements_file := directory / "requirements.txt").write_text("# No dependencies.\n")
     return wheel_file, requirements_file
 
