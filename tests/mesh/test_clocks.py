@@ -60,6 +60,23 @@ def test_quake_just_after_a_step_of_all_clocks_alerts_in_time(offset_s, gap_s):
     assert cluster.get_warning_counts() == {1}
 
 
+@pytest.mark.parametrize(("seed", "gap_s"), [(1, 2), (2, 2.6), (3, 2), (4, 2.6), (1, 130)])
+@pytest.mark.parametrize("role", ["committee", "aggregator"])
+def test_quake_after_a_step_of_a_large_minority_of_the_clocks_alerts_in_time(role, seed, gap_s):
+    cluster = ScriptedCluster(34 + gap_s, [QuakeSpec(30 + gap_s, magnitude=5.5)], node_count=12, seed=seed)
+    stepped = list(dict.fromkeys(cluster.list_holders(role) + cluster.committee))[:5]
+    cluster.add_fault(ClockFault(at_s=30, offset_s=-40), stepped)
+    cluster.start_sensors()
+    wrong_nodes = set()
+    for elapsed_s in range(1, int(gap_s) + 1):
+        cluster.run_until(30 + elapsed_s)
+        offsets_s = {node: round(cluster.get_node(node).clock_offset_s or 0) for node in cluster.nodes}
+        previous_nodes = wrong_nodes
+        wrong_nodes = {node for node, offset_s in offsets_s.items() if offset_s != 40 * (node in stepped)}
+        assert not wrong_nodes & previous_nodes
+    cluster.assert_promises()
+
+
 def test_node_that_returns_with_a_clock_just_under_30_s_fast_is_warned():
     cluster = ScriptedCluster(duration_s=45, node_count=20)
     node = cluster.ordinary_nodes[0]

@@ -15,10 +15,9 @@ STEP_CHECK_INTERVAL_S = 1.0
 
 _FUTURE_TOLERANCE_S = 1.0
 _STEP_S_MIN = 0.5
-_SAMPLE_COUNT_MAX = 15
+SAMPLE_COUNT_MAX = 15
 _SAMPLE_AGE_S_MAX = 120.0
 _SAMPLE_RENEWAL_S = 90.0
-_DECISIVE_SAMPLE_COUNT = 8
 
 
 class Instant(Struct, frozen=True, gc=False):
@@ -101,10 +100,16 @@ class Clock:
         return arrival_time + PICK_AGE_S_MAX - self.wall
 
     def is_disputed(self) -> bool:
-        """Return whether a peer disagrees with the host, and the recent samples are too few to decide."""
+        """Return whether a peer disagrees with the host, and further samples could outvote the clock.
+
+        A node's regular peers hold the same few roles, so even their majority can be wrong.
+        """
         own, samples = self.host_wall - self.monotonic, self._samples.values()
-        recent_count = sum(self.monotonic - sample.received_time < _SAMPLE_RENEWAL_S for sample in samples)
-        return recent_count < _DECISIVE_SAMPLE_COUNT and not all(
+        supporting_count = sum(
+            self.monotonic - sample.received_time < _SAMPLE_RENEWAL_S and sample.agrees_with(self._offset_s)
+            for sample in samples
+        )
+        return 2 * supporting_count < SAMPLE_COUNT_MAX and not all(
             sample.agrees_with(own) for sample in samples
         )
 
@@ -120,7 +125,7 @@ class Clock:
         sample = _Sample(self.monotonic, value, max(CLOCK_TOLERANCE_S, round_trip_s))
         previous = self._samples.pop(peer, None)
         self._samples[peer] = previous if previous and previous.is_better_than(sample) else sample
-        if len(self._samples) > _SAMPLE_COUNT_MAX:
+        if len(self._samples) > SAMPLE_COUNT_MAX:
             del self._samples[next(iter(self._samples))]
         self._update_consensus()
         if not sample.agrees_with(self._offset_s):

@@ -4,7 +4,7 @@ import random
 from collections.abc import Callable
 from functools import partial
 
-from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
+from quakemesh.mesh.clock import CLOCK_TOLERANCE_S, SAMPLE_COUNT_MAX
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
@@ -13,7 +13,6 @@ from quakemesh.mesh.timers import Scheduler
 from quakemesh.mesh.transport.token_bucket import TokenBucket
 from quakemesh.protocol.messages import Heartbeat, Role
 
-_PROBE_COUNT = 8
 _PROBE_INTERVAL_S_MIN = HEARTBEAT_INTERVAL_S / 3
 _RETRY_INTERVAL_S = 0.5
 _RETRY_COUNT = 6
@@ -70,12 +69,14 @@ class ClockMonitor:
 
     def _probe_peers(self) -> None:
         # Neighbors can share a wrong time after a power cut, so ask nodes from all over the network.
-        self._send_heartbeats(self._rng.choices(range(len(self._member.roster)), k=_PROBE_COUNT))
+        member_count = len(self._member.roster)
+        self._send_heartbeats(self._rng.sample(range(member_count), min(member_count, SAMPLE_COUNT_MAX)))
 
     def _renew_samples(self) -> None:
         """If all clocks have stepped, the old samples would keep this node on a time that no host has."""
         if self._retry_budget.take_token(self._clock.monotonic):
             self._send_heartbeats(self._clock.list_sampled_peers())
+            self._probe_timer.start()
         else:
             self._renewal_timer.start(_RETRY_INTERVAL_S)
 
