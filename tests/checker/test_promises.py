@@ -376,6 +376,14 @@ class TestDetection:
             deliver_alert(history, build_alert(history, is_emergency=is_emergency), time, node_id)
         assert list_violations(history) == expected
 
+    @pytest.mark.parametrize(("delay_s", "is_false"), [(3.0, False), (5.0, True)])
+    def test_alert_on_picks_in_the_coda_is_false(self, delay_s, is_false):
+        history = build_alerted_history()
+        (quake,) = history.quakes
+        times = [time - delay_s for time in quake.p_arrival_times]
+        history.quakes = [replace(quake, origin_time=quake.origin_time - delay_s, p_arrival_times=times)]
+        assert ("no_false_alert: false_alert" in list_violations(history)) == is_false
+
     def test_false_alert(self):
         assert list_violations(replace(build_alerted_history(), quakes=[])) == {"no_false_alert: false_alert"}
 

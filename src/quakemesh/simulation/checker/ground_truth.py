@@ -22,10 +22,11 @@ ALERT_LATENCY_S_MAX = 1.5
 EXPECTED_MAGNITUDE_MIN = 4.0
 EXPECTED_DISTANCE_KM_MAX = 50.0
 
-# Offsets from the true P arrival at a node. A pick in the first window is a true P pick, and a pick in the
-# second can have been caused by the quake's P-wave, S-wave or coda.
+# A pick within these offsets from the true P arrival at its node is a true P pick.
 _P_WINDOW_S = (-0.1, 1.0)
-_SHAKING_WINDOW_S = (-0.5, 30.0)
+# A quake explains the picks from this offset from its P arrival to this offset from its S arrival.
+_SHAKING_WINDOW_S = (-0.5, 2.0)
+_P_TO_S_SPEED_RATIO = 1.8
 _SHAKEN_EVIDENCE_COUNT_MIN = 3
 
 
@@ -227,15 +228,20 @@ class GroundTruth:
             if pick.node_id in self.geometry.node_indexes
         ]
 
-        def count_picks(truth: QuakeTruth, window_s: tuple[float, float]) -> int:
-            p_times = truth.quake.p_arrival_times
-            return sum(window_s[0] <= time - p_times[node] <= window_s[1] for node, time in arrivals)
+        def count_picks(truth: QuakeTruth, window_s: tuple[float, float], speed_ratio: float = 1.0) -> int:
+            p_times, origin_time = truth.quake.p_arrival_times, truth.quake.origin_time
+            return sum(
+                window_s[0]
+                <= time - p_times[node]
+                <= window_s[1] + (speed_ratio - 1) * (p_times[node] - origin_time)
+                for node, time in arrivals
+            )
 
         return max(
             (
                 truth
                 for truth in self.quakes
-                if count_picks(truth, _SHAKING_WINDOW_S) >= _SHAKEN_EVIDENCE_COUNT_MIN
+                if count_picks(truth, _SHAKING_WINDOW_S, _P_TO_S_SPEED_RATIO) >= _SHAKEN_EVIDENCE_COUNT_MIN
             ),
             key=lambda truth: (count_picks(truth, _P_WINDOW_S), truth.first_p_time),
             default=None,
