@@ -8,7 +8,6 @@
   warned or the alert expires. The majority certifies the alert under its existing rule, if it cannot reach the cells of the evidence.
 - **Rejected:** Exchanging after every refused certificate. Digests spread a forged one to all nodes, which would then all load the committee.
   An announcement now says whether its sender trusts it.
-- **No fix exists** if the majority answers one probe and is then lost for good. The node has then seen exactly what it sees when a forged
-  certificate is followed by a dropout, and that must not sound (`test_refused_certificate_does_not_sound_at_a_later_dropout`).
+- If the majority answers once and is then lost, the node [acts on its own replicas' certificate](flapping-committee-members.md).
 - **Cost:** One byte in each announcement. Peers of release 0.2 count as trusting.
 - **Test:** `test_only_member_that_reaches_the_majority_of_a_large_network_is_warned`.

@@ -4,6 +4,8 @@
 - **Symptom:** With 2,500 duplicated quakes, receivers never got the link for 18%. The others took up to 153 s, against a
   limit of 60 s.
 - **Cause:** The event archive evicts IDs beyond 4,096. Merges are rate-limited, so their duration grows with the backlog.
-- **Fix:** None tried.
+- **Fix:** None exists for every backlog. Each duplicate needs two signed versions of about 900 bytes at each receiver, so a link of 1 Mbit/s
+  carries at most about 4,200 in 60 s, and a node's memory holds a bounded number of IDs. A larger archive or faster pacing only moves the
+  limits, which are now about 400 and 2,048 quakes in one partition. Neither was tried. The catalog links all IDs.
 - **Test:** `tests/mesh/test_merge_backlog.py`, expected to fail. It has 30 quakes and an archive of 8 IDs, and passes with
   the real capacity. It covers the eviction; only the benchmark shows the delay.

@@ -146,3 +146,12 @@ def test_failed_member_is_replaced_while_many_nodes_are_offline(offline_count):
     cluster.add_fault(KillFault(at_s=5), (cluster.committee[3:] + others)[:offline_count])
     cluster.run_until(74)
     assert cluster.get_node(cluster.gateways[0]).chain.current.number > 0
+
+
+def test_alerts_are_regular_again_after_two_lost_disks_and_a_revocation():
+    cluster = ScriptedCluster(148, [QuakeSpec(145, magnitude=5.5)], node_count=14, layout="district")
+    cluster.schedule_revocation({cluster.committee[4]}, 7, 8)
+    cluster.add_fault(KillFault(at_s=10, duration_s=1, disk="wiped"), cluster.committee[:2])
+    cluster.start_sensors()
+    cluster.assert_promises()
+    assert {receipt.alert.is_emergency for receipt in cluster.history.receipts} == {False}

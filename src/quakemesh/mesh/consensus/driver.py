@@ -227,7 +227,9 @@ class Driver:
 
     def _update_leadership(self, is_quake_waiting: bool) -> None:
         leader = self._replica.leader
-        epoch = self._election.select_epoch(is_quake_waiting)
+        epoch = self._election.select_epoch(
+            self._clock.monotonic - self._quake_time, self._planner.has_uncertified_quake()
+        )
         if leader is None or leader.epoch != epoch:
             self._replica.step_down()
             if self._election.is_own_turn(epoch, self._quake_time) and epoch:

@@ -6,6 +6,7 @@ gets its next turn only after all the others have had theirs.
 
 import math
 import statistics
+from itertools import islice
 from typing import NamedTuple
 
 from quakemesh.mesh.clock import Clock
@@ -13,7 +14,7 @@ from quakemesh.mesh.consensus.core.replica import Replica
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.roles.routing import Routes
-from quakemesh.protocol.alerts import Ballot, Epoch
+from quakemesh.protocol.alerts import COMMITTEE_SIZE, Ballot, Epoch
 from quakemesh.protocol.votes import NULL_BALLOT
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 
@@ -22,6 +23,7 @@ LEADER_TIMEOUT_S = 3.0
 _URGENT_ANSWER_AGE_S_MAX = 0.25
 # These are multiples of `get_timeout_s`.
 _TURN_RATIO = 0.5
+_STALL_RATIO = 2.0
 _TAKEOVER_RATIO = 1.5
 _PROTECTION_RATIO = 1 / 3
 
@@ -95,13 +97,23 @@ class Election:
         term_age_s = self._clock.monotonic - self._term.start_time
         return is_quake_waiting and term_age_s >= _PROTECTION_RATIO * self.get_timeout_s()
 
-    def select_epoch(self, is_quake_waiting: bool) -> Epoch | None:
-        """Return the epoch that should have a leader, if any."""
-        regular = self._replica.acceptor.epoch
+    def is_stalled(self, quake_wait_s: float) -> bool:
+        return quake_wait_s > _STALL_RATIO * self.get_timeout_s()
+
+    def select_epoch(self, quake_wait_s: float, lacks_certificate: bool) -> Epoch | None:
+        """Return the epoch that should have a leader, if any. Without a quake, `quake_wait_s` is negative."""
+        regular, leader = self._replica.acceptor.epoch, self._replica.leader
+        current = leader.epoch if leader and leader.epoch.emergency else None
+        # Once the quake has an emergency certificate, some receivers may need a regular one.
+        if (
+            lacks_certificate
+            and self.is_stalled(quake_wait_s)
+            and (stable_epoch := self._select_epoch_without_flapping())
+        ):
+            return current or stable_epoch
         if not self._quorum.is_majority_missing():
             return regular
-        leader = self._replica.leader
-        current = leader.epoch if leader and leader.epoch.emergency else None
+        is_quake_waiting = quake_wait_s >= 0
         outage_s = sorted(map(self._detector.get_outage_s, regular.members))[regular.majority - 1]
         if not (is_quake_waiting or current or outage_s >= self.get_timeout_s()):
             return None
@@ -124,6 +136,26 @@ class Election:
         else:
             self._vacancy_time = min(self._vacancy_time, now)
         return now >= self._vacancy_time + position * _TURN_RATIO * timeout_s
+
+    def _select_epoch_without_flapping(self) -> Epoch | None:
+        """Return an epoch of stable candidates if the regular majority depends on flapping members.
+
+        Those answer often enough to keep their turns, but finish no ballot and depose each other.
+        """
+        regular, detector = self._replica.acceptor.epoch, self._detector
+        if (
+            detector.health.is_congested
+            or not any(map(detector.has_just_recovered, regular.members))
+            or sum(map(detector.is_stable, regular.members)) >= regular.majority
+        ):
+            return None
+        candidates = (
+            node
+            for node in self._routes.get_committee_route().ranking
+            if (detector.is_stable(node) if node in regular.members else not detector.is_overdue(node))
+        )
+        members = tuple(islice(candidates, COMMITTEE_SIZE))
+        return Epoch(regular.number, members, True) if len(members) >= QUORUM_NODE_COUNT else None
 
     def _find_position(self, epoch: Epoch) -> int | None:
         """Return how many answering members have their turn earlier, or None if a ballot would fail."""

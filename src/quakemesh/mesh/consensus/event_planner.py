@@ -84,6 +84,9 @@ class EventPlanner:
             for report in self._reports
         )
 
+    def has_uncertified_quake(self) -> bool:
+        return any(report.event_id is None for report in self._reports)
+
     def is_published(self, event_id: str | None, is_emergency: bool) -> bool:
         event = None if event_id is None else self._events.get(find_survivor(self._events, event_id))
         return event is not None and event.is_published(is_emergency)

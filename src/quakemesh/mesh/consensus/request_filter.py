@@ -17,7 +17,6 @@ _HOLD_S_MAX = 2.0
 _REQUEST_COUNT_MAX = 32
 _PROBE_AGE_S_MAX = 0.1
 _FAILURE_AGE_S_MAX = 1.0
-_STALL_TIMEOUT_COUNT = 2
 
 
 class RequestFilter:
@@ -84,8 +83,7 @@ class RequestFilter:
         if not epoch.emergency:
             return epoch == regular
         # A majority can answer and still be unable to vote, for example while a revocation spreads.
-        is_stalled = quake_wait_s > _STALL_TIMEOUT_COUNT * self._election.get_timeout_s()
-        if is_stalled or not has_standbys(epoch, regular):
+        if self._election.is_stalled(quake_wait_s) or not has_standbys(epoch, regular):
             return True
         if not self._quorum.is_majority_missing():
             return False

@@ -12,6 +12,7 @@ from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import LocalMember
+from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.messages import Announcement, Role
 
@@ -32,6 +33,7 @@ class EmergencyTrust:
         events: EventTable,
         deliverer: Deliverer,
         repair: Repair,
+        routes: Routes,
         on_events_changed: Callable[[], None],
     ) -> None:
         self._member = member
@@ -44,13 +46,15 @@ class EmergencyTrust:
         self._events = events
         self._deliverer = deliverer
         self._repair = repair
+        self._routes = routes
         self._on_events_changed = on_events_changed
         self._exchange_count = 0
         self._exchange_timer = scheduler.create_timer(self._exchange_with_committee)
 
-    def handle_announcement(self, entry: TableEntry, announcement: Announcement) -> None:
+    def handle_announcement(self, entry: TableEntry, sender: int, announcement: Announcement) -> None:
         """A sender that acts on an emergency certificate misses the majority, and relays no regular one."""
         if not (entry.is_trusted or announcement.is_untrusted):
+            entry.is_relayed_by_replica |= self._routes.is_own_replica(sender)
             self._exchange_timer.start(2 * self._detector.health.timeout_s)
 
     def review_entry(self, entry: TableEntry, sender: int) -> None:
@@ -97,8 +101,10 @@ class EmergencyTrust:
 
     def _exchange_with_committee(self) -> None:
         """Give the majority the certificates that this member has refused, and fetch the regular ones."""
-        if not self._events.list_unconfirmed_alerts(self._clock.wall):
+        if not (entries := self._events.list_unconfirmed_entries(self._clock.wall)):
             return
+        if any(entry.is_relayed_by_replica for entry in entries):
+            self._quorum.request_results(_PROBE_AGE_S_MAX)
         self._exchange_timer.start(self._add_jitter(_EXCHANGE_INTERVAL_S * self._detector.health.slowdown))
         members = self._member.chain.current.members
         self._exchange_count += 1
@@ -112,10 +118,14 @@ class EmergencyTrust:
                     self._probes.request_results([member])
 
     def _may_trust(self, entry: TableEntry) -> bool:
-        """A certificate that the majority's answers have refuted must not warn at a later outage."""
+        """A certificate that the majority's answers have refuted must not warn at a later outage.
+
+        That excludes one from this member's own replicas: for them, the majority is already unreliable.
+        """
         age_s = self._clock.monotonic - entry.announced_time
         return entry.has_authority and (
-            age_s <= _FAILURE_AGE_S_MAX
+            entry.is_relayed_by_replica
+            or age_s <= _FAILURE_AGE_S_MAX
             or not entry.alert.is_live(self._clock.wall)
             or not self._quorum.has_majority_answered_since(entry.received_time - _PROBE_AGE_S_MAX)
         )

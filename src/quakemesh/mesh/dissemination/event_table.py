@@ -46,11 +46,11 @@ class EventTable:
         entries = [entry for key, entry in self._entries.items() if key[0] == event_id]
         return entries + [record.decode_entry() for record in self.archive.list_records(event_id)]
 
-    def list_unconfirmed_alerts(self, now: float) -> list[Alert]:
-        """Return the live, untrusted alerts of quakes of which this member has delivered no warning."""
+    def list_unconfirmed_entries(self, now: float) -> list[TableEntry]:
+        """Return the live, untrusted entries of quakes of which this member has delivered no warning."""
         known_events = [KnownEvent(entry.alert) for entry in self if entry.warning_id]
         return [
-            entry.alert
+            entry
             for entry in self
             if entry.has_authority
             and not entry.is_trusted

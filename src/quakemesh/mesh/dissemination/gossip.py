@@ -87,6 +87,7 @@ class Gossip:
             events,
             self._deliverer,
             self._repair,
+            routes,
             on_events_changed,
         )
         self._archive_server = ArchiveServer(member, scheduler, channel, events)
@@ -224,7 +225,7 @@ class Gossip:
         certificate = announcement.certificate
         if is_superseded(certificate, self._events.versions):
             if (entry := self._events.find_entry(certificate)) is not None:
-                self._handle_duplicate(entry, announcement)
+                self._handle_duplicate(entry, sender, announcement)
             return
         for time in (certificate.alert.issued_time, certificate.alert.expiry_time - PICK_AGE_S_MAX):
             if not announcement.is_expired and not self._clock.is_fresh(time):
@@ -287,13 +288,13 @@ class Gossip:
             self._deliverer.deliver_entry(entry)
         else:
             self._emergency_trust.review_entry(entry, sender)
-            self._emergency_trust.handle_announcement(entry, announcement)
+            self._emergency_trust.handle_announcement(entry, sender, announcement)
         if self._events.find_entry(certificate) is None:
             # The table evicted `entry` at once, so its archived record lacks the trust that it has gained.
             self._events.archive.add_entry(entry)
         self._on_events_changed()
 
-    def _handle_duplicate(self, entry: TableEntry, announcement: Announcement) -> None:
+    def _handle_duplicate(self, entry: TableEntry, sender: int, announcement: Announcement) -> None:
         entry.announced_time = self._clock.monotonic
         entry.requested_roles.add(announcement.role)
         if entry.is_expired and not announcement.is_expired:
@@ -301,7 +302,7 @@ class Gossip:
             entry.is_expired = False
             if entry.is_trusted and entry.warning_id is None:
                 self._deliverer.deliver_again(entry)
-        self._emergency_trust.handle_announcement(entry, announcement)
+        self._emergency_trust.handle_announcement(entry, sender, announcement)
         if entry.is_trusted or entry.relayed_roles:
             self._relay.relay_entry(entry)
 

@@ -15,6 +15,8 @@ class TableEntry:
     announced_time: float = 0.0
     has_authority: bool = True
     """False once its signers are revoked: receivers with that roster need the alert issued again."""
+    is_relayed_by_replica: bool = False
+    """A holder of a role above this member has acted on this emergency certificate."""
     predates_clock_step: bool = False
     is_expired: bool = False
     is_first_delivery: bool = False

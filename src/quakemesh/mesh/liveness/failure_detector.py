@@ -25,6 +25,7 @@ from quakemesh.mesh.transport.links import PEER_COUNT_MAX
 from quakemesh.protocol.messages import Ack
 
 _ROUND_TRIP_AGE_S_MAX = 2.0
+_STABLE_S_MIN = 1.0
 _ROUND_TRIP_DECAY = 0.7
 
 
@@ -48,6 +49,7 @@ class _PeerState:
     """When the latest acknowledged datagram was sent. A delayed acknowledgement does not advance it."""
     timeout_time: float = -math.inf
     suspected_since: float = math.inf
+    recovery_time: float = -math.inf
     waiting_since: float = math.inf
     round_trip_s: float = 0.0
     backlog_s: float = 0.0
@@ -83,6 +85,13 @@ class FailureDetector:
 
     def is_overdue(self, peer: int) -> bool:
         return self.get_status(peer) >= PeerStatus.OVERDUE
+
+    def has_just_recovered(self, peer: int) -> bool:
+        """If so, the link of `peer`, which may be this node, may be flapping."""
+        return self._clock.monotonic - self._peers.get(peer, _UNKNOWN_PEER).recovery_time < _STABLE_S_MIN
+
+    def is_stable(self, peer: int) -> bool:
+        return not (self.is_overdue(peer) or self.has_just_recovered(peer))
 
     def is_answering(self, peer: int) -> bool:
         """Return False for a suspect, and for a peer that has sent nothing since a missed transmission."""
@@ -182,6 +191,7 @@ class FailureDetector:
     def record_ack(self, peer: int, sent_time: float, is_probe: bool) -> None:
         if self.connectivity.is_isolated:
             self._discard_isolated_results()
+            self._get_state(self._node_index).recovery_time = self._clock.monotonic
         state = self._get_state(peer)
         state.ack_time, state.reached_time = self._clock.monotonic, max(state.reached_time, sent_time)
         state.waiting_since, self._reached_time = math.inf, max(self._reached_time, sent_time)
@@ -233,6 +243,8 @@ class FailureDetector:
     def _reset_status(self, peer: int) -> None:
         state = self._peers[peer]
         state.miss_count, state.suspected_since = 0, math.inf
+        if state.status >= PeerStatus.OVERDUE:
+            state.recovery_time = self._clock.monotonic
         if state.status is not PeerStatus.ALIVE:
             state.miss_time = self._clock.monotonic
             self._set_status(peer, state, PeerStatus.ALIVE)

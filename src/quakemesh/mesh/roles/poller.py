@@ -118,8 +118,8 @@ class Poller:
         """Return whether an emergency alert cites picks of this district, and has warned nobody here."""
         topology, (_, district) = self._member.roster.topology, self._member.get_groups()
         return any(
-            topology.get_cell(alert.evidence[0].node_index) in topology.get_covered_cells(district)
-            for alert in self._events.list_unconfirmed_alerts(self._clock.wall)
+            topology.get_cell(entry.alert.evidence[0].node_index) in topology.get_covered_cells(district)
+            for entry in self._events.list_unconfirmed_entries(self._clock.wall)
         )
 
     def _poll_for_unconfirmed_alert(self) -> None:

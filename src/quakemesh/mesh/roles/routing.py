@@ -32,6 +32,13 @@ class Routes:
         cell, district = self._member.get_groups()
         return self._get_route(role, {Role.AGGREGATOR: cell, Role.ASSOCIATOR: district}.get(role, 0))
 
+    def is_own_replica(self, peer: int) -> bool:
+        """Return whether `peer` is a replica of the committee, or of this member's cell or district."""
+        roles = () if self._member.cell is None else (Role.AGGREGATOR, Role.ASSOCIATOR)
+        return any(
+            route.is_replica(peer) for route in (self.get_committee_route(), *map(self.get_own_route, roles))
+        )
+
     def handle_results(self) -> None:
         for route in self._routes.values():
             if not route.is_settled:

@@ -1,0 +1,26 @@
+# Flapping committee members delay an alert (fixed in part)
+
+- **Found by:** the virtual campaign, seeds 20172 and 49584.
+- **Symptom:** The committee has a majority only while some flapping links are up. The alert leaves after up to 3.6 s, and some nodes refuse it.
+- **Cause:** One acknowledgement clears a suspicion. Standbys therefore saw a majority and waited, while the flapping members deposed each other.
+  A node that saw the majority once refused the emergency certificate for good.
+- **Fix:** If a quake has no certificate after two timeouts, and the majority depends on members that recovered in the last second, the stable
+  candidates form an emergency epoch. A node keeps probing the majority for a certificate that its own replicas relay, and acts once it misses it.
+- **Still open:** Outages of about 0.1 s are shorter than a timeout. Such members answer a node's probes, so it must refuse an emergency certificate, and yet they may
+  finish no regular one. With two members dead and three flapping at 0.2 to 0.7 s, 13 of 40 runs broke a promise before (8 with a late alert), and 5 after
+  (none with a late alert; some nodes were unwarned after 5 s).
+- **Cost:** A second ID is more likely while members flap. One stolen aggregator key can hand its cell a forged emergency certificate that sounds
+  at a node which loses the majority within 30 s. It could do so before, by repeating it.
+- **Test:** `tests/consensus/test_flapping_members.py`, whose second test is expected to fail.
+
+Each run below has 30 nodes, up to two dead members, and at least three that are dead or flap with a period of 0.2 to 1.5 s.
+
+| Change, on the same 400 runs | Late alerts | p99, s |
+|---|--:|--:|
+| None | 7 | 1.73 |
+| Members that have just recovered take the last turns | 14 | 2.52 |
+| An emergency epoch after two timeouts, which includes those members | 10 | 1.88 |
+| Both | 11 | 1.71 |
+| An emergency epoch of standbys only | 1 | 1.12 |
+
+The adopted version also includes the stable regular members, whose records prevent a second ID. On 500 new runs, late alerts fell from 20 to 1.

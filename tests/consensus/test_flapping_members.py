@@ -1,0 +1,54 @@
+"""The committee has a majority only while the links of some flapping members are up."""
+
+import random
+
+import pytest
+
+from quakemesh.protocol.messages import Announcement, Role
+from quakemesh.simulation.scenario import KillFault
+from quakemesh.simulation.virtual.network import Anomalies, Impairment
+from support.mesh.harness import FIRST_P_S, ScriptedCluster
+from support.mesh.impostor import Impostor, Signers
+
+DURATION_S = FIRST_P_S + 8
+
+
+def run_flapping_committee(seed):
+    """Return the kinds of violation with two dead members and three flapping ones."""
+    rng = random.Random(seed)
+    members = rng.sample(ScriptedCluster(node_count=30, seed=2).committee, 5)
+    impairments = tuple(
+        Impairment(
+            member, "flapping", rng.uniform(6, FIRST_P_S), DURATION_S, rng.choice([0.2, 0.4, 0.5, 0.7])
+        )
+        for member in members[2:]
+    )
+    cluster = ScriptedCluster(DURATION_S, node_count=30, seed=2, anomalies=Anomalies(impairments=impairments))
+    cluster.add_fault(KillFault(at_s=6), members[:2])
+    cluster.start_sensors()
+    return {violation.kind for violation in cluster.run_to_convergence().violations}
+
+
+def test_standbys_alert_in_place_of_flapping_members():
+    assert sum("late_alert" in run_flapping_committee(seed) for seed in range(10)) <= 1
+
+
+@pytest.mark.xfail(
+    reason="members that answer a node's probes can be unable to certify", raises=AssertionError
+)
+def test_flapping_members_break_no_promise():
+    for seed in (7, 13, 29, 31, 39):
+        assert run_flapping_committee(seed) == set()
+
+
+def test_emergency_certificate_of_an_aggregator_warns_once_the_majority_is_lost_again():
+    cluster = ScriptedCluster(quakes=())
+    keys, aggregator = Signers(cluster), Impostor(cluster, cluster.list_holders("aggregator")[0])
+    node = next(node for node in cluster.ordinary_nodes if node not in keys.members)
+    cluster.run_until(8)
+    aggregator.send_message([node], Announcement(Role.MEMBER, keys.forge_certificate(keys.forge_alert())))
+    cluster.add_fault(KillFault(at_s=12), cluster.committee[:3])
+    cluster.run_until(12)
+    assert cluster.get_warning_counts([node]) == {0}
+    cluster.run_until(14)
+    assert cluster.get_warning_counts([node]) == {1}

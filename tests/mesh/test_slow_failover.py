@@ -1,0 +1,27 @@
+"""A failover takes several timeouts in a row, and each grows with the round trip and the CPU's lag."""
+
+import pytest
+from msgspec.structs import replace
+
+from quakemesh.simulation.scenario import KillFault, PartitionFault
+from quakemesh.simulation.virtual.cpu import Hardware
+from support.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
+
+IS_LATE = pytest.mark.xfail(reason="a failover needs several timeouts", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("round_trip_ms", [80, pytest.param(300, marks=IS_LATE)])
+def test_alert_is_in_time_without_the_committee_on_slow_links(round_trip_ms):
+    cluster = ScriptedCluster(node_count=30, links=replace(LINKS, round_trip_ms=round_trip_ms))
+    cluster.add_fault(KillFault(at_s=FIRST_P_S + 0.5), cluster.committee[:3])
+    cluster.start_sensors()
+    cluster.assert_promises()
+
+
+@pytest.mark.parametrize("slowdown", [1, pytest.param(16, marks=IS_LATE)])
+def test_both_sides_of_a_partition_are_warned_in_time_on_one_shared_core(slowdown):
+    cluster = ScriptedCluster(node_count=30, hardware=Hardware(32, slowdown))
+    cluster.add_fault(PartitionFault(at_s=FIRST_P_S - 0.1), cluster.nodes[::2])
+    cluster.start_sensors()
+    cluster.run_until(FIRST_P_S + 4)
+    assert cluster.get_warning_counts() == {1}
