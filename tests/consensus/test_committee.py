@@ -6,8 +6,10 @@ from quakemesh.mesh.consensus import driver
 from quakemesh.mesh.consensus.core import replica
 from quakemesh.mesh.liveness.local_health import TIMEOUT_S_MIN
 from quakemesh.protocol import wire
+from quakemesh.protocol.alerts import Epoch
 from quakemesh.simulation.scenario import KillFault, OfflineFault, QuakeSpec
 from support.mesh.harness import FIRST_P_S, ScriptedCluster
+from support.protocol.signing import sign_epoch_change
 
 NODE_COUNT = 20
 
@@ -155,3 +157,15 @@ def test_alerts_are_regular_again_after_two_lost_disks_and_a_revocation():
     cluster.start_sensors()
     cluster.assert_promises()
     assert {receipt.alert.is_emergency for receipt in cluster.history.receipts} == {False}
+
+
+def test_member_that_a_restored_roster_lacks_does_not_stop_the_committee():
+    cluster = ScriptedCluster(node_count=NODE_COUNT)
+    successor = Epoch(1, (*cluster.committee[:4], len(cluster.roster) + 1))
+    for host in cluster.hosts:
+        host.stored_changes = [
+            sign_epoch_change(cluster.roster.initial_epoch, successor, get_key=cluster.plan.derive_key)
+        ]
+    cluster.start_sensors()
+    cluster.run_until(FIRST_P_S - 1)
+    assert cluster.get_node(cluster.gateways[0]).is_committee_reachable()

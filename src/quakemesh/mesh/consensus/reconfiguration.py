@@ -45,6 +45,9 @@ class EndorsementTable:
         route = self._routes.get_committee_route()
         candidates = [replica for replica in route.get_replicas() if replica not in epoch.members]
         if len(members) == COMMITTEE_SIZE:
+            # The roster of a restored server can lack a member, which is then replaced as a failed one.
+            if max(members) >= len(self._member.roster):
+                return None
             unreachable = [member for member in members if not self._member.roster.is_reachable[member]]
             if not unreachable:
                 return None
