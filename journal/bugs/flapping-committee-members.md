@@ -24,3 +24,4 @@ Each run below has 30 nodes, up to two dead members, and at least three that are
 | An emergency epoch of standbys only | 1 | 1.12 |
 
 The adopted version also includes the stable regular members, whose records prevent a second ID. On 500 new runs, late alerts fell from 20 to 1.
+Runs with a node that was unwarned 8 s after the first P stayed at 3.

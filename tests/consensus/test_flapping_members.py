@@ -52,3 +52,17 @@ def test_emergency_certificate_of_an_aggregator_warns_once_the_majority_is_lost_
     assert cluster.get_warning_counts([node]) == {0}
     cluster.run_until(14)
     assert cluster.get_warning_counts([node]) == {1}
+
+
+def test_emergency_leader_that_loses_two_members_keeps_its_turn():
+    cluster = ScriptedCluster(node_count=30, seed=2)
+    leader, *standbys = cluster.roster.topology.committee_ranking[5:10]
+    cluster.add_fault(KillFault(at_s=FIRST_P_S + 0.9), cluster.committee)
+    cluster.start_sensors()
+    cluster.run_until(FIRST_P_S)
+    while not cluster.get_node(leader).counters["ballots.emergency"]:
+        assert cluster.network.now < DURATION_S
+        cluster.run_for(0.001)
+    cluster.add_fault(KillFault(at_s=(loss_time_s := cluster.network.now)), standbys[:2])
+    cluster.run_until_warned(leader)
+    assert cluster.network.now - loss_time_s < 0.42

@@ -87,6 +87,7 @@ class Driver:
         self._pages = PageBuffer()
         self._epoch_time = self._expiry_time = clock.monotonic
         self._quake_time = math.inf
+        self._has_kept_turn = False
         self._answer_times: dict[tuple[LeaderRequest, int], float] = {}
 
     @property
@@ -232,7 +233,13 @@ class Driver:
         )
         if leader is None or leader.epoch != epoch:
             self._replica.step_down()
-            if self._election.is_own_turn(epoch, self._quake_time) and epoch:
+            # The others wait for this leader until its turn ends, so it replaces failed members itself, once.
+            keeps_turn = (
+                bool(is_quake_waiting and leader and epoch and leader.epoch.emergency and epoch.emergency)
+                and not self._has_kept_turn
+            )
+            if (keeps_turn or self._election.is_own_turn(epoch, self._quake_time)) and epoch:
+                self._has_kept_turn = keeps_turn
                 self._start_ballot(epoch)
         elif leader.is_prepared and leader.has_later_boot() and not (is_quake_waiting or leader.rounds):
             self._start_ballot(leader.epoch)
