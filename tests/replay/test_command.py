@@ -140,3 +140,31 @@ def test_unusable_output_leaves_the_rejections_untouched(tmp_path):
     (tmp_path / "rejections.jsonl").write_text("earlier")
     assert run_replay(tmp_path, options=["--rejections", "rejections.jsonl"]).returncode == 2
     assert (tmp_path / "rejections.jsonl").read_text() == "earlier"
+
+
+def test_sensors_of_one_station_count_once_although_each_has_its_own_site_id(tmp_path):
+    rows, outputs = write_inputs(tmp_path), []
+    stations = {item.site_id: item for item in generate_city(40, "citywide", 1).stations}.values()
+    isolated = [
+        item
+        for item in stations
+        if sum(
+            max(abs(item.latitude - other.latitude), abs(item.longitude - other.longitude)) < 0.01
+            for other in stations
+        )
+        == 1
+    ]
+    rows = [row for row in rows if row.node_id in {item.node_id for item in isolated}]
+    write_picks(
+        tmp_path / "picks.csv", [replace(row, node_id=row.node_id + code) for row in rows for code in "ab"]
+    )
+    for site_suffixes in (("", ""), ("a", "b")):
+        sensors = [
+            replace(item, node_id=item.node_id + code, site_id=item.site_id + suffix)
+            for item in isolated
+            for code, suffix in zip("ab", site_suffixes, strict=True)
+        ]
+        write_stations(tmp_path / "stations.csv", sensors)
+        assert run_replay(tmp_path).returncode == 0
+        outputs.append((tmp_path / "alerts.jsonl").read_text())
+    assert outputs[0] == outputs[1] != ""

@@ -2,19 +2,29 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from benchmarks import forged_picks
+from benchmarks.alarms import cases
 from benchmarks.alarms.cases import replay_case
 from benchmarks.alarms.scoring import Residents, VersionTable
 from benchmarks.decision.evaluate import DEADLINE_S, UNTIMED_FAMILIES, run_seed
 from benchmarks.detection import cancellation
 from benchmarks.detection.forgery import is_forgery_confirmed
+from benchmarks.detection.recordings import load_ridgecrest
 from benchmarks.detection.waveform_picks import pick_blocks, sort_picks
+from benchmarks.quakes import identity
+from benchmarks.quakes.catalogs import match_events
+from benchmarks.quakes.swarms import build_waveform_case
 from quakemesh.replay.engine import ReceivedPick, replay_picks
 from quakemesh.seismology.alarm_rule import compute_alarm_magnitude
 from quakemesh.seismology.settings import DEFAULT_SETTINGS
 from quakemesh.seismology.types import Observation
+from quakemesh.simulation.accelerograms.cases import build_quake
+from quakemesh.simulation.city import generate_city_in_area
+from support.real_data import get_data_directory
 from tests.seismology.networks import ORIGIN_TIME, draw_stations
-from tests.seismology.test_identity import add_quake, build_signals
+from tests.seismology.test_identity import add_quake, build_signals, count_event_ids
 
 
 def mark_open_fault(reason):
@@ -75,3 +85,64 @@ def test_noise_in_a_small_network_is_no_quake(case_set, seed):
 def test_every_quake_with_a_quorum_is_detected_in_time():
     for item in run_seed(DEFAULT_SETTINGS, "general", 23668):
         assert item.is_noise or item.family in UNTIMED_FAMILIES or (item.latency_s or np.inf) <= DEADLINE_S
+
+
+def find_dense_alarm_times(monkeypatch, family, seed):
+    """Return the residents and their alarm times, for 1,000 nodes at the density of the full city."""
+    monkeypatch.setattr(
+        cases, "generate_city", lambda count, _, *options: generate_city_in_area(count, 37.0, *options)
+    )
+    case = replay_case(family, "test", 1000, seed)
+    return Residents([case]), VersionTable([case]).find_alarm_times(compute_alarm_magnitude)
+
+
+@mark_open_fault("the magnitude rests mostly on the newest records, which are too short to show it")
+def test_dense_district_is_alarmed_before_the_s_wave(monkeypatch):
+    residents, alarm_times = find_dense_alarm_times(monkeypatch, "large", 8)
+    assert residents.compute_late_share(alarm_times, "large") < 0.1
+
+
+@mark_open_fault("the estimate of a small quake can exceed M4 for a moment")
+def test_small_quake_under_a_dense_district_alarms_few_residents_who_feel_little(monkeypatch):
+    residents, alarm_times = find_dense_alarm_times(monkeypatch, "small", 8)
+    assert residents.compute_needless_share(alarm_times, "small") < 0.01
+
+
+@mark_open_fault("a fit that takes S picks for P is confidently wrong")
+def test_twice_the_stated_uncertainty_covers_the_epicenters_of_a_sparse_network():
+    stations, picks, quakes = load_ridgecrest(get_data_directory("ridgecrest-2019-picks"))
+    events = match_events(replay_picks(stations, picks[20_000:22_000]), quakes)
+    assert np.mean([versions[-1].is_epicenter_covered for versions in events]) > 0.95
+
+
+@mark_open_fault("the first picks of ten stolen keys can form a wave before any key is muted")
+def test_ten_stolen_keys_that_send_occasional_random_picks_raise_no_alert(monkeypatch):
+    monkeypatch.setattr(forged_picks, "PICK_RATE_HZ", 0.5)
+    assert all(forged_picks.run_seed(40, 10, seed) != "false alert" for seed in (3005, 3007, 3015))
+
+
+@mark_open_fault("at sensors on their side, a P wave resembles the late S wave of a distant foreshock")
+def test_main_shock_outside_a_network_of_sideways_sensors_gets_its_own_id():
+    def rotate_block(node_index, block):
+        return replace(block, east=block.vertical, vertical=block.east) if node_index else block
+
+    city = generate_city_in_area(10, 50.0, 0)
+    quakes = [build_quake(city, np.array([35.0, 0.0]), 8.0, *item) for item in ((4.6, 0.0), (5.2, 20.0))]
+    case = build_waveform_case("sideways", 0, city, quakes, rotate_block)
+    assert (1, "missed") not in identity.list_faults(case, replay_picks(case.stations, case.picks))
+
+
+@mark_open_fault("a small network puts the quake over five times too near")
+def test_s_wave_of_a_quake_280_km_from_a_small_network_gets_no_second_id():
+    stations = draw_stations(8, side_km=8)
+    assert count_event_ids(stations, build_signals(stations, (0.0, -280.0, 10.0), 0.3, 0, 90)) == 1
+
+
+@mark_open_fault("the onset of a real S wave can be vertical")
+def test_s_wave_of_a_real_record_gets_no_second_id():
+    assert (0, "doubled") not in identity.run_seed("real", (8, 80), 7_700_047)[1]
+
+
+@mark_open_fault("a later part of a rupture can arrive after the duration that its estimate allows")
+def test_rupture_with_a_weak_start_under_a_city_gets_one_id():
+    assert identity.run_seed("inside", (300, 3000), 7_800_011)[1] == [(0, "due")]

@@ -1,10 +1,13 @@
 """Replay from a stations file and a picks file to an alerts file."""
 
 import json
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from quakemesh.errors import InputError
 from quakemesh.formats.evaluations_csv import read_evaluation_times
@@ -16,7 +19,9 @@ from quakemesh.protocol.alerts import build_alert_record
 from quakemesh.replay.engine import LivenessChange, ReceivedPick, Replay
 from quakemesh.replay.rejections import build_rejection_record
 from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
-from quakemesh.seismology.types import StationTable
+from quakemesh.seismology.types import Station, StationTable
+
+_NEIGHBORHOOD_DEGREES = 0.01
 
 
 class ReplayPaths(NamedTuple):
@@ -51,6 +56,8 @@ def replay_files(
     evaluation_times = read_evaluation_times(paths.evaluations) if paths.evaluations else []
     rows = read_picks(paths.picks, node_indexes)
     rows.sort(key=lambda row: (row.received_time, row.node_id, row.sequence))
+    if not any(row.duration_s for row in rows):
+        stations = merge_colocated_sites(stations)
     picks = (
         ReceivedPick(row.received_time, row.sequence, row.to_observation(node_indexes[row.node_id]))
         for row in track_progress(rows)
@@ -71,6 +78,26 @@ def replay_files(
         if rejections_file:
             rejections_file.writelines(f"{json.dumps(build_rejection_record(item))}\n" for item in rejections)
     return ReplaySummary(len(rows), len(set(event_ids)), len(event_ids), len(rejections))
+
+
+def merge_colocated_sites(stations: Sequence[Station]) -> list[Station]:
+    """Give one `site_id` to the sensors of a seismic station, which another network's files list separately.
+
+    Their picks are not independent, so three such stations would fit any wave. They have one position and
+    no neighbor, whereas a roster's rounding gives equal positions only to buildings among others.
+    """
+
+    def get_cell(station: Station) -> tuple[float, float]:
+        return station.latitude // _NEIGHBORHOOD_DEGREES, station.longitude // _NEIGHBORHOOD_DEGREES
+
+    positions, site_ids = defaultdict(set), {}
+    for station in stations:
+        positions[get_cell(station)].add((station.latitude, station.longitude, station.elevation_m))
+        site_ids[get_cell(station)] = station.site_id
+    merged_ids = {
+        item.site_id: site_ids[get_cell(item)] for item in stations if len(positions[get_cell(item)]) == 1
+    }
+    return [replace(item, site_id=merged_ids.get(item.site_id, item.site_id)) for item in stations]
 
 
 def _check_output_paths(paths: ReplayPaths) -> None:
