@@ -10,6 +10,10 @@ another node got that index, the picks were listed as its own, its first picks c
 **Fix:** The transaction that stores a roster compares its keys with the previous one's. For an index that differs, picks become unverified
 records, those and the recordings get a negative index that no query serves as a member's, and all other state is deleted.
 
-**Limits:** Picks that the node no longer has stay among the unverified records. The evidence in a signed alert keeps the old index.
+**Follow-up:** A tester of the fix (a model) showed that an alert with that member's pick was refused, or cited the new owner, and that its
+export listed the member twice. The catalog now identifies a pick of the evidence by its signature, among the next 256 indexes.
 
-**Test:** `test_records_of_an_index_do_not_pass_to_another_key`.
+**Limits:** Picks that the node no longer has stay among the unverified records. So does a certificate that needs the member's vote, or an
+emergency one with its pick: no roster records who had an index, so nothing shows that the member was entitled to sign.
+
+**Test:** `test_records_of_an_index_do_not_pass_to_another_key`, and the test of a recovered member's evidence beside it.

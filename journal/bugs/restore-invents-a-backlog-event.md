@@ -11,6 +11,8 @@ showed otherwise repeated no review.
 **Fix:** The catalog stores its latest outage. Final reviews wait until the nodes that were online before it have reported, for at most
 300 s. An overdue or first report also queues every backlog event during which that node turns out to have been running.
 
+A tester of the fix (a model) found that a node's first report made it off until its latest boot. Its earlier runs now count too.
+
 **Cost:** Those 300 s. A catalog that starts empty knows of no node to wait for, so it can list such an event until the others report.
 
 **Test:** `test_nodes_that_have_yet_to_reach_a_restored_catalog_are_not_taken_as_off`.

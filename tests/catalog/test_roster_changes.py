@@ -24,7 +24,7 @@ from quakemesh.protocol.health import Health
 from quakemesh.protocol.roster import Member
 from quakemesh.protocol.roster_header import RosterTimeline
 from quakemesh.protocol.upload import LivenessSnapshot
-from support.catalog.commands import run_catalog_command
+from support.catalog.commands import replay_export, run_catalog_command
 from support.catalog.network import OPERATOR_TOKEN, ORIGIN_TIME, Network
 from support.waiting import wait_until
 from tests.catalog.nodes import start_node
@@ -275,3 +275,28 @@ async def test_records_of_an_index_do_not_pass_to_another_key(network, is_reused
     (record,) = await fetch_unverified_records(network)
     assert (record["node_id"], record["kind"], "node-11" in record["reason"]) == (None, "pick", True)
     assert (await network.fetch_json("/console/events/e1/arrivals", OPERATOR_TOKEN))["peaks"] == {}
+
+
+@pytest.mark.parametrize("is_stored_first", [True, False])
+async def test_alert_keeps_the_evidence_of_a_member_that_was_recovered_with_another_index(
+    tmp_path, is_stored_first
+):
+    network = Network(tmp_path)
+    network.write_roster(Epoch(EPOCHS_PER_ROOT, (0, 1, 2, 3, 4)), is_reset=True)
+    evidence = tuple(network.build_pick(index, ORIGIN_TIME + 1.5) for index in (6, 7, 10, 11))
+    certificates = [network.build_certificate("e1", evidence=evidence)]
+    if is_stored_first:
+        network.ingest_records(evidence, certificates)
+    network.members.append(network.members[11])
+    network.keys.insert(11, SigningKey.generate())
+    network.members[11] = Member(
+        replace(network.members[0].station, node_id="other"), bytes(network.keys[11].verify_key)
+    )
+    network.write_roster()
+    network.ingest_records([network.build_pick(12, ORIGIN_TIME + 1.5, evidence[3].sequence)], certificates)
+    async with network.serve_catalog():
+        event = await network.fetch_json("/v1/events/e1", OPERATOR_TOKEN)
+    for record in (event, *event["versions"]):
+        assert record["evidence"][3]["node_id"] == "node-11"
+    run_catalog_command(network.config, "export-event", "e1", tmp_path / "export")
+    assert replay_export(tmp_path / "export")[0] == event["versions"]

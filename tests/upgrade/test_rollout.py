@@ -223,3 +223,17 @@ def test_restore_pauses_a_rollback_that_may_have_been_ended_since(network, tmp_p
         else:
             database.write(rollout.start_rollout, "2.0", 0)
         assert (database.write(request_lease, network, 0, "2.0") is not None) == is_withdrawal_confirmed
+
+
+def test_deferral_uses_up_no_retry_of_an_installation_and_holds_up_no_other_node(connection, network):
+    for node_index in (0, 1):
+        rollout.record_result(
+            connection, node_index, LeaseResult(request_lease(connection, network, node_index).lease_id, None)
+        )
+    for is_retryable, expected_state in ((True, "deferred"), (False, "retrying"), (False, "failed")):
+        lease = request_lease(connection, network, 2)
+        assert rollout.is_waiting_for_retry(connection) == (expected_state == "failed")
+        rollout.record_result(
+            connection, 2, LeaseResult(lease.lease_id, "error", is_retryable, not is_retryable)
+        )
+        assert rollout.count_states(connection) == {"upgraded": 2, expected_state: 1}

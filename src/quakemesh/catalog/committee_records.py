@@ -1,17 +1,18 @@
 """Verifies and stores what committees have signed: epoch changes and certificates."""
 
-from functools import cached_property
+from functools import cached_property, partial
 
 import sqlalchemy as sa
 
 from quakemesh.catalog import event_store
 from quakemesh.catalog.decision_store import has_event_roster, insert_event_roster
+from quakemesh.catalog.former_members import find_signers
 from quakemesh.catalog.review.windows import queue_windows
 from quakemesh.catalog.roster_archive import select_past_roster
 from quakemesh.catalog.roster_history import was_ever_quorum, was_recent_quorum
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Certificate, Epoch, EpochChange
-from quakemesh.protocol.certificates import UnknownEpochError, has_authority, verify_certificate
+from quakemesh.protocol.certificates import UnknownEpochError, has_authority, verify_past_certificate
 from quakemesh.protocol.delivery import began_in_shadow_mode
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.roster import Roster
@@ -87,7 +88,7 @@ class CommitteeRecords:
             raise UnknownEpochError(f"roster version {roster.version} lacks a node of the evidence")
         if not certificate.epoch.emergency and certificate.epoch not in self._chain:
             self._unknown_epochs.add(certificate.epoch)
-        verify_certificate(self._chain, certificate)
+        verify_past_certificate(self._chain, certificate, partial(find_signers, roster))
         if has_authority(roster, certificate):
             return
         # Revoked keys can sign any date. That a member accepted it shows that it preceded the revocations.

@@ -91,7 +91,7 @@ def select_event_records(connection: sa.Connection, current_roster: Roster, even
     gaps = select_sensing_gaps(connection, set(roster.sensor_indexes.tolist()), onset_time, onset_time)
     picking_nodes = {pick.node_index for pick in picks if pick.arrival_time >= onset_time}
     offline_nodes = _merge_liveness(roster, snapshots, {gap.node_index for gap in gaps} - picking_nodes)
-    versions = [build_version_record(item, current_roster.get_node_id) for item in certificates]
+    versions = [build_version_record(item, current_roster) for item in certificates]
     other_events = _select_other_events(connection, event, start_time, end_time)
     later_indexes = {
         pick.node_index for pick in picks if len(roster) <= pick.node_index < len(current_roster)
@@ -119,7 +119,11 @@ def write_event_files(records: EventRecords, output_directory: Path) -> str:
     node_ids = {node_index: station.node_id for node_index, station in stations.items()}
     pick_rows = _build_pick_rows(records, node_ids)
     offline_ids = [node_id for node_index, node_id in node_ids.items() if node_index in records.offline_nodes]
-    write_stations(output_directory / "stations.csv", stations.values())
+    # A member that was recovered after a restore has two indexes.
+    first_indexes = {node_id: index for index, node_id in reversed(node_ids.items())}
+    write_stations(
+        output_directory / "stations.csv", [stations[index] for index in sorted(first_indexes.values())]
+    )
     write_picks_with_updates(output_directory / "picks.csv", pick_rows)
     write_liveness(output_directory / "liveness.csv", _build_liveness_rows(records, node_ids))
     times = [

@@ -1,13 +1,15 @@
 """The catalog's view of an event, and its public JSON form."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any, Literal
 
 import msgspec
 
+from quakemesh.catalog.former_members import find_signers
 from quakemesh.formats.timestamps import format_time
 from quakemesh.protocol.alerts import Alert, Certificate, build_alert_record
 from quakemesh.protocol.redaction import redact_alert
+from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.types import Solution
 
 
@@ -74,14 +76,17 @@ def choose_surviving_id(events: Sequence[Event]) -> str:
     return min(events, key=rank_event).event_id
 
 
-def build_event_record(event: Event, get_node_id: Callable[[int], str] | None = None) -> dict[str, Any]:
-    """Return the fields of an alert, with the preferred solution and all links, and the catalog's own."""
+def build_event_record(event: Event, roster: Roster | None = None) -> dict[str, Any]:
+    """Return the fields of an alert, with the preferred solution and all links, and the catalog's own.
+
+    Without a `roster` to name its nodes, the evidence is redacted.
+    """
     alert = msgspec.structs.replace(
         event.alert, solution=event.solution, linked_event_ids=event.linked_event_ids
     )
     if event.surviving_id != event.event_id and alert.status != "cancelled":
         alert = msgspec.structs.replace(alert, status="merged", merged_into=event.surviving_id)
-    return _build_record(alert, get_node_id) | {
+    return _build_record(alert, roster) | {
         "source": event.source,
         "refined": event.is_refined,
         "shadow_mode": event.is_shadow_mode,
@@ -89,12 +94,16 @@ def build_event_record(event: Event, get_node_id: Callable[[int], str] | None = 
     }
 
 
-def build_version_record(
-    certificate: Certificate, get_node_id: Callable[[int], str] | None
-) -> dict[str, Any]:
-    return _build_record(certificate.alert, get_node_id) | {"emergency": certificate.epoch.emergency}
+def build_version_record(certificate: Certificate, roster: Roster | None) -> dict[str, Any]:
+    return _build_record(certificate.alert, roster) | {"emergency": certificate.epoch.emergency}
 
 
-def _build_record(alert: Alert, get_node_id: Callable[[int], str] | None) -> dict[str, Any]:
+def _build_record(alert: Alert, roster: Roster | None) -> dict[str, Any]:
     """Unless it is redacted, `expiry_time` gives the first arrival time to the millisecond."""
-    return build_alert_record(redact_alert(alert) if get_node_id is None else alert, get_node_id)
+    if roster is None:
+        return build_alert_record(redact_alert(alert), None)
+    signers = find_signers(roster, alert.evidence)
+    return build_alert_record(
+        alert,
+        lambda index: roster.get_node_id(signers[index]) if index in signers else f"(unknown node {index})",
+    )

@@ -1,17 +1,35 @@
 """A roster from a restored server can lack a member, and give its node index to another key."""
 
+import contextlib
+from collections.abc import Sequence
+
 import sqlalchemy as sa
 
 from quakemesh.catalog import schema
 from quakemesh.catalog.pick_store import PickQuery, select_picks
 from quakemesh.catalog.unverified_store import UnverifiedRecord, insert_unverified_record
+from quakemesh.errors import VerificationError
+from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.protocol.roster import Roster
 
+_INDEX_SHIFT_MAX = 256
 _KEPT_TABLES = (schema.unverified_records, schema.recordings)
 _CLEARED_TABLES = (
     *(schema.picks, schema.conflicting_picks, schema.archived_picks, schema.nodes, schema.revocations),
     *(schema.sensing_gaps, schema.received_warnings, schema.station_findings, schema.rollout_nodes),
 )
+
+
+def find_signers(roster: Roster, evidence: Sequence[Pick]) -> dict[int, int]:
+    """Map the node index in each pick to its signer's present one, which is higher for a recovered member."""
+    signers = {}
+    for pick in evidence:
+        for index in range(pick.node_index, min(len(roster), pick.node_index + _INDEX_SHIFT_MAX)):
+            with contextlib.suppress(VerificationError):
+                verify_pick(roster.get_public_key(index, allow_revoked=True), pick)
+                signers[pick.node_index] = index
+                break
+    return signers
 
 
 def detach_former_members(connection: sa.Connection, previous: Roster, roster: Roster) -> None:

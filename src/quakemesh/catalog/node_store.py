@@ -68,7 +68,7 @@ def apply_report(
     )
     updated = replace(updated, warnings_start_time_ms=_find_warnings_start(status, updated, boot_time_ms))
     outages = []
-    if not status.is_sensing or not status.contact_time_ms:
+    if not status.is_sensing or not (status.contact_time_ms or updated.is_sensing):
         start_time_ms = status.fault_time_ms
     elif outages := _list_outages(status, updated.activity or Activity(), boot_time_ms, reachable_time_ms):
         start_time_ms = boot_time_ms
@@ -91,7 +91,7 @@ def _list_outages(
     """
     time_ms, interval_ms = status.contact_time_ms, round(ACTIVITY_INTERVAL_S * 1000)
     runs = sorted(activity.earlier_runs)
-    if not any(start - interval_ms <= time_ms <= end + 2 * interval_ms for start, end in runs):
+    if time_ms and not any(start - interval_ms <= time_ms <= end + 2 * interval_ms for start, end in runs):
         time_ms = max(time_ms, reachable_time_ms) + round(HEALTH_INTERVAL_S * 1000)
     outages = []
     for start_time_ms, end_time_ms in (*runs, (boot_time_ms, boot_time_ms)):

@@ -34,6 +34,7 @@ _STATES_AFTER_SUCCESS = {"upgrading": "upgraded", "skipped": "upgraded", "revert
 _INSTALLED_STATES = ("upgrading", "skipped", "upgraded")
 _FAILURE_STATES = ("failed", "revert_failed", "deferred", "postponed", "retrying")
 _RETRY_DELAY_S = 86_400
+_RETRY_NOTE = "; it has one more attempt"
 _NO_RESULT = "it asked again without reporting its last attempt; its disk may be full"
 _NO_REPORT = "it has not reported its trial; if it is offline for another reason, repeat `start-rollout`"
 
@@ -93,7 +94,7 @@ def count_states(connection: sa.Connection) -> Counter[str]:
 def is_waiting_for_retry(connection: sa.Connection) -> bool:
     """Return whether the failed installations exceed the limit, unless their one retry succeeds."""
     columns, counts = rollout_nodes.c, count_states(connection)
-    is_retry = columns.state.in_(("retrying", "upgrading")) & columns.failure.is_not(None)
+    is_retry = columns.state.in_(("retrying", "upgrading")) & columns.failure.endswith(_RETRY_NOTE)
     retry_count = connection.execute(sa.select(sa.func.count()).where(is_retry)).scalar_one()
     return counts["upgraded"] < _PASSES_PER_FAILURE_MIN * (counts["failed"] + retry_count)
 
@@ -118,6 +119,7 @@ def record_result(
         failure = failure or "it has no earlier release that is not withdrawn; run `install.sh` there"
     if failure is not None:
         state = "revert_failed" if state == "reverted" else _classify_failure(connection, node_index, result)
+        failure += _RETRY_NOTE if state == "retrying" else ""
     connection.execute(
         rollout_nodes.update().filter_by(node_index=node_index).values(state=state, failure=failure)
     )
@@ -181,10 +183,11 @@ def _select_failure(connection: sa.Connection, node_index: int) -> str | None:
 
 def _classify_failure(connection: sa.Connection, node_index: int, result: LeaseResult) -> str:
     """A node that is deferred twice in a row waits a day, because each attempt can download the release."""
-    has_failed_before = _select_failure(connection, node_index) is not None
+    previous_failure = _select_failure(connection, node_index) or ""
+    is_retry = previous_failure.endswith(_RETRY_NOTE)
     if result.is_retryable:
-        return "postponed" if has_failed_before else "deferred"
-    if result.is_installation_failure and count_states(connection)["upgraded"] and not has_failed_before:
+        return "postponed" if previous_failure else "deferred"
+    if result.is_installation_failure and count_states(connection)["upgraded"] and not is_retry:
         return "retrying"
     return "failed"
 

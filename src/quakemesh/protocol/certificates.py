@@ -5,7 +5,7 @@ Whether it may also warn anybody depends on the receiver's roster, and is decide
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Collection, Sequence
 from functools import lru_cache
 
 import msgspec
@@ -61,7 +61,7 @@ def verify_evidence(keys: KeySource, evidence: Sequence[Pick], stations: Station
         raise VerificationError("the sites, distances or arrival times of the evidence do not form a quorum")
 
 
-def verify_alert(keys: KeySource, alert: Alert, epoch: Epoch) -> None:
+def verify_alert(keys: KeySource, alert: Alert, epoch: Epoch, verified_indexes: Collection[int] = ()) -> None:
     """Raise VerificationError unless `alert` is self-consistent, has its evidence, and `epoch` may issue it.
 
     A regular committee vouches for the picks of members that `keys` does not have yet.
@@ -79,13 +79,25 @@ def verify_alert(keys: KeySource, alert: Alert, epoch: Epoch) -> None:
     known_picks = [pick for pick in alert.evidence if pick.node_index < len(keys)]
     if epoch.emergency and len(known_picks) < len(alert.evidence):
         raise UnknownEpochError(f"the evidence of event {alert.event_id} has an unknown node")
-    _verify_picks(keys, known_picks)
+    _verify_picks(keys, [pick for pick in known_picks if pick.node_index not in verified_indexes])
 
 
 def verify_certificate(chain: EpochChain, certificate: Certificate) -> None:
     """Raise VerificationError unless a majority of the certificate's epoch signed a valid alert."""
     _verify_votes(chain, certificate)
     verify_alert(chain.keys, certificate.alert, certificate.epoch)
+
+
+def verify_past_certificate(
+    chain: EpochChain, certificate: Certificate, find_signers: Callable[[Sequence[Pick]], Collection[int]]
+) -> None:
+    """Like `verify_certificate`, but a regular committee's evidence may have a member's former node index.
+
+    `find_signers` returns the indexes of the picks that it has verified. It runs only after the votes pass.
+    """
+    _verify_votes(chain, certificate)
+    verified_indexes = () if certificate.epoch.emergency else find_signers(certificate.alert.evidence)
+    verify_alert(chain.keys, certificate.alert, certificate.epoch, verified_indexes)
 
 
 def has_authority(roster: Roster, certificate: Certificate) -> bool:

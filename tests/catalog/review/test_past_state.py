@@ -189,6 +189,8 @@ def build_report(uptime_s, *runs_s):
         pytest.param(
             {-20: Health(), 90: build_report(60, (-900, -500))}, 0, id="activity log was not written"
         ),
+        pytest.param({3600: build_report(60, (-900, 900))}, 0, id="restarted before its first report"),
+        pytest.param({3600: build_report(60, (-900, -90))}, 1, id="off before its first report"),
         pytest.param({-600: Health(), 90: Health(uptime_s=110)}, 0, id="just started"),
         pytest.param({-600: Health(sensor_state="absent"), 3600: Health()}, 1, id="repaired later"),
         pytest.param({200: Health(), 3600: Health(sensor_state="absent")}, 0, id="broken later"),

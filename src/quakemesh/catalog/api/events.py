@@ -1,6 +1,5 @@
 """GET /v1/events: public, but only an operator gets the evidence."""
 
-from collections.abc import Callable
 from typing import Annotated
 
 import msgspec
@@ -20,6 +19,7 @@ from quakemesh.catalog.operators import get_bearer_token, require_operator
 from quakemesh.catalog.pick_store import count_event_picks
 from quakemesh.protocol.alerts import EventId
 from quakemesh.protocol.picks import SafeInteger
+from quakemesh.protocol.roster import Roster
 
 routes = web.RouteTableDef()
 
@@ -48,8 +48,8 @@ async def list_events(request: web.Request) -> web.Response:
         limit=parameters.limit,
     )
     events = await catalog.read(select_events, query)
-    get_node_id = await _authorize_evidence(request)
-    records = [build_event_record(event, get_node_id) for event in events]
+    roster = await _authorize_evidence(request)
+    records = [build_event_record(event, roster) for event in events]
     next_offset = query.offset + query.limit if len(events) == query.limit else None
     return web.json_response({"events": records, "next_offset": next_offset})
 
@@ -59,9 +59,9 @@ async def get_event(request: web.Request) -> web.Response:
     catalog = request.app[CATALOG]
     event = await require_event(catalog, parse_parameters(request, EventParameters).event_id)
     certificates = await catalog.read(select_certificates, event)
-    get_node_id = await _authorize_evidence(request)
-    record = build_event_record(event, get_node_id)
-    record["versions"] = [build_version_record(item, get_node_id) for item in certificates]
+    roster = await _authorize_evidence(request)
+    record = build_event_record(event, roster)
+    record["versions"] = [build_version_record(item, roster) for item in certificates]
     record["pick_count"] = await catalog.read(count_event_picks, event.event_id)
     return web.json_response(record)
 
@@ -74,9 +74,9 @@ async def require_event(catalog: Catalog, event_id: str) -> Event:
     return event
 
 
-async def _authorize_evidence(request: web.Request) -> Callable[[int], str] | None:
-    """Return the `get_node_id` with which a record has evidence, unless `request` is anonymous."""
+async def _authorize_evidence(request: web.Request) -> Roster | None:
+    """Return the `roster` with which a record has evidence, unless `request` is anonymous."""
     if not get_bearer_token(request):
         return None
     await require_operator(request)
-    return request.app[CATALOG].get_node_id
+    return request.app[CATALOG].roster
