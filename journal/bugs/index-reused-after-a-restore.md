@@ -12,6 +12,7 @@ records, those and the recordings get a negative index that no query serves as a
 
 **Follow-up:** A tester of the fix (a model) showed that an alert with that member's pick was refused, or cited the new owner, and that its
 export listed the member twice. The catalog now identifies a pick of the evidence by its signature, among the next 256 indexes.
+A member that was only absent, and gets its own index back, now gets its picks, recordings and archive keys back too.
 
 **Limits:** Picks that the node no longer has stay among the unverified records. So does a certificate that needs the member's vote, or an
 emergency one with its pick: no roster records who had an index, so nothing shows that the member was entitled to sign.

@@ -18,6 +18,7 @@ from quakemesh.catalog.backup import write_backup
 from quakemesh.catalog.database import Database, create_sqlite_engine, open_database, upgrade_schema
 from quakemesh.catalog.pick_store import PickQuery, select_picks
 from quakemesh.errors import InputError
+from quakemesh.formats.atomic_file import lock_directory
 from quakemesh.formats.picks_csv import read_picks
 from support.catalog.commands import run_catalog_command
 from support.catalog.network import ORIGIN_TIME, Network
@@ -251,3 +252,10 @@ def test_catalog_that_starts_during_a_restore_gets_the_restored_data(tmp_path, m
     with contextlib.ExitStack() as stack, concurrent.futures.ThreadPoolExecutor() as executor:
         run_catalog_command(config, "restore", tmp_path / "backup")
         assert len(futures[0].result().read(select_picks, PickQuery())) == 1
+
+
+def test_archive_into_the_data_directory_does_not_keep_the_database_closed(tmp_path):
+    network = Network(tmp_path)
+    network.ingest_records()
+    with concurrent.futures.ThreadPoolExecutor() as executor, lock_directory(network.config.data_directory):
+        executor.submit(network.ingest_records).result(20)

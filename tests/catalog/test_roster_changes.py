@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from nacl.signing import SigningKey
 
 from quakemesh.catalog import ingest, roster_history, schema
+from quakemesh.catalog.archive import archive_picks
 from quakemesh.catalog.database import open_database
 from quakemesh.catalog.event_store import select_epoch_changes
 from quakemesh.catalog.node_store import select_node_statuses
@@ -300,3 +301,21 @@ async def test_alert_keeps_the_evidence_of_a_member_that_was_recovered_with_anot
         assert record["evidence"][3]["node_id"] == "node-11"
     run_catalog_command(network.config, "export-event", "e1", tmp_path / "export")
     assert replay_export(tmp_path / "export")[0] == event["versions"]
+
+
+async def test_member_that_gets_its_own_index_back_keeps_its_records(tmp_path, database_url):
+    network = Network(tmp_path, database_url=database_url)
+    network.write_roster(Epoch(EPOCHS_PER_ROOT, (0, 1, 2, 3, 4)), is_reset=True)
+    archived_pick, stored_pick = network.build_pick(11), network.build_pick(11)
+    network.ingest_records([archived_pick])
+    with open_database(network.config) as database:
+        assert list(archive_picks(database, network.roster, tmp_path / "archive", time.time() + 86_400))
+    network.ingest_records([stored_pick])
+    for members in (network.members[:11], network.members):
+        network.members = members
+        network.write_roster()
+        network.ingest_records()
+    network.ingest_records([archived_pick])
+    async with network.serve_catalog():
+        assert await network.fetch_pick_keys() == network.get_pick_keys([stored_pick])
+        assert await fetch_unverified_records(network) == []

@@ -26,6 +26,7 @@ BULK_STATEMENT_TIMEOUT_S = 3600.0
 _STATEMENT_TIMEOUT_S = 30.0
 _LOCK_TIMEOUT_S = 30
 _STATEMENT_ROW_COUNT_MAX = 500
+_SQLITE_PAGE_BYTES = 4096
 _SQLITE_CACHE_KIB = 32 * 1024
 
 ResultT = TypeVar("ResultT")
@@ -93,7 +94,12 @@ def open_database(config: CatalogConfig) -> Iterator[Database]:
 
 def exclude_restore(config: CatalogConfig) -> contextlib.AbstractContextManager[None]:
     """A restore replaces an empty SQLite file, which no process may begin to use meanwhile."""
-    return contextlib.nullcontext() if config.database_url else lock_directory(config.data_directory)
+    if (
+        config.database_url
+        or (config.data_directory / DATABASE_FILE_NAME).stat().st_size > _SQLITE_PAGE_BYTES
+    ):
+        return contextlib.nullcontext()
+    return lock_directory(config.data_directory)
 
 
 def upgrade_schema(connection: sa.Connection, revision: str) -> None:

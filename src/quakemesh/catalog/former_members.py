@@ -1,21 +1,25 @@
 """A roster from a restored server can lack a member, and give its node index to another key."""
 
 import contextlib
+import time
 from collections.abc import Sequence
 
+import msgspec
 import sqlalchemy as sa
 
 from quakemesh.catalog import schema
-from quakemesh.catalog.pick_store import PickQuery, select_picks
+from quakemesh.catalog.pick_store import PickQuery, insert_picks, select_picks
+from quakemesh.catalog.review.windows import queue_windows
 from quakemesh.catalog.unverified_store import UnverifiedRecord, insert_unverified_record
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.protocol.roster import Roster
 
 _INDEX_SHIFT_MAX = 256
-_KEPT_TABLES = (schema.unverified_records, schema.recordings)
+_REASON_PREFIX = "it is from"
+_KEPT_TABLES = (schema.unverified_records, schema.recordings, schema.archived_picks)
 _CLEARED_TABLES = (
-    *(schema.picks, schema.conflicting_picks, schema.archived_picks, schema.nodes, schema.revocations),
+    *(schema.picks, schema.conflicting_picks, schema.nodes, schema.revocations),
     *(schema.sensing_gaps, schema.received_warnings, schema.station_findings, schema.rollout_nodes),
 )
 
@@ -33,14 +37,37 @@ def find_signers(roster: Roster, evidence: Sequence[Pick]) -> dict[int, int]:
 
 
 def detach_former_members(connection: sa.Connection, previous: Roster, roster: Roster) -> None:
-    """Keep their picks as unverified, and those and their recordings under a unique negative node index."""
+    """Keep their picks as unverified, and their records under a negative node index until they return."""
     for index in range(len(previous)):
         key = roster.get_public_key(index, allow_revoked=True) if index < len(roster) else None
         if key != previous.get_public_key(index, allow_revoked=True):
-            reason = (
-                f"it is from {previous.get_node_id(index)}, which lost its index in roster {roster.version}"
-            )
-            _detach_records(connection, index, -(roster.version << 32 | index), reason)
+            reason = f"{_REASON_PREFIX} {previous.get_node_id(index)}, displaced by roster {roster.version}"
+            _detach_records(connection, index, _compute_detached_index(previous, index), reason)
+    queries = [sa.select(table.c.node_index).where(table.c.node_index < 0) for table in _KEPT_TABLES]
+    for detached_index in connection.scalars(sa.union(*queries)).all():
+        index = ~detached_index % 2**32
+        if index < len(roster) and _compute_detached_index(roster, index) == detached_index:
+            _reattach_records(connection, index, detached_index)
+
+
+def _compute_detached_index(roster: Roster, node_index: int) -> int:
+    """Return a negative 64-bit integer that holds `node_index` and 31 bits of its key."""
+    key_bits = int.from_bytes(roster.get_public_key(node_index, allow_revoked=True)[:4]) >> 1
+    return ~(key_bits << 32 | node_index)
+
+
+def _reattach_records(connection: sa.Connection, node_index: int, detached_index: int) -> None:
+    """Undo `_detach_records` for a member that has its own index again."""
+    records = schema.unverified_records
+    is_detached_pick = (records.c.node_index == detached_index) & records.c.reason.startswith(_REASON_PREFIX)
+    statement = sa.select(records).where(is_detached_pick).order_by(records.c.received_time_ms)
+    for row in connection.execute(statement).all():
+        pick = msgspec.msgpack.decode(row.record, type=Pick)
+        insert_picks(connection, [pick], row.received_time_ms)
+        queue_windows(connection, [pick.arrival_time], time.time())
+    connection.execute(records.delete().where(is_detached_pick))
+    for table in _KEPT_TABLES:
+        connection.execute(table.update().filter_by(node_index=detached_index).values(node_index=node_index))
 
 
 def _detach_records(connection: sa.Connection, node_index: int, detached_index: int, reason: str) -> None:
