@@ -53,7 +53,15 @@ def test_sensors_that_stop_following_the_ground_during_shaking_do_not_pick(has_n
         assert 75 < max(pick_arrival_times(signal.build_blocks(start_time=50.0))) < 78.9, f"{node_index=}"
 
 
-@pytest.mark.parametrize("onset_time", [0.6, 1.0, 2.5])
+@pytest.mark.parametrize(
+    "onset_time",
+    [
+        pytest.param(0.2, marks=pytest.mark.xfail(reason="no noise level is known yet", strict=True)),
+        0.6,
+        1.0,
+        2.5,
+    ],
+)
 def test_wave_just_after_the_start_is_picked(onset_time):
     blocks = Signal(5).add_wave(onset_time, 1.0).build_blocks()
     assert pick_arrival_times(blocks) == pytest.approx([onset_time], abs=0.02)
