@@ -17,4 +17,5 @@ A member that was only absent, and gets its own index back, now gets its picks, 
 **Limits:** Picks that the node no longer has stay among the unverified records. So does a certificate that needs the member's vote, or an
 emergency one with its pick: no roster records who had an index, so nothing shows that the member was entitled to sign.
 
-**Test:** `test_records_of_an_index_do_not_pass_to_another_key`, and the test of a recovered member's evidence beside it.
+**Test:** `test_records_of_an_index_do_not_pass_to_another_key`, and the test of a recovered member's evidence beside it, whose
+emergency case is expected to fail.

@@ -1,6 +1,7 @@
 """A small file system of the test's own, which it can fill."""
 
 import contextlib
+import errno
 import os
 import shutil
 import subprocess
@@ -23,6 +24,11 @@ def mount_small_disk(directory, size_mib):
 @contextlib.contextmanager
 def fill_disk(directory, free_bytes=0):
     with (path := directory / "filler").open("wb") as file:
-        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free - free_bytes)
+        while (byte_count := shutil.disk_usage(directory).free - free_bytes) > 0:
+            try:
+                os.posix_fallocate(file.fileno(), path.stat().st_size, byte_count)
+            except OSError as error:  # A running catalog can take space after the measurement.
+                if error.errno != errno.ENOSPC:
+                    raise
     yield
     path.unlink()

@@ -278,14 +278,25 @@ async def test_records_of_an_index_do_not_pass_to_another_key(network, is_reused
     assert (await network.fetch_json("/console/events/e1/arrivals", OPERATOR_TOKEN))["peaks"] == {}
 
 
-@pytest.mark.parametrize("is_stored_first", [True, False])
+@pytest.mark.parametrize(
+    ("is_stored_first", "epoch"),
+    [
+        (True, None),
+        (False, None),
+        pytest.param(
+            False,
+            Epoch(0, (6, 7, 10, 11), emergency=True),
+            marks=pytest.mark.xfail(reason="no roster records who had an index", strict=True),
+        ),
+    ],
+)
 async def test_alert_keeps_the_evidence_of_a_member_that_was_recovered_with_another_index(
-    tmp_path, is_stored_first
+    tmp_path, is_stored_first, epoch
 ):
     network = Network(tmp_path)
     network.write_roster(Epoch(EPOCHS_PER_ROOT, (0, 1, 2, 3, 4)), is_reset=True)
     evidence = tuple(network.build_pick(index, ORIGIN_TIME + 1.5) for index in (6, 7, 10, 11))
-    certificates = [network.build_certificate("e1", evidence=evidence)]
+    certificates = [network.build_certificate("e1", epoch=epoch, evidence=evidence)]
     if is_stored_first:
         network.ingest_records(evidence, certificates)
     network.members.append(network.members[11])

@@ -21,7 +21,7 @@ from quakemesh.node.pick_log import LOG_FILE_NAME, PickLog
 from quakemesh.node.recorder import open_recorder
 from support.catalog.commands import run_catalog_command
 from support.catalog.network import ORIGIN_TIME, Network
-from support.catalog.small_disk import mount_small_disk
+from support.catalog.small_disk import fill_disk, mount_small_disk
 from support.waiting import TIMEOUT_S, cancel_task, wait_until
 from tests.catalog.crash_points import run_crashing_catalog, start_process
 from tests.catalog.nodes import FAST_SCHEDULE
@@ -31,16 +31,6 @@ NODE_FAULTS = ("none", "error", "error after the write", "hung", "full", "damage
 CATALOG_FAULTS = ("backup", "restore", "restore", "kill", "pause", "hung", "unwritable", "none")
 FAULT_DURATION_S = 1.0
 PICK_COUNT_PER_FAULT = 10
-
-
-@contextlib.contextmanager
-def exhaust_disk(directory):
-    """Unlike `fill_disk`, this works while others write."""
-    with (directory / "filler").open("wb", buffering=0) as file, contextlib.suppress(OSError):
-        while True:
-            file.write(bytes(2**20))
-    yield
-    (directory / "filler").unlink()
 
 
 class FaultyPickLog(PickLog):
@@ -98,7 +88,7 @@ class Node:
             self.is_responsive.clear()
         self.fault = fault
         try:
-            with exhaust_disk(self._directory) if fault == "full" else contextlib.nullcontext():
+            with fill_disk(self._directory) if fault == "full" else contextlib.nullcontext():
                 yield
         finally:
             self.fault = "none"
@@ -147,7 +137,7 @@ class CatalogProcess:
             stack.callback(thread.join)
             stack.callback(is_released.set)
         elif fault == "unwritable" and self._server is None:
-            stack.enter_context(exhaust_disk(network.config.data_directory))
+            stack.enter_context(fill_disk(network.config.data_directory))
         elif fault == "unwritable":
             self._set_read_only(True)
             stack.callback(self._set_read_only, False)
