@@ -297,7 +297,10 @@ def test_wave_in_a_picks_file_that_has_its_own_s_wave_is_not_the_s_wave_of_the_p
         for time, sequence, item in case.picks
         if not item.duration_s
     ]
-    assert {name for _, name in list_faults(case, replay_picks(case.stations, picks))} <= {"due", "late"}
+    alerts = list(replay_picks(case.stations, picks))
+    assert {name for _, name in list_faults(case, alerts)} <= {"due", "late"}
+    last_magnitudes = {alert.event_id: alert.solution.magnitude for alert in alerts}
+    assert max(last_magnitudes.values()) < max(truth.quake.magnitude for truth in case.quakes) + 0.9
 
 
 def test_long_rupture_under_a_city_gets_one_id():

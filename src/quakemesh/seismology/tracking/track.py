@@ -132,6 +132,7 @@ class Track:
         self._magnitude_max = -math.inf
         self._has_decayed = False
         self._backlog_end_time = -math.inf
+        self._other_quake_count = 0
         self._s_wave_records = SWaveRecords()
         self.phase_hint = PhaseHint.UNKNOWN
         self._set_wave(candidate.wave, thin_data(candidate.data))
@@ -233,9 +234,11 @@ class Track:
         has_changed = (
             picks.has_amplitude_updates or self._origin is None or len(rows) > self._updated_row_count
         )
+        # What was taken for the S wave may since have become another quake.
+        has_changed |= len(other_quakes) != self._other_quake_count
         if len(rows) < QUORUM_SITE_COUNT or not (has_grown or has_changed):
             return
-        self._updated_row_count = len(rows)
+        self._updated_row_count, self._other_quake_count = len(rows), len(other_quakes)
         window = build_window(sites, picks, rows, picks.noise_rates_hz[rows], now, math.inf)
         if has_grown:
             self._fitted_row_count = len(rows)
