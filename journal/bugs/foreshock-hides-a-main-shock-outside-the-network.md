@@ -1,9 +1,20 @@
-# A foreshock hides a shallow main shock outside the network (open)
+# A foreshock hid a shallow main shock outside the network
 
 - **Found by:** a tester (a model), with 8 nodes and synthetic waveforms.
 - **Symptom:** an M5.6 at 3 km depth with a mostly horizontal P wave, 25 s after an M4.8 at the same epicenter, got no ID and no siren. The foreshock was
-  reissued as M7.7 or M7.8. In a sweep, 6 of 10 pairs failed at 15 to 20 km, and 0 of 14 within 10 km.
-- **Cause:** `is_horizontal_shaking` accepts an S wave for four times `compute_s_delay_s_max`, which exceeds 25 s outside the network.
-- **Tried:** a ratio of 1 passes the test, but [a regional quake](regional-s-wave-gets-a-second-id.md) needs more than 4, so no ratio fixes both.
-  Untested: expect no further S wave once one has been seen.
-- **Test:** `tests/seismology/test_regional_s_delay.py` (xfail).
+  reissued as M7.7 or M7.8.
+- **Cause:** a horizontal wave counted as the S wave for four times the delay that the foreshock's distance allowed, even after the true S wave had
+  passed. It then replaced that S wave in the estimate of the distance.
+- **Fix:** no further S wave is expected once one was picked. If it triggered no node, it shows in the amplitude updates as growth at a lower frequency.
+  That counts if the shaking has decayed and the distance agrees. The distance keeps the S wave that preceded the decay.
+- **Tried:** no ratio of distances alone fixes both this and [a regional quake](regional-s-wave-gets-a-second-id.md). The first fix took a late wave for P
+  if it had 0.85 of the first P wave's frequency. A reviewing tester (a model) varied the frequencies, which the tests had fixed: it hid 17 of 150 local
+  main shocks, and doubled 33 of 200 regional quakes. That tester's two cases now pass on real nodes, in 2 of 2 runs each.
+- **Open:** sensors on their side, as below. Within 15 s, a horizontal P wave shares the foreshock's ID and raises its alert.
+- **Test:** `tests/seismology/test_regional_s_delay.py`. The sideways case is an expected failure in `test_open_faults.py`.
+
+| Main shocks 15 to 36 s after a foreshock, 150 new seeds each | Late or missed before | Now |
+|---|--:|--:|
+| Horizontal P wave, within about 8 km of the network's center | 15 | 2 |
+| The same, 10 to 30 km away | 63 | 2 |
+| Up to 45 km away, with 40 to 90% of the sensors on their side | 40 | **31** |

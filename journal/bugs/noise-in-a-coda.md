@@ -9,16 +9,18 @@
   sites. `train-coda` continues the fit from the present weights, on 720 seeds of bursts, 500 of other noise (`benchmarks/decision/overlaps.py`) and
   4,000 general ones, in about 6 core-hours. The result applies only where an earlier quake has shaken those sites. The tracker changed during the
   extraction, so the script gives equivalent weights, not the same bytes.
-- **Status:** open; the following commit reverts it. All 372 seeds of its regression list pass, those five included, and false detections fell from
-  128 to 5. But a fit is accepted only if late and missed quakes do not increase, and they rose from 503 to 510 of 1,764. The rise is in the networks
-  of 6 to 100 nodes, so the next thing to try is a lower weight for `summed-noise`.
+- **Acceptance:** a fit is accepted only if late and missed quakes do not increase. The weights alone raised them from 503 to 510 of 1,764, and were
+  reverted. But in 67 of 108 traced cases the model had confirmed the second quake, and [the first had absorbed it](quakes-seconds-apart.md). With that
+  repaired, the weights were restored. The criterion was fixed before the run in the last table: no more late or missed quakes, no more missed ones, and
+  at most a quarter of the false detections.
+- **Open:** about 1 in 100 other noises in a network of under 100 nodes.
 - **Tried:** the continued weights for all candidates: they did not repair a [burst just ahead of a quake](burst-ahead-of-a-quake.md). Without the
   cases of other noise, 151 of the 1,970 below remained. Without a limit on the gain in log odds, late or missed quakes fell from 262 to 254 of 751
   others, but two buses passed in recorded seed 3000203. They still did with twice the weight on bursts, and with a limit of 2. The limit that fades
   with the coda was chosen after that, on the validation seeds, as were the weights of the cases.
-- **Test:** `tests/seismology/test_coda.py` and `tests/mesh/test_failing_seeds.py`.
+- **Test:** `tests/seismology/test_coda.py` and the five seeds in `tests/mesh/regression_seeds.txt`. `test_open_faults.py` has the open case.
 
-| Unfitted seeds | Cases | Present weights | With the repair |
+| Unfitted seeds | Cases | Earlier weights | With the coda weights alone |
 |---|--:|--:|--:|
 | Validation, the model alone: bursts accepted | 4,899 | 84 | 5 |
 | Other noise accepted | 1,970 | 206 | 17 |
@@ -30,3 +32,14 @@
 | Of both, without their own detection | 1,764 | 392 | **396** |
 
 The test used 100 seeds of each case set from 1001000, and 130 from 1002000.
+
+| 230 new seeds of each case set, from 1003000 | Cases | 934d247 | With the weights and the tracker's repair |
+|---|--:|--:|--:|
+| Bursts detected | about 2,680 | 24 | 0 |
+| Other noise detected | about 1,650 | 117 | 16 |
+| Second quakes late or missed: `overlaps` | 1,074 | 304 | 275 |
+| The same: `coda-noise` | 664 | 227 | 193 |
+| Of both, missed | 1,738 | 426 | 338 |
+| Of both, late | 1,738 | 105 | **130** |
+
+A second run on these seeds, after further changes to the tracker (5088aa0), differed only in having 334 missed and 134 late.

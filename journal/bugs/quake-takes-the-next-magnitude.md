@@ -7,8 +7,11 @@
   but not tracked, or was refused because a backlog had no measured coda rate and the model had seen few decayed records.
 - **Fix:** certified quakes end the records too. A quake that has ended ignores new picks for 0.75 s, and is estimated again as soon as another is
   confirmed. The coda rate uses the whole backlog.
-- **Open:** 11 of the 96 starts still have the fault. In most, the second quake is uncertified, arrives 4 s late and is refused. With the
-  [coda weights](noise-in-a-coda.md), 4 did. `test_uncertified_second_quake_in_a_backlog_is_detected` is the expected failure.
+- **Second fix:** an uncertified second quake that arrived seconds late was still refused as chance. The [coda weights](noise-in-a-coda.md) accept it, and
+  in a backlog the other weights no longer limit them. In 288 starts 1 to 8 s into the second quake, on new seeds, failures fell from 51 to 14.
+  False detections in a coda did not change.
+- **Open:** in those 14, the model refused 6 second quakes, 7 were taken for a coda, and one first quake had a wrong estimate.
+  `test_uncertified_second_quake_in_a_backlog_is_detected` has one expected failure.
 - **Tried:** recomputing a backlog's false-trigger rates after the first quake has claimed its picks: 13 of 96 against 12, before the new weights.
 - **Cost:** a wave that shares the ID of a quake which has ended raises its magnitude up to 0.75 s later.
 - **Test:** `test_resumed_quake_does_not_count_the_shaking_of_the_next_one` in `tests/seismology/test_backlog.py`, and
