@@ -224,6 +224,16 @@ async def test_restarted_command_can_release_its_lock(tmp_path, monkeypatch):
     await wait_until(lambda: not siren._tasks)
 
 
+@pytest.mark.xfail(reason="a readable history is taken as complete", strict=True, raises=AssertionError)
+async def test_restarted_siren_cancels_an_alarm_whose_write_failed(tmp_path):
+    network = Network()
+    await sound_and_stop(tmp_path, network.issue_alert("drill", drill=True))
+    async with open_siren(tmp_path) as siren:
+        siren.handle_undelivered_certificate(network.issue_alert(status="cancelled").certificate)
+        await wait_until(lambda: not siren._tasks)
+        assert "cancel a 0" in await wait_for_commands(tmp_path, 1)
+
+
 async def test_cancellation_that_overtakes_a_slow_read_of_the_history_is_run(tmp_path):
     network, path = Network(), SirenHistory(tmp_path).path
     await sound_and_stop(tmp_path, network.issue_alert())
