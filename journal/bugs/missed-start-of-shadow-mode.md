@@ -8,3 +8,4 @@
   message and fetches the roster. No live warning waits, and a false claim withholds only the liar's own copy.
 - **Cost:** One byte in each such message. A sender of release 0.2 names no version, so the fix needs upgraded peers.
 - **Test:** `tests/mesh/test_shadow_mode.py`. It replaces an expected failure that mocked the mesh.
+  Its case with senders of release 0.2 is expected to fail.

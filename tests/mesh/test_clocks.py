@@ -32,6 +32,15 @@ def test_queue_in_one_direction_does_not_move_a_clock(offset_s):
     assert clock.wall == now.wall + offset_s
 
 
+def test_two_wrong_peers_on_fast_links_do_not_outvote_the_slow_ones():
+    clock, now = Clock(), Instant(10, 1000)
+    for peer, (offset_s, round_trip_s) in enumerate([(0.5, 0.0)] * 2 + [(0.0, 0.6)] * 8):
+        clock.advance(now)
+        clock.add_sample(peer, now.wall + offset_s - round_trip_s / 2, round_trip_s)
+    clock.advance(now)
+    assert clock.wall == now.wall
+
+
 def test_minority_of_wrong_peers_does_not_set_a_clock_on_a_slow_link():
     clock, now = Clock(), Instant(10, 1000)
     for peer, offset_s in enumerate([0] * 8 + [-600] * 3):

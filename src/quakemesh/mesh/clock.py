@@ -152,4 +152,7 @@ class Clock:
             # Imprecise samples also agree with a wrong peer, so the most precise one alone decides nothing.
             tolerance_s = sorted(sample.tolerance_s for sample in agreeing)[1]
             precise = [sample for sample in agreeing if sample.tolerance_s == tolerance_s]
-            self._consensus = median if median in precise else precise[len(precise) // 2]
+            best = median if median in precise else precise[len(precise) // 2]
+            # A sample errs by at most half of its round trip, so peers beyond that have another time.
+            distance_s = abs(best.wall_minus_monotonic - median.wall_minus_monotonic)
+            self._consensus = best if 2 * distance_s <= best.tolerance_s + median.tolerance_s else median
