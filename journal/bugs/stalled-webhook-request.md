@@ -9,6 +9,11 @@
   ntfy must abort instead, because it would publish both requests. There, an alarm's first attempt always has 3 s.
 - **Rejected:** A new request every 3 s would queue without bound at a receiver that handles one at a time in 7 s. The
   interval therefore grows by 3 s with each open request of the event.
-- **Cost:** A receiver that takes over 3 s gets overlapping requests, and the last live version twice, with one `Webhook-Id`.
+- **Tried:** That growth was not enough. A tester (a model) put two gateways on a receiver that handles one request in 4 s, and
+  aftershocks came 14.5 and 29.2 s late, against 2.5 and 0.0 s before. After one overlap, an event's further requests now follow the
+  learned timeout, until an answer takes under 1.5 s or the output has been idle for a minute. A new quake still starts after 3 s.
+  In one rerun, both aftershocks came after 0.0 s (load 25).
+- **Cost:** A receiver that takes over 3 s gets some overlapping requests and repeats. A request that stalls while the receiver is
+  still slow delays its own event's next version by up to 15 s.
 - **Test:** `test_stalled_request_stays_open_and_delays_no_repeat_version_or_quake`,
   `test_stalled_warning_cannot_arrive_after_its_cancellation`.

@@ -118,6 +118,22 @@ async def test_slow_clock_of_a_gateway_does_not_revive_what_it_sends_as_expired(
     assert await client.wait_for_alerts(1) == [live.certificate]
 
 
+async def test_old_time_of_a_lost_gateway_revives_no_alert(
+    network, gateway, start_gateway, connect_client, caplog
+):
+    """The client's clocks have stopped for a minute, as in a paused virtual machine."""
+    lost_gateway, old = await start_gateway(), network.issue_alert("old")
+    client = await connect_client(gateway.url, lost_gateway.url)
+    await lost_gateway.stop()
+    await wait_until(lambda: "reconnecting" in caplog.text)
+    network.clock_offset_s = gateway.clock_offset_s = 60
+    gateway.publish(StatusUpdate(True, 60))
+    gateway.publish(PastDelivery(old.certificate, "old"))
+    await asyncio.sleep(0.1)
+    gateway.publish(live := network.issue_alert("new"))
+    assert await client.wait_for_alerts(1) == [live.certificate]
+
+
 async def assert_only_live_alert_arrives(network, gateway, client):
     gateway.publish(network.issue_alert("old", age_s=60))
     gateway.publish(network.issue_alert("new"))

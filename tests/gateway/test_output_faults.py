@@ -404,6 +404,23 @@ async def test_default_limit_of_ntfy_lasts_for_a_quake_just_after_a_start(
     assert "status 429" not in caplog.text
 
 
+@pytest.mark.usefixtures("start_gateways")
+async def test_two_gateways_sound_once_on_topics_where_neither_is_announced(
+    network, start_program, start_gateway, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("NTFY_VISITOR_REQUEST_LIMIT_BURST", "120")  # The two share an address.
+    await (server := Ntfy(start_program, tmp_path)).start(exempts_gateways=False)
+    topics = [f"area{index}" for index in range(20)]
+    gateways = [await start_gateway(**server.build_config(topics)) for _ in range(2)]
+    await asyncio.sleep(2)
+    delivery = network.issue_alert()
+    for gateway in gateways:
+        gateway.publish(delivery)
+    await wait_for_ids(server, len(topics), topics=topics)
+    await asyncio.sleep(3)
+    assert len(await server.list_ids(topics=topics)) == len(topics)
+
+
 async def test_replacements_and_explanations_leave_the_requests_for_an_aftershock(
     network, start_program, start_gateway, tmp_path, caplog, monkeypatch
 ):

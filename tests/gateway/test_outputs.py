@@ -468,9 +468,21 @@ async def test_stalled_request_stays_open_and_delays_no_repeat_version_or_quake(
     await receiver.wait_for_requests(1)
     if next_event_id:
         webhook.publish_update(delivery := network.issue_alert(next_event_id, age_s=-2 * TIMEOUT_S))
-    first, second, *_ = await receiver.wait_for_requests(3)
+    first, second, *_ = await receiver.wait_for_requests(2)
+    await asyncio.sleep(0.5)
     assert second.headers["Webhook-Id"] == f"{delivery.warning_id}-{delivery.certificate.alert.version}"
     assert first.is_open()
+
+
+async def test_slow_receiver_gets_only_one_speculative_request(network, stalled_webhook):
+    receiver, webhook = stalled_webhook
+    for count in (1, 2, 2):
+        webhook.publish_update(network.issue_alert(age_s=-2 * TIMEOUT_S))
+        await receiver.wait_for_requests(count)
+    await asyncio.sleep(2)
+    assert len(receiver.requests) == 2
+    webhook.publish_update(network.issue_alert("aftershock", age_s=-2 * TIMEOUT_S))
+    assert b"aftershock" in (await receiver.wait_for_requests(3))[2].body
 
 
 async def test_stalled_warning_cannot_arrive_after_its_cancellation(network, stalled_webhook):

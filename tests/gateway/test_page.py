@@ -59,9 +59,13 @@ DELIVER_PUSH = """async (data) => {
   await new Promise((waitUntil) => dispatchEvent(Object.assign(event, { waitUntil })));
   return (await registration.getNotifications()).map(({ tag, body, silent }) => [tag, body, Boolean(silent)]);
 }"""
-DELAY_REQUESTS = """() => {
-  const { fetch } = self;
-  self.fetch = (...args) => new Promise((resolve) => setTimeout(resolve, 1500)).then(() => fetch(...args));
+DELAY_REQUESTS = """async () => {
+  const response = await fetch("settings.json");
+  self.fetch = async (_, { signal }) => {
+    await new Promise((resolve) => setTimeout(resolve, 1300));
+    signal.throwIfAborted();
+    return response;
+  };
 }"""
 STORE_OLD_HISTORY = """async (history) =>
   (await caches.open("resident")).put("push-history", new Response(JSON.stringify(history)))"""
@@ -561,6 +565,19 @@ async def test_seventh_tab_is_warned(page, network, gateway):
     for tab in context.pages[1:]:
         await tab.goto("about:blank")
     await expect(context.pages[0].get_by_role("alertdialog")).to_be_visible()
+
+
+async def test_silent_tabs_do_not_disconnect_the_one_that_can_sound(page, network, gateway):
+    context = await page.context.browser.new_context(geolocation=HOME, permissions=["geolocation"])
+    await (first := await context.new_page()).add_init_script(RECORD_OUTPUTS)
+    await set_up_page(first, gateway.url)
+    for _ in range(4):
+        await (tab := await context.new_page()).add_init_script(SUSPEND_SOUND)
+        await tab.goto(gateway.url)
+        await expect(tab.locator("#status")).to_contain_text("the sound is off")
+    gateway.publish(network.issue_alert(magnitude=7.0, age_s=-600))
+    await expect(first.get_by_role("alertdialog")).to_be_visible()
+    assert await take_outputs(first) == ALARM_OUTPUTS
 
 
 async def test_click_on_a_notification_opens_the_page_only_if_no_tab_has_it(page, gateway):

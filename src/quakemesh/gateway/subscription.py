@@ -307,8 +307,9 @@ class Subscription:
             case Certificate():
                 await self._accept_certificate(url, event, is_expired=False)
             case _ExpiredEvent(certificate):
-                # A gateway can know better than its own slow clock. Only a fast one can be outvoted.
-                is_expired = certificate.alert.is_live(self.clock.get_gateway_time(url))
+                # A gateway can know better than its own slow clock. A connected one can outvote a fast one.
+                is_alone = self._heartbeats.keys() <= {url}
+                is_expired = is_alone or certificate.alert.is_live(self.clock.get_gateway_time(url))
                 await self._accept_certificate(url, certificate, is_expired)
             case SignedExplanation() if self._history.is_new(event):
                 self._trust.verify_explanation(event, self.clock.get_time())

@@ -6,7 +6,7 @@ import json
 import re
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from email.utils import mktime_tz, parsedate_tz
 from http import HTTPStatus
@@ -151,6 +151,7 @@ class NtfyOutput(HttpOutput):
         is_concurrent = abs(announcement.time - self._announcement.time) <= REQUEST_TIMEOUT_S
         self._announcement = max(announcement, self._announcement) if is_concurrent else announcement
         self._standby.primary_id = self._announcement.gateway_id
+        self._server.announcements[self.topic] = self._announcement, self._standby.is_primary
 
     def _record_message(self, event: TopicEvent, age_s: float = 0.0) -> None:
         """`event` has no ID if it stands for this gateway's own request."""
@@ -189,8 +190,8 @@ class NtfyOutput(HttpOutput):
         wording = describe_alert(
             delivery.certificate.alert, config.language, (config.latitude, config.longitude)
         )
-        must_send = await self._standby.must_send(
-            delivery.warning_id, lambda: not self._list_missing_ids(message, wording.title), self._synchronize
+        must_send = await self._must_send(
+            delivery.warning_id, lambda: not self._list_missing_ids(message, wording.title)
         )
         if must_send and self._is_still_due(message):
             await self._publish_alert(message, wording)
@@ -275,11 +276,18 @@ class NtfyOutput(HttpOutput):
                 raise BlockingIOError("an explanation waits, because alarms may need the remaining requests")
 
         require_spare_request()
-        if await self._standby.must_send(notice.message_id, is_sent, self._synchronize):
+        if await self._must_send(notice.message_id, is_sent):
             require_spare_request()
             await self._publish_message(sequence_id, wording, priority)
         if is_sent():
             self._record_sent(notice)
+
+    async def _must_send(self, message_id: str, is_sent: Callable[[], bool]) -> bool:
+        """The gateway that announced itself last, on any topic, precedes others where it has yet to do so."""
+        _, is_latest = max(self._server.announcements.values(), default=(None, False))
+        return await self._standby.must_send(
+            message_id, is_sent, self._synchronize, is_latest and self._must_announce
+        )
 
     async def _synchronize(self, is_takeover: bool) -> None:
         await self._probe_server()

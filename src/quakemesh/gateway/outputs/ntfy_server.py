@@ -136,6 +136,8 @@ class NtfyServer:
         self.readers: list[TopicReader] = []
         self.onsets: FIFOCache[str, Onset] = FIFOCache(EVENT_COUNT_MAX)
         """Those of the alarms that any gateway has sent, by sequence ID."""
+        self.announcements: dict[str, tuple[tuple[float, int, str], bool]] = {}
+        """The latest of each topic, and whether this gateway made it."""
         self.is_streaming = False
         self._is_refused = False
         self._unreadable_topics: set[str] = set()

@@ -52,7 +52,11 @@ class Standby:
         return key in self._sent_keys
 
     async def must_send(
-        self, message_id: str, is_sent: Callable[[], bool], synchronize: Callable[[bool], Awaitable[None]]
+        self,
+        message_id: str,
+        is_sent: Callable[[], bool],
+        synchronize: Callable[[bool], Awaitable[None]],
+        is_first_standby: bool = False,
     ) -> bool:
         """Wait for this gateway's turn, and return whether the message is still missing.
 
@@ -63,7 +67,8 @@ class Standby:
         await synchronize(False)
         if not self.is_primary:
             # One delay for all topics, so that they share a request and fall to the same gateway.
-            deadline = time.monotonic() + random.Random(_DELAY_SEED + message_id).uniform(*DELAY_RANGE_S)
+            delay_s = random.Random(_DELAY_SEED + message_id).uniform(*DELAY_RANGE_S)
+            deadline = time.monotonic() + (DELAY_RANGE_S[0] / 3 if is_first_standby else delay_s)
             while not is_sent() and time.monotonic() < deadline:
                 self._has_new_key.clear()
                 await wait_for_event(self._has_new_key, deadline - time.monotonic())

@@ -24,6 +24,8 @@ from quakemesh.gateway.outputs.output import (
 )
 from quakemesh.waiting import wait_for_event
 
+_RECOVERY_DURATION_S = 60.0
+
 
 class _Request(NamedTuple):
     key: tuple[str, str]
@@ -41,6 +43,8 @@ class WebhookOutput(HttpOutput):
         self._config = config
         self._signer = Webhook(config.secret)
         self._requests: dict[asyncio.Task[None], _Request] = {}
+        self._overload_end_time = -math.inf
+        """Monotonic. Until then, a server that handles one request at a time may have a backlog."""
 
     async def run(self) -> None:
         try:
@@ -67,13 +71,19 @@ class WebhookOutput(HttpOutput):
     def _count_requests(self, key: tuple[str, str]) -> int:
         return sum(request.key == key for request in self._requests.values())
 
+    def _may_be_overloaded(self) -> bool:
+        return time.monotonic() < self._overload_end_time
+
     def _rank_request(self, now: float, key: tuple[str, str]) -> tuple[tuple[int, ...], int]:
         return self._rank_entry(now, key), -self._count_requests(key)
 
     def _compute_delay_s(self, key: tuple[str, str], now: float) -> float:
         """The interval grows with the open requests for `key`, so that few queue at a slow server."""
         start_time = max((request.start_time for request in self._requests.values()), default=-math.inf)
-        interval_s = REQUEST_TIMEOUT_S if is_urgent(self._queue[key], now) else self._timeout_s
+        may_overtake = not (self._count_requests(key) and self._may_be_overloaded())
+        interval_s = (
+            REQUEST_TIMEOUT_S if may_overtake and is_urgent(self._queue[key], now) else self._timeout_s
+        )
         return start_time + interval_s * max(1, self._count_requests(key)) - time.monotonic()
 
     def _start_request(self, key: tuple[str, str], now: float) -> None:
@@ -85,6 +95,8 @@ class WebhookOutput(HttpOutput):
         else:
             # What it cancels or corrects must not arrive after it.
             self._abort_requests(lambda other: other.key == key and other.message is not message)
+        if self._requests or self._may_be_overloaded():
+            self._overload_end_time = time.monotonic() + _RECOVERY_DURATION_S
         self._attempt_counts[key] += 1
         request = _Request(key, message, time.monotonic())
         task = asyncio.create_task(self._run_request(request, timeout_s))
@@ -93,12 +105,16 @@ class WebhookOutput(HttpOutput):
 
     async def _run_request(self, request: _Request, timeout_s: float) -> None:
         key, message, start_time = request
-        async with asyncio.timeout(timeout_s):
-            if await (
-                self._send_notice(message) if isinstance(message, Notice) else self._send_alert(message)
-            ):
-                self._record_sent(message)
-        self._adapt_timeout(time.monotonic() - start_time)
+        try:
+            async with asyncio.timeout(timeout_s):
+                if await self._send_message(message):
+                    self._record_sent(message)
+        except TimeoutError:
+            self._adapt_timeout(max(self._timeout_s / 2, time.monotonic() - start_time))
+            raise
+        self._adapt_timeout(duration_s := time.monotonic() - start_time)
+        if duration_s < REQUEST_TIMEOUT_S / 2:
+            self._overload_end_time = -math.inf
         if self._queue.get(key) is message:
             del self._queue[key]
         self._abort_requests(
@@ -112,6 +128,11 @@ class WebhookOutput(HttpOutput):
         for task, request in list(self._requests.items()):
             if must_abort(request) and task.cancel():
                 del self._requests[task]
+
+    async def _send_message(self, message: Message | Notice) -> bool:
+        return await (
+            self._send_notice(message) if isinstance(message, Notice) else self._send_alert(message)
+        )
 
     async def _send_alert(self, message: Message) -> bool:
         if self._config.format == "cap":

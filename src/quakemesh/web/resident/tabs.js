@@ -1,4 +1,7 @@
-// A browser has six connections for each host, and each tab's stream holds one. So only the tabs last used connect.
+// A browser has six connections for each host, and each tab's stream holds one. So only the tabs last used connect,
+// and the last one whose sound is on.
+
+import { audioContext } from "./siren.js";
 
 const CONNECTED_TAB_COUNT_MAX = 4;
 // A tab can crash without a message. A hidden one runs its timers at least once a minute.
@@ -7,15 +10,17 @@ const CLAIM_LIFETIME_MS = 75_000;
 const channel = globalThis.BroadcastChannel && new BroadcastChannel("tabs");
 const ownClaim = { tabId: Math.random(), rank: Date.now() };
 const claims = new Map();
+const canSound = () => audioContext.state === "running";
 
 export function mayConnect() {
   const precedes = ({ rank, timeMs }) => rank > ownClaim.rank && performance.now() - timeMs < CLAIM_LIFETIME_MS;
-  return [...claims.values()].filter(precedes).length < CONNECTED_TAB_COUNT_MAX;
+  const others = [...claims.values()].filter(precedes);
+  return others.length < CONNECTED_TAB_COUNT_MAX || (canSound() && !others.some(({ hasSound }) => hasSound));
 }
 
 /** Call this periodically. */
 export function repeatClaim() {
-  channel?.postMessage(ownClaim);
+  channel?.postMessage({ ...ownClaim, hasSound: canSound() });
 }
 
 /** Call this when the resident returns to this tab. */
