@@ -13,7 +13,7 @@ from benchmarks.detection import cancellation
 from benchmarks.detection.forgery import is_forgery_confirmed
 from benchmarks.detection.recordings import load_ridgecrest
 from benchmarks.detection.waveform_picks import pick_blocks, sort_picks
-from benchmarks.quakes import identity
+from benchmarks.quakes import identity, pairs
 from benchmarks.quakes.catalogs import match_events
 from benchmarks.quakes.swarms import build_waveform_case
 from quakemesh.replay.engine import ReceivedPick, replay_picks
@@ -146,3 +146,8 @@ def test_s_wave_of_a_real_record_gets_no_second_id():
 @mark_open_fault("a later part of a rupture can arrive after the duration that its estimate allows")
 def test_rupture_with_a_weak_start_under_a_city_gets_one_id():
     assert identity.run_seed("inside", (300, 3000), 7_800_011)[1] == [(0, "due")]
+
+
+@mark_open_fault("a wave that crosses that of a quake 3 s earlier is not always separated from it")
+def test_second_of_two_crossing_quakes_in_a_city_gets_its_own_id_in_time():
+    assert pairs.run_seed(6000, "citywide", 3.0, 15.0, True, 1_300_021)[0] <= 1.5
