@@ -195,3 +195,14 @@ async def test_member_offers_its_roster_before_it_restarts(organizer, restore_se
             with pytest.raises(InputError, match="index 7 instead of 6"):
                 await asyncio.wait_for(task, 30)
     assert "1 revoked" in organizer.run_command("list")
+
+
+@pytest.mark.xfail(reason="a superseded roster changes only members", strict=True, raises=AssertionError)
+async def test_quarantine_returns_after_the_first_publication(organizer, restore_server):
+    organizer.run_command("quarantine", "site-1")
+    organizer.run_command("revoke", "home-5")
+    restore_server("home-0")
+    organizer.publish_roster("--reset-committee")
+    async with run_services(organizer), run_member(organizer, "home-0") as (node, _):
+        await wait_until(lambda: node.roster.version > 1000 and node.roster.is_revoked(5))
+    assert node.roster.is_quarantined(1)
