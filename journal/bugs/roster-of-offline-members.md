@@ -33,3 +33,10 @@ epoch, which the catalog and new subscribers refused. The next roster now vouche
 committee above them, and keeps a lost `finish-upgrade`. And the restart for a new index discarded that node's own
 offer, which is now sent first. Tests: `test_lost_committee_resets_are_vouched_for_and_superseded`,
 `test_member_offers_its_roster_before_it_restarts`.
+
+**Mode, settings and quarantines:** They were still dropped after the first publication, so a noisy site counted again,
+and a network that had gone live stayed in shadow mode. They are now merged as before the first publication. The two
+changes that would stop all warnings, shadow mode and quarantines that leave no quorum, are listed in `history` and not
+repeated. A mode that the organizer selected after the restore prevails, even if that changed nothing. Tests:
+`test_quarantine_and_settings_return_after_the_first_publication`, `test_switch_to_live_mode_returns_unless_overruled`
+and `test_late_changes_that_would_stop_all_warnings_are_only_listed`, each seen failing first.

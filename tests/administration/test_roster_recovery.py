@@ -197,12 +197,50 @@ async def test_member_offers_its_roster_before_it_restarts(organizer, restore_se
     assert "1 revoked" in organizer.run_command("list")
 
 
-@pytest.mark.xfail(reason="a superseded roster changes only members", strict=True, raises=AssertionError)
-async def test_quarantine_returns_after_the_first_publication(organizer, restore_server):
-    organizer.run_command("quarantine", "site-1")
-    organizer.run_command("revoke", "home-5")
-    restore_server("home-0")
+async def publish_and_recover(organizer):
+    """Return the first roster that follows the return of home-0, whose lost roster revokes home-5."""
     organizer.publish_roster("--reset-committee")
     async with run_services(organizer), run_member(organizer, "home-0") as (node, _):
         await wait_until(lambda: node.roster.version > 1000 and node.roster.is_revoked(5))
-    assert node.roster.is_quarantined(1)
+    return node.roster
+
+
+async def test_quarantine_and_settings_return_after_the_first_publication(organizer, restore_server):
+    settings_file = organizer.root / "settings.toml"
+    settings_file.write_text("evidence_margin = 2\nstrong_shaking_m_s2 = 0.2")
+    organizer.run_command("apply-settings", settings_file)
+    organizer.run_command("quarantine", "site-1")
+    organizer.run_command("revoke", "home-5")
+    restore_server("home-0")
+    settings_file.write_text("evidence_margin = 1")
+    organizer.run_command("apply-settings", settings_file)
+    roster = await publish_and_recover(organizer)
+    assert roster.is_quarantined(1)
+    assert (roster.detector_settings.evidence_margin, roster.detector_settings.strong_shaking_m_s2) == (
+        1,
+        0.2,
+    )
+
+
+@pytest.mark.parametrize("is_shadow_mode_selected", [False, True])
+async def test_switch_to_live_mode_returns_unless_overruled(
+    organizer, restore_server, is_shadow_mode_selected
+):
+    organizer.run_command("mode", "shadow", "--yes")
+    (organizer.root / "old-roster.bin").write_bytes(organizer.publish_roster().data)
+    organizer.run_command("mode", "live", "--yes")
+    organizer.run_command("revoke", "home-5")
+    restore_server("home-0")
+    if is_shadow_mode_selected:
+        organizer.run_command("mode", "shadow", "--yes")
+    assert (await publish_and_recover(organizer)).is_shadow_mode == is_shadow_mode_selected
+
+
+async def test_late_changes_that_would_stop_all_warnings_are_only_listed(organizer, restore_server):
+    organizer.run_command("quarantine", "site-1", "site-2", "--yes")
+    organizer.run_command("mode", "shadow", "--yes")
+    organizer.run_command("revoke", "home-5")
+    restore_server("home-0")
+    roster = await publish_and_recover(organizer)
+    assert not (roster.is_shadow_mode or roster.quarantined_site_ids)
+    assert "not repeated: quarantine site-1, site-2; shadow mode" in organizer.run_command("history")

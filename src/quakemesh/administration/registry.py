@@ -98,7 +98,6 @@ class RestoredState(msgspec.Struct, frozen=True):
     entries: dict[str, Entry]
     quarantined_site_ids: set[str]
     detector_settings: DetectorSettings
-    is_shadow_mode: bool
 
 
 _decode_entry = msgspec.json.Decoder(Entry).decode
@@ -187,6 +186,13 @@ class Registry:
     def save_shadow_mode(self, is_shadow_mode: bool) -> None:
         self._connection.execute("REPLACE INTO flags VALUES ('shadow_mode', ?)", (is_shadow_mode,))
         self._record_change()
+
+    def is_mode_selected(self) -> bool:
+        """Return whether the organizer has selected a mode since the last restore, even the current one."""
+        return bool(self._select_integer("SELECT count(*) FROM flags WHERE name = 'mode_selected' AND value"))
+
+    def save_mode_selected(self, is_selected: bool) -> None:
+        self._connection.execute("REPLACE INTO flags VALUES ('mode_selected', ?)", (is_selected,))
 
     def get_version_min(self) -> int:
         """Return the lowest roster version that may be published after the last restore, or 0."""

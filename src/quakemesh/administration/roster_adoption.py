@@ -6,6 +6,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from quakemesh.administration.positions import round_position
+from quakemesh.administration.quarantine import can_form_quorum
 from quakemesh.administration.registry import Entry, Registry, RestoredState
 from quakemesh.protocol.roster import Roster
 
@@ -19,8 +20,8 @@ def record_restored_state(registry: Registry, roster: Roster) -> None:
         {entry.node_id: entry for entry in registry.list_entries()},
         registry.get_quarantined_sites(),
         registry.get_detector_settings(),
-        registry.is_shadow_mode(),
     )
+    registry.save_mode_selected(False)
     registry.save_restored_state(state, roster.version)
 
 
@@ -28,34 +29,17 @@ def adopt_roster(registry: Registry, roster: Roster) -> None:
     """Copy `roster` into `registry`, and keep the changes since `record_restored_state`."""
     base = registry.get_restored_state()
     entries = _list_entries(roster, base)
-    published_site_ids = set(roster.quarantined_site_ids)
-    if not roster.lists_quarantined_sites:
-        active_site_ids = {entry.station.site_id for entry in entries if entry.is_active_node}
-        published_site_ids |= base.quarantined_site_ids - active_site_ids
-    site_ids = registry.get_quarantined_sites()
-    added_ids, released_ids = site_ids - base.quarantined_site_ids, base.quarantined_site_ids - site_ids
-    registry.save_quarantined_sites(published_site_ids - released_ids | added_ids)
-    registry.save_detector_settings(
-        _merge_fields(base.detector_settings, registry.get_detector_settings(), roster.detector_settings)
-    )
-    if registry.is_shadow_mode() == base.is_shadow_mode:
-        registry.save_shadow_mode(roster.is_shadow_mode)
     _adopt_members(registry, entries, base)
-    state = RestoredState(
-        bytes(roster.data),
-        base.entries | {entry.node_id: entry for entry in entries},
-        published_site_ids,
-        roster.detector_settings,
-        roster.is_shadow_mode,
-    )
+    state = _build_state(roster, entries, base)
+    _adopt_detection_state(registry, roster, base, state)
     registry.save_restored_state(state, roster.version)
 
 
-def adopt_superseded_roster(registry: Registry, roster: Roster) -> list[str]:
-    """Copy the members of a roster that the restored server has published over. Return the changed IDs.
+def adopt_superseded_roster(registry: Registry, roster: Roster) -> str:
+    """Copy a roster that the restored server has published over, and describe the result.
 
-    A published index keeps its owner, so a recovered member gets the next free one. The mode, settings and
-    quarantines stay as the organizer has seen them since: a returning node must not silence the network.
+    A published index keeps its owner, so a recovered member gets the next free one. A returning node must
+    not silence the network, so shadow mode and quarantines that leave no quorum are omitted.
     """
     base, changed_ids = registry.get_restored_state(), []
     entries = _list_entries(roster, base)
@@ -73,13 +57,46 @@ def adopt_superseded_roster(registry: Registry, roster: Roster) -> list[str]:
         if merged != known:
             registry.save_entry(merged)
             changed_ids.append(merged.node_id)
-    state = replace(
-        base,
-        roster_content=bytes(roster.data),
-        entries=base.entries | {entry.node_id: entry for entry in entries},
-    )
+    site_ids, was_live = registry.get_quarantined_sites(), not registry.is_shadow_mode()
+    state = _build_state(roster, entries, base)
+    _adopt_detection_state(registry, roster, base, state)
+    omissions = []
+    if (added_ids := registry.get_quarantined_sites() - site_ids) and not can_form_quorum(registry):
+        registry.save_quarantined_sites(registry.get_quarantined_sites() - added_ids)
+        omissions.append(f"quarantine {', '.join(sorted(added_ids))}")
+    if was_live and registry.is_shadow_mode():
+        registry.save_shadow_mode(False)
+        omissions.append("shadow mode")
     registry.save_restored_state(state, roster.version, skips_versions=False)
-    return changed_ids
+    description = f"changed members: {', '.join(changed_ids) or 'none'}"
+    return description + (f"; not repeated: {'; '.join(omissions)}" if omissions else "")
+
+
+def _build_state(roster: Roster, entries: list[Entry], base: RestoredState) -> RestoredState:
+    site_ids = set(roster.quarantined_site_ids)
+    if not roster.lists_quarantined_sites:
+        active_site_ids = {entry.station.site_id for entry in entries if entry.is_active_node}
+        site_ids |= base.quarantined_site_ids - active_site_ids
+    return RestoredState(
+        bytes(roster.data),
+        base.entries | {entry.node_id: entry for entry in entries},
+        site_ids,
+        roster.detector_settings,
+    )
+
+
+def _adopt_detection_state(
+    registry: Registry, roster: Roster, base: RestoredState, state: RestoredState
+) -> None:
+    """Copy the quarantines, settings and mode, except those that changed since the restore."""
+    site_ids = registry.get_quarantined_sites()
+    added_ids, released_ids = site_ids - base.quarantined_site_ids, base.quarantined_site_ids - site_ids
+    registry.save_quarantined_sites(state.quarantined_site_ids - released_ids | added_ids)
+    registry.save_detector_settings(
+        _merge_fields(base.detector_settings, registry.get_detector_settings(), state.detector_settings)
+    )
+    if not registry.is_mode_selected():
+        registry.save_shadow_mode(roster.is_shadow_mode)
 
 
 def _adopt_members(registry: Registry, published_entries: list[Entry], base: RestoredState) -> None:

@@ -63,8 +63,5 @@ def _recover_roster(network: Network, registry: Registry, roster: Roster) -> Non
     if current.version < registry.get_version_min():
         continue_roster(network, registry, roster)
     else:
-        changed_ids = adopt_superseded_roster(registry, roster)
-        registry.log_action(
-            f"recover the members of roster version {roster.version}, which the restore lacked: "
-            + (", ".join(changed_ids) or "no change")
-        )
+        result = adopt_superseded_roster(registry, roster)
+        registry.log_action(f"recover roster version {roster.version}, which the restore lacked; {result}")

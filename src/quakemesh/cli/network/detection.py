@@ -70,6 +70,8 @@ def select_mode(
         typer.confirm(f"{_MODE_DESCRIPTIONS[mode]} Switch to it?", abort=True)
     with network.open_registry() as registry:
         current_mode = Mode.SHADOW if registry.is_shadow_mode() else Mode.LIVE
+        if mode is not None:
+            registry.save_mode_selected(True)
         if mode is None or mode is current_mode:
             print(describe_mode(network, registry.is_shadow_mode()))
             return
