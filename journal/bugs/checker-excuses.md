@@ -42,6 +42,3 @@ had no deadline, a node with any outage never had to be warned, and the 30 s lim
 | A verdict that checked nothing passes, and a lost host is unchecked. | Not every run exercises every promise. `checked_count` shows it. |
 | Virtual runs have no log, catalog, subscriber or siren, and at most two kinds of fault. | The campaigns with real processes have those parts. |
 | Virtual runs omit a version that only revoked nodes received. | No member can fetch it, so none can merge it. |
-
-The checker is too strict in one case. With failed links between two sides that only the gateways join, a further
-partition can leave a side without a gateway, which is then two sides. Seed 1000401009 fails for that reason alone.

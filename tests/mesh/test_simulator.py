@@ -4,7 +4,9 @@ import hashlib
 import multiprocessing
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from itertools import product
 
+import pytest
 from msgspec.structs import replace
 
 from quakemesh.mesh.consensus.core.records import RecordTable
@@ -14,7 +16,7 @@ from quakemesh.mesh.timers import Timer
 from quakemesh.protocol.delivery import DeliveryFilter
 from quakemesh.seismology.quorum import select_evidence
 from quakemesh.simulation.scenario import KillFault, OfflineFault, PartitionFault
-from quakemesh.simulation.virtual.network import Anomalies
+from quakemesh.simulation.virtual.network import Anomalies, LinkFailure
 from support.mesh.harness import FIRST_P_S, ScriptedCluster
 
 SHORT_PARTITION = PartitionFault(at_s=8, duration_s=6, role="ordinary", share=0.5)
@@ -120,3 +122,12 @@ def test_build_that_warns_once_per_event_id_is_caught(monkeypatch):
         DeliveryFilter, "admit", lambda self, alert, *rest: admit(self, alert, *rest) and alert.event_id
     )
     assert "warned_twice" in find_violation_kinds(SHORT_PARTITION)
+
+
+@pytest.mark.parametrize(("gateway_count", "group_counts"), [(1, [1]), (2, [1, 3])])
+def test_history_records_a_split_only_if_no_path_is_left(gateway_count, group_counts):
+    """Only the gateways join nodes 0 to 9 to the others, and a partition takes `gateway_count` of them."""
+    failure = LinkFailure(frozenset(product(range(10), range(10, 40))), start_s=9)
+    cluster = ScriptedCluster(anomalies=Anomalies(link_failure=failure))
+    cluster.add_fault(PartitionFault(at_s=8), [0, 10, *cluster.gateways[:gateway_count]])
+    assert [len(partition.groups) for partition in cluster.history.partitions] == group_counts

@@ -47,6 +47,7 @@ class VirtualCluster:
         """`hardware` replaces `host_type` with hosts whose computation takes virtual time."""
         self.plan = plan
         self.network = VirtualNetwork(plan.scenario.links, anomalies, plan.settings.seed)
+        self._link_failure = anomalies.link_failure
         self._members = [
             replace(plan.roster.get_member(member), address=build_address(member))
             for member in range(len(plan.roster))
@@ -165,8 +166,8 @@ class VirtualCluster:
             groups = {member: index for index, group in enumerate(fault.groups) for member in group}
             network.schedule_call(spec.at_s, partial(network.partitions.append, groups))
             network.schedule_call(end_s, partial(network.partitions.remove, groups))
-            group_ids = [[self.plan.member_ids[member] for member in group] for group in fault.groups]
-            self.history.partitions.append(Partition(group_ids, START_TIME + spec.at_s, START_TIME + end_s))
+            self._record_partition(fault.groups, spec.at_s, end_s)
+            self._record_split_sides(groups, spec.at_s, end_s)
             return
         for member in self._list_hosted_members(fault):
             if isinstance(spec, ClockFault):
@@ -176,6 +177,21 @@ class VirtualCluster:
                 network.schedule_call(spec.at_s, partial(self._arm_outage, member, spec))
             else:
                 network.schedule_call(spec.at_s, partial(self._begin_outage, member, spec))
+
+    def _record_partition(self, groups: list[list[int]], start_s: float, end_s: float) -> None:
+        group_ids = [[self.plan.member_ids[member] for member in group] for group in groups]
+        self.history.partitions.append(Partition(group_ids, START_TIME + start_s, START_TIME + end_s))
+
+    def _record_split_sides(self, groups: dict[int, int], start_s: float, end_s: float) -> None:
+        """Failed links split a side of a partition that lacks the members which joined its parts."""
+        if (failure := self._link_failure) is None or failure.start_s >= end_s:
+            return
+        sides = defaultdict(list)
+        for member in range(len(self.hosts)):
+            sides[groups.get(member)].append(member)
+        components = [component for side in sides.values() for component in failure.list_components(side)]
+        if len(components) > len(sides):
+            self._record_partition(components, max(start_s, failure.start_s), end_s)
 
     def _list_hosted_members(self, fault: Fault) -> Iterator[int]:
         return (member for member in fault.members if member < len(self.hosts))

@@ -5,7 +5,7 @@ import itertools
 import math
 import random
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
 from ipaddress import IPv4Address
@@ -65,6 +65,19 @@ class LinkFailure:
 
     def blocks_datagram(self, sender: int, receiver: int, now: float) -> bool:
         return now >= self.start_s and ((sender, receiver) in self.pairs or (receiver, sender) in self.pairs)
+
+    def list_components(self, members: Iterable[int]) -> list[list[int]]:
+        """Split `members` into the groups between which no path is left, however many hops it takes."""
+        remaining, components = set(members), []
+        while remaining:
+            component = [min(remaining)]
+            remaining.remove(component[0])
+            for member in component:
+                peers = {peer for peer in remaining if not self.blocks_datagram(member, peer, math.inf)}
+                remaining -= peers
+                component += sorted(peers)
+            components.append(component)
+        return components
 
 
 @dataclass(frozen=True)
