@@ -9,7 +9,11 @@
   survivor's cancellation also ends an alarm under a merged ID.
 - **Without a history,** the node runs the command for each past cancellation, since any may have sounded. It first waits 2 s for
   the other past alerts, so that an old cancellation does not stop a recent real alarm.
-- **Cost:** A larger history file. A new node runs `cancel_command` once for each such cancellation of the last day.
-  Still open: a node whose file is readable, but lacks the alarm because that write failed, does not cancel after a restart.
+- **A readable history can be incomplete too,** after a failed write or a kill before it. So the same now applies to every alert that was live
+  after the last recorded alarm began, including one that the new boot receives in a weaker version. Cancellations that a boot has seen
+  end without a sound are recorded, and are not run later.
+- **Rejected:** A mark for a clean stop. A read-only disk keeps an old mark through a boot that sounds.
+- **Cost:** A larger history file. A node that was off or restarted during an alert runs `cancel_command` once if that is cancelled, even
+  if it never sounded.
 - **Test:** `tests/node/test_siren.py`, `tests/mesh/test_delivery_deadlines.py`,
   `tests/gateway/test_alarm_sequences.py`.

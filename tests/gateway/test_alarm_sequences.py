@@ -4,6 +4,7 @@ import asyncio
 import math
 import random
 from collections import Counter
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -72,7 +73,7 @@ class Receivers:
 
     async def _record_command(self, command, variables, on_started):
         self.siren_counts[variables["QUAKEMESH_EVENT_ID"][0], command[1]] += 1
-        on_started(None)
+        on_started(Mock(pid=0, wait=AsyncMock(return_value=0)))
 
     def _pass_to_output(self, delivery):
         if (delivery := self._history.admit_delivery(delivery)) is not None:

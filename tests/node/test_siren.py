@@ -96,10 +96,7 @@ async def test_commands_run_once_per_quake_and_are_told_of_a_drill(tmp_path):
 @pytest.mark.parametrize("event_id", ["a", "duplicate"])
 async def test_restart_does_not_repeat_a_warning_but_can_cancel_it(tmp_path, event_id):
     network = Network()
-    async with open_siren(tmp_path) as siren:
-        siren.handle_delivery(first := network.issue_alert("a"))
-        await wait_for_commands(tmp_path, 1)
-        await wait_until(SirenHistory(tmp_path).path.exists)
+    await sound_and_stop(tmp_path, first := network.issue_alert("a"))
     async with open_siren(tmp_path) as siren:
         siren.handle_delivery(first if event_id == "a" else network.issue_alert(event_id))
         siren.handle_delivery(network.issue_alert(event_id, status="cancelled"))
@@ -154,6 +151,7 @@ async def sound_and_stop(directory, *deliveries):
         for delivery in deliveries:
             siren.handle_delivery(delivery)
         await wait_for_commands(directory, len(deliveries))
+        await wait_until(lambda: not siren._tasks)
         await wait_until(is_history_saved)
 
 
@@ -224,7 +222,6 @@ async def test_restarted_command_can_release_its_lock(tmp_path, monkeypatch):
     await wait_until(lambda: not siren._tasks)
 
 
-@pytest.mark.xfail(reason="a readable history is taken as complete", strict=True, raises=AssertionError)
 async def test_restarted_siren_cancels_an_alarm_whose_write_failed(tmp_path):
     network = Network()
     await sound_and_stop(tmp_path, network.issue_alert("drill", drill=True))
@@ -232,6 +229,74 @@ async def test_restarted_siren_cancels_an_alarm_whose_write_failed(tmp_path):
         siren.handle_undelivered_certificate(network.issue_alert(status="cancelled").certificate)
         await wait_until(lambda: not siren._tasks)
         assert "cancel a 0" in await wait_for_commands(tmp_path, 1)
+
+
+async def test_unrecorded_alarm_is_cancelled_if_it_is_weak_but_live_after_the_restart(tmp_path):
+    network = Network()
+    async with open_siren(tmp_path) as siren:
+        for status in ("active", "cancelled"):
+            siren.handle_delivery(network.issue_alert(status=status, magnitude=2.0, age_s=10))
+        await wait_until(lambda: not siren._tasks)
+        assert await wait_for_commands(tmp_path, 0) == ["cancel a 0"]
+
+
+async def test_restart_repeats_no_cancellation_that_an_earlier_boot_has_handled(tmp_path):
+    async def is_history_saved():
+        await (history := SirenHistory(tmp_path)).load_deliveries()
+        return history.deliveries
+
+    network = Network()
+    async with open_siren(tmp_path) as siren:
+        for status in ("active", "cancelled"):
+            siren.handle_delivery(weak := network.issue_alert("weak", status=status, magnitude=2, age_s=-100))
+        unrecorded = network.issue_alert(status="cancelled")
+        siren.handle_undelivered_certificate(unrecorded.certificate)
+        await wait_until(is_history_saved)
+    async with open_siren(tmp_path) as siren:
+        for delivery in (weak, unrecorded):
+            siren.handle_undelivered_certificate(delivery.certificate)
+        await wait_until(lambda: not siren._tasks)
+        assert await wait_for_commands(tmp_path, 1) == ["cancel a 0"]
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_start_count"),
+    [("node stops", 2), ("both are killed", 2), ("command survives", 1), ("node stops later", 1)],
+)
+async def test_restart_repeats_a_command_that_was_killed_as_it_started(
+    tmp_path, monkeypatch, fault, expected_start_count
+):
+    async def start_siren():
+        await (history := SirenHistory(tmp_path)).load_deliveries()
+        siren = Siren(config, SCHOOL, history)
+        siren.handle_delivery(delivery)
+        return siren, history
+
+    async def stop_siren(siren):
+        for task in list(siren._tasks):
+            await cancel_task(task)
+
+    effect_delay_s = 0 if fault == "node stops later" else 3600
+    monkeypatch.setattr("quakemesh.node.siren._EFFECT_DELAY_S_MAX", effect_delay_s, raising=False)
+    (pid_file := tmp_path / "pids").touch()
+    config = SirenConfig(("sh", "-c", 'echo $$ >> "$0"; exec sleep 60', str(pid_file)))
+    delivery = Network().issue_alert(age_s=-100)
+    first_siren, history = await start_siren()
+    await wait_until(pid_file.read_text)
+    await asyncio.sleep(0.05)
+    if fault == "both are killed":
+        psutil.Process(int(pid_file.read_text())).kill()
+        await wait_until(lambda: not first_siren._tasks)
+    elif fault != "command survives":
+        await stop_siren(first_siren)
+    writer = asyncio.create_task(history.run_writer())
+    await wait_until(history.path.exists)
+    await cancel_task(writer)
+    second_siren, _ = await start_siren()
+    await wait_until(lambda: not second_siren._tasks or len(pid_file.read_text().split()) == 2)
+    await stop_siren(first_siren)
+    await stop_siren(second_siren)
+    assert len(pid_file.read_text().split()) == expected_start_count
 
 
 async def test_cancellation_that_overtakes_a_slow_read_of_the_history_is_run(tmp_path):

@@ -43,6 +43,8 @@ _POLL_INTERVAL_S = 0.1
 _DRILL_WAIT_S_MAX = 5.0
 _COMMAND_WAIT_S_MAX = 0.5
 """A command gets this long to take effect before the opposite one starts."""
+_EFFECT_DELAY_S_MAX = 3.0
+"""A command that is killed sooner may not have sounded, so the next boot runs it again."""
 _EXIT_WAIT_S_MAX, _EXIT_POLL_INTERVAL_S = 0.25, 0.01
 _CATCH_UP_S = 2.0
 """After a boot, past alerts arrive in any order within this time."""
@@ -89,6 +91,7 @@ class Siren:
             if shutil.which(command[0]) is None:
                 raise InputError(f"siren command {command[0]!r} is not an executable file or on PATH")
         self._config = config
+        self._boot_time = time.monotonic()
         self._cancellation_count = 0
         self._pending_alarms: list[_Activation] = []
         self._pending_cancellations: list[_Cancellation] = []
@@ -117,12 +120,13 @@ class Siren:
 
     def handle_delivery(self, delivery: Delivery) -> None:
         """Start the command that `delivery` calls for, if any, on the running event loop."""
-        if delivery.certificate.alert.status == "cancelled":
-            for task, withheld in self._withheld_tasks.items():
-                if withheld.event_ids & delivery.event_ids:
-                    task.cancel()
-        for cause, action in self._alarm.list_actions(self._assign_warning_id(delivery)):
-            self._start_action(action, cause)
+        self._apply_delivery(delivery)
+        alert = delivery.certificate.alert
+        predates_boot = alert.status == "active" and delivery.deadline - PICK_AGE_S_MAX < self._boot_time
+        if predates_boot or any(map(self._unrecorded_alarm.has_sounded, delivery.event_ids)):
+            self._handle_unrecorded_delivery(msgspec.structs.replace(delivery, deadline=-math.inf))
+        elif alert.status == "cancelled" and not any(map(self._alarm.has_sounded, delivery.event_ids)):
+            self._history.add_silent_event(alert.event_id)
 
     def withhold_delivery(self, delivery: Delivery, is_released: Callable[[], bool]) -> None:
         """Handle `delivery` if `is_released` becomes true before it expires."""
@@ -138,14 +142,26 @@ class Siren:
 
     def handle_undelivered_certificate(self, certificate: Certificate, is_shadow_quake: bool = False) -> None:
         """It never sounds, but may cancel a warning that sounded before a restart."""
-        self.handle_delivery(delivery := Delivery(certificate, certificate.alert.event_id, -math.inf))
-        if self._history.is_missing and not is_shadow_quake:
+        self._apply_delivery(delivery := Delivery(certificate, certificate.alert.event_id, -math.inf))
+        if not is_shadow_quake:
             self._handle_unrecorded_delivery(delivery)
 
     async def run_test(self) -> None:
         """Run the command as for a drill, and update `failure`."""
         shaking = Shaking(self._config.alarm_intensity, time.time())
         await self._sound_siren(_format_variables("test", True, 0.0, shaking), lambda _process: None)
+
+    def _apply_delivery(self, delivery: Delivery) -> None:
+        if delivery.certificate.alert.status == "cancelled":
+            for task, withheld in self._withheld_tasks.items():
+                if withheld.event_ids & delivery.event_ids:
+                    task.cancel()
+        for cause, action in self._alarm.list_actions(self._assign_warning_id(delivery)):
+            self._start_action(action, cause)
+
+    def _may_have_sounded_unrecorded(self, delivery: Delivery) -> bool:
+        has_sounded = any(map(self._alarm.has_sounded, delivery.event_ids))
+        return not has_sounded and self._history.may_omit_alarm(delivery.certificate.alert)
 
     def _restore_deliveries(self, deliveries: Iterable[Delivery]) -> None:
         for stored in deliveries:
@@ -161,9 +177,9 @@ class Siren:
             self._start_action("cancel", cancellation)
 
     def _handle_unrecorded_delivery(self, delivery: Delivery) -> None:
-        """Without a history, any past alert may have sounded: its earlier versions are unknown."""
+        """Any alert since the last recorded alarm may have sounded: its earlier versions are unknown."""
         alert, station = delivery.certificate.alert, self._station
-        if any(map(self._alarm.has_sounded, delivery.event_ids)):
+        if not self._may_have_sounded_unrecorded(delivery):
             return
         for cancellation, _ in self._unrecorded_alarm.list_actions(delivery):
             self._start_task(self._cancel_unrecorded_alert(cancellation))
@@ -175,7 +191,7 @@ class Siren:
     async def _cancel_unrecorded_alert(self, cancellation: Delivery) -> None:
         await asyncio.sleep(_CATCH_UP_S)
         self._mark_cancelled(cancellation)
-        if self._history.is_missing:
+        if self._may_have_sounded_unrecorded(cancellation):  # A slow read may have ended meanwhile.
             self._start_action("cancel", cancellation)
 
     def _assign_warning_id(self, delivery: Delivery) -> Delivery:
@@ -283,7 +299,8 @@ class Siren:
     async def _sound_alert(self, activation: _Activation, previous_task: asyncio.Task[None] | None) -> None:
         def record_start(process: Process) -> None:
             activation.process = process
-            self._history.add_delivery(delivery)
+            self._history.add_starting_alarm(delivery, process.pid)
+            self._start_task(self._confirm_alarm(delivery.warning_id, process))
 
         variables = self._build_variables(delivery := activation.delivery)
         if previous_task is not None:
@@ -299,6 +316,13 @@ class Siren:
         else:
             self._discard_repeats()
             await self._sound_siren(variables, record_start)
+
+    async def _confirm_alarm(self, warning_id: str, process: Process) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_EFFECT_DELAY_S_MAX):
+                if await process.wait() < 0:
+                    return
+        self._history.confirm_alarm(warning_id)
 
     async def _cancel_alert(
         self, cancellation: _Cancellation, needs_repeat: bool, earlier_tasks: set[asyncio.Task[None] | None]

@@ -5,6 +5,7 @@ Best effort: if the disk has failed, the siren may sound twice, but it never wai
 
 import asyncio
 import logging
+import math
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -15,6 +16,8 @@ import msgspec
 from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.formats.atomic_file import replace_file
 from quakemesh.mesh.effects import Delivery
+from quakemesh.protocol.alerts import Alert
+from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 _FILE_NAME = "siren-history.msgpack"
 _DELIVERY_COUNT_MAX = 64
@@ -26,6 +29,9 @@ _logger = logging.getLogger(__name__)
 class _Content(msgspec.Struct):
     deliveries: list[Delivery]
     failure: str | None = None
+    silent_event_ids: list[str] = []
+    starting_processes: dict[str, tuple[int, str | None]] = {}
+    """By warning ID, the process ID and identity of each command that may not have taken effect."""
 
 
 class SirenHistory:
@@ -33,15 +39,18 @@ class SirenHistory:
         self.path = data_directory / _FILE_NAME
         self.deliveries: deque[Delivery] = deque(maxlen=_DELIVERY_COUNT_MAX)
         self.failure: str | None = None
-        self.is_missing = False
-        """Whether the file is absent, unreadable or still being read."""
+        self._silent_event_ids: deque[str] = deque(maxlen=_DELIVERY_COUNT_MAX)
+        self._starting_processes: dict[str, tuple[int, str | None]] = {}
+        self._last_alarm_time = math.inf
+        """When the last stored alarm began. Any write of an earlier boot after that may have failed."""
+        self._has_command_run = False
         self._has_changed = asyncio.Event()
         self._load_task: asyncio.Task[None] | None = None
         self.on_loaded: Callable[[list[Delivery]], None] = lambda _deliveries: None
 
     async def load_deliveries(self) -> None:
         """If the disk is slow, return early. The read continues, and ends with a call of `on_loaded`."""
-        self.is_missing = True
+        self._last_alarm_time = -math.inf
         self._load_task = asyncio.create_task(self._read_file())
         _, pending = await asyncio.wait([self._load_task], timeout=_LOAD_TIMEOUT_S)
         if pending:
@@ -58,17 +67,44 @@ class SirenHistory:
             return
         if isinstance(stored, list):  # Written by release 0.1.
             stored = _Content(stored)
-        if not self._has_changed.is_set():
+        if not self._has_command_run:
             self.failure = stored.failure
-        self.deliveries = deque([*stored.deliveries, *self.deliveries], _DELIVERY_COUNT_MAX)
-        self.is_missing = False
-        self.on_loaded(stored.deliveries)
+        deliveries = _omit_interrupted_alarms(stored)
+        self.deliveries = deque([*deliveries, *self.deliveries], _DELIVERY_COUNT_MAX)
+        self._silent_event_ids = deque(
+            [*stored.silent_event_ids, *self._silent_event_ids], _DELIVERY_COUNT_MAX
+        )
+        for delivery in deliveries:
+            if (alert := delivery.certificate.alert).status != "cancelled":
+                self._last_alarm_time = alert.expiry_time - PICK_AGE_S_MAX
+        self.on_loaded(deliveries)
+
+    def may_omit_alarm(self, alert: Alert) -> bool:
+        """Return whether an earlier boot may have sounded `alert` and left no record of that."""
+        recorded_ids = {item.certificate.alert.event_id for item in self.deliveries}
+        is_recorded = alert.event_id in recorded_ids or alert.event_id in self._silent_event_ids
+        return not is_recorded and alert.expiry_time >= self._last_alarm_time
+
+    def add_silent_event(self, event_id: str) -> None:
+        """Record a cancelled event that has not sounded."""
+        self._silent_event_ids.append(event_id)
+        self._has_changed.set()
+
+    def add_starting_alarm(self, delivery: Delivery, process_id: int) -> None:
+        """Until `confirm_alarm`, a later boot counts it as sounded only if `process_id` is still running."""
+        self._starting_processes[delivery.warning_id] = process_id, _read_process_identity(process_id)
+        self.add_delivery(delivery)
+
+    def confirm_alarm(self, warning_id: str) -> None:
+        if self._starting_processes.pop(warning_id, None) is not None:
+            self._has_changed.set()
 
     def add_delivery(self, delivery: Delivery) -> None:
         self.deliveries.append(delivery)
         self._has_changed.set()
 
     def set_failure(self, failure: str | None) -> None:
+        self._has_command_run = True
         if failure != self.failure:
             self.failure = failure
             self._has_changed.set()
@@ -79,8 +115,35 @@ class SirenHistory:
             await self._load_task
         while await self._has_changed.wait():
             self._has_changed.clear()
-            content = msgspec.msgpack.encode(_Content(list(self.deliveries), self.failure))
+            silent_ids = list(self._silent_event_ids)
+            content = msgspec.msgpack.encode(
+                _Content(list(self.deliveries), self.failure, silent_ids, self._starting_processes)
+            )
             try:
                 await run_in_daemon_thread(partial(replace_file, self.path, content, mode=0o600))
             except OSError as error:
                 _logger.warning("cannot write %s: %s", self.path, error)
+
+
+def _omit_interrupted_alarms(stored: _Content) -> list[Delivery]:
+    interrupted_ids = {
+        warning_id
+        for warning_id, (process_id, identity) in stored.starting_processes.items()
+        if identity is None or identity != _read_process_identity(process_id)
+    }
+    return [
+        delivery
+        for delivery in stored.deliveries
+        if delivery.warning_id not in interrupted_ids or delivery.certificate.alert.status == "cancelled"
+    ]
+
+
+def _read_process_identity(process_id: int) -> str | None:
+    """Return the host's boot ID and the start time of `process_id`, or None if that has exited."""
+    try:
+        boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        fields = Path(f"/proc/{process_id}/stat").read_bytes().rpartition(b")")[2].split()
+    except OSError:
+        return None
+    state, start_ticks = fields[0], int(fields[19])  # Fields 3 and 22 in proc(5).
+    return None if state == b"Z" else f"{boot_id}/{start_ticks}"

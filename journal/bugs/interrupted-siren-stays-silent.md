@@ -1,0 +1,20 @@
+# A node that was killed as its siren started never sounded
+
+**Found by:** the developer of the node (a model), by reading.
+
+**Symptom:** A node was stopped or lost power just after it had started `command`, which died before it made a sound. The node
+returned while the alert was live, and stayed silent.
+
+**Cause:** The history counted an alarm as sounded once its process had started.
+
+**Fix:** The record also names the process, until that has exited by itself or has run for 3 s. If the next boot finds such a record and the
+process is gone, the alarm counts as unrecorded: it sounds if it is live, and is still cancelled.
+
+**Rejected:** Recording only after the 3 s. A command outlives a SIGKILL of the node alone, and would get a second player.
+Repeating every command that did not exit by itself would sound a 30 s siren again at any restart.
+
+**Cost:** One more write for each alarm. A siren that was cut off in its first 3 s sounds a second time, and so does one whose node was killed
+before the write that follows the command's exit.
+
+**Test:** `test_restart_repeats_a_command_that_was_killed_as_it_started`. With nine real nodes and a command that took 1.5 s to sound, the two that
+were stopped or killed with it stayed silent before the fix, and sounded once after it.
