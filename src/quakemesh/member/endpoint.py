@@ -53,6 +53,15 @@ class MeshConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
         return self.key_file.with_suffix(".peers.json")
 
 
+class RevokedKeyError(InputError):
+    """The member cannot join the mesh, but can still upload its log."""
+
+    def __init__(self, message: str, node_index: int, catalog_key: bytes | None) -> None:
+        super().__init__(message)
+        self.node_index = node_index
+        self.catalog_key = catalog_key
+
+
 class MeshEndpoint(asyncio.DatagramProtocol):
     """Sends the datagrams of each `Effects` and passes the rest to `handle_effects`."""
 
@@ -179,8 +188,11 @@ async def open_endpoint(
     roster = environment.read_roster(config.roster_file, config.network_key)
     key = read_signing_key(config.key_file)
     node_index = roster.find_index_by_key(bytes(key.verify_key))
-    if node_index is None or roster.get_member(node_index).is_revoked:
-        raise InputError(f"{config.key_file}: the key is revoked or not in the roster {config.roster_file}")
+    message = f"{config.key_file}: the key is revoked or not in the roster {config.roster_file}"
+    if node_index is None:
+        raise InputError(message)
+    if roster.is_revoked(node_index):
+        raise RevokedKeyError(message, node_index, roster.catalog_key)
     _, roster_port = roster.get_address(node_index) or ("", 0)
     address = (config.host, roster_port if config.port is None else config.port)
     node = MeshNode(roster, node_index, key, secrets.randbits(64), epoch_changes)

@@ -5,8 +5,10 @@ import contextlib
 import dataclasses
 import logging
 import random
-from collections.abc import Callable, Iterable, Iterator
+import urllib.error
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from functools import partial
+from http import HTTPStatus
 from typing import TypeVar
 
 import msgspec
@@ -50,11 +52,14 @@ logger = logging.getLogger(__name__)
 
 
 async def ensure_roster(
-    config: MeshConfig, catalog_url: str, record_poll: RecordPoll = lambda _error: None
+    config: MeshConfig,
+    catalog_url: str,
+    record_poll: RecordPoll = lambda _error: None,
+    on_refused: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0),
 ) -> Roster | None:
     """Return None once `config.roster_file` is valid, or the downloaded roster if the disk cannot store it.
 
-    A new member waits here until a roster includes it.
+    A new member waits here until a roster includes it. `on_refused` runs after each refused download.
     """
     if config.roster_file.exists():
         try:
@@ -64,6 +69,8 @@ async def ensure_roster(
             try:
                 return await _download_first_roster(config, catalog_url)
             except _DOWNLOAD_ERRORS as error:
+                if is_refusal(error):
+                    await on_refused()
                 raise file_error from error
         return None
     delay_s = _RETRY_DELAY_S_MIN
@@ -77,8 +84,15 @@ async def ensure_roster(
             logger.info(
                 "waiting for a roster that includes this member", extra={"url": catalog_url, "error": error}
             )
+            if is_refusal(error):
+                await on_refused()
         await asyncio.sleep(delay_s)
         delay_s = min(2 * delay_s, _RETRY_DELAY_S_MAX)
+
+
+def is_refusal(error: Exception | None) -> bool:
+    """The catalog refuses its roster to a revoked or unknown key. A web filter can send the same status."""
+    return isinstance(error, urllib.error.HTTPError) and error.code == HTTPStatus.FORBIDDEN
 
 
 def supply_roster(environment: Environment, unsaved_roster: Roster | None) -> Environment:

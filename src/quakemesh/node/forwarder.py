@@ -72,7 +72,7 @@ async def run_forwarder(
 
     `on_foreign_upload` is called when a receipt proves that another process uploads with the same key.
     `on_catalog_restored` returns before the receipt that shows the restore is saved, so a node that stops
-    in between notices the restore again.
+    in between notices the restore again. `on_receipt` also gets the receipt that an earlier boot has stored.
     """
     session = _Session(recorder, uploader, get_health, schedule, on_foreign_upload, on_receipt)
     async with asyncio.TaskGroup() as tasks:
@@ -104,9 +104,11 @@ class _Session:
         async with self._upload_lock:
             if self._receipt is INITIAL_RECEIPT:
                 self._receipt = stored_receipt
+                self.on_receipt(stored_receipt)
             else:
                 self._is_catalog_restored = True  # The reports sent meanwhile may have hidden a restore.
-        if await recorder.count_backlog():
+        # A stored revocation is checked at once, because the directory may have been enrolled again.
+        if stored_receipt.is_revoked or await recorder.count_backlog():
             recorder.entry_saved.set()
         await wait_for_event(recorder.entry_saved, random.uniform(0, schedule.health_interval_s / 10))
         was_idle = False

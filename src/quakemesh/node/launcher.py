@@ -5,10 +5,12 @@ from functools import partial
 from pathlib import Path
 
 from quakemesh.formats.toml_file import read_toml
+from quakemesh.member.endpoint import RevokedKeyError
 from quakemesh.member.environment import Environment
 from quakemesh.member.memory import configure_allocator
 from quakemesh.member.roster_sync import ensure_roster, run_roster_sync, supply_roster
 from quakemesh.node.config import NodeConfig
+from quakemesh.node.revoked_backlog import upload_backlog
 from quakemesh.node.runtime import NodeRuntime, NodeService, run_node
 from quakemesh.node.sensors.factory import open_sensor
 from quakemesh.node.status import StatusCollector, serve_status
@@ -34,13 +36,17 @@ async def run_configured_node(config: NodeConfig) -> None:
         unsaved_roster = None
         if config.catalog_url is not None:
             unsaved_roster = await ensure_roster(
-                config.mesh, config.catalog_url, collector.record_roster_poll
+                config.mesh, config.catalog_url, collector.record_roster_poll, partial(upload_backlog, config)
             )
         sync_roster = partial(_sync_roster, collector, unsaved_roster is None)
         services: list[NodeService] = [collector.attach_runtime, sync_roster]
-        await run_node(
-            config, blocks, supply_roster(Environment(observer=collector), unsaved_roster), services
-        )
+        try:
+            await run_node(
+                config, blocks, supply_roster(Environment(observer=collector), unsaved_roster), services
+            )
+        except RevokedKeyError as error:
+            await upload_backlog(config, (error.node_index, error.catalog_key))
+            raise
 
 
 async def _sync_roster(collector: StatusCollector, is_roster_saved: bool, runtime: NodeRuntime) -> None:

@@ -22,6 +22,7 @@ from quakemesh.node.config import NodeConfig
 from quakemesh.node.forwarder import UploadSchedule, run_forwarder
 from quakemesh.node.pick_log import PickLog
 from quakemesh.node.recorder import Recorder, open_recorder
+from quakemesh.node.revoked_backlog import save_upload_identity
 from quakemesh.node.sensing import Sensing
 from quakemesh.node.siren import Siren
 from quakemesh.node.siren_history import SirenHistory
@@ -218,9 +219,11 @@ def _create_upload_coroutines(
         runtime.waveforms.request_refill,
         runtime.handle_receipt,
     )
+    identity = node.node_index, node.roster.catalog_key
+    coroutines = [forwarder, save_upload_identity(runtime.config.data_directory, identity)]
     if not runtime.config.records_waveforms:
-        return [forwarder]
+        return coroutines
     return [
-        forwarder,
+        *coroutines,
         runtime.waveforms.run_uploads(uploader, lambda: len(node.roster), runtime.recorder.advance_cursor),
     ]

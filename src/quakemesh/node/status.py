@@ -5,10 +5,8 @@ import contextlib
 import itertools
 import logging
 import socket
-import urllib.error
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from functools import partial
-from http import HTTPStatus
 from pathlib import Path
 
 import msgspec
@@ -16,6 +14,7 @@ import msgspec
 from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.errors import InputError
 from quakemesh.member.environment import Observer
+from quakemesh.member.roster_sync import is_refusal
 from quakemesh.mesh.effects import Delivery
 from quakemesh.mesh.transport.path_maintainer import PathSummary
 from quakemesh.node.runtime import NodeRuntime
@@ -67,8 +66,7 @@ class StatusCollector(Observer):
 
     def record_roster_poll(self, error: Exception | None) -> None:
         self._status.roster_error = None if error is None else str(error)
-        is_refused = isinstance(error, urllib.error.HTTPError) and error.code == HTTPStatus.FORBIDDEN
-        if is_refused and self._runtime is not None and not self._runtime.is_revoked:
+        if is_refusal(error) and self._runtime is not None and not self._runtime.is_revoked:
             # Any web filter can send a 403. The receipt of an upload shows whether the node is revoked.
             self._runtime.recorder.entry_saved.set()
 

@@ -157,7 +157,7 @@ class UploadService:
         if self._queued_cost >= QUEUED_COST_MAX and not self._wait_for_commit():
             raise self._count_refusal("overloaded", _build_unavailable_error("the upload queue is full"))
 
-    async def _apply_upload(self, _catalog: Catalog, node_index: int, upload: Upload) -> Receipt:
+    async def _apply_upload(self, catalog: Catalog, node_index: int, upload: Upload) -> Receipt:
         sender = self._senders.setdefault(node_index, _Sender())
         if (receipt := sender.receipt) and upload.cursor.upload_count < receipt.cursor.upload_count:
             # Anyone can replay an upload, so it reaches neither the node's token bucket nor the write lock.
@@ -170,6 +170,7 @@ class UploadService:
                         cursor=status.cursor,
                         cursor_time_ms=status.contact_time_ms or None,
                         is_stale=True,
+                        is_revoked=catalog.roster.is_revoked(node_index),
                     )
         return await self._commit_upload(node_index, sender, upload)
 
