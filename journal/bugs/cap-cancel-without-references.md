@@ -2,12 +2,31 @@
 
 - **Found by:** the connectors tester (a model).
 - **Symptom:** On a slow link, the `Cancel` named none of the messages that it ended.
-- **Cause:** The upstream replays the newest versions first, and the cancellation was posted before the older ones arrived.
-- **Fix:** A second `status` event ends the replay. Until then, a chained gateway collects the expired versions of warnings that
-  it has not delivered, and the explanations. It then takes them in one step. Live versions do not wait.
-- **Cost:** Behind an upstream of release 0.2, those wait up to 15 s for the next `status`.
-- **Test:** `test_restarted_chained_gateway_on_a_slow_link_cancels_its_cap_messages`.
+- **Cause:** A chained gateway stored nothing, so only its upstream's replay told it what it had posted. That replay has the newest
+  versions first, and lacks those that the upstream never had.
+- **Fix:** A chained gateway keeps a history file and a sent log, as a mesh gateway does. A stopping gateway writes its last changes.
+  For a first start or a lost file, a `replay` event and the next `status` delimit the replay. What can neither start a warning nor
+  update a delivered one is collected in between, and taken in one step.
+- **Tried:** The first repair only collected events of the type `expired`. A cancellation within 30 s of its alert has the type `alert`, and
+  the tester's script still failed, in 4 of 4 cancellations. That repair also counted `status` events to find the end of the replay, and so
+  held the history of an upstream of release 0.2 for 15 s. And the generated sequences were allowed to match by `incidents`; they now
+  require `references`.
+- **Rejected:** A second `Cancel` once the earlier versions arrive would need an identifier of its own, which the next restart forgets.
+- **Cost:** Two small files per chained gateway, and up to 2 s at a stop if the disk stalls. A stored history is served only once the
+  source has supplied the keys and its status.
+- **Test:** `test_restarted_chained_gateway_references_a_cap_message_that_no_upstream_replays`,
+  `test_restarted_chained_gateway_on_a_slow_link_cancels_its_cap_messages`,
+  `test_chained_gateway_does_not_wait_for_the_end_of_a_replay_of_release_0_2`, `test_stop_writes_the_changes_that_followed_a_slow_write`,
+  `test_stored_history_is_not_served_before_the_keys`.
 
-**Open.** A restarted chained gateway cannot reference a version that it has not received again: one that its only reachable upstream
-never had, or that follows a live version in the replay. Version numbers cannot be guessed, and the message must not wait.
-`incidents` still names the event. Expected failure: `test_cancellation_references_a_message_that_no_source_replays`.
+**Open, after the loss of the file.** A gateway cannot reference a version that is neither on its disk nor replayed: version numbers
+cannot be guessed. `incidents` still names the event. Expected failure: `test_cancellation_references_a_message_that_no_source_replays`.
+
+## References to messages that a receiver never got
+
+A webhook that was down, or slower than the versions, gets a message whose `references` include versions that were not posted to it.
+Listing only what this gateway has posted would be wrong. Two gateways post to one receiver, and each skips other versions. The receiver
+keeps the first `Cancel` and discards the second, which has the same identifier. If the first omitted an `Update` that only the other gateway
+had posted, that warning would stay in force. A gateway cannot read what the other has posted, so it must name every version. A surplus
+reference replaces nothing, and `/v1/cap/IDENTIFIER.xml` returns its message.
+Test: `test_cancellation_references_what_only_the_other_gateway_has_posted`.

@@ -5,4 +5,4 @@
 - **Cause:** Late versions were dropped like restored ones.
 - **Fix:** Those under 15 minutes old are sent with `live: false`, or in CAP with the urgency `Past`.
 - **Test:** `test_webhook_gets_a_late_version_but_no_restored_one`.
-- **Cost:** A restarted chained gateway repeats them.
+- **Cost:** A gateway that has lost its sent log repeats them.

@@ -125,8 +125,27 @@ async def test_late_healing_is_one_update_on_either_side(network, start_gateway,
     }
 
 
+async def test_cancellation_references_what_only_the_other_gateway_has_posted(
+    network, start_gateway, start_receiver
+):
+    receiver = await start_receiver()
+    gateways = [
+        await start_gateway(webhook=(WebhookConfig(receiver.url, WEBHOOK_SECRET, "cap"),)) for _ in range(2)
+    ]
+    gateways[0].publish(warning := network.issue_alert())
+    await receiver.wait_for_requests(1)
+    for delivery in (warning, network.issue_alert(status="cancelled")):
+        gateways[1].publish(delivery)
+    alert, cancellation = (etree.fromstring(item.body) for item in await receiver.wait_for_requests(2))
+    identifier = cancellation.findtext("{*}references").split(",")[1]
+    assert identifier == alert.findtext("{*}identifier")
+    assert (await fetch_xml(f"{gateways[1].url}/v1/cap/{identifier}.xml")).findtext("{*}msgType") == "Alert"
+
+
 @pytest.mark.xfail(
-    reason="a gateway without a disk cannot know what it has sent", strict=True, raises=AssertionError
+    reason="a gateway that has lost its history file cannot know what it has sent",
+    strict=True,
+    raises=AssertionError,
 )
 async def test_cancellation_references_a_message_that_no_source_replays(network, gateway):
     (first,) = await fetch_messages(gateway, network.issue_alert())

@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from quakemesh.gateway import worker_pool
-from support.gateway.network import open_stream
+from support.gateway.network import WEBHOOK_SECRET, open_stream
 from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -65,6 +65,29 @@ async def test_chained_gateway_replaces_a_killed_worker_and_leaves_none_behind(
     assert len(workers) == 2
     process.kill()
     await wait_until(lambda: all(map(has_exited, workers)))
+
+
+async def test_restarted_chained_gateway_references_a_cap_message_that_no_upstream_replays(
+    network, gateway, start_receiver, tmp_path
+):
+    receiver, config_file = await start_receiver(), tmp_path / "gateway.toml"
+    config_file.write_text(
+        f"port = {find_free_port()}\nworker_count = 1\n"
+        f'[upstream]\nurls = ["{gateway.url}"]\nnetwork_key = "{network.network_key}"\n'
+        f'[[webhook]]\nurl = "{receiver.url}"\nsecret = "{WEBHOOK_SECRET}"\nformat = "cap"\n'
+    )
+    for request_count, status in enumerate(("active", "cancelled"), start=1):
+        gateway.publish(network.issue_alert(status=status, age_s=-TIMEOUT_S))
+        process = await asyncio.create_subprocess_exec(*COMMAND, str(config_file))
+        try:
+            await receiver.wait_for_requests(request_count)
+        finally:
+            process.terminate()
+            await process.wait()
+        await gateway.stop()
+        await gateway.start()
+    alert, cancellation = receiver.requests
+    assert f",{alert.headers['Webhook-Id']},".encode() in cancellation.body
 
 
 async def test_stalled_worker_is_replaced(network, start_gateway, monkeypatch):

@@ -14,6 +14,8 @@ from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
 
 from quakemesh.administration.orders import UnconfirmedOrderError, build_cancellation, execute_order
+from quakemesh.formats.atomic_file import replace_file
+from quakemesh.gateway import api, listener, worker
 from quakemesh.gateway.config import GatewayConfig, NtfyConfig, UpstreamConfig, WebhookConfig
 from quakemesh.gateway.feed import FeedState, StatusUpdate
 from quakemesh.gateway.history import (
@@ -24,6 +26,7 @@ from quakemesh.gateway.history import (
     WithheldAlert,
 )
 from quakemesh.gateway.history_file import HistoryFile
+from quakemesh.gateway.listener import parse_stream_query
 from quakemesh.gateway.server import run_gateway
 from quakemesh.member.endpoint import MeshConfig
 from quakemesh.mesh.effects import Delivery
@@ -197,8 +200,9 @@ async def test_restarted_chained_gateway_cancels_where_only_an_earlier_version_s
     assert [request.headers["Title"] for request in await ntfy.wait_for_requests(1)] == ["Warning cancelled"]
 
 
+@pytest.mark.parametrize("age_s", [0, 40])
 async def test_restarted_chained_gateway_on_a_slow_link_cancels_its_cap_messages(
-    network, gateway, start_chained_gateway, start_receiver, exit_stack
+    network, gateway, start_chained_gateway, start_receiver, exit_stack, age_s
 ):
     async def forward_slowly(request):
         async with aiohttp.request("GET", gateway.url + request.path_qs) as upstream:
@@ -213,13 +217,69 @@ async def test_restarted_chained_gateway_on_a_slow_link_cancels_its_cap_messages
         await start_receiver(),
     )
     for status in ("active", "active", "cancelled"):
-        gateway.publish(network.issue_alert(age_s=40, status=status))
+        gateway.publish(network.issue_alert(age_s=age_s, status=status))
     await start_chained_gateway(
         SimpleNamespace(url=str(proxy.make_url("/"))),
         webhook=(WebhookConfig(receiver.url, WEBHOOK_SECRET, "cap"),),
     )
     (request,) = await receiver.wait_for_requests(1)
     assert b"Cancel" in request.body and request.body.count(b",a-") == 2
+
+
+async def test_chained_gateway_does_not_wait_for_the_end_of_a_replay_of_release_0_2(
+    network, start_gateway, start_chained_gateway, start_receiver, monkeypatch
+):
+    def parse_query(query):
+        audience, since_time = parse_stream_query(query)
+        return audience._replace(is_relay=False), since_time  # Nothing then delimits the replay.
+
+    monkeypatch.setattr(listener, "parse_stream_query", parse_query)
+    monkeypatch.setattr(worker, "HEARTBEAT_INTERVAL_S", 2 * TIMEOUT_S)
+    monkeypatch.setattr(api, "HEARTBEAT_INTERVAL_S", 2 * TIMEOUT_S)
+    gateway, receiver = await start_gateway(), await start_receiver()
+    gateway.publish(network.issue_alert(age_s=40, status="cancelled"))
+    await asyncio.sleep(0.1)
+    await start_chained_gateway(gateway, webhook=(WebhookConfig(receiver.url, WEBHOOK_SECRET),))
+    assert b"cancelled" in (await receiver.wait_for_requests(1))[0].body
+
+
+async def test_stop_writes_the_changes_that_followed_a_slow_write(
+    network, start_gateway, tmp_path, monkeypatch
+):
+    def replace_slowly(*arguments, **options):
+        time.sleep(0.2)
+        replace_file(*arguments, **options)
+
+    gateway = await start_gateway(history_file=tmp_path / "history")
+    await wait_until(gateway.history_file.with_suffix(".sent").exists)
+    monkeypatch.setattr("quakemesh.gateway.history_file.replace_file", replace_slowly)
+    monkeypatch.setattr("quakemesh.gateway.history_file._FINAL_WRITE_TIMEOUT_S", TIMEOUT_S)
+    for event_id in ("first", "second"):
+        gateway.publish(network.issue_alert(event_id))
+        await asyncio.sleep(0.05)
+    await gateway.stop()
+    assert b"second" in gateway.history_file.read_bytes()
+
+
+async def test_stored_history_is_not_served_before_the_keys(network, start_gateway, tmp_path):
+    """Without them, a subscriber cannot verify it, and the gateway cannot tell what is private."""
+    gateway = await start_gateway(history_file=tmp_path / "history")
+    gateway.publish(network.issue_alert("stored", age_s=40))
+    await gateway.wait_for_storage("stored", sent_count=0)
+    await gateway.stop()
+    upstream = UpstreamConfig((gateway.url,), network.network_key, gateway.history_file)
+    config = GatewayConfig(port=find_free_port(), upstream=upstream)
+    task = asyncio.create_task(run_gateway(config))
+    try:
+        await wait_for_port(config.port)
+        async with open_stream(f"http://127.0.0.1:{config.port}") as read_alert:
+            read_task = asyncio.create_task(read_alert())
+            assert not (await asyncio.wait([read_task], timeout=1.5))[0]
+            gateway.history_file = None
+            await gateway.start()
+            assert (await read_task)[0] == "expired"
+    finally:
+        await cancel_task(task)
 
 
 async def test_chained_gateway_does_not_repeat_a_renewed_explanation(

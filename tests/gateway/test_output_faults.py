@@ -226,8 +226,10 @@ async def test_restored_explanation_is_sent_unless_the_broker_has_had_its_correc
         assert await receive_text() == "Thunder b."
 
 
-CHAINED_GATEWAY_HAS_NO_DISK = pytest.mark.xfail(
-    reason="only ntfy's cache records what a chained gateway has sent", strict=True, raises=AssertionError
+SENT_LOG_IS_LOST = pytest.mark.xfail(
+    reason="with both the sent log and ntfy's cache lost, no record remains",
+    strict=True,
+    raises=AssertionError,
 )
 
 
@@ -298,7 +300,7 @@ class TestNtfy:
         async with asyncio.timeout(20):  # A limited gateway would schedule the first after 80 s.
             assert len(await wait_for_ids(server, 12, priority=2, topics=topics)) == 12
 
-    @pytest.mark.parametrize("has_disk", [True, pytest.param(False, marks=CHAINED_GATEWAY_HAS_NO_DISK)])
+    @pytest.mark.parametrize("has_disk", [True, pytest.param(False, marks=SENT_LOG_IS_LOST)])
     async def test_restart_repeats_no_cancellation_that_the_cache_has_lost(
         self, network, server, start_gateways, tmp_path, has_disk
     ):

@@ -117,8 +117,6 @@ class System:
     def __init__(self, network):
         self.network, self.model, self.outputs = network, Model(), set()
         self.certificates, self.notifications, self.mqtt_records = {}, [], defaultdict(list)
-        self.forgotten_cap_count = 0
-        """The messages of the chained gateway's earlier processes. It has no disk."""
         self._start_time = time.time() + network.clock_offset_s - 100
         self._filters = {index: DeliveryFilter() for index in GATEWAY_INDEXES}
         """Those of the running gateways."""
@@ -231,7 +229,6 @@ class System:
         elif action == "restart_chained":
             await cancel_task(self.chained_task)
             await asyncio.sleep(0.05)
-            self.forgotten_cap_count = len(self.list_bodies("/chained/cap"))
             await self.start_chained_gateway()
         elif action == "step_phone":
             await self.page.evaluate(f"stepMs += {(-1) ** index * 3_600_000}")
@@ -328,7 +325,7 @@ async def system(
         options = {"history_file": tmp_path / f"history{index}", "push": push, "page": page_config}
         system.gateways.append(await start_gateway(**options, **build_outputs(index, "shared")))
     urls = tuple(gateway.url for gateway in system.gateways)
-    upstream = UpstreamConfig(urls, network.network_key)
+    upstream = UpstreamConfig(urls, network.network_key, tmp_path / "history-chained")
     system.chained_config = GatewayConfig(
         port=find_free_port(), upstream=upstream, **build_outputs("chained", "chained")
     )
@@ -399,21 +396,11 @@ async def check_cancellations(system):
 
 
 def check_cap_messages(system):
-    """A receiver that follows `references` has no message of a cancelled quake left, and one of any other.
-
-    Only `incidents` can replace a message that its gateway has forgotten.
-    """
+    """A receiver that follows `references` has no message of a cancelled quake left, and one of any other."""
     expected = {event_id[0] for event_id in system.model.newest} - system.model.cancelled_quakes
     for name in (*GATEWAY_INDEXES, "chained"):
         current_ids, replaced_ids = set(), set()
-        roots = [etree.fromstring(body) for body in system.list_bodies(f"/{name}/cap")]
-        forgotten_count = system.forgotten_cap_count if name == "chained" else 0
-        incidents = {
-            item for root in roots[forgotten_count:] for item in root.findtext("{*}incidents").split()
-        }
-        for index, root in enumerate(roots):
-            if index < forgotten_count and incidents.intersection(root.findtext("{*}incidents").split()):
-                continue
+        for root in map(etree.fromstring, system.list_bodies(f"/{name}/cap")):
             replaced_ids |= {item.split(",")[1] for item in root.findtext("{*}references", "").split()}
             if root.findtext("{*}msgType") != "Cancel":
                 current_ids.add(root.findtext("{*}identifier"))

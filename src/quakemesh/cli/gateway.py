@@ -26,4 +26,9 @@ def start_gateway(
     # Only Linux balances connections over sockets that share a port.
     if config.worker_count is None and sys.platform == "linux":
         config = msgspec.structs.replace(config, worker_count=len(os.sched_getaffinity(0)))
+    if (upstream := config.upstream) is not None and upstream.history_file is None:
+        # A stored history is not verified again, so each network has its own.
+        name = f"{config_file.stem}.{upstream.network_key[:8].lower()}.history.msgpack"
+        upstream = msgspec.structs.replace(upstream, history_file=config_file.parent / name)
+        config = msgspec.structs.replace(config, upstream=upstream)
     run_service(run_gateway(config))

@@ -33,10 +33,14 @@ class Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
 
 
 class UpstreamConfig(Table, frozen=True):
-    """Other gateways to take alerts from. All of `urls` are held at once."""
+    """Other gateways to take alerts from. All of `urls` are held at once.
+
+    Without `history_file`, `run_gateway` stores nothing and the command uses a file beside the TOML file.
+    """
 
     urls: Annotated[tuple[HttpUrl, ...], msgspec.Meta(min_length=1)]
     network_key: str
+    history_file: Path | None = None
 
 
 class TlsConfig(Table, frozen=True):

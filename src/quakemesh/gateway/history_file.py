@@ -1,6 +1,7 @@
 """Keeps a gateway's history across restarts. A failed or stalled disk delays no alert."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable
 from functools import partial
@@ -20,6 +21,7 @@ from quakemesh.waiting import wait_for_event
 _logger = logging.getLogger(__name__)
 
 _WRITE_RETRY_DELAY_S = 30.0
+_FINAL_WRITE_TIMEOUT_S = 2.0
 
 _Content = tuple[list[Delivery], list[SignedExplanation], list[WithheldAlert]]
 
@@ -81,12 +83,28 @@ async def _restore_file(path: Path, restore_content: Callable[[bytes], None]) ->
 
 
 async def _save_changes(path: Path, has_changed: asyncio.Event, get_value: Callable[[], object]) -> None:
-    while await has_changed.wait():
-        has_changed.clear()
-        content = msgspec.msgpack.encode(get_value())
-        try:
-            await run_in_daemon_thread(partial(replace_file, path, content, mode=0o600))
-        except OSError as error:
-            _logger.warning("cannot write %s: %s", path, error)
-            await wait_for_event(has_changed, _WRITE_RETRY_DELAY_S)
-            has_changed.set()
+    """Once cancelled, write the last changes, for at most `_FINAL_WRITE_TIMEOUT_S`."""
+
+    async def write_changes() -> bool:
+        async with lock:
+            if not has_changed.is_set():
+                return True
+            has_changed.clear()
+            content = msgspec.msgpack.encode(get_value())
+            try:
+                await run_in_daemon_thread(partial(replace_file, path, content, mode=0o600))
+            except OSError as error:
+                _logger.warning("cannot write %s: %s", path, error)
+                return False
+            return True
+
+    lock = asyncio.Lock()
+    try:
+        while await has_changed.wait():
+            # The thread cannot be cancelled, so `lock` stays held until it ends.
+            if not await asyncio.shield(write_changes()):
+                await wait_for_event(has_changed, _WRITE_RETRY_DELAY_S)
+                has_changed.set()
+    finally:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(write_changes(), _FINAL_WRITE_TIMEOUT_S)

@@ -35,6 +35,8 @@ _COMMON_HEADERS = b"Cache-Control: no-store\r\nAccess-Control-Allow-Origin: *\r\
 _STREAM_HEAD = (
     b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nX-Accel-Buffering: no\r\n" + _COMMON_HEADERS
 )
+_REPLAY_START_FRAME = b"event: replay\ndata: {}\n\n"
+"""Tells a relay that the next heartbeat ends the history. Release 0.2 sends neither."""
 
 
 def parse_stream_query(query: str) -> tuple[Audience, float]:
@@ -199,11 +201,10 @@ class Connection(asyncio.Protocol):
             self._subscriber.encrypt = self.transport.encrypt_data
             self.transport = self.transport.tcp_transport
         alert_frames = listener.fanout.add_subscriber(self._subscriber, since_time)
-        start = _STREAM_HEAD + listener.encode_heartbeat() + alert_frames + self._take_explanations()
+        heartbeat, replay = listener.encode_heartbeat(), alert_frames + self._take_explanations()
         if audience.is_relay and audience.stream_format == "signed" and since_time == 0:
-            # The second heartbeat marks the end of the history.
-            start += listener.encode_superseded_versions() + listener.encode_heartbeat()
-        self._write(self._subscriber.encrypt(start))
+            replay = _REPLAY_START_FRAME + replay + listener.encode_superseded_versions() + heartbeat
+        self._write(self._subscriber.encrypt(_STREAM_HEAD + heartbeat + replay))
 
     def _take_explanations(self) -> bytes:
         """Return all of them if any has changed since the last call. A full socket may have missed it."""

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from quakemesh.gateway.catalog_watch import CatalogWatch
 from quakemesh.gateway.conditions import Conditions
 from quakemesh.gateway.config import GatewayConfig
-from quakemesh.gateway.feed import FeedState, PublishUpdate, SubmitOrder, Update
+from quakemesh.gateway.feed import FeedState, PublishUpdate, StatusUpdate, SubmitOrder, Update
 from quakemesh.gateway.history import WithheldAlert
 from quakemesh.gateway.history_file import HistoryFile
 from quakemesh.gateway.outputs.mqtt import MqttOutput
@@ -50,15 +50,29 @@ async def serve_source(
 ) -> None:
     """Serve the updates of `source`, which has verified them, until cancelled."""
     state = FeedState(environment.get_wall_time)
+    restored_updates: list[Update] = []
+    is_source_ready = False
 
     def report_ready() -> None:
         _logger.info("serving on %s://%s:%d", "https" if config.tls else "http", config.host, config.port)
         environment.observer.on_ready()
 
     def publish_update(update: Update) -> None:
+        nonlocal is_source_ready
         if isinstance(update, Delivery) and _must_withhold(update, state, source):
             update = WithheldAlert(update.certificate)
         distribute_update(update)
+        if isinstance(update, StatusUpdate) and state.keys is not None:
+            is_source_ready = True
+            while restored_updates:
+                distribute_update(restored_updates.pop(0))
+
+    def restore_update(update: Update) -> None:
+        """Subscribers need the keys to verify the history, and only the status tells what is private."""
+        if is_source_ready:
+            distribute_update(update)
+        else:
+            restored_updates.append(update)
 
     def distribute_update(update: Update) -> None:
         # Anyone can repeat an explanation, and upstream gateways repeat their history at each reconnection.
@@ -87,7 +101,7 @@ async def serve_source(
         asyncio.get_running_loop().set_default_executor(executor)
     outputs: list[Output | WorkerPool | HistoryFile] = [*_create_outputs(config, submit_order)]
     if source.history_file is not None:
-        outputs.append(history_file := HistoryFile(source.history_file, state, distribute_update))
+        outputs.append(history_file := HistoryFile(source.history_file, state, restore_update))
         for output in outputs:
             if isinstance(output, Output):
                 output.sent_log = history_file.sent_log

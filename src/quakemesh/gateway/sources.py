@@ -178,6 +178,7 @@ class MeshSource(Source):
 class UpstreamSource(Source):
     def __init__(self, config: UpstreamConfig) -> None:
         self._config = config
+        self.history_file = config.history_file
 
     def is_from_shadow_mode(self, alert: Alert, state: FeedState) -> bool:
         """The upstream gateways have withheld those already."""

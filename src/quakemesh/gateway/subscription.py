@@ -191,7 +191,7 @@ class Subscription:
             retry_delay_s = min(2 * retry_delay_s, _RETRY_DELAY_S_MAX)
 
     async def _read_stream(self, url: str) -> None:
-        request_uptime_s, check_uptime_s, status_count = get_uptime_s(), -math.inf, 0
+        request_uptime_s, check_uptime_s, is_in_replay = get_uptime_s(), -math.inf, False
         history: list[_SignedEvent] = []
         try:
             async with self._session.get(
@@ -202,10 +202,12 @@ class Subscription:
                         heartbeat = msgspec.json.decode(data, type=api.Heartbeat)
                         await self._handle_heartbeat(url, heartbeat, request_uptime_s)
                         await self._accept_events(url, history)
-                        status_count += 1
+                        is_in_replay = False
+                    elif event_type == "replay":
+                        is_in_replay = self._collects_history
                     elif (event := _decode_event(event_type, data)) is None:
                         continue
-                    elif status_count == 1 and len(history) < _HISTORY_COUNT_MAX and self._is_history(event):
+                    elif is_in_replay and len(history) < _HISTORY_COUNT_MAX and self._is_history(event):
                         history.append(event)
                     else:
                         if (
@@ -222,10 +224,12 @@ class Subscription:
         await self._accept_events(url, history)
 
     def _is_history(self, event: _SignedEvent) -> bool:
-        if not self._collects_history:
-            return False
-        if isinstance(event, _ExpiredEvent):
-            return self._filter.get_warning_id(event.certificate.alert.event_id) is None
+        """Return whether `event` can neither start a warning nor update one that was delivered."""
+        match event:
+            case Certificate() if event.alert.status == "active":
+                return False
+            case Certificate(alert=alert) | _ExpiredEvent(Certificate(alert=alert)):
+                return self._filter.get_warning_id(alert.event_id) is None
         return isinstance(event, SignedExplanation)
 
     def _contradicts_clock(self, event: _SignedEvent) -> bool:
