@@ -36,3 +36,19 @@ The declared lower bounds of typer, aiohttp and obspy did not work. They were ra
 working version, and `.ci/test-lowest-versions` now runs a subset of the tests with every direct dependency at its bound.
 The test tools stay current there, because their own lowest versions crashed the workers. The lock has no 32-bit Arm
 wheel for numpy, msgspec, PyNaCl, uvloop, cffi or psutil, so the manual asks for a 64-bit system.
+
+## A run under systemd, after release 0.2.0
+
+At cdd476f, in a fresh Debian 12 container with systemd as its init process, all three roles were on one host, with five more
+nodes outside the units. One run, by hand, with dependencies from a local directory:
+
+- `install.sh` of 0.2.0, the steps of the deployment guide, and a quake: the siren sounded once.
+- `install.sh` of the new code for each role, within 35 s of that quake. The catalog migrated, and the siren did not repeat.
+  The next quake sounded once.
+- A drill, its cancellation, both backups, `archive`, `test-siren` and `sensor check` worked through the installed wrapper.
+  The drill's `cancel_command` waited for the earlier real alarm's `timeout_s`, and ran after a restart of the node.
+- An unattended upgrade through `upgrade-quakemesh.service` took 133 s, and its rollback 126 s.
+- The gateway served TLS on port 443, and the node read miniSEED with ObsPy, inside the units' sandbox.
+- After a shutdown and a boot, all four services and the timer were active.
+
+It found no bug. It did not cover sensor or audio devices, an agent of 0.2.0, or a second host.
