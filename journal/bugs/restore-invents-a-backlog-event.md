@@ -13,6 +13,9 @@ showed otherwise repeated no review.
 
 A tester of the fix (a model) found that a node's first report made it off until its latest boot. Its earlier runs now count too.
 
-**Cost:** Those 300 s. A catalog that starts empty knows of no node to wait for, so it can list such an event until the others report.
+A catalog that started empty still listed such an event. It now counts the roster's nodes as silent witnesses until all have reported or 300 s have
+passed, and then repeats its reviews. Waiting instead would delay every review of a new network that has one node off.
+
+**Cost:** Those 300 s. After an empty start, only a quake that too few of all members picked waits for them.
 
 **Test:** `test_nodes_that_have_yet_to_reach_a_restored_catalog_are_not_taken_as_off`.

@@ -17,7 +17,14 @@ written or the clock was wrong, the earlier rule applies. So it does for nodes o
 
 **Cost:** 8,640 writes of 512 bytes a day, and up to 370 bytes in each upload. A restart can repeat the review of up to four windows.
 
-**Limits:** A power cut is dated to within 5 s, and only once the node returns. Until then the catalog cannot tell it from lost Wi-Fi.
+**Nodes that do not return** still hid a quake in the 300 s after their last contact. Once the catalog has received other nodes' reports
+for 630 s without theirs, they count only until that contact, and those windows are reviewed again. The 630 s are a report interval, an outage
+of the catalog that is too short to be recorded, and a retry. The check runs every 120 s, and repeats about four windows if any node has become overdue.
+
+**Open:** A power cut is dated only once the node returns. Until then, two histories give the catalog the same uploads: a quake whose other
+witnesses lost power, and noise whose silent witnesses lost Wi-Fi. No rule can be right in both. The review follows the mesh, for which an
+unreachable node is no evidence, and cancels the event when the nodes report. The noise is the expected failure
+`test_noise_is_not_listed_while_its_silent_witnesses_are_offline`.
 
 **Rejected:** A gap from the last contact to the boot. When 12 silent nodes restarted 20 s after a burst at four others,
 the review published the burst as an M3.7. Peers as witnesses were rejected on paper: a power cut takes a cell's aggregators too.

@@ -33,7 +33,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     health: Health | None
     cursor: Cursor = Cursor()
     fault_time_ms: int = 0
-    """Unless `is_sensing`: the last contact at which the node was still sensing."""
+    """The last contact at which the node was sensing, if it is faulty or its reports have stopped."""
     warnings_start_time_ms: int | None = None
     """The node has reported every warning that it received from then until `contact_time_ms`."""
 
@@ -44,6 +44,18 @@ class NodeStatus(msgspec.Struct, frozen=True):
     @property
     def is_sensing(self) -> bool:
         return self.health is None or self.health.is_sensing
+
+    @property
+    def due_time(self) -> float:
+        """When the next report is due, in Unix seconds."""
+        return self.contact_time_ms / 1000 + HEALTH_INTERVAL_S
+
+    @property
+    def witness_end_time_ms(self) -> int:
+        """The node's silence is no evidence after this time, unless a later report shows otherwise."""
+        return (
+            round(self.due_time * 1000) if self.is_sensing and not self.fault_time_ms else self.fault_time_ms
+        )
 
 
 class SensingGap(NamedTuple):
@@ -117,7 +129,7 @@ def list_new_warnings(status: NodeStatus, updated: NodeStatus) -> list[ReceivedW
 
 def list_revised_times(status: NodeStatus, gaps: Sequence[SensingGap]) -> list[int]:
     """Return Unix times, a minute apart, for the parts of `gaps` in which `status` counted as sensing."""
-    due_time = round(status.contact_time_ms / 1000 + HEALTH_INTERVAL_S)
+    due_time = round(status.due_time)
     return [
         time
         for gap in (gaps if status.is_sensing and status.contact_time_ms else ())
@@ -126,10 +138,15 @@ def list_revised_times(status: NodeStatus, gaps: Sequence[SensingGap]) -> list[i
 
 
 def record_outage_end(connection: sa.Connection, time_ms: int) -> None:
-    """An outage that follows another within one report interval extends it."""
+    """An outage that follows another within one report interval extends it.
+
+    Its start is 0 while a catalog that has started empty awaits the first reports.
+    """
     previous = connection.execute(sa.select(catalog_outage)).first()
     if time_ms > (previous.end_time_ms if previous else 0):
-        is_extension = previous is not None and time_ms - previous.end_time_ms < 1000 * HEALTH_INTERVAL_S
+        is_extension = previous is not None and (
+            time_ms - previous.end_time_ms < 1000 * HEALTH_INTERVAL_S or not previous.start_time_ms
+        )
         column = catalog_outage.c.start_time_ms if is_extension else nodes.c.contact_time_ms
         start_time_ms = connection.scalar(sa.select(sa.func.max(column))) or 0
         connection.execute(catalog_outage.delete())
@@ -157,11 +174,7 @@ def select_witnessed_times(
 
     `statuses` are from before the reports at `now`, which have shown only `gaps`.
     """
-    due_times = {
-        item.node_index: item.contact_time_ms / 1000 + HEALTH_INTERVAL_S
-        for item in statuses
-        if item.is_sensing
-    }
+    due_times = {item.node_index: item.witness_end_time_ms / 1000 for item in statuses if item.is_sensing}
     if (start_time := min(due_times.values(), default=now)) >= now:
         return []
     statement = sa.select(events.c.origin_time).where(
@@ -198,12 +211,16 @@ def insert_sensing_gaps(connection: sa.Connection, gaps: Sequence[SensingGap]) -
 
 
 def select_node_statuses(
-    connection: sa.Connection, node_indexes: Collection[int] | None = None
+    connection: sa.Connection,
+    node_indexes: Collection[int] | None = None,
+    condition: sa.ColumnElement[bool] | None = None,
 ) -> list[NodeStatus]:
     """Return the status of every node that has ever uploaded, or of those among `node_indexes`."""
     statement = sa.select(*nodes.c[_COLUMN_NAMES])
     if node_indexes is not None:
         statement = statement.where(nodes.c.node_index.in_(node_indexes))
+    if condition is not None:
+        statement = statement.where(condition)
     return [
         NodeStatus(node_index, time_ms, _HEALTH_DECODER.decode(health), Cursor(count, entry_id), *times_ms)
         for node_index, time_ms, health, *times_ms, count, entry_id in connection.execute(statement)
@@ -237,11 +254,6 @@ def select_sensing_gaps(
         SensingGap(*row)
         for row in connection.execute(statement.where(sensing_gaps.c.start_time_ms <= end_time_ms))
     ]
-    last_times_ms = {
-        item.node_index: item.contact_time_ms + round(HEALTH_INTERVAL_S * 1000)
-        if item.is_sensing
-        else item.fault_time_ms
-        for item in select_node_statuses(connection)
-    }
+    last_times_ms = {item.node_index: item.witness_end_time_ms for item in select_node_statuses(connection)}
     gaps += [SensingGap(index, last_times_ms.get(index, 0), _TIME_MS_MAX) for index in node_indexes]
     return [gap for gap in gaps if gap.node_index in node_indexes and gap.start_time_ms <= end_time_ms]

@@ -256,18 +256,19 @@ def test_report_of_a_power_cut_repeats_the_review(tmp_path, monkeypatch):
     network = Network(tmp_path, city.stations)
     report_health(-250, 0, Health())
     arrivals = list(enumerate(compute_p_arrival_times(city, QUAKE).tolist()))
-    network.ingest_records([network.build_pick(*arrival) for arrival in arrivals[::20]])
+    with monkeypatch.context() as patch:
+        patch.setattr(ingest, "time", Mock(time=lambda: ORIGIN_TIME + 20))
+        network.ingest_records([network.build_pick(*arrival) for arrival in arrivals[::20]])
     assert review_events(network) == []
     report_health(3600, 1, build_report(60, (-900, -245)))
     assert len(review_events(network)) == 1
 
 
-@pytest.mark.parametrize("do_others_return", [True, False])
-@pytest.mark.parametrize("has_backup", [True, False])
-def test_nodes_that_have_yet_to_reach_a_restored_catalog_are_not_taken_as_off(
-    tmp_path, monkeypatch, has_backup, do_others_return
-):
-    def report_nodes(node_indexes, delay_s, reachable_delay_s, picks=()):
+@pytest.fixture
+def district(tmp_path, database_url, monkeypatch):
+    """A district in which one node in 20 has picked. All times are in seconds after the origin."""
+
+    def report_nodes(node_indexes, delay_s, reachable_delay_s=-5000):
         monkeypatch.setattr(ingest, "time", Mock(time=lambda: ORIGIN_TIME + delay_s))
         with open_database(network.config) as database:
             cursors = {item.node_index: item.cursor for item in database.read(select_node_statuses)}
@@ -275,7 +276,7 @@ def test_nodes_that_have_yet_to_reach_a_restored_catalog_are_not_taken_as_off(
                 index: Upload(
                     cursors.get(index, Cursor()),
                     None,
-                    [pick for pick in picks if pick.node_index == index],
+                    [picks.pop(index)] if index in picks and delay_s > 0 else [],
                     health=Health(uptime_s=9000 + delay_s),
                 )
                 for index in node_indexes
@@ -286,14 +287,51 @@ def test_nodes_that_have_yet_to_reach_a_restored_catalog_are_not_taken_as_off(
         return [status for status, _ in review_events(network, ORIGIN_TIME + delay_s)]
 
     city = generate_city(300, "district", seed=1)
-    network = Network(tmp_path, city.stations)
+    network = Network(tmp_path, city.stations, database_url=database_url)
     arrivals = list(enumerate(compute_p_arrival_times(city, QUAKE).tolist()))
+    picks = {index: network.build_pick(index, arrival_time) for index, arrival_time in arrivals[::20]}
+    return report_nodes, review_statuses
+
+
+@pytest.mark.parametrize("was_catalog_reachable", [True, False])
+def test_node_that_does_not_return_is_no_witness_after_its_last_report(district, was_catalog_reachable):
+    report_nodes, review_statuses = district
+    report_nodes(range(300), -20)
+    report_nodes(range(0, 300, 20), 20)
+    assert review_statuses(200) == []
+    report_nodes([0], 700, -5000 if was_catalog_reachable else 350)
+    assert review_statuses(710) == ["active"] * was_catalog_reachable
+
+
+def test_overdue_node_that_was_running_counts_again_when_it_returns(district):
+    report_nodes, review_statuses = district
+    report_nodes(range(300), -20)
+    report_nodes(range(0, 300, 20), 700)
+    review_statuses(710)
+    report_nodes(range(300), 800)
+    assert "active" not in review_statuses(810)
+
+
+@pytest.mark.xfail(reason="lost Wi-Fi looks like a power cut", strict=True, raises=AssertionError)
+def test_noise_is_not_listed_while_its_silent_witnesses_are_offline(district):
+    report_nodes, review_statuses = district
+    report_nodes(range(300), -600)
+    report_nodes(range(0, 300, 20), 20)
+    assert review_statuses(200) == []
+
+
+@pytest.mark.parametrize("do_others_return", [True, False])
+@pytest.mark.parametrize("has_backup", [True, False])
+def test_nodes_that_have_yet_to_reach_a_restored_catalog_are_not_taken_as_off(
+    district, has_backup, do_others_return
+):
+    report_nodes, review_statuses = district
     report_nodes(range(300 * has_backup), -600, -5000)
-    report_nodes(range(0, 300, 20), 1000, 1000, [network.build_pick(*item) for item in arrivals[::20]])
+    report_nodes(range(0, 300, 20), 1000, 1000)
     report_nodes([0], 1010, 1010)  # The catalog restarts once more.
-    assert review_statuses(1020) == ([] if has_backup else ["active"])
+    assert review_statuses(1020) == []
     if do_others_return:
         report_nodes(range(300), 1060, 1010)
-        assert review_statuses(1070) == ([] if has_backup else ["cancelled"])
+        assert review_statuses(1070) == []
     else:
         assert review_statuses(1320) == ["active"]

@@ -18,6 +18,7 @@ from quakemesh.catalog.pick_store import (
     select_last_pick_id,
     select_picks,
 )
+from quakemesh.catalog.review.overdue_reports import select_awaited_nodes
 from quakemesh.catalog.review.windows import REPLAY_LEAD_S, REPLAY_TAIL_S, Window
 from quakemesh.catalog.roster_archive import (
     merge_stations,
@@ -73,7 +74,9 @@ def select_replay_input(
     }
     associated_nodes = {item.pick.node_index for item in picks if item.pick_id in associated_ids}
     nodes -= select_quarantined_nodes(roster, current_roster, nodes - associated_nodes)
-    gaps = select_sensing_gaps(connection, nodes, start_time, end_time)
+    gaps = select_sensing_gaps(
+        connection, nodes - select_awaited_nodes(connection, roster), start_time, end_time
+    )
     nodes -= {
         gap.node_index
         for gap in gaps

@@ -18,12 +18,15 @@ from quakemesh.catalog.node_store import are_reports_awaited
 from quakemesh.catalog.pick_blocks import estimate_pick_count
 from quakemesh.catalog.pick_store import replace_event_picks
 from quakemesh.catalog.review.association import select_p_picks
+from quakemesh.catalog.review.overdue_reports import end_first_wait, is_first_wait_over, mark_overdue_nodes
 from quakemesh.catalog.review.reconciliation import reconcile_events
 from quakemesh.catalog.review.rejected_clusters import replace_rejected_clusters
 from quakemesh.catalog.review.replay_input import ReplayInput, select_replay_input
 from quakemesh.catalog.review.station_findings import StationReview
 from quakemesh.catalog.review.windows import (
+    DEBOUNCE_S,
     REPLAY_PICK_COUNT_MAX,
+    WINDOW_S,
     Window,
     claim_window,
     dequeue_window,
@@ -52,7 +55,7 @@ class Reviewer:
     def __init__(self, database: Database) -> None:
         self._database = database
         self._station_review = StationReview(database)
-        self._preview_time = -math.inf
+        self._preview_time = self._overdue_check_time = -math.inf
         self._preview_interval_s = 0.0
         self._failure_times: dict[int, float] = {}
 
@@ -63,6 +66,12 @@ class Reviewer:
             for index, failure_time in self._failure_times.items()
             if abs(now - failure_time) < _RETRY_DELAY_S
         }
+        # No backlog is changing the windows that these queue, so they are due at once.
+        if self._database.read(is_first_wait_over, roster, now):
+            self._database.write(end_first_wait, now - 2 * DEBOUNCE_S)
+        if abs(now - self._overdue_check_time) >= WINDOW_S:
+            self._overdue_check_time = now
+            self._database.write(mark_overdue_nodes, now - 2 * DEBOUNCE_S)
         windows = self._database.read(
             select_due_windows, now, _PASS_WINDOW_COUNT_MAX, list(self._failure_times)
         )

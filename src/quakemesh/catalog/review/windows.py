@@ -53,6 +53,13 @@ def queue_windows(connection: sa.Connection, arrival_times: Iterable[float], now
     insert_rows(connection, review_windows, Window._fields, rows, replace=True)
 
 
+def requeue_all_windows(connection: sa.Connection, now: float) -> None:
+    """Also queued ones are marked as changed, since another process may be reviewing them."""
+    statement = sa.union(*(sa.select(table.c.window_index) for table in (review_windows, reviewed_windows)))
+    rows = [(index, now) for index in connection.scalars(statement)]
+    insert_rows(connection, review_windows, Window._fields, rows, replace=True)
+
+
 def build_queued_condition(arrival_time_ms: sa.ColumnElement[int]) -> sa.ColumnElement[bool]:
     """Return the condition that the replay of a queued window includes `arrival_time_ms`."""
     first_index, last_index = (
