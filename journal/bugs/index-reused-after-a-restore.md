@@ -14,8 +14,17 @@ records, those and the recordings get a negative index that no query serves as a
 export listed the member twice. The catalog now identifies a pick of the evidence by its signature, among the next 256 indexes.
 A member that was only absent, and gets its own index back, now gets its picks, recordings and archive keys back too.
 
-**Limits:** Picks that the node no longer has stay among the unverified records. So does a certificate that needs the member's vote, or an
-emergency one with its pick: no roster records who had an index, so nothing shows that the member was entitled to sign.
+**Second follow-up:** Picks that the node no longer had stayed unverified, and so did a certificate that needed the member's vote, or an
+emergency one with its pick. The roster now lists each recovered member's former index. The catalog moves the member's picks and recordings to its
+new index, and recognizes a pick that the node signs again by its content. A certificate that fails is verified once more, with every recovered member at
+its former index and at no other, so that no key counts twice. Searching for the signer instead was rejected: any member could have claimed
+a committee member's index, and a forged certificate would have cost hundreds of signature checks.
 
-**Test:** `test_records_of_an_index_do_not_pass_to_another_key`, and the test of a recovered member's evidence beside it, whose
-emergency case is expected to fail.
+**Cost:** A few bytes in the roster for each recovered member. A moved pick's signature is valid only for the former index.
+
+**Open:** A change of the committee that needs the member's vote stays unverified, with the certificates of the later committees. Accepting it in the catalog
+alone was rejected: the catalog serves its changes to the registrar and to subscribers, whose key directory has one key for each index, and they would
+refuse the chain. It takes a member that enrolled after the backup, joined the committee, and was offline at the restore with every holder of its roster.
+
+**Test:** `test_records_of_an_index_do_not_pass_to_another_key`, and the tests of a recovered member beside it. The one of a committee that it
+appointed is expected to fail.

@@ -121,6 +121,7 @@ async def test_member_whose_index_was_reused_restarts_with_another(organizer, re
                 await asyncio.wait_for(task, 30)
         async with run_member(organizer, "home-6") as (node, _):
             assert (node.node_index, node.roster.get_node_id(6)) == (7, "home-7")
+    assert organizer.publish_roster("--reset-committee").timeline.former_indexes == ((7, 6),)
 
 
 @pytest.mark.parametrize("seeds", [(0, 1), (1, 0)])

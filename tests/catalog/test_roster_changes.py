@@ -278,16 +278,58 @@ async def test_records_of_an_index_do_not_pass_to_another_key(network, is_reused
     assert (await network.fetch_json("/console/events/e1/arrivals", OPERATOR_TOKEN))["peaks"] == {}
 
 
+def recover_last_member(network):
+    """Publish a roster in which member 11 has index 12, and another key has its index."""
+    network.members.append(network.members[11])
+    network.keys.insert(11, SigningKey.generate())
+    network.members[11] = Member(
+        replace(network.members[0].station, node_id="other"), bytes(network.keys[11].verify_key)
+    )
+    network.write_roster(timeline=RosterTimeline(former_indexes=((12, 11),)))
+
+
+async def test_member_that_gets_another_index_keeps_each_pick_once(tmp_path, database_url):
+    network = Network(tmp_path, database_url=database_url)
+    network.write_roster(Epoch(EPOCHS_PER_ROOT, (0, 1, 2, 3, 4)), is_reset=True)
+    network.ingest_records([network.build_pick(11, sequence=sequence) for sequence in (1, 2)])
+    recover_last_member(network)
+    network.ingest_records([network.build_pick(12, sequence=sequence) for sequence in (2, 3)])
+    async with network.serve_catalog():
+        assert await network.fetch_pick_keys() == [("node-11", sequence) for sequence in (1, 2, 3)]
+        assert await network.fetch_pick_keys(conflicting="true") == []
+        assert await fetch_unverified_records(network) == []
+
+
+@pytest.mark.xfail(reason="the epoch chain has one key for each index", strict=True, raises=AssertionError)
+async def test_alert_of_a_committee_that_a_recovered_member_appointed_is_stored(tmp_path):
+    network = Network(tmp_path)
+    network.write_roster(epoch := Epoch(EPOCHS_PER_ROOT, (11, 1, 2, 3, 4)), is_reset=True)
+    change = network.build_epoch_change(epoch, successor := Epoch(epoch.number + 1, (0, 1, 2, 3, 4)))
+    certificate = network.build_certificate("e1", epoch=successor)
+    recover_last_member(network)
+    async with network.serve_catalog():
+        await network.upload_records(0, epoch_changes=[change], certificates=[certificate])
+        assert await fetch_event_ids(network) == {"e1"}
+
+
+async def test_recovered_member_does_not_count_under_both_of_its_indexes(tmp_path):
+    network = Network(tmp_path)
+    recover_last_member(network)
+    network.keys[11] = network.keys[12]
+    evidence = tuple(network.build_pick(index, ORIGIN_TIME + 1.5) for index in (6, 7, 11, 12))
+    network.ingest_records((), [network.build_certificate("e1", epoch=EMERGENCY_EPOCH, evidence=evidence)])
+    async with network.serve_catalog():
+        assert await fetch_event_ids(network) == set()
+
+
 @pytest.mark.parametrize(
     ("is_stored_first", "epoch"),
     [
         (True, None),
         (False, None),
-        pytest.param(
-            False,
-            Epoch(0, (6, 7, 10, 11), emergency=True),
-            marks=pytest.mark.xfail(reason="no roster records who had an index", strict=True),
-        ),
+        (False, Epoch(0, (6, 7, 10, 11), emergency=True)),
+        (False, Epoch(0, (11, 6, 7), emergency=True)),
+        (False, Epoch(2 * EPOCHS_PER_ROOT, (11, 1, 2, 3, 4))),
     ],
 )
 async def test_alert_keeps_the_evidence_of_a_member_that_was_recovered_with_another_index(
@@ -295,16 +337,13 @@ async def test_alert_keeps_the_evidence_of_a_member_that_was_recovered_with_anot
 ):
     network = Network(tmp_path)
     network.write_roster(Epoch(EPOCHS_PER_ROOT, (0, 1, 2, 3, 4)), is_reset=True)
+    if epoch is not None and not epoch.emergency:
+        network.write_roster(epoch, is_reset=True)
     evidence = tuple(network.build_pick(index, ORIGIN_TIME + 1.5) for index in (6, 7, 10, 11))
     certificates = [network.build_certificate("e1", epoch=epoch, evidence=evidence)]
     if is_stored_first:
         network.ingest_records(evidence, certificates)
-    network.members.append(network.members[11])
-    network.keys.insert(11, SigningKey.generate())
-    network.members[11] = Member(
-        replace(network.members[0].station, node_id="other"), bytes(network.keys[11].verify_key)
-    )
-    network.write_roster()
+    recover_last_member(network)
     network.ingest_records([network.build_pick(12, ORIGIN_TIME + 1.5, evidence[3].sequence)], certificates)
     async with network.serve_catalog():
         event = await network.fetch_json("/v1/events/e1", OPERATOR_TOKEN)

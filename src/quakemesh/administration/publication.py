@@ -141,7 +141,10 @@ def _build_next_roster(
         is_upgrade_finished=is_upgrade_finished,
         quarantined_site_ids=tuple(sorted(registry.get_quarantined_sites())),
         renewed_explanations=renew_explanations(registry, previous, key),
-        timeline=_extend_timeline(previous, members, registry.is_shadow_mode()),
+        timeline=replace(
+            _extend_timeline(previous, members, registry.is_shadow_mode()),
+            former_indexes=_list_former_indexes(predecessors, members),
+        ),
     )
     if previous is None:
         return version, build()
@@ -179,6 +182,18 @@ def _extend_timeline(previous: Roster | None, members: list[Member], is_shadow_m
         if published and member.station not in (published.station, round_position(published.station)):
             moves.append((node_index, now, round_position(published.station)))
     return RosterTimeline(now, tuple(revocations), tuple(change_times), tuple(moves))
+
+
+def _list_former_indexes(predecessors: list[Roster], members: list[Member]) -> tuple[tuple[int, int], ...]:
+    """Of two predecessors, the first is the roster that was recovered after a restore."""
+    pairs = [pair for roster in predecessors[-1:] for pair in roster.timeline.former_indexes]
+    indexes = {member.public_key: index for index, member in enumerate(members)}
+    for recovered in predecessors[:-1]:
+        for former_index in range(len(recovered)):
+            key = recovered.get_public_key(former_index, allow_revoked=True)
+            if indexes.get(key, former_index) != former_index:
+                pairs.append((indexes[key], former_index))
+    return tuple(dict.fromkeys(pairs))
 
 
 def _read_previous_roster(network: Network, registry: Registry) -> Roster | None:

@@ -1,18 +1,24 @@
 """Verifies and stores what committees have signed: epoch changes and certificates."""
 
+import contextlib
 from functools import cached_property, partial
 
 import sqlalchemy as sa
 
 from quakemesh.catalog import event_store
 from quakemesh.catalog.decision_store import has_event_roster, insert_event_roster
-from quakemesh.catalog.former_members import find_signers
+from quakemesh.catalog.former_members import FormerRoster, find_signers
 from quakemesh.catalog.review.windows import queue_windows
 from quakemesh.catalog.roster_archive import select_past_roster
 from quakemesh.catalog.roster_history import was_ever_quorum, was_recent_quorum
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Certificate, Epoch, EpochChange
-from quakemesh.protocol.certificates import UnknownEpochError, has_authority, verify_past_certificate
+from quakemesh.protocol.certificates import (
+    UnknownEpochError,
+    has_authority,
+    verify_certificate,
+    verify_past_certificate,
+)
 from quakemesh.protocol.delivery import began_in_shadow_mode
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.roster import Roster
@@ -78,7 +84,14 @@ class CommitteeRecords:
 
     @cached_property
     def _chain(self) -> EpochChain:
-        chain = EpochChain(self._roster)
+        return self._build_chain(self._roster)
+
+    @cached_property
+    def _former_state(self) -> tuple[FormerRoster, EpochChain]:
+        return (roster := FormerRoster(self._roster)), self._build_chain(roster)
+
+    def _build_chain(self, roster: Roster) -> EpochChain:
+        chain = EpochChain(roster)
         chain.restore_changes(event_store.select_epoch_changes(self._connection, 0))
         return chain
 
@@ -88,14 +101,27 @@ class CommitteeRecords:
             raise UnknownEpochError(f"roster version {roster.version} lacks a node of the evidence")
         if not certificate.epoch.emergency and certificate.epoch not in self._chain:
             self._unknown_epochs.add(certificate.epoch)
-        verify_past_certificate(self._chain, certificate, partial(find_signers, roster))
+        quorum = certificate.alert.quorum
+        try:
+            verify_past_certificate(self._chain, certificate, partial(find_signers, roster))
+        except VerificationError:
+            if not self._is_valid_under_former_indexes(certificate):
+                raise
+            roster, _ = self._former_state
+            quorum = tuple(map(roster.reindex_pick, quorum))
         if has_authority(roster, certificate):
             return
         # Revoked keys can sign any date. That a member accepted it shows that it preceded the revocations.
-        if roster.is_revoked(sender_index):
+        if self._roster.is_revoked(sender_index):
             raise VerificationError("it is valid only under an earlier roster, and its sender is revoked")
         if certificate.epoch.emergency and not (
-            was_ever_quorum(self._connection, certificate.alert.quorum)
-            or was_recent_quorum(roster, certificate.alert.quorum)
+            was_ever_quorum(self._connection, quorum) or was_recent_quorum(self._roster, quorum)
         ):
             raise VerificationError("its evidence is a quorum in no roster version that the catalog has seen")
+
+    def _is_valid_under_former_indexes(self, certificate: Certificate) -> bool:
+        if self._roster.timeline.former_indexes:
+            with contextlib.suppress(VerificationError):
+                verify_certificate(self._former_state[1], certificate)
+                return True
+        return False

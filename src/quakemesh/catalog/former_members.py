@@ -1,10 +1,12 @@
 """A roster from a restored server can lack a member, and give its node index to another key."""
 
 import contextlib
+import dataclasses
 import time
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 import sqlalchemy as sa
 
 from quakemesh.catalog import schema
@@ -14,6 +16,7 @@ from quakemesh.catalog.unverified_store import UnverifiedRecord, insert_unverifi
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.protocol.roster import Roster
+from quakemesh.seismology.types import StationTable
 
 _INDEX_SHIFT_MAX = 256
 _REASON_PREFIX = "it is from"
@@ -22,6 +25,32 @@ _CLEARED_TABLES = (
     *(schema.picks, schema.conflicting_picks, schema.nodes, schema.revocations),
     *(schema.sensing_gaps, schema.received_warnings, schema.station_findings, schema.rollout_nodes),
 )
+
+
+class FormerRoster(Roster):
+    """The keys and stations of `roster`, with each recovered member at its former index and at no other."""
+
+    def __init__(self, roster: Roster) -> None:
+        super().__init__(roster.data, roster.network_key)
+        former_indexes = dict(pair for pair in roster.timeline.former_indexes if pair[1] < len(roster))
+        self._present_indexes = {former: present for present, former in former_indexes.items()}
+        self._vacant_indexes = former_indexes.keys() - self._present_indexes.keys()
+        rows = np.arange(len(roster))
+        rows[list(self._present_indexes)] = list(self._present_indexes.values())
+        columns = dataclasses.asdict(roster.stations)
+        self.stations = StationTable(**{name: column[rows] for name, column in columns.items()})
+
+    def get_public_key(self, node_index: int, allow_revoked: bool = False) -> bytes:
+        if node_index in self._vacant_indexes or (self.is_revoked(node_index) and not allow_revoked):
+            raise VerificationError(f"node_index {node_index} is unknown or revoked")
+        return super().get_public_key(self._present_indexes.get(node_index, node_index), allow_revoked=True)
+
+    def is_revoked(self, node_index: int) -> bool:
+        return super().is_revoked(self._present_indexes.get(node_index, node_index))
+
+    def reindex_pick(self, pick: Pick) -> Pick:
+        node_index = self._present_indexes.get(pick.node_index, pick.node_index)
+        return msgspec.structs.replace(pick, node_index=node_index)
 
 
 def find_signers(roster: Roster, evidence: Sequence[Pick]) -> dict[int, int]:
@@ -47,26 +76,32 @@ def detach_former_members(connection: sa.Connection, previous: Roster, roster: R
     for detached_index in connection.scalars(sa.union(*queries)).all():
         index = ~detached_index % 2**32
         if index < len(roster) and _compute_detached_index(roster, index) == detached_index:
-            _reattach_records(connection, index, detached_index)
+            _reattach_records(connection, index, detached_index, _KEPT_TABLES)
+    for index, former_index in roster.timeline.former_indexes:
+        # An archived pick is recognized by its signature, which differs under the new index.
+        tables = (schema.unverified_records, schema.recordings)
+        _reattach_records(connection, index, _compute_detached_index(roster, index, former_index), tables)
 
 
-def _compute_detached_index(roster: Roster, node_index: int) -> int:
-    """Return a negative 64-bit integer that holds `node_index` and 31 bits of its key."""
+def _compute_detached_index(roster: Roster, node_index: int, former_index: int | None = None) -> int:
+    """Return a negative 64-bit integer that holds 31 bits of the member's key and the index that it had."""
     key_bits = int.from_bytes(roster.get_public_key(node_index, allow_revoked=True)[:4]) >> 1
-    return ~(key_bits << 32 | node_index)
+    return ~(key_bits << 32 | (node_index if former_index is None else former_index))
 
 
-def _reattach_records(connection: sa.Connection, node_index: int, detached_index: int) -> None:
-    """Undo `_detach_records` for a member that has its own index again."""
+def _reattach_records(
+    connection: sa.Connection, node_index: int, detached_index: int, tables: Sequence[sa.Table]
+) -> None:
+    """Undo `_detach_records` for a member that has returned. Its picks keep their signatures."""
     records = schema.unverified_records
     is_detached_pick = (records.c.node_index == detached_index) & records.c.reason.startswith(_REASON_PREFIX)
     statement = sa.select(records).where(is_detached_pick).order_by(records.c.received_time_ms)
     for row in connection.execute(statement).all():
-        pick = msgspec.msgpack.decode(row.record, type=Pick)
+        pick = msgspec.structs.replace(msgspec.msgpack.decode(row.record, type=Pick), node_index=node_index)
         insert_picks(connection, [pick], row.received_time_ms)
         queue_windows(connection, [pick.arrival_time], time.time())
     connection.execute(records.delete().where(is_detached_pick))
-    for table in _KEPT_TABLES:
+    for table in tables:
         connection.execute(table.update().filter_by(node_index=detached_index).values(node_index=node_index))
 
 

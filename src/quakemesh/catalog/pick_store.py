@@ -23,11 +23,14 @@ _DELETE_ARCHIVED = sa.text("""
     )
 """)
 _SELECT_SIGNATURES = sa.text("SELECT signature FROM picks WHERE pick_id > :after")
-_SELECT_FINGERPRINT = sa.text(f"""
-    SELECT substr(signature, 1, {_FINGERPRINT_BYTES}) FROM picks
-    WHERE node_index = :node_index AND sequence = :sequence
+# The signatures of equal picks differ if the node has changed its index.
+_SELECT_DUPLICATE = sa.text("""
+    SELECT 1 FROM picks
+    WHERE node_index = :node_index AND sequence = :sequence AND arrival_time_ms = :arrival_time_ms
+        AND peak_amplitude_um_s2 = :peak_amplitude_um_s2 AND quality_percent = :quality_percent
     UNION ALL
-    SELECT fingerprint FROM archived_picks WHERE node_index = :node_index AND sequence = :sequence
+    SELECT 1 FROM archived_picks
+    WHERE node_index = :node_index AND sequence = :sequence AND fingerprint = :fingerprint
 """)
 
 
@@ -86,8 +89,8 @@ def get_fingerprint(pick: Pick) -> bytes:
 
 
 def _is_duplicate(connection: sa.Connection, pick: Pick) -> bool:
-    key = {"node_index": pick.node_index, "sequence": pick.sequence}
-    return get_fingerprint(pick) in connection.scalars(_SELECT_FINGERPRINT, key).all()
+    parameters = msgspec.structs.asdict(pick) | {"fingerprint": get_fingerprint(pick)}
+    return bool(connection.scalars(_SELECT_DUPLICATE, parameters).all())
 
 
 def _insert_new_picks(

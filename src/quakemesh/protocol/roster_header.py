@@ -27,6 +27,8 @@ class RosterTimeline(msgspec.Struct, frozen=True):
     """The starts and ends of shadow mode, alternately."""
     former_stations: tuple[tuple[int, float, Station], ...] = ()
     """The node index, time and replaced station of each recent move."""
+    former_indexes: tuple[tuple[int, int], ...] = ()
+    """The node index of each recovered member, and the one that it had in a roster which a restore lost."""
 
 
 class RosterHeader(msgspec.Struct, frozen=True):
