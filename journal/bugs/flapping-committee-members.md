@@ -1,4 +1,4 @@
-# Flapping committee members delay an alert (fixed in part)
+# Flapping committee members delay an alert
 
 - **Found by:** the virtual campaign, seeds 20172 and 49584.
 - **Symptom:** The committee has a majority only while some flapping links are up. The alert leaves after up to 3.6 s, and some nodes refuse it.
@@ -6,12 +6,15 @@
   A node that saw the majority once refused the emergency certificate for good.
 - **Fix:** If a quake has no certificate after two timeouts, and the majority depends on members that recovered in the last second, the stable
   candidates form an emergency epoch. A node keeps probing the majority for a certificate that its own replicas relay, and acts once it misses it.
-- **Still open:** Outages of about 0.1 s are shorter than a timeout. Such members answer a node's probes, so it must refuse an emergency certificate, and yet they may
-  finish no regular one. With two members dead and three flapping at 0.2 to 0.7 s, 13 of 40 runs broke a promise before (8 with a late alert), and 5 after
-  (none with a late alert; some nodes were unwarned after 5 s).
+- **Second cause:** Outages of about 0.1 s are shorter than a timeout. Such members answer a node's probes, so it refused the emergency certificate,
+  and yet they finished no regular one. Two that flap in opposite phase never exchange a datagram, so no election rule can help.
+- **Second fix:** A member's acknowledgement says whether it has timed out on the majority in the last 1.5 s. For a certificate of its own replicas, a node
+  counts such a member as failed. A false claim achieves no more than silence. With two members dead and three flapping at 0.2 to 0.7 s, a node was
+  unwarned 5 s after the first in 6 of 60 runs before. Afterwards, the last node of all 60 followed within 1.07 s.
 - **Cost:** A second ID is more likely while members flap. One stolen aggregator key can hand its cell a forged emergency certificate that sounds
-  at a node which loses the majority within 30 s. It could do so before, by repeating it.
-- **Test:** `tests/consensus/test_flapping_members.py`, whose second test is expected to fail.
+  at a node which loses the majority within 30 s. It could do so before, by repeating it. An acknowledgement has one more byte, and members of
+  earlier releases make no such report.
+- **Test:** `tests/consensus/test_flapping_members.py`.
 
 Each run below has 30 nodes, up to two dead members, and at least three that are dead or flap with a period of 0.2 to 1.5 s.
 

@@ -26,6 +26,7 @@ class Impostor:
         self.member = member
         self.clock_offset_s = 0.0
         self.epoch = None
+        self.lacks_majority = False
         self.unacknowledged_types = ()
         self.received_messages = []
         self._cluster = cluster
@@ -50,7 +51,8 @@ class Impostor:
         if header.needs_ack and not isinstance(message, self.unacknowledged_types):
             wall_time_ms = round((self._cluster.wall_time + self.clock_offset_s) * 1000)
             epoch = self.epoch and compute_epoch_id(self.epoch)
-            self.send_message([header.sender], Ack(header.counter, wall_time_ms, epoch=epoch))
+            ack = Ack(header.counter, wall_time_ms, epoch=epoch, lacks_majority=self.lacks_majority)
+            self.send_message([header.sender], ack)
 
 
 class Signers:

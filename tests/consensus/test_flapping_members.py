@@ -1,6 +1,7 @@
 """The committee has a majority only while the links of some flapping members are up."""
 
 import random
+from functools import partial
 
 import pytest
 
@@ -33,12 +34,44 @@ def test_standbys_alert_in_place_of_flapping_members():
     assert sum("late_alert" in run_flapping_committee(seed) for seed in range(10)) <= 1
 
 
-@pytest.mark.xfail(
-    reason="members that answer a node's probes can be unable to certify", raises=AssertionError
-)
-def test_flapping_members_break_no_promise():
-    for seed in (7, 13, 29, 31, 39):
-        assert run_flapping_committee(seed) == set()
+@pytest.mark.parametrize("seed", [7, 13, 29, 31, 39])
+def test_flapping_members_break_no_promise(seed):
+    assert run_flapping_committee(seed) == set()
+
+
+@pytest.mark.parametrize(("claiming_count", "warning_count"), [(2, 0), (3, 1)])
+def test_emergency_certificate_warns_only_if_most_members_lack_a_majority(claiming_count, warning_count):
+    cluster = ScriptedCluster(quakes=())
+    keys, aggregator = Signers(cluster), Impostor(cluster, cluster.list_holders("aggregator")[0])
+    node = next(node for node in cluster.ordinary_nodes if node not in keys.members)
+    members = [Impostor(cluster, member) for member in cluster.committee]
+    for member in members[:claiming_count]:
+        member.lacks_majority = True
+    cluster.run_until(8)
+    aggregator.send_message([node], Announcement(Role.MEMBER, keys.forge_certificate(keys.forge_alert())))
+    cluster.run_until(12)
+    assert cluster.get_warning_counts([node]) == {warning_count}
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_members_that_use_relays_do_not_count_as_flapping(seed):
+    """All links within the committee fail, and two leaders crash as they send their first request."""
+    cluster = ScriptedCluster(node_count=30, seed=2)
+    cluster.network.rng.seed(seed)
+    crashed_members = []
+
+    def crash_leader(member, datagram):
+        if datagram.message_type == "Accept" and len(crashed_members) < 2:
+            crashed_members.append(member)
+            cluster.hosts[member].kill()
+
+    for member in cluster.committee:
+        cluster.hosts[member].send_hooks.append(partial(crash_leader, member))
+    cluster.schedule_call(FIRST_P_S + 0.8, cluster.cut_links, cluster.committee, cluster.committee)
+    cluster.start_sensors()
+    cluster.run_until_warned(cluster.gateways[0])
+    assert len(crashed_members) == 2
+    assert cluster.sum_counters()["ballots.emergency"] == 0
 
 
 def test_emergency_certificate_of_an_aggregator_warns_once_the_majority_is_lost_again():

@@ -46,3 +46,15 @@ def test_nothing_passes_without_a_working_sensor(cluster):
     for member in cluster.nodes:
         cluster.hosts[member].apply_input(lambda node, now: node.set_sensing(False, now))
     assert run_silent_test(cluster).highest_role is None
+
+
+def test_nodes_that_answered_earlier_tests_complete_a_quorum():
+    """A test of 4 s asks 32 random nodes, of which 0.6 are online on average."""
+    cluster = ScriptedCluster(quakes=(), node_count=200)
+    cluster.run_until(0)
+    for node in cluster.nodes[4:]:
+        cluster.hosts[node].kill()
+    counts = [len(run_silent_test(cluster, test_id).sensing_nodes) for test_id in range(40)]
+    assert counts[-3:] == [4, 4, 4]
+    cluster.hosts[0].kill()
+    assert run_silent_test(cluster, test_id=40).sensing_nodes == {1, 2, 3}

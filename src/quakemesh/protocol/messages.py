@@ -66,6 +66,8 @@ class Ack(_Record, frozen=True, tag=1):
     roster_version: int = 0
     epoch: EpochId | None = None
     """The sender's current epoch."""
+    lacks_majority: bool = False
+    """The sender is a regular committee member that has just timed out on a majority of the members."""
 
 
 class Heartbeat(_Record, frozen=True, tag=2):

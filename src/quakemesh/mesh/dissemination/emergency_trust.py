@@ -103,12 +103,32 @@ class EmergencyTrust:
         """Give the majority the certificates that this member has refused, and fetch the regular ones."""
         if not (entries := self._events.list_unconfirmed_entries(self._clock.wall)):
             return
-        if any(entry.is_relayed_by_replica for entry in entries):
+        if relayed_entries := [entry for entry in entries if entry.is_relayed_by_replica]:
             self._quorum.request_results(_PROBE_AGE_S_MAX)
+            if self._is_majority_divided():
+                for entry in relayed_entries:
+                    self._deliverer.deliver_entry(entry)
+                self._on_events_changed()
         self._exchange_timer.start(self._add_jitter(_EXCHANGE_INTERVAL_S * self._detector.health.slowdown))
         members = self._member.chain.current.members
         self._exchange_count += 1
         self._repair.send_inventory(members[(self._member.node_index + self._exchange_count) % len(members)])
+
+    def _is_majority_divided(self) -> bool:
+        """Members that answer this one, but not each other, issue no regular certificate.
+
+        A false report achieves no more than its sender could by withholding the acknowledgement.
+        """
+        epoch, detector = self._member.chain.current, self._detector
+        failed_count = sum(
+            detector.has_failed_within(member, _FAILURE_AGE_S_MAX)
+            or (
+                self._channel.lacks_majority(member)
+                and detector.get_result_age_s(member) <= _FAILURE_AGE_S_MAX
+            )
+            for member in epoch.members
+        )
+        return len(epoch.members) - failed_count < epoch.majority
 
     def _complete_probe(self, entries: list[TableEntry]) -> None:
         """Probe the members that have no result, since suspicions are dropped after a presumed dropout."""

@@ -41,6 +41,7 @@ class _Transmission:
 class _Path:
     relay: int | None = None
     peer_epoch: EpochId | None = None
+    peer_lacks_majority: bool = False
     transmissions: dict[int, _Transmission] = field(default_factory=dict)
     """The recent unacknowledged datagrams, by counter."""
 
@@ -117,6 +118,10 @@ class Channel:
         """Return the `epoch` of the latest acknowledgement from `peer`."""
         return self._get_path(peer).peer_epoch
 
+    def lacks_majority(self, peer: int) -> bool:
+        """Return `lacks_majority` of the latest acknowledgement from `peer`."""
+        return self._get_path(peer).peer_lacks_majority
+
     def penalize_peer(self, peer: int) -> None:
         self._links.penalize_peer(peer)
 
@@ -149,8 +154,16 @@ class Channel:
         health = self._detector.health
         backlog_ms, interval_ms = math.ceil(health.backlog_s * 1000), round(health.summary_interval_s * 1000)
         wall_time_ms = round(self._clock.host_wall * 1000)
-        epoch = compute_epoch_id(self._member.chain.current)
-        ack = Ack(counter, wall_time_ms, backlog_ms, interval_ms, self._member.roster.version, epoch)
+        epoch, roster_version = self._member.chain.current, self._member.roster.version
+        ack = Ack(
+            counter,
+            wall_time_ms,
+            backlog_ms,
+            interval_ms,
+            roster_version,
+            compute_epoch_id(epoch),
+            self._member.node_index in epoch.members and self._detector.has_lacked_majority(epoch),
+        )
         self._links.send_message(peer, ack, needs_ack=False, via=self._links.received_via)
 
     def _reserve_uplink(self, message: Message) -> float:
@@ -185,7 +198,7 @@ class Channel:
         if (transmission := path.transmissions.pop(ack.counter, None)) is None:
             return
         message, sent_time = transmission.message, transmission.sent_time
-        path.peer_epoch = ack.epoch
+        path.peer_epoch, path.peer_lacks_majority = ack.epoch, ack.lacks_majority
         if self._links.received_via is None:
             path.relay = None
             self._links.confirm_address(peer, source)
@@ -197,7 +210,9 @@ class Channel:
             path.relay = self._links.received_via
         if self._detector.is_ack_stale(peer, sent_time):
             return
-        self._detector.record_ack(peer, sent_time, isinstance(message, Ping))
+        self._detector.record_ack(
+            peer, sent_time, isinstance(message, Ping), self._links.received_via is None
+        )
         if peer in self._pending:
             self._complete_transmission(peer, transmission)
         if isinstance(message, Announcement):

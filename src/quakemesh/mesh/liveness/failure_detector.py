@@ -22,10 +22,12 @@ from quakemesh.mesh.liveness.local_health import (
     compute_penalty_s,
 )
 from quakemesh.mesh.transport.links import PEER_COUNT_MAX
+from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.messages import Ack
 
 _ROUND_TRIP_AGE_S_MAX = 2.0
 _STABLE_S_MIN = 1.0
+_MAJORITY_LOSS_AGE_S_MAX = 1.5
 _ROUND_TRIP_DECAY = 0.7
 
 
@@ -50,6 +52,7 @@ class _PeerState:
     timeout_time: float = -math.inf
     suspected_since: float = math.inf
     recovery_time: float = -math.inf
+    has_failed_link: bool = False
     waiting_since: float = math.inf
     round_trip_s: float = 0.0
     backlog_s: float = 0.0
@@ -116,6 +119,15 @@ class FailureDetector:
         """Return whether `peer` is suspected on a recent timeout. Congestion extends `age_s_max`."""
         age_s = self._clock.monotonic - self.get_timeout_time(peer)
         return peer in self.suspects and age_s <= age_s_max * self.health.slowdown
+
+    def has_lacked_majority(self, epoch: Epoch) -> bool:
+        """Return whether `epoch` has no majority without the members that failed lately, even briefly."""
+        cutoff_time = self._clock.monotonic - _MAJORITY_LOSS_AGE_S_MAX
+        working_count = sum(
+            member not in self.suspects and self.get_timeout_time(member) < cutoff_time
+            for member in epoch.members
+        )
+        return working_count < epoch.majority
 
     def get_timeout_time(self, peer: int) -> float:
         """Return when the channel last discarded the unacknowledged messages for `peer`."""
@@ -188,14 +200,14 @@ class FailureDetector:
             decayed_s = _ROUND_TRIP_DECAY * min(state.round_trip_s, ROUND_TRIP_S_MAX)
             state.round_trip_s = max(round_trip_s, decayed_s)
 
-    def record_ack(self, peer: int, sent_time: float, is_probe: bool) -> None:
+    def record_ack(self, peer: int, sent_time: float, is_probe: bool, is_direct: bool) -> None:
         if self.connectivity.is_isolated:
             self._discard_isolated_results()
             self._get_state(self._node_index).recovery_time = self._clock.monotonic
         state = self._get_state(peer)
         state.ack_time, state.reached_time = self._clock.monotonic, max(state.reached_time, sent_time)
         state.waiting_since, self._reached_time = math.inf, max(self._reached_time, sent_time)
-        self._reset_status(peer)
+        self._reset_status(peer, is_direct)
         self.connectivity.record_ack()
         if is_probe:
             self.connectivity.record_probe_result(peer, is_silent=False)
@@ -240,11 +252,13 @@ class FailureDetector:
                 self._reset_status(peer)
         self.on_suspects_changed()
 
-    def _reset_status(self, peer: int) -> None:
+    def _reset_status(self, peer: int, is_direct: bool = True) -> None:
         state = self._peers[peer]
         state.miss_count, state.suspected_since = 0, math.inf
-        if state.status >= PeerStatus.OVERDUE:
-            state.recovery_time = self._clock.monotonic
+        state.has_failed_link |= state.status >= PeerStatus.OVERDUE
+        # A link that stays down, and is replaced by a relay, does not flap.
+        if is_direct and state.has_failed_link:
+            state.recovery_time, state.has_failed_link = self._clock.monotonic, False
         if state.status is not PeerStatus.ALIVE:
             state.miss_time = self._clock.monotonic
             self._set_status(peer, state, PeerStatus.ALIVE)

@@ -7,6 +7,7 @@ test starts no role and no failover, and never reaches the detector or the event
 import contextlib
 import math
 import random
+from collections import deque
 from collections.abc import Callable
 
 from quakemesh.errors import VerificationError
@@ -76,18 +77,25 @@ class SilentTestOrigin:
         self._test_id: int | None = None
         self._epoch = member.chain.current
         self._votes: dict[int, Vote] = {}
+        self._recent_nodes: deque[int] = deque(maxlen=_START_NODE_COUNT)
         self.highest_role: Role | None = None
         self.sensing_nodes: set[int] = set()
         """The nodes with a working sensor that have answered the current test."""
 
     def send_test(self, test_id: int) -> None:
         """Start at random nodes. Call it again every `RESEND_INTERVAL_S`, because these may be offline."""
-        if (test_id, self._member.chain.current) != (self._test_id, self._epoch):
+        is_repeated = (test_id, self._member.chain.current) == (self._test_id, self._epoch)
+        if not is_repeated:
             self._test_id, self._epoch = test_id, self._member.chain.current
             self._votes, self.highest_role, self.sensing_nodes = {}, None, set()
         sensors = self._member.roster.sensor_indexes
-        for index in self._rng.sample(range(len(sensors)), min(len(sensors), _START_NODE_COUNT)):
-            self._channel.send(int(sensors[index]), SilentTest(test_id, self._member.node_index, Role.MEMBER))
+        indexes = self._rng.sample(range(len(sensors)), min(len(sensors), _START_NODE_COUNT))
+        nodes = sensors[indexes].tolist()
+        if is_repeated:
+            # While most nodes are offline, the random ones alone rarely include a quorum.
+            nodes += [node for node in self._recent_nodes if node not in self.sensing_nodes]
+        for node in dict.fromkeys(nodes):
+            self._channel.send(node, SilentTest(test_id, self._member.node_index, Role.MEMBER))
 
     def handle_reply(self, sender: int, reply: SilentTestReply) -> None:
         if reply.test_id != self._test_id:
@@ -95,6 +103,8 @@ class SilentTestOrigin:
         self.highest_role = max(reply.role, self.highest_role or Role.MEMBER)
         if reply.role is Role.MEMBER:
             self.sensing_nodes.add(sender)
+            if sender not in self._recent_nodes:
+                self._recent_nodes.append(sender)
         if reply.vote is not None:
             # An honest member can be in another epoch for a moment, so a mismatch is not penalized.
             with contextlib.suppress(VerificationError):
