@@ -163,9 +163,6 @@ async def test_client_that_was_away_for_an_hour_gets_the_cancellation(network, g
     assert await client.wait_for_alerts(2) == [first.certificate, cancellation.certificate]
 
 
-@pytest.mark.xfail(
-    reason="a new client cannot know what an earlier one yielded", strict=True, raises=AssertionError
-)
 async def test_restarted_client_gets_the_cancellation(network, gateway, connect_client):
     gateway.publish(network.issue_alert())
     await (client := await connect_client(gateway.url)).wait_for_alerts(1)
@@ -174,6 +171,31 @@ async def test_restarted_client_gets_the_cancellation(network, gateway, connect_
     client = await connect_client(gateway.url)
     gateway.publish(network.issue_alert("drill", drill=True))
     assert (await client.wait_for_alerts(1))[0] == cancellation.certificate
+
+
+async def test_restarted_client_gets_a_later_cancellation_once_from_two_gateways(
+    network, gateway, start_gateway, connect_client
+):
+    gateways, warning = [gateway, await start_gateway()], network.issue_alert(age_s=60)
+    client = await connect_client(*(item.url for item in gateways))
+    cancellation = network.issue_alert(age_s=60, status="cancelled")
+    for index, item in enumerate(gateways):
+        for delivery in (warning, cancellation, network.issue_alert(f"drill{index}", drill=True)):
+            item.publish(delivery)
+        await wait_until(lambda index=index: f"drill{index}" in [alert.warning_id for alert in client.alerts])
+    records = [(alert.record["status"], alert.is_live) for alert in client.alerts if alert.warning_id == "a"]
+    assert records == [("cancelled", False)]
+
+
+async def test_client_gets_no_cancellation_of_a_warning_that_it_missed_while_running(
+    network, gateway, connect_client
+):
+    client = await connect_client(gateway.url)
+    network.clock_offset_s = 60
+    gateway.publish(network.issue_alert(status="cancelled"))
+    await asyncio.sleep(0.2)
+    gateway.publish(network.issue_alert("b"))
+    assert (await client.wait_for_alerts(1))[0].alert.event_id == "b"
 
 
 async def test_keys_and_epochs_are_loaded_before_the_alert(network, gateway, connect_client, monkeypatch):
@@ -268,6 +290,7 @@ async def test_invalid_argument_is_an_input_error(gateway, arguments, message):
 
 
 async def test_command_needs_only_a_url(network, gateway):
+    gateway.publish(network.issue_alert("earlier", age_s=100, status="cancelled"))
     process = await asyncio.create_subprocess_exec(
         *(sys.executable, "-m", "quakemesh", "subscribe", f"{gateway.url}/v1/alerts", "--count", "1"),
         stdout=asyncio.subprocess.PIPE,

@@ -35,7 +35,14 @@ def print_alerts(
 
     async def print_stream() -> None:
         line_count = 0
-        alerts = subscribe(urls, network_key, position=position, on_explanation=_log_explanation)
+        # A loop of counted runs would print one cancellation again and again, and never wait for an alert.
+        alerts = subscribe(
+            urls,
+            network_key,
+            position=position,
+            on_explanation=_log_explanation,
+            resumes_warnings=count is None,
+        )
         async with contextlib.aclosing(alerts):
             async for alert in alerts:
                 receipt = {"live": alert.is_live, "received_time": format_time(alert.received_time)}

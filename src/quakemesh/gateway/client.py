@@ -36,12 +36,15 @@ async def subscribe(
     on_explanation: Callable[[Explanation], object] = lambda _explanation: None,
     position: tuple[float, float] | None = None,
     ssl_context: ssl.SSLContext | None = None,
+    resumes_warnings: bool = True,
 ) -> AsyncGenerator[ReceivedAlert, None]:
     """Hold a stream to each gateway in `urls`, and yield each verified version once, in increasing order.
 
     `on_connected` gets a gateway's URL whenever its stream is open and the keys are loaded. `position`
     (latitude, longitude) is rounded to about 5 km and sets the subscriber's order in the gateway's fan-out.
     `on_explanation` gets each verified explanation from the operator once.
+    With `resumes_warnings`, a warning that began before the call has its cancellation yielded too, unless
+    that is over 15 minutes older than the call: the caller's previous process may have sounded it.
     Raises InputError if an argument is invalid or every gateway belongs to another network.
     """
 
@@ -51,7 +54,13 @@ async def subscribe(
 
     trust = TrustStore(network_key)
     subscription = Subscription(
-        [urls] if isinstance(urls, str) else urls, trust, on_connected, position, ssl_context, handle_update
+        [urls] if isinstance(urls, str) else urls,
+        trust,
+        on_connected,
+        position,
+        ssl_context,
+        handle_update,
+        resumes_warnings=resumes_warnings,
     )
     async with subscription:
         while True:

@@ -15,6 +15,7 @@ from typing import NamedTuple
 import aiohttp
 import msgspec
 from aiohttp.http import HttpProcessingError
+from cachetools import FIFOCache
 from yarl import URL
 
 from quakemesh.errors import InputError, VerificationError
@@ -25,8 +26,8 @@ from quakemesh.gateway.history import EVENT_COUNT_MAX, VERSION_COUNT_MAX, Histor
 from quakemesh.gateway.network_clock import NetworkClock, get_uptime_s
 from quakemesh.gateway.trust import TrustStore
 from quakemesh.mesh.effects import Delivery
-from quakemesh.protocol.alerts import Certificate, Epoch, EpochChange
-from quakemesh.protocol.delivery import DeliveryFilter
+from quakemesh.protocol.alerts import Alert, Certificate, Epoch, EpochChange
+from quakemesh.protocol.delivery import REMEMBERED_EVENT_COUNT_MAX, DeliveryFilter
 from quakemesh.protocol.epoch_chain import UnknownPredecessorError
 from quakemesh.protocol.explanations import RenewedExplanation, SignedExplanation
 from quakemesh.protocol.key_chain import NetworkKeyError
@@ -69,6 +70,7 @@ class Subscription:
     `on_update` gets what is not an alert: explanations and silent tests. With `is_relay`, the gateways
     write to it first and replay their history, which is received as `PastDelivery` and may repeat.
     With `collects_history`, that is received in one step, so that a cancellation finds its earlier versions.
+    With `resumes_warnings`, it also delivers the cancellation of a warning that began before its start.
     """
 
     def __init__(
@@ -81,6 +83,7 @@ class Subscription:
         on_update: PublishUpdate = lambda _update: None,
         is_relay: bool = False,
         collects_history: bool = False,
+        resumes_warnings: bool = False,
     ) -> None:
         if not urls:
             raise InputError("expected at least one gateway URL")
@@ -88,6 +91,12 @@ class Subscription:
         self._is_relay = is_relay
         self._collects_history = collects_history
         self._query = {"format": "signed"} | ({"relay": "true", "since": "0"} if is_relay else {})
+        self._resumes_warnings = resumes_warnings
+        self._start_uptime_s = get_uptime_s()
+        self._resumed_versions: FIFOCache[str, int] = FIFOCache(REMEMBERED_EVENT_COUNT_MAX)
+        """The cancellations that were delivered past `_filter`, by event ID."""
+        if resumes_warnings:
+            self._extend_replay(max(0.0, time.time() - api.REPLAY_DURATION_S))
         if position is not None:
             self._query["area"] = "{:.2f},{:.2f}".format(*api.Area.from_position(*position).center)
         self.clock = NetworkClock()
@@ -147,17 +156,32 @@ class Subscription:
             certificate, received_time, is_expired = item
             # Filtered here and not on arrival, because an alert can expire while a slow consumer is busy.
             alert, monotonic_time, now = certificate.alert, time.monotonic(), self.clock.get_time()
+            if alert.version <= self._resumed_versions.get(alert.event_id, -1):
+                continue
             # The filter does not see such a version, so another gateway can still prove it live.
             is_disputed = is_expired and alert.is_live(now)
             if not is_disputed and (warning_id := self._filter.admit(alert, now)) is not None:
-                # However long this subscriber is away, the next stream then has its warnings' last versions.
-                self._query["since"] = str(
-                    int(min(alert.issued_time, float(self._query.get("since", "inf"))))
-                )
+                self._extend_replay(alert.issued_time)
                 deadline = monotonic_time + alert.expiry_time - max(now, alert.issued_time)
                 return Delivery(certificate, warning_id, deadline), received_time
-            if self._is_relay:
+            if is_resumed := self._is_resumed_cancellation(alert, now):
+                self._resumed_versions[alert.event_id] = alert.version
+            if self._is_relay or is_resumed:
                 return PastDelivery(certificate, alert.event_id), received_time
+
+    def _extend_replay(self, start_time: float) -> None:
+        """However long this subscriber is away, the next stream has the versions since `start_time`."""
+        self._query["since"] = str(int(min(start_time, float(self._query.get("since", "inf")))))
+
+    def _is_resumed_cancellation(self, alert: Alert, now: float) -> bool:
+        """Return whether `alert` ends a warning that only an earlier process can have delivered."""
+        start_time = now - (get_uptime_s() - self._start_uptime_s)
+        return (
+            self._resumes_warnings
+            and alert.status == "cancelled"
+            and alert.solution.origin_time < start_time < alert.issued_time + api.REPLAY_DURATION_S
+            and self._filter.get_warning_id(alert.event_id) is None
+        )
 
     async def _forward_exception(self, job: Callable[[str], Awaitable[None]], url: str) -> None:
         try:
