@@ -7,8 +7,15 @@
   was the host's time.
 - **Fix:** The worker stores the clock's offset at each visit, and waits 3 s if the alarm has expired by that too. `Date` is the
   network's time.
-- **Rejected:** Trusting the stored offset without an answer would silence a live alarm after a step of the phone's clock. The
-  worker has the same inputs in both cases, so a late push still sounds while its gateway is unreachable.
-- **Cost:** After a forward step of the phone's clock, a live alarm waits up to 3 s for an unresponsive gateway. A first limit of 8 s
-  delayed one by over 6 s, as a tester (a model) found.
-- **Test:** `test_late_push_is_silent_although_the_gateway_is_slow`, `test_every_receiver_agrees_with_the_model`.
+- **Second fix:** With its gateway down, the worker still sounded a late push, and after a step of the phone's clock a live one waited 3 s. It now
+  also asks two random `page.backup_urls` at the same time, and takes the first answer. The loss of one gateway thus costs neither.
+- **Tried:** A limit of 8 s delayed a live alarm by over 6 s, as a tester (a model) found.
+- **Cost:** Up to three `HEAD` requests, only from a phone whose clock says that the alarm has expired. The backups need this release.
+- **Test:** `test_late_push_is_silent_although_the_gateway_is_slow`, `test_backup_gateway_tells_the_age_of_a_push_at_once`,
+  `test_every_receiver_agrees_with_the_model`.
+
+**Open, with no fix, while none of those gateways answers.** Take a push that is 45 s late on a correct clock, and a live one after the clock has
+stepped 45 s forward. The message, `Date.now()` and the stored offset are equal in both. A service worker has no monotonic clock that outlasts its
+own short life, and the browser does not tell when the push service accepted the message. So any rule treats both alike. Silence would miss a real
+warning, so the alarm sounds, after at most 3 s; a shorter wait would sound late pushes behind a slow gateway.
+Expected failure: `test_late_push_is_silent_although_no_gateway_answers`.

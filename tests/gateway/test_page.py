@@ -67,6 +67,13 @@ DELAY_REQUESTS = """async () => {
     return response;
   };
 }"""
+STALL_OWN_GATEWAY = """(stepS) => {
+  const [{ now }, { fetch }] = [Date, self];
+  Date.now = () => now() + 1000 * stepS;
+  AbortSignal.timeout = () => new AbortController().signal;
+  self.fetch = (url, options) =>
+    new URL(url, location).origin === location.origin ? new Promise(() => {}) : fetch(url, options);
+}"""
 STORE_OLD_HISTORY = """async (history) =>
   (await caches.open("resident")).put("push-history", new Response(JSON.stringify(history)))"""
 CLICK_NOTIFICATION = """() => new Promise((resolve) => {
@@ -540,6 +547,30 @@ async def test_repeated_explanation_does_not_replace_its_correction(page, networ
 async def test_late_push_is_silent_although_the_gateway_is_slow(page, network, gateway):
     worker = await open_service_worker(page, gateway.url)
     await worker.evaluate(DELAY_REQUESTS)
+    notification = build_alert_notification(Message(network.issue_alert(age_s=45), "sound"), (38, -122))
+    assert await deliver_push(worker, notification) == [["a", "", True]]
+
+
+@pytest.mark.parametrize(("age_s", "step_s", "is_silent"), [(45, 0, True), (-600, 3600, False)])
+async def test_backup_gateway_tells_the_age_of_a_push_at_once(
+    page, network, gateway, start_gateway, age_s, step_s, is_silent
+):
+    own_gateway = await start_gateway(page=PageConfig(backup_urls=(gateway.url,)))
+    worker = await open_service_worker(page, own_gateway.url)
+    await worker.evaluate(STALL_OWN_GATEWAY, step_s)
+    notification = build_alert_notification(Message(network.issue_alert(age_s=age_s), "sound"), (38, -122))
+    ((_, _, was_silent),) = await asyncio.wait_for(deliver_push(worker, notification), TIMEOUT_S)
+    assert was_silent == is_silent
+
+
+@pytest.mark.xfail(
+    reason="without any gateway, a late push looks like a live one after a step of the phone's clock",
+    strict=True,
+    raises=AssertionError,
+)
+async def test_late_push_is_silent_although_no_gateway_answers(page, network, gateway):
+    worker = await open_service_worker(page, gateway.url)
+    await gateway.stop()
     notification = build_alert_notification(Message(network.issue_alert(age_s=45), "sound"), (38, -122))
     assert await deliver_push(worker, notification) == [["a", "", True]]
 

@@ -39,6 +39,8 @@ def add_page_routes(
     files["settings.json"] = msgspec.json.encode(settings)
     backup_origins = " ".join(str(URL(url).origin()) for url in config.page.backup_urls)
     headers = {
+        "Access-Control-Allow-Origin": "*",
+        "Access-Control-Expose-Headers": "Date",
         "Cache-Control": "no-cache",
         "Content-Security-Policy": f"default-src 'self'; connect-src 'self' {backup_origins}",
         "X-Content-Type-Options": "nosniff",
@@ -46,7 +48,7 @@ def add_page_routes(
     }
 
     async def get_file(name: str, _request: web.Request) -> web.Response:
-        # The service worker judges a late push by this time.
+        # The service worker of any gateway's page judges a late push by this time.
         date_header = {"Date": formatdate(get_time(), usegmt=True)}
         return web.Response(
             body=files[name],

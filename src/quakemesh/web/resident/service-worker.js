@@ -14,6 +14,7 @@ const NOTICES_KEY = "push-notices";
 const NOTICE_COUNT_MAX = 100;
 const CLOCK_TIMEOUT_MS = 1000;
 const LONG_CLOCK_TIMEOUT_MS = 3000;
+const CLOCK_GATEWAY_COUNT = 3;
 const CLOCK_OFFSET_KEY = "clock-offset";
 const RENEWAL_SYNC_TAG = "renew-subscription";
 const RENEWAL_RETRY_DELAYS_S = [1, 2, 4, 8, 15, 30, 30, 30, 30];
@@ -53,7 +54,7 @@ async function fetchWithFallback(event) {
 }
 
 /**
- * The phone's clock may be wrong, so only the gateway's can silence an alarm. The wait for that is long only if the alarm
+ * The phone's clock may be wrong, so only a gateway's can silence an alarm. The wait for that is long only if the alarm
  * has expired also by the offset that was measured at the last visit.
  */
 async function hasExpired({ expiry_time: expiryTime }) {
@@ -61,9 +62,21 @@ async function hasExpired({ expiry_time: expiryTime }) {
   const verdicts = offsetsMs.map((offsetMs) => Date.now() + offsetMs > expiryTime * 1000);
   if (!verdicts.includes(true)) return false;
   const timeoutMs = verdicts.includes(false) ? CLOCK_TIMEOUT_MS : LONG_CLOCK_TIMEOUT_MS;
-  const options = { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(timeoutMs) };
-  const response = await fetch("settings.json", options).catch(() => null);
-  return Date.parse(response?.headers.get("Date")) > expiryTime * 1000;
+  return (await fetchGatewayTime(AbortSignal.timeout(timeoutMs))) > expiryTime * 1000;
+}
+
+/** Return the first answer of the page's gateway or some of its backups, in milliseconds, or NaN. */
+async function fetchGatewayTime(signal) {
+  const backupUrls = ((await loadRecord("settings.json"))?.backup_urls ?? [])
+    .map((url) => ({ url: url.replace(/\/?$/, "/"), rank: Math.random() }))
+    .sort((a, b) => a.rank - b.rank)
+    .map(({ url }) => url);
+  const urls = [...new Set([self.registration.scope, ...backupUrls])].slice(0, CLOCK_GATEWAY_COUNT);
+  const times = urls.map(async (url) => {
+    const response = await fetch(`${url}settings.json`, { method: "HEAD", cache: "no-store", signal });
+    return Date.parse(response.headers.get("Date")) || Promise.reject(new Error(`${url} sent no Date header`));
+  });
+  return Promise.any(times).catch(() => NaN);
 }
 
 /** The check precedes the lock, so that a late message does not hold up a live alarm. */
