@@ -10,6 +10,6 @@
   gateway that saw the alarm. MQTT reason codes are checked.
 - **Tried or rejected:** The first poll reused a pooled connection, which had died with the stream, and the alarm was
   doubled. Polls now open their own.
-- **Cost:** One more ntfy request per quake. Exactly once is impossible: without a conditional publish, a standby cannot
+- **Cost:** One more ntfy request per quake and topic. Exactly once is impossible: without a conditional publish, a standby cannot
   tell a dead primary from one whose request is under way. Waiting would risk a miss, so it sends.
 - **Test:** `tests/gateway/test_output_faults.py`.

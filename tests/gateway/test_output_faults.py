@@ -14,6 +14,7 @@ import aiomqtt
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
+from msgspec.structs import replace
 
 from quakemesh.gateway.config import MqttConfig, NtfyConfig
 from quakemesh.gateway.history import PastDelivery, RestoredDelivery, RestoredExplanation
@@ -243,6 +244,19 @@ class TestNtfy:
         gateway.publish(network.issue_alert("a", status="cancelled", linked_event_ids=("b",)))
         assert await wait_for_ids(server, 2, priority=3) == ["a", "b"]
 
+    async def test_sides_of_a_partition_sound_once_although_the_first_alarm_is_on_another_topic(
+        self, network, server, start_gateway, start_gateways
+    ):
+        (other,) = await start_gateways(server.build_config())
+        (shared,), (own,) = (server.build_config([topic])["ntfy"] for topic in ("area", "own"))
+        gateway = await start_gateway(ntfy=(replace(own, alarm_intensity=1), shared))
+        origin_time = time.time()
+        for topic, magnitude in (("own", 2.5), ("area", 6.0)):
+            gateway.publish(network.issue_alert("east", origin_time=origin_time, magnitude=magnitude))
+            await wait_for_ids(server, 1, topics=[topic])
+        other.publish(network.issue_alert("west", origin_time=origin_time))
+        assert await list_alarms_before_drills(network, server, [other]) == ["east"]
+
     async def test_two_gateways_sound_once_on_40_topics(self, network, server, start_gateways):
         topics = [f"area{index}" for index in range(40)]
         gateways = await start_gateways(server.build_config(topics), server.build_config(topics))
@@ -394,15 +408,18 @@ EXCEEDS_BURST = pytest.mark.xfail(
 async def test_default_limit_of_ntfy_lasts_for_a_quake_just_after_a_start(
     network, start_program, start_gateway, tmp_path, caplog, topic_count
 ):
+    """The alert has 3 s left, which is less than the server takes to allow one more request."""
+
     async def has_ended():
-        return "status 429" in caplog.text or len(await server.list_ids(topics=topics)) == topic_count
+        return "dropped an expired" in caplog.text or len(await server.list_ids(topics=topics)) == topic_count
 
     await (server := Ntfy(start_program, tmp_path)).start(exempts_gateways=False)
     topics = [f"area{index}" for index in range(topic_count)]
     gateway = await start_gateway(**server.build_config(topics))
     await asyncio.sleep(1.5)
-    gateway.publish(network.issue_alert())
+    gateway.publish(network.issue_alert(age_s=27))
     await wait_until(has_ended)
+    assert len(await server.list_ids(topics=topics)) == topic_count
     assert "status 429" not in caplog.text
 
 

@@ -52,6 +52,13 @@ class _Announcement(NamedTuple):
     gateway_id: str
 
 
+class _OnsetMarker(NamedTuple):
+    """Each topic needs one, since another gateway may share only that. `is_first` is for the whole server."""
+
+    sequence_id: str
+    is_first: bool
+
+
 @dataclass(slots=True)
 class _Sequence:
     """What the topic shows under one sequence ID."""
@@ -95,7 +102,7 @@ class NtfyOutput(HttpOutput):
         self._start_time = time.monotonic()
         self._standby = Standby()
         self._sequences: FIFOCache[str, _Sequence] = FIFOCache(EVENT_COUNT_MAX)
-        self._unsent_markers: list[str] = []
+        self._unsent_markers: list[_OnsetMarker] = []
         self._announcement = _Announcement(0.0, 0, "")
         self._must_announce = False
         self._needs_maintenance = asyncio.Event()
@@ -244,10 +251,10 @@ class NtfyOutput(HttpOutput):
             if deadline is None or not self._is_still_due(message):
                 return
             await self._publish_message(warning_id, wording, _ALARM_PRIORITY)
-        if onset is not None and warning_id not in self._server.onsets:
-            self._server.onsets[warning_id] = onset
+        if onset is not None:
+            is_first, self._server.onsets[warning_id] = warning_id not in self._server.onsets, onset
             numbers = "_".join(str(round(value * _ONSET_SCALE)) for value in onset)
-            self._unsent_markers.append(f"onset_{warning_id}_{numbers}")
+            self._unsent_markers.append(_OnsetMarker(f"onset_{warning_id}_{numbers}", is_first))
         self._needs_maintenance.set()
 
     def _convert_to_server_time(self, network_time: float) -> float | None:
@@ -334,7 +341,9 @@ class NtfyOutput(HttpOutput):
 
     async def _send_markers(self) -> None:
         while self._unsent_markers:
-            await self._send_marker(self._unsent_markers[0])
+            marker = self._unsent_markers[0]
+            if marker.is_first or self._server.budget.has_surplus:
+                await self._send_marker(marker.sequence_id)
             del self._unsent_markers[0]
         if self._must_announce and self._server.budget.has_surplus:
             self._standby.primary_id = self._standby.gateway_id
