@@ -13,7 +13,12 @@
   aftershocks came 14.5 and 29.2 s late, against 2.5 and 0.0 s before. After one overlap, an event's further requests now follow the
   learned timeout, until an answer takes under 1.5 s or the output has been idle for a minute. A new quake still starts after 3 s.
   In one rerun, both aftershocks came after 0.0 s (load 25).
-- **Cost:** A receiver that takes over 3 s gets some overlapping requests and repeats. A request that stalls while the receiver is
-  still slow delays its own event's next version by up to 15 s.
+- **Third fix:** That rule also held back slow receivers that handle requests concurrently, where a stall delayed the next version by up to 15 s.
+  An overlapping request shows which kind a receiver is: it overtakes the earlier one, or takes at most 0.5 s longer than a request alone. For such a
+  receiver, a new version always starts after 3 s. Each overlapping answer revises the verdict, and a timeout withdraws it.
+- **Rejected:** An `OPTIONS` probe would tell at once, but a receiver that expects only posts may crash on it, or sound.
+- **Cost:** A receiver that takes over 3 s gets some overlapping requests and repeats. Until it has answered one of them, a second stall within a
+  minute waits for twice its last response time, at most 15 s. Up to then, its answers equal those of a serial receiver with a backlog, at which
+  each further request delays the next quake.
 - **Test:** `test_stalled_request_stays_open_and_delays_no_repeat_version_or_quake`,
-  `test_stalled_warning_cannot_arrive_after_its_cancellation`.
+  `test_next_version_overtakes_a_stalled_request_only_if_the_slow_receiver_is_concurrent`, `test_stalled_warning_cannot_arrive_after_its_cancellation`.

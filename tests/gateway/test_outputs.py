@@ -1,5 +1,6 @@
 import asyncio
 import base64
+import contextlib
 import hmac
 import json
 import time
@@ -464,12 +465,13 @@ async def test_stalled_request_stays_open_and_delays_no_repeat_version_or_quake(
     network, stalled_webhook, next_event_id
 ):
     receiver, webhook = stalled_webhook
-    webhook.publish_update(delivery := network.issue_alert(age_s=-2 * TIMEOUT_S))
+    webhook.publish_update(delivery := network.issue_alert())
     await receiver.wait_for_requests(1)
     if next_event_id:
-        webhook.publish_update(delivery := network.issue_alert(next_event_id, age_s=-2 * TIMEOUT_S))
-    first, second, *_ = await receiver.wait_for_requests(2)
-    await asyncio.sleep(0.5)
+        webhook.publish_update(delivery := network.issue_alert(next_event_id))
+    await asyncio.sleep(1.5)
+    assert len(receiver.requests) > 1
+    first, second, *_ = receiver.requests
     assert second.headers["Webhook-Id"] == f"{delivery.warning_id}-{delivery.certificate.alert.version}"
     assert first.is_open()
 
@@ -483,6 +485,35 @@ async def test_slow_receiver_gets_only_one_speculative_request(network, stalled_
     assert len(receiver.requests) == 2
     webhook.publish_update(network.issue_alert("aftershock", age_s=-2 * TIMEOUT_S))
     assert b"aftershock" in (await receiver.wait_for_requests(3))[2].body
+
+
+@pytest.mark.parametrize("is_concurrent", [True, False])
+async def test_next_version_overtakes_a_stalled_request_only_if_the_slow_receiver_is_concurrent(
+    network, exit_stack, monkeypatch, is_concurrent
+):
+    async def send_message(message):
+        """The first two take 3 s, and the third stalls."""
+        messages.append(message)
+        if len(messages) in (1, 3):
+            webhook.publish_update(network.issue_alert(age_s=-2 * TIMEOUT_S))
+        async with contextlib.nullcontext() if is_concurrent else lock:
+            await asyncio.sleep(3 if len(messages) <= 2 else 2 * TIMEOUT_S)
+        return True
+
+    monkeypatch.setattr(WEBHOOK_TIMEOUT, 0.1)
+    monkeypatch.setattr("quakemesh.gateway.outputs.webhook.SLOW_REQUEST_TIMEOUT_S", 2 * TIMEOUT_S)
+    monkeypatch.setattr("quakemesh.gateway.outputs.webhook._QUEUE_DELAY_S_MAX", 1.5)
+    messages, lock = [], asyncio.Lock()
+    webhook = WebhookOutput(WebhookConfig("http://127.0.0.1", SECRET))
+    webhook._timeout_s, webhook._adapt_timeout = 2 * TIMEOUT_S, lambda _duration_s: None
+    webhook._send_message = send_message
+    exit_stack.push_async_callback(cancel_task, asyncio.create_task(webhook.run()))
+    webhook.publish_update(network.issue_alert(age_s=-2 * TIMEOUT_S))
+    await wait_until(lambda: len(messages) == 2 and not webhook._requests)
+    webhook.publish_update(network.issue_alert(age_s=-2 * TIMEOUT_S))
+    await wait_until(lambda: len(messages) >= 3 + is_concurrent)
+    await asyncio.sleep(0.5)
+    assert len(set(map(id, messages))) == len(messages) == 3 + is_concurrent
 
 
 async def test_stalled_warning_cannot_arrive_after_its_cancellation(network, stalled_webhook):

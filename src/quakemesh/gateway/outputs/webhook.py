@@ -25,6 +25,7 @@ from quakemesh.gateway.outputs.output import (
 from quakemesh.waiting import wait_for_event
 
 _RECOVERY_DURATION_S = 60.0
+_QUEUE_DELAY_S_MAX = 0.5
 
 
 class _Request(NamedTuple):
@@ -32,6 +33,7 @@ class _Request(NamedTuple):
     message: Message | Notice
     start_time: float
     """Monotonic."""
+    is_overlapping: bool
 
 
 class WebhookOutput(HttpOutput):
@@ -45,6 +47,10 @@ class WebhookOutput(HttpOutput):
         self._requests: dict[asyncio.Task[None], _Request] = {}
         self._overload_end_time = -math.inf
         """Monotonic. Until then, a server that handles one request at a time may have a backlog."""
+        self._isolated_duration_s = 0.0
+        """Of the last answered request that started with no other open."""
+        self._is_concurrent = False
+        """Whether the last overlapping request did not wait for the others."""
 
     async def run(self) -> None:
         try:
@@ -80,7 +86,10 @@ class WebhookOutput(HttpOutput):
     def _compute_delay_s(self, key: tuple[str, str], now: float) -> float:
         """The interval grows with the open requests for `key`, so that few queue at a slow server."""
         start_time = max((request.start_time for request in self._requests.values()), default=-math.inf)
-        may_overtake = not (self._count_requests(key) and self._may_be_overloaded())
+        is_repeat = any(request.message is self._queue[key] for request in self._requests.values())
+        may_overtake = (self._is_concurrent and not is_repeat) or not (
+            self._count_requests(key) and self._may_be_overloaded()
+        )
         interval_s = (
             REQUEST_TIMEOUT_S if may_overtake and is_urgent(self._queue[key], now) else self._timeout_s
         )
@@ -98,23 +107,29 @@ class WebhookOutput(HttpOutput):
         if self._requests or self._may_be_overloaded():
             self._overload_end_time = time.monotonic() + _RECOVERY_DURATION_S
         self._attempt_counts[key] += 1
-        request = _Request(key, message, time.monotonic())
+        request = _Request(key, message, time.monotonic(), bool(self._requests))
         task = asyncio.create_task(self._run_request(request, timeout_s))
         task.add_done_callback(lambda _task: self._has_new_message.set())
         self._requests[task] = request
 
     async def _run_request(self, request: _Request, timeout_s: float) -> None:
-        key, message, start_time = request
+        key, message, start_time, is_overlapping = request
         try:
             async with asyncio.timeout(timeout_s):
                 if await self._send_message(message):
                     self._record_sent(message)
         except TimeoutError:
+            self._is_concurrent = False
             self._adapt_timeout(max(self._timeout_s / 2, time.monotonic() - start_time))
             raise
         self._adapt_timeout(duration_s := time.monotonic() - start_time)
         if duration_s < REQUEST_TIMEOUT_S / 2:
             self._overload_end_time = -math.inf
+        if is_overlapping:
+            has_overtaken = any(other.start_time < start_time for other in self._requests.values())
+            self._is_concurrent = has_overtaken or duration_s < self._isolated_duration_s + _QUEUE_DELAY_S_MAX
+        else:
+            self._isolated_duration_s = duration_s
         if self._queue.get(key) is message:
             del self._queue[key]
         self._abort_requests(
