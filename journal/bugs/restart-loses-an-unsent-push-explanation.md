@@ -6,6 +6,6 @@
   before its warning.
 - **Fix:** Stored explanations are sent, with their event ID and time, and the service worker keeps the latest text. Each text
   has its own push topic, so that an old one cannot replace an undelivered correction.
-- **Cost:** A restart repeats a silent explanation that is under 15 minutes old. A service worker of release 0.2 shows the last to arrive.
+- **Cost:** A restart then [repeated explanations](restart-repeats-push-messages.md).
 - **Test:** `test_restarted_sender_sends_a_stored_explanation_that_was_never_sent`,
   `test_explanation_that_overtakes_its_warning_is_sent`, `test_repeated_explanation_does_not_replace_its_correction`.

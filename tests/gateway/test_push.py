@@ -15,6 +15,8 @@ from quakemesh.gateway.config import PushConfig
 from quakemesh.gateway.history import PastDelivery, RestoredExplanation
 from quakemesh.gateway.push import connection, routes, sender
 from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore, find_push_service
+from quakemesh.gateway.sent_log import SentKeys
+from quakemesh.protocol.explanations import RenewedExplanation
 from support.gateway.https_proxy import NGINX, run_https_proxy
 from support.gateway.network import LATITUDE
 from support.gateway.push_devices import Device, create_push_setup
@@ -364,10 +366,53 @@ async def test_restarted_sender_sends_a_stored_explanation_that_was_never_sent(
 ):
     service, signed = await start_receiver(), network.explain_alert(age_s=1, en="Thunder.")
     restored = RestoredExplanation(signed.explanation, signed.signature)
-    history = [network.issue_alert(status="cancelled"), restored]
+    history = [network.issue_alert(status="cancelled"), SentKeys(()), restored]
     await start_sender([service], [device := Device(service.url)], history=history)
     await wait_until(lambda: len(service.requests) == 2)
     assert device.receive_request(service.requests[-1])["body"] == "Thunder."
+
+
+async def test_restart_pushes_only_what_a_service_has_not_accepted(
+    network, start_gateway, start_receiver, tmp_path, exit_stack
+):
+    def list_texts(service, device):
+        return [device.receive_request(request)["body"] for request in service.requests]
+
+    healthy, stalled = await start_receiver(), await start_receiver()
+    stalled.is_responsive.clear()
+    catalog, config = create_push_setup(tmp_path, healthy.url, stalled.url)
+    await exit_stack.enter_async_context(catalog.serve_catalog())
+    await save_devices(config, devices := [Device(healthy.url), Device(stalled.url)])
+    gateway = await start_gateway(push=config, history_file=tmp_path / "history")
+    gateway.publish(network.issue_alert(age_s=60, status="cancelled"))
+    gateway.publish(network.explain_alert(en="Thunder."))
+    await healthy.wait_for_requests(2)
+    await gateway.wait_for_storage("Thunder.", sent_count=2)
+    await gateway.stop()
+    for service in (healthy, stalled):
+        service.requests.clear()
+        service.is_responsive.set()
+    await gateway.start()
+    await wait_until(lambda: "Thunder." in list_texts(stalled, devices[1]))
+    gateway.publish(network.explain_alert(en="A blast."))
+    await wait_until(lambda: "A blast." in list_texts(healthy, devices[0]))
+    assert list_texts(healthy, devices[0]) == ["A blast."]
+
+
+@pytest.mark.parametrize("explanation_type", [RestoredExplanation, RenewedExplanation])
+async def test_explanation_from_release_0_2_or_from_a_rotation_is_not_pushed_again(
+    network, start_receiver, start_sender, explanation_type
+):
+    service, signed = await start_receiver(), network.explain_alert(age_s=1, en="Thunder.")
+    history = [
+        network.issue_alert(status="cancelled"),
+        explanation_type(signed.explanation, signed.signature),
+    ]
+    push_sender, _ = await start_sender([service], [device := Device(service.url)], history=history)
+    await service.wait_for_requests(1)
+    await asyncio.sleep(0.3)
+    push_sender.publish_update(network.explain_alert(en="A blast."))
+    assert device.receive_request((await service.wait_for_requests(2))[1])["body"] == "A blast."
 
 
 async def test_explanation_that_overtakes_its_warning_is_sent(network, start_receiver, start_sender):

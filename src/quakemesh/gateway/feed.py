@@ -9,6 +9,7 @@ from quakemesh.gateway.api import Coverage
 from quakemesh.gateway.history import History, WithheldAlert
 from quakemesh.gateway.network_clock import get_uptime_s
 from quakemesh.gateway.notices import OperatorNotice
+from quakemesh.gateway.sent_log import SentKeys
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import EpochChange
@@ -68,7 +69,7 @@ class SilentTestState(msgspec.Struct, frozen=True):
 
 
 _QuietUpdate = SignedExplanation | SilentTestProof | SilentTestState | OperatorNotice | WithheldAlert
-Update = KeysUpdate | EpochsUpdate | StatusUpdate | LoadUpdate | Delivery | _QuietUpdate
+Update = KeysUpdate | EpochsUpdate | StatusUpdate | LoadUpdate | SentKeys | Delivery | _QuietUpdate
 PublishUpdate = Callable[[Update], None]
 SubmitOrder = Callable[[SignedOrder | SignedExplanation], None]
 """The operator's orders and explanations are the only traffic in the other direction."""

@@ -13,7 +13,7 @@ from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.formats.atomic_file import replace_file
 from quakemesh.gateway.feed import FeedState, PublishUpdate, Update
 from quakemesh.gateway.history import RestoredDelivery, RestoredExplanation, WithheldAlert
-from quakemesh.gateway.sent_log import SentLog
+from quakemesh.gateway.sent_log import SentKeys, SentLog
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.waiting import wait_for_event
@@ -60,8 +60,8 @@ class HistoryFile:
         return history.deliveries, list(history.explanations.values()), list(history.withheld.values())
 
     def _restore_sent_log(self, content: bytes) -> None:
-        self.sent_log.keys.update(dict.fromkeys(msgspec.msgpack.decode(content, type=list[bytes])))
-        self.sent_log.is_restored = True
+        self.sent_log.restore_keys(sent := SentKeys(msgspec.msgpack.decode(content, type=tuple[bytes, ...])))
+        self._publish(sent)
 
     def _restore_history(self, content: bytes) -> None:
         deliveries, explanations, withheld_alerts = msgspec.msgpack.decode(content, type=_Content)

@@ -99,12 +99,12 @@ async def serve_source(
         # aiomqtt connects in the default executor, where no broker may wait for another's thread.
         executor = ThreadPoolExecutor(len(config.mqtt) + _SPARE_THREAD_COUNT)
         asyncio.get_running_loop().set_default_executor(executor)
-    outputs: list[Output | WorkerPool | HistoryFile] = [*_create_outputs(config, submit_order)]
+    senders = _create_outputs(config, submit_order)
+    outputs: list[Output | WorkerPool | HistoryFile] = [*senders]
     if source.history_file is not None:
         outputs.append(history_file := HistoryFile(source.history_file, state, restore_update))
-        for output in outputs:
-            if isinstance(output, Output):
-                output.sent_log = history_file.sent_log
+        for sender in senders:
+            sender.sent_log = history_file.sent_log
     with _bind_sockets(config) as server_sockets:
         workers: Worker | WorkerPool
         if len(server_sockets) == 1:

@@ -1,8 +1,9 @@
 """Runs stream workers and push senders in child processes, and replaces those that exit or stall.
 
 The parent writes length-prefixed pickles to a child's standard input: its job, then every update. The child
-writes back its stream count every second, and any operator order. It exits at the end of its input, so it
-never outlives the parent. No other process can write to these pipes, so the pickles are trusted.
+writes back its stream count every second, any operator order and any key for the sent log. It exits at the
+end of its input, so it never outlives the parent. No other process can write to these pipes, so the pickles
+are trusted.
 """
 
 import asyncio
@@ -20,6 +21,7 @@ from typing import Any
 from quakemesh.gateway.config import GatewayConfig, PushConfig
 from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, LoadUpdate, SubmitOrder, Update
 from quakemesh.gateway.push.sender import PushSender
+from quakemesh.gateway.sent_log import SentKeys, SentLog
 from quakemesh.gateway.worker import Worker
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.orders import SignedOrder
@@ -52,6 +54,7 @@ Job = StreamJob | PushJob
 
 class WorkerPool:
     def __init__(self, jobs: Sequence[Job], submit_order: SubmitOrder) -> None:
+        self.sent_log = SentLog()
         self._jobs = jobs
         self._submit_order = submit_order
         self._state = FeedState()
@@ -106,7 +109,8 @@ class WorkerPool:
     ) -> bool:
         """Once the child exits or stalls, return whether it had started. Timeouts bound its pipe."""
         assert process.stdin is not None and process.stdout is not None
-        process.stdin.write(_encode_message((job, self._state.build_snapshot())))
+        sent = SentKeys(tuple(self.sent_log.keys), self.sent_log.is_restored)
+        process.stdin.write(_encode_message((job, [sent, *self._state.build_snapshot()])))
         self._stream_counts[process.stdin] = 0
         has_started, timeout_s = False, start_timeout_s
         try:
@@ -115,6 +119,8 @@ class WorkerPool:
                     message = await _read_message(process.stdout)
                 if isinstance(message, SignedOrder | SignedExplanation):
                     self._submit_order(message)
+                elif isinstance(message, bytes):
+                    self.sent_log.add_key(message)
                 else:
                     self._stream_counts[process.stdin] = message
                 is_ready.set()
@@ -160,10 +166,10 @@ def _create_worker(job: Job) -> Worker | PushSender:
     if isinstance(job, StreamJob):
         return Worker(job.config, socket.socket(fileno=job.socket_descriptor), _write_to_parent)
     os.nice(_PUSH_NICENESS)  # Push takes seconds of CPU, and must not slow the streams on the same core.
-    return PushSender(job.config, job.shard_index)
+    return PushSender(job.config, job.shard_index, _write_to_parent)
 
 
-def _write_to_parent(message: SignedOrder | SignedExplanation | int) -> None:
+def _write_to_parent(message: SignedOrder | SignedExplanation | bytes | int) -> None:
     os.write(sys.stdout.fileno(), _encode_message(message))
 
 

@@ -1,7 +1,6 @@
 """The queue and retry loop shared by the outputs."""
 
 import asyncio
-import hashlib
 import logging
 import math
 import time
@@ -21,12 +20,12 @@ from quakemesh.gateway.config import OutputConfig
 from quakemesh.gateway.connector import create_connector
 from quakemesh.gateway.feed import FeedState, Update
 from quakemesh.gateway.frames import build_delivery_record
-from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery, RestoredDelivery, RestoredExplanation
+from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery, RestoredDelivery
 from quakemesh.gateway.notices import Notice, OperatorNotice, build_explanation_notice, build_operator_notice
-from quakemesh.gateway.sent_log import SentLog
+from quakemesh.gateway.sent_log import SentLog, compute_sent_key
 from quakemesh.member.alarm import Alarm, AlarmAction
 from quakemesh.mesh.effects import Delivery
-from quakemesh.protocol.explanations import RenewedExplanation, SignedExplanation
+from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.waiting import wait_for_event
 
 _logger = logging.getLogger(__name__)
@@ -149,10 +148,8 @@ class Output(ABC):
                 self._queue_message(("version", event_id), Message(delivery))
 
     def _queue_explanation(self, signed: SignedExplanation) -> None:
-        """A repeat could undo a correction that another gateway has sent."""
         notice = build_explanation_notice(signed.explanation)
-        may_be_sent = isinstance(signed, RestoredExplanation) and not self.sent_log.is_restored
-        if not (may_be_sent or isinstance(signed, RenewedExplanation)):
+        if not self.sent_log.is_presumed_sent(signed):
             self._queue_notice(notice)
         elif (notice.type, notice.key) not in self._queue:
             self._record_sent(notice)
@@ -182,7 +179,7 @@ class Output(ABC):
         self.sent_log.add_key(self._compute_sent_key(message))
 
     def _compute_sent_key(self, message: Message | Notice) -> bytes:
-        return hashlib.blake2b(f"{self._destination} {message.message_id}".encode(), digest_size=16).digest()
+        return compute_sent_key(self._destination, message.message_id)
 
     async def _send_messages(self, send: Callable[[Message | Notice], Awaitable[None]]) -> None:
         """Send until `send` raises. The message then stays in the queue."""

@@ -1,10 +1,13 @@
 """Holds one shard of the subscriptions in memory, and decides which of them get each message."""
 
 import asyncio
+import itertools
 import logging
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from typing import NamedTuple
 
 import aiohttp
 import msgspec
@@ -13,7 +16,7 @@ from cachetools import LRUCache
 from quakemesh.gateway.config import PushConfig
 from quakemesh.gateway.feed import FeedState, Update
 from quakemesh.gateway.history import EVENT_COUNT_MAX
-from quakemesh.gateway.notices import build_explanation_notice
+from quakemesh.gateway.notices import Notice, build_explanation_notice
 from quakemesh.gateway.outputs.output import Message, describe_error
 from quakemesh.gateway.push.notifications import (
     Notification,
@@ -24,6 +27,7 @@ from quakemesh.gateway.push.recipients import Recipient
 from quakemesh.gateway.push.service import PushService
 from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore
 from quakemesh.gateway.push.vapid import VapidSigner
+from quakemesh.gateway.sent_log import SentKeys, SentLog, compute_sent_key
 from quakemesh.member.alarm import Alarm
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import (
@@ -41,8 +45,22 @@ _ORIGIN_COUNT_MAX = 32
 _Position = tuple[float, float]
 
 
+class _Group(NamedTuple):
+    area: _Position
+    is_bulk: bool
+    notification: Notification
+    recipients: list[Recipient]
+
+
 class PushSender:
-    def __init__(self, config: PushConfig, shard_index: int) -> None:
+    def __init__(
+        self,
+        config: PushConfig,
+        shard_index: int,
+        report_sent_key: Callable[[bytes], None] = lambda _key: None,
+    ) -> None:
+        self.sent_log = SentLog()
+        self._report_sent_key = report_sent_key
         self._config = config
         self._shard_index = shard_index
         self._state = FeedState()
@@ -56,6 +74,8 @@ class PushSender:
         self._area_recipients: dict[_Position, dict[tuple[str, bool], list[Recipient]]] = {}
         """By area, and then by origin and `is_bulk`."""
         self._alarms: dict[_Position, Alarm] = {}
+        self._batches: defaultdict[tuple[str, str], list[_Group]] = defaultdict(list)
+        """The cancellations and explanations that are not queued yet, by message ID and origin."""
         self._notifications: LRUCache[str, dict[_Position, Notification]] = LRUCache(EVENT_COUNT_MAX)
         """The alarm of each warning and area."""
         self._explanations: LRUCache[str, dict[_Position, tuple[Explanation, Notification]]] = LRUCache(
@@ -70,7 +90,15 @@ class PushSender:
             for event_id in update.event_ids & self._state.history.explanations.keys():
                 self._queue_explanation(self._state.history.explanations[event_id].explanation, self._alarms)
         elif isinstance(update, SignedExplanation):
+            if self.sent_log.is_presumed_sent(update):
+                self._record_sent(
+                    self._compute_sent_key(build_explanation_notice(update.explanation).message_id)
+                )
             self._queue_explanation(update.explanation, self._alarms)
+        elif isinstance(update, SentKeys):
+            self.sent_log.restore_keys(update)
+        if isinstance(update, Delivery | SignedExplanation):
+            self._queue_batches()
 
     async def run(self, on_ready: Callable[[], object]) -> None:
         """Send until cancelled."""
@@ -97,7 +125,9 @@ class PushSender:
         notification = build_alert_notification(message, area)
         if message.action == "sound":
             self._notifications.setdefault(message.delivery.warning_id, {})[area] = notification
-        self._queue_notification(notification, area)
+            self._queue_notification(notification, area)
+        else:
+            self._add_to_batch(message, notification, area)
 
     def _queue_explanation(self, explanation: Explanation, areas: Iterable[_Position]) -> None:
         """Send it to the areas in which the event sounded, unless this process has sent them its text."""
@@ -116,11 +146,42 @@ class PushSender:
                 if previous_notification is not None:
                     previous_notification.deadline = 0.0  # A retry must not follow its correction.
                 queued[area] = explanation, notification
-                self._queue_notification(notification, area)
+                self._add_to_batch(notice, notification, area)
 
     def _queue_notification(self, notification: Notification, area: _Position) -> None:
         for (origin, is_bulk), recipients in self._area_recipients[area].items():
             self._services[origin].queue_notification(notification, recipients, is_bulk)
+
+    def _add_to_batch(self, message: Message | Notice, notification: Notification, area: _Position) -> None:
+        for (origin, is_bulk), recipients in self._area_recipients[area].items():
+            self._batches[message.message_id, origin].append(_Group(area, is_bulk, notification, recipients))
+
+    def _queue_batches(self) -> None:
+        """Skip what a service has accepted for the same areas. A key for each area would flood `sent_log`."""
+        for (message_id, origin), groups in self._batches.items():
+            key = self._compute_sent_key(message_id, origin, sorted({group.area for group in groups}))
+            if key in self.sent_log.keys or self._compute_sent_key(message_id) in self.sent_log.keys:
+                continue
+            recipient_count = sum(len(group.recipients) for group in groups)
+            on_answer = partial(self._count_answer, key, itertools.count(1), recipient_count)
+            for _, is_bulk, notification, recipients in groups:
+                self._services[origin].queue_notification(
+                    notification, recipients, is_bulk, on_answer=on_answer
+                )
+        self._batches.clear()
+
+    def _count_answer(self, key: bytes, answer_counts: Iterator[int], recipient_count: int) -> None:
+        if next(answer_counts) == recipient_count:
+            self._record_sent(key)
+
+    def _compute_sent_key(self, message_id: str, *audience: object) -> bytes:
+        """Without `audience`, the key stands for all recipients of the shard."""
+        shard = f"{self._shard_index}/{self._config.shard_count}"
+        return compute_sent_key(f"push {shard} {audience}", message_id)
+
+    def _record_sent(self, key: bytes) -> None:
+        self.sent_log.add_key(key)
+        self._report_sent_key(key)
 
     async def _wait_until_idle(self) -> None:
         await asyncio.sleep(0)
@@ -178,6 +239,7 @@ class PushSender:
         for area in self._area_recipients.keys() - self._alarms.keys():
             self._add_area(area)
             await asyncio.sleep(0)
+        self._queue_batches()
 
     def _count_served_recipients(self) -> dict[str, int]:
         """Return the counts by origin. A wildcard in `service_origins` can match any number of those."""

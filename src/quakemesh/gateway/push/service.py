@@ -35,6 +35,8 @@ class _Job(NamedTuple):
     sequence: int
     notification: Notification
     recipients: Iterator[Recipient]
+    on_answer: Callable[[], None] | None
+    """Called once for each recipient whose message the service has accepted, or refused for good."""
 
 
 _Connection = Connection[tuple[_Job, Recipient]]
@@ -72,6 +74,7 @@ class PushService:
         recipients: Iterable[Recipient],
         is_bulk: bool,
         failure_count: int = 0,
+        on_answer: Callable[[], None] | None = None,
     ) -> None:
         priority = (
             notification.rank,
@@ -80,7 +83,7 @@ class PushService:
             notification.s_arrival_time,
             next(self._sequence),
         )
-        heapq.heappush(self._jobs, _Job(*priority, notification, iter(recipients)))
+        heapq.heappush(self._jobs, _Job(*priority, notification, iter(recipients), on_answer))
         self._has_jobs.set()
 
     async def _run_connection(self) -> None:
@@ -127,12 +130,14 @@ class PushService:
         self.outcome_counts[status or "no response"] += 1
         if status in _GONE_STATUSES:
             self.gone_endpoints.add(recipient.subscription.endpoint)
-        elif not status or status in TEMPORARY_STATUSES:
+        if not status or status in TEMPORARY_STATUSES:
             # Only this recipient waits: a limit may apply to one device, and anyone can register one.
             backoff_s = min(_RETRY_DELAY_S_MIN * 2**job.failure_count, _RETRY_DELAY_S_MAX)
             delay_s = retry_after_s + backoff_s * random.uniform(0.5, 1.0)
             if self._get_time() + delay_s < job.notification.deadline:
-                retry = (job.notification, [recipient], job.is_bulk, job.failure_count + 1)
+                retry = (job.notification, [recipient], job.is_bulk, job.failure_count + 1, job.on_answer)
                 asyncio.get_running_loop().call_later(delay_s, self.queue_notification, *retry)
             else:
                 self.outcome_counts["expired or cancelled"] += 1
+        elif job.on_answer is not None:
+            job.on_answer()
