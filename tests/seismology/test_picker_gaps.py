@@ -53,18 +53,26 @@ def test_sensors_that_stop_following_the_ground_during_shaking_do_not_pick(has_n
         assert 75 < max(pick_arrival_times(signal.build_blocks(start_time=50.0))) < 78.9, f"{node_index=}"
 
 
-@pytest.mark.parametrize(
-    "onset_time",
-    [
-        pytest.param(0.2, marks=pytest.mark.xfail(reason="no noise level is known yet", strict=True)),
-        0.6,
-        1.0,
-        2.5,
-    ],
-)
+@pytest.mark.parametrize("onset_time", [0.2, 0.6, 1.0, 2.5])
 def test_wave_just_after_the_start_is_picked(onset_time):
     blocks = Signal(5).add_wave(onset_time, 1.0).build_blocks()
     assert pick_arrival_times(blocks) == pytest.approx([onset_time], abs=0.02)
+
+
+@pytest.mark.parametrize("sample_rate_hz", [10, 20, 31.25, 50, 100, 2000])
+@pytest.mark.parametrize("onset_time", [0.5, 1.0, 2.0, 3.0])
+def test_warm_up_takes_half_a_second_at_every_sample_rate(sample_rate_hz, onset_time):
+    signal = Signal(onset_time + 1, sample_rate_hz).add_wave(onset_time, 0.3, frequency_hz=2.0)
+    tolerance_s = 0.01 + 1 / sample_rate_hz
+    assert pick_arrival_times(signal.build_blocks()) == pytest.approx([onset_time], abs=tolerance_s)
+
+
+@pytest.mark.parametrize("sample_rate_hz", [10, 31.25, 100])
+@pytest.mark.parametrize("frequency_hz", [0.5, 1.0, 3.0])
+def test_shaking_that_began_before_the_start_is_not_picked(sample_rate_hz, frequency_hz):
+    for start_time in np.linspace(-2 / frequency_hz, -1 / frequency_hz, 16):
+        signal = Signal(5, sample_rate_hz).add_wave(start_time, 1.0, 10.0, frequency_hz)
+        assert pick_arrival_times(signal.build_blocks()) == [], f"{start_time=}"
 
 
 def test_aftershock_weaker_than_the_coda_is_picked_just_after_a_lost_packet():

@@ -1,7 +1,8 @@
 """The node's trigger: three-axis samples in, onsets and amplitude updates out.
 
 1. The STA crosses the threshold: `TRIGGER_RATIO` times the LTA, and during shaking the `RetriggerThreshold`.
-   During shaking, the STA of the `WhiteningFilter` can cross its own threshold instead.
+   During shaking, the STA of the `WhiteningFilter` can cross its own threshold instead. Just after the
+   start, the threshold is a multiple of an earlier LTA.
 2. `CONFIRMATION_S` later the crossing becomes a `Trigger`, unless spikes or steps explain it. If so, the
    test repeats until `GLITCH_TIMEOUT_S`, and then the glitch is removed from the filter and the averages.
 3. An `AmplitudeTracker` follows each trigger.
@@ -41,8 +42,12 @@ _JITTER_S_MAX = 0.105
 # A shorter STA would fluctuate up to the threshold on sensor noise at low sample rates.
 _STA_LENGTH_MIN = 8
 _CONFIRMATION_LENGTH_MIN = 2
-# The LTA starts as a mean of all samples, so the STA cannot exceed it `TRIGGER_RATIO` times any sooner.
-_READY_STA_COUNT = int(TRIGGER_RATIO) + 1
+# The LTA starts as a mean of all samples. For this many STA lengths an onset would raise it too much, so the
+# STA is compared with an earlier LTA. The ratio falls from its maximum as the duration of that mean grows.
+_EARLY_STA_COUNT = 10
+_EARLY_RATIO_MIN, _EARLY_RATIO_MAX = 6.0, 40.0
+# In less time, slow shaking that has already begun looks like quiet.
+_QUIET_S_MIN, _QUIET_LENGTH_MIN = 0.15, 5
 # The warm-up can be a lull in a site's noise, so a higher noise floor applies to it.
 _INITIAL_NOISE_FLOOR_M_S2 = 0.002
 _RETEST_INTERVAL_S = 0.01
@@ -106,8 +111,12 @@ class _StreamPicker:
         # Halfway between two samples, where rounding errors cannot change the comparison.
         self._gap_s_max = (self._count_samples(GAP_S_MAX) + 0.5) / sample_rate_hz
         self._latest_time = self._end_time = start_time
-        self._ready_count = min(_READY_STA_COUNT * self._sta_length, self._count_samples(WARM_UP_S))
+        self._quiet_length = max(self._count_samples(_QUIET_S_MIN), _QUIET_LENGTH_MIN)
+        self._ready_count = self._quiet_length
         """An earlier crossing may be shaking that began before the first sample, or inside a gap."""
+        self._early_count = _EARLY_STA_COUNT * self._sta_length
+        self._early_ltas = [0.0]
+        """The LTA after each number of samples, up to `_early_count`."""
         self._initial_count = self._count_samples(WARM_UP_S)
         self._crossing: _Crossing | None = None
         self._trackers: list[AmplitudeTracker] = []
@@ -131,7 +140,8 @@ class _StreamPicker:
                 self._bridge_gap()
             previous_count = sta_lta.sample_count
             run = islice(samples, self._get_due_count() - previous_count)
-            index += sta_lta.consume_samples(run, TRIGGER_RATIO, *self._get_thresholds())
+            trigger_ratio = 0.0 if previous_count < self._early_count else TRIGGER_RATIO
+            index += sta_lta.consume_samples(run, trigger_ratio, *self._get_thresholds(previous_count))
             if accepted_count := sta_lta.sample_count - previous_count:
                 self._latest_time = sample_time + (accepted_count - 1) / block.sample_rate_hz
                 self._advance_state(outputs)
@@ -145,17 +155,32 @@ class _StreamPicker:
         return abs(sample_time - self._latest_time - 1 / self.sample_rate_hz)
 
     def _get_due_count(self) -> int:
+        if self._sta_lta.sample_count < self._early_count:
+            return self._sta_lta.sample_count + 1
         due_count = self._retrigger.due_count
         for tracker in self._trackers:
             due_count = min(due_count, tracker.due_count)
         return due_count if self._crossing is None else min(due_count, self._crossing.due_count)
 
-    def _get_thresholds(self) -> tuple[float, float]:
+    def _get_thresholds(self, sample_count: int) -> tuple[float, float]:
         """Return those of the STA and the whitened STA. A crossing of the STA takes precedence."""
         sta_min = max(self._retrigger.sta_min, TRIGGER_RATIO * NOISE_FLOOR_M_S2**2)
+        if sample_count < self._early_count:
+            sta_min = max(sta_min, self._compute_early_threshold(sample_count))
         if self._crossing is None:
             return sta_min, self._retrigger.whitened_sta_min
         return sta_min if self._crossing.is_whitened else math.inf, math.inf
+
+    def _get_reference_count(self, sample_count: int) -> int:
+        """Return the length of an LTA that ends before the onset of a crossing after `sample_count`."""
+        lag_count = min(self._sta_length - 1, sample_count // 4)
+        return min(sample_count, max(self._quiet_length, sample_count - lag_count))
+
+    def _compute_early_threshold(self, sample_count: int) -> float:
+        if (reference_count := self._get_reference_count(sample_count)) < self._quiet_length:
+            return math.inf
+        ratio = _EARLY_RATIO_MAX * self._quiet_length / reference_count
+        return max(ratio, _EARLY_RATIO_MIN) * self._early_ltas[reference_count]
 
     def _get_background_energy(self, lta: float) -> float:
         return max(lta, self._retrigger.shaking_energy, NOISE_FLOOR_M_S2**2)
@@ -170,6 +195,8 @@ class _StreamPicker:
             self._handle_crossing()
         elif self._crossing is not None and self._crossing.due_count == sample_count:
             outputs += self._confirm_crossing(self._crossing)
+        if sample_count < self._early_count:
+            self._early_ltas.append(self._sta_lta.lta)
         if self._retrigger.due_count == sample_count:
             if self._crossing is None:
                 self._retrigger.close_interval()
@@ -201,7 +228,12 @@ class _StreamPicker:
     def _handle_crossing(self) -> None:
         sample_count, previous_lta = self._sta_lta.sample_count, self._sta_lta.previous_lta
         due_count = sample_count + self._confirmation_length
-        is_whitened = self._sta_lta.sta <= max(TRIGGER_RATIO * self._sta_lta.lta, self._get_thresholds()[0])
+        sta_min = self._get_thresholds(sample_count - 1)[0]
+        if sample_count <= self._early_count:
+            previous_lta = self._early_ltas[self._get_reference_count(sample_count - 1)]
+        else:
+            sta_min = max(sta_min, TRIGGER_RATIO * self._sta_lta.lta)
+        is_whitened = self._sta_lta.sta <= sta_min
         energy = self._retrigger.whitened_energy if is_whitened else self._get_background_energy(previous_lta)
         self._crossing = _Crossing(sample_count, due_count, energy, previous_lta, is_whitened)
 
