@@ -9,6 +9,5 @@
 - **Cost:** The first packet after a real outage is dated before it, and up to 0.1 s after it is skipped. A script that
   itself holds old samples back for over 0.1 s after the pause still needs a time column.
 - **Then:** An OpenEEW message that followed a lost one was dated one packet early. Its `device_t`, plus the offset of the
-  promptest message, is now a lower limit. Whole seconds cannot show every loss of under a second, so a shorter message
-  can still be dated one packet early.
+  promptest message, is now a lower limit. [Shorter messages](short-openeew-message-after-a-loss.md) need more than that.
 - **Test:** `tests/node/sensors/test_irregular_streams.py`.

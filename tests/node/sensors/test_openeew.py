@@ -4,16 +4,19 @@ import itertools
 import json
 import shutil
 import subprocess
+from unittest.mock import AsyncMock, Mock
 
 import aiomqtt
 import pytest
 
+from quakemesh.node.sensors import openeew
 from quakemesh.node.sensors.config import OpenEewConfig
 from quakemesh.node.sensors.openeew import OpenEewDecoder
 from quakemesh.seismology.types import SampleBlock
 from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, wait_for_port
 from tests.node.sensors.collector import collect_blocks
+from tests.node.test_siren_sequences import VirtualSelector
 
 CONFIG = OpenEewConfig("127.0.0.1", "a1b2")
 AXES = {"x": [100, 200], "y": [300, 400], "z": [500, 600]}
@@ -59,6 +62,55 @@ def test_other_devices_are_ignored():
 def test_malformed_message_is_rejected(payload):
     with pytest.raises(ValueError):
         OpenEewDecoder(CONFIG).decode_block(payload, 0.0)
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "loss",
+        "delay",
+        pytest.param(
+            "lasting delay",
+            marks=pytest.mark.xfail(reason="it looks like a loss", strict=True, raises=AssertionError),
+        ),
+    ],
+)
+@pytest.mark.parametrize("fault_index", [9, 10])
+def test_short_message_in_whole_seconds_is_dated_after_a_fault(monkeypatch, fault, fault_index):
+    class Client(contextlib.AsyncExitStack):
+        subscribe = AsyncMock()
+
+        def __init__(self, *_arguments, **_options):
+            super().__init__()
+            self.messages = self
+
+        def __len__(self):
+            return sum(received_time <= selector.now for received_time, _ in arrivals)
+
+        async def __aiter__(self):
+            while arrivals:
+                await asyncio.sleep(arrivals[0][0] - selector.now)
+                index = arrivals.pop(0)[1]
+                payload = encode_message(
+                    device_t=index // 4, sr=128, **{axis: [index] * 32 for axis in "xyz"}
+                )
+                yield Mock(retain=False, payload=payload)
+
+    async def check_blocks():
+        async for block in openeew._receive_blocks(CONFIG, None, Mock()):
+            index = round(100 * block.vertical[0])
+            assert block.start_time == pytest.approx((index - 1) / 4, abs=0.02), f"{index=}"
+
+    arrivals = [(index / 4, index) for index in range(16) if (fault, index) != ("loss", fault_index)]
+    if fault != "loss":
+        delayed_indexes = range(fault_index, 16) if fault == "lasting delay" else [fault_index]
+        arrivals = [(time + 0.25 * (index in delayed_indexes), index) for time, index in arrivals]
+    loop = asyncio.SelectorEventLoop(selector := VirtualSelector())
+    with monkeypatch.context() as patch, asyncio.Runner(loop_factory=lambda: loop) as runner:
+        patch.setattr("time.monotonic", lambda: selector.now)
+        patch.setattr("time.time", lambda: selector.now)
+        patch.setattr("aiomqtt.Client", Client)
+        runner.run(check_blocks())
 
 
 @contextlib.contextmanager

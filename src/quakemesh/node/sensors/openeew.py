@@ -4,11 +4,13 @@ The samples are in the object `traces` (main firmware), in a list of such object
 or at the top level (the public archive). They are in gal, and `device_t` is the time of the last one.
 """
 
+import asyncio
 import math
 import ssl
 import time
 from collections import deque
 from functools import partial
+from typing import NamedTuple
 
 import aiomqtt
 import msgspec
@@ -31,6 +33,9 @@ _KEEPALIVE_S = 10
 _QUEUE_LENGTH_MAX = 256
 _RECENT_BLOCK_COUNT = 32
 _CLOCK_DRIFT_MAX = 1e-4
+_QUEUE_POLL_INTERVAL_S = 0.01
+_GRID_ERROR_COUNT, _GRID_ERROR_MAX = 8, 0.3
+"""A link is regular if this many intervals were whole message durations, to within this share of one."""
 
 
 class _Axes(msgspec.Struct):
@@ -46,6 +51,13 @@ class _Message(_Axes, kw_only=True):
     traces: _Axes | list[_Axes] | None = None
 
 
+class _SuspectedLoss(NamedTuple):
+    """Unless the next message arrives in `timeout_s`, a late one follows a loss and has `start_time`."""
+
+    timeout_s: float
+    start_time: float
+
+
 class OpenEewDecoder:
     def __init__(self, config: OpenEewConfig) -> None:
         self._config = config
@@ -55,6 +67,10 @@ class OpenEewDecoder:
         self._is_time_whole = False
         self._offset_s = math.inf
         """The receipt time minus `device_t` of the promptest message."""
+        self._received_time: float | None = None
+        self._grid_errors: deque[float] = deque(maxlen=_GRID_ERROR_COUNT)
+        self.suspected_loss: _SuspectedLoss | None = None
+        """That of the latest block."""
 
     def decode_block(self, payload: bytes, received_time: float) -> SampleBlock | None:
         """Return None for a message that is skipped. Raises `ValueError` for a malformed one."""
@@ -82,6 +98,8 @@ class OpenEewDecoder:
         self, device_time: float, received_time: float, sample_count: int, sample_rate_hz: float
     ) -> float | None:
         """A time in whole seconds is up to 1 s early, so such messages are dated by their receipt."""
+        interval_s = 0.0 if self._received_time is None else received_time - self._received_time
+        self._received_time, self.suspected_loss = received_time, None
         was_whole, self._is_time_whole = self._is_time_whole, device_time % 1 == 0
         if not (isinstance(device_time, int) or (was_whole and self._is_time_whole)):
             return compute_start_time(device_time, sample_count, sample_rate_hz)
@@ -93,10 +111,17 @@ class OpenEewDecoder:
         self._offset_s = min(self._offset_s + _CLOCK_DRIFT_MAX * duration_s, received_time - device_time)
         if start_time is None or (follows_outage and is_fresh):
             return latest_time if is_fresh else None
-        # Only `device_t` tells a lost predecessor from a delay.
+        # `device_t` tells a lost predecessor from a delay, unless both are in the same second.
         missing_s = device_time + self._offset_s - (start_time + duration_s)
         lost_count = math.ceil(missing_s / duration_s) if is_fresh and missing_s > 0 else 0
-        return min(start_time + lost_count * duration_s, latest_time)
+        start_time = min(start_time + lost_count * duration_s, latest_time)
+        # A loss keeps the receipts on their grid. On an irregular link, a delay is the likelier cause.
+        self._grid_errors.append(abs(math.remainder(interval_s, duration_s)) / duration_s)
+        hidden_count = round(min(latest_time - start_time, interval_s - duration_s) / duration_s)
+        if is_fresh and 0 < hidden_count * duration_s < 1 and max(self._grid_errors) < _GRID_ERROR_MAX:
+            later_time = min(start_time + hidden_count * duration_s, latest_time)
+            self.suspected_loss = _SuspectedLoss(duration_s / 2, later_time)
+        return start_time
 
 
 def stream_openeew(config: OpenEewConfig) -> BlockStream:
@@ -128,4 +153,14 @@ async def _receive_blocks(
                 warning_log.log_warning(f"ignored a malformed message: {error}")
                 continue
             if block is not None:
+                if (loss := decoder.suspected_loss) and not await _wait_for_message(client, loss.timeout_s):
+                    block = msgspec.structs.replace(block, start_time=loss.start_time)
                 yield block
+
+
+async def _wait_for_message(client: aiomqtt.Client, timeout_s: float) -> bool:
+    """Return whether a message is queued within `timeout_s`. It stays in the queue."""
+    deadline = time.monotonic() + timeout_s
+    while not len(client.messages) and time.monotonic() < deadline:
+        await asyncio.sleep(_QUEUE_POLL_INTERVAL_S)
+    return len(client.messages) > 0
