@@ -101,7 +101,8 @@ def test_late_sensors_count_against_a_local_source_during_an_upgrade(
     assert not cluster.get_event_ids()
 
 
-def test_late_sensors_are_no_witnesses_after_their_own_picks():
+def build_chattering_cluster(are_all_late=False):
+    """Six nodes will pick a quake at 28 s. The others are late, and have each picked noise."""
     with patch(
         "quakemesh.simulation.synthetic_world.generate_city", return_value=generate_city_in_area(30, 60.0, 77)
     ):
@@ -110,12 +111,24 @@ def test_late_sensors_are_no_witnesses_after_their_own_picks():
         )
         cluster.start_sensors(cluster.nodes[:6])
     cluster.run_until(1)
-    for node in cluster.nodes[6:]:
+    for node in cluster.nodes[0 if are_all_late else 6 :]:
         cluster.hosts[node].apply_input(lambda node, now: node.set_sensing(False, now, is_late=True))
     for index, node in enumerate(cluster.nodes[6:]):
         cluster.run_until(pick_time_s := 2 + 0.8 * index)
         cluster.hosts[node].report_picker_output(Trigger(pick_time_s, 0.01, 0.3))
+    return cluster
+
+
+def test_late_sensors_are_no_witnesses_after_their_own_picks():
+    cluster = build_chattering_cluster()
     cluster.run_until(28)
     assert not cluster.get_event_ids()
     cluster.run_until(30.5)
     assert len(cluster.get_event_ids()) == 1
+
+
+@pytest.mark.xfail(reason="only their silence could refute a coda", strict=True, raises=AssertionError)
+def test_late_sensors_are_no_witnesses_against_late_picks():
+    cluster = build_chattering_cluster(are_all_late=True)
+    cluster.run_until(30.5)
+    assert cluster.get_event_ids()
