@@ -22,8 +22,7 @@ needs placeholder members whose keys change later, which the released versions e
 **Cost:** One small request to the registrar from each node that skips a version, and an old roster in its memory until
 the answer. The registrar reads bodies of up to 4 MiB, within the listener's total of 64 MiB.
 
-**Limits:** Nodes of release 0.2 or earlier offer nothing. An offer is lost if the node restarts between replacing its
-roster and reaching the registrar. A roster of a retired key is refused, since a thief could have signed it.
+**Limits:** Nodes of release 0.2 or earlier offer nothing. A roster of a retired key is refused, since a thief could have signed it.
 
 **Test:** `tests/administration/test_roster_recovery.py`, which replaces the expected failure in `test_restore.py` (that
 one ran no registrar), and `test_two_restores_from_one_roster_use_different_versions`
@@ -40,3 +39,6 @@ changes that would stop all warnings, shadow mode and quarantines that leave no 
 repeated. A mode that the organizer selected after the restore prevails, even if that changed nothing. Tests:
 `test_quarantine_and_settings_return_after_the_first_publication`, `test_switch_to_live_mode_returns_unless_overruled`
 and `test_late_changes_that_would_stop_all_warnings_are_only_listed`, each seen failing first.
+
+An offer was also lost if the node restarted between replacing its roster and reaching the registrar. The replaced file now keeps a hard link,
+`roster.bin.offer`, until the answer. Test: `test_offer_survives_a_restart_before_the_registrar_answers`.

@@ -198,6 +198,21 @@ async def test_member_offers_its_roster_before_it_restarts(organizer, restore_se
     assert "1 revoked" in organizer.run_command("list")
 
 
+async def test_offer_survives_a_restart_before_the_registrar_answers(organizer, restore_server):
+    organizer.run_command("revoke", "home-5")
+    restore_server("home-0")
+    version = organizer.publish_roster("--reset-committee").version
+    config = read_toml(organizer.directory / "catalog.toml", CatalogConfig)
+    async with (
+        run_server(run_catalog(config), organizer.network.settings.catalog_url),
+        run_member(organizer, "home-0") as (node, _),
+    ):
+        await wait_until(lambda: node.roster.version == version)
+    async with run_services(organizer), run_member(organizer, "home-0") as (node, _):
+        await wait_until(lambda: node.roster.is_revoked(5))
+        await wait_until(lambda: not list((organizer.root / "home-0").glob("*.offer")))
+
+
 async def publish_and_recover(organizer):
     """Return the first roster that follows the return of home-0, whose lost roster revokes home-5."""
     organizer.publish_roster("--reset-committee")

@@ -5,35 +5,45 @@ an offer with a request that the network's key has signed, or with nothing if it
 """
 
 import asyncio
+import contextlib
 import logging
 import random
 import urllib.error
 from functools import partial
 from http import HTTPStatus
+from pathlib import Path
 
 from quakemesh.daemon_thread import run_in_daemon_thread
-from quakemesh.errors import VerificationError
+from quakemesh.errors import InputError, VerificationError
 from quakemesh.http.client import send_request
-from quakemesh.protocol.roster import Roster
+from quakemesh.member.endpoint import MeshConfig
+from quakemesh.protocol.roster import Roster, read_roster
 from quakemesh.protocol.roster_transfer import LOST_ROSTER_PATH, ROSTER_BYTES_MAX, DeltaEncoder
+
+_DELETE_TIMEOUT_S = 1.0
 
 logger = logging.getLogger(__name__)
 
 
 class RosterOfferQueue:
-    """Holds one roster in memory until the registrar has answered, even after its replacement."""
+    """Holds one roster until the registrar has answered, even after its replacement or a restart."""
 
-    def __init__(self, registrar_url: str | None, retry_interval_s: float) -> None:
-        self._registrar_url = registrar_url
-        self._retry_interval_s = retry_interval_s
+    def __init__(self, config: MeshConfig) -> None:
+        self._config = config
+        self._registrar_url = config.registrar_url
+        self._retry_interval_s = config.roster_poll_interval_s
         self._roster: Roster | None = None
         self._is_pending = asyncio.Event()
 
     def compare_version(self, roster: Roster, published_version: int) -> None:
-        """A restored server is behind the rosters that it lacks, and then skips their versions."""
-        if self._registrar_url and self._roster is None and published_version - roster.version not in (0, 1):
-            self._roster = roster
-            self._is_pending.set()
+        if _may_be_lost(roster, published_version):
+            self._queue_roster(roster)
+
+    async def restore_offer(self) -> None:
+        """Queue the roster that `keep_replaced_roster` kept in an earlier boot."""
+        with contextlib.suppress(InputError, OSError):
+            path, network_key = _get_offer_file(self._config), self._config.network_key
+            self._queue_roster(await run_in_daemon_thread(partial(read_roster, path, network_key)))
 
     async def send_offers(self) -> None:
         while await self._is_pending.wait():
@@ -52,6 +62,30 @@ class RosterOfferQueue:
         else:
             self._roster = None
             self._is_pending.clear()
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(_DELETE_TIMEOUT_S):
+                    await run_in_daemon_thread(_get_offer_file(self._config).unlink)
+
+    def _queue_roster(self, roster: Roster) -> None:
+        if self._registrar_url and self._roster is None:
+            self._roster = roster
+            self._is_pending.set()
+
+
+def keep_replaced_roster(config: MeshConfig, current: Roster, published_version: int) -> None:
+    """Link the roster file to a second name before its replacement, unless an earlier one has that name."""
+    if config.registrar_url and _may_be_lost(current, published_version):
+        with contextlib.suppress(OSError):
+            _get_offer_file(config).hardlink_to(config.roster_file.resolve())
+
+
+def _may_be_lost(roster: Roster, published_version: int) -> bool:
+    """A restored server is behind the rosters that it lacks, and then skips their versions."""
+    return published_version - roster.version not in (0, 1)
+
+
+def _get_offer_file(config: MeshConfig) -> Path:
+    return config.roster_file.with_name(f"{config.roster_file.name}.offer")
 
 
 def _offer_roster(registrar_url: str, roster: Roster) -> None:

@@ -21,7 +21,7 @@ from quakemesh.http.client import send_request
 from quakemesh.member.endpoint import MeshConfig, MeshEndpoint
 from quakemesh.member.environment import Environment
 from quakemesh.member.memory import release_free_memory
-from quakemesh.member.roster_offer import RosterOfferQueue
+from quakemesh.member.roster_offer import RosterOfferQueue, keep_replaced_roster
 from quakemesh.protocol.keys import read_signing_key
 from quakemesh.protocol.roster import Roster, read_roster
 from quakemesh.protocol.roster_transfer import (
@@ -115,6 +115,7 @@ async def run_roster_sync(
     """
     updater = _RosterUpdater(config, endpoint, is_roster_saved)
     async with open_task_group() as tasks:
+        tasks.create_task(updater.offers.restore_offer())
         tasks.create_task(updater.offers.send_offers())
         tasks.create_task(updater.follow_peers())
         tasks.create_task(updater.save_rosters())
@@ -126,7 +127,7 @@ async def run_roster_sync(
 
 class _RosterUpdater:
     def __init__(self, config: MeshConfig, endpoint: MeshEndpoint, is_roster_saved: bool) -> None:
-        self.offers = RosterOfferQueue(config.registrar_url, config.roster_poll_interval_s)
+        self.offers = RosterOfferQueue(config)
         self.fatal_errors: asyncio.Queue[InputError] = asyncio.Queue()
         self._config = config
         self._endpoint = endpoint
@@ -293,4 +294,5 @@ def _store_roster(config: MeshConfig, blocks: Iterable[Block], current: Roster |
         roster = read_roster(temporary_path, config.network_key)
         if current is not None:
             current.verify_successor(roster)
+            keep_replaced_roster(config, current, roster.version)
     return roster

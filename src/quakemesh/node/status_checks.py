@@ -12,9 +12,8 @@ import msgspec
 
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.node.status import NodeStatus, fetch_status
-from quakemesh.protocol.health import Health
+from quakemesh.protocol.health import BACKLOG_COUNT_MAX, Health
 
-_BACKLOG_COUNT_MAX = 10
 _DISK_ADVICE = "Free some space or replace the storage card. Alerts still work, but picks are not saved."
 _CATALOG_ADVICE = "Check the internet connection and `catalog_url`. If both are right, tell the organizer."
 _REENROLL_ADVICE = "Once `backlog` shows 0 entries, stop it, move its directory aside and enroll it"
@@ -93,7 +92,7 @@ def _check_health(health: Health) -> list[Check]:
         (
             "backlog",
             "unknown" if health.backlog_count is None else f"{health.backlog_count} entries to upload",
-            (health.backlog_count or 0) <= _BACKLOG_COUNT_MAX,
+            (health.backlog_count or 0) <= BACKLOG_COUNT_MAX,
             f"{_CATALOG_ADVICE} The entries are kept until the catalog has them.",
         ),
     ]

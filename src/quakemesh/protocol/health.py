@@ -10,6 +10,8 @@ from quakemesh.protocol.picks import NodeIndex, SafeInteger, TimeMs
 UPSTREAM_PEER_COUNT_MAX = 16
 FAILURE_LENGTH_MAX = 400
 NOISE_M_S2_LIMIT = 1e6
+BACKLOG_COUNT_MAX = 10
+"""More undelivered entries are a problem, for `node status` and for the console."""
 ACTIVITY_ENTRY_COUNT_MAX = 8
 ACTIVITY_INTERVAL_S = 10.0
 """How often a node records on its disk that it is still running."""

@@ -8,6 +8,8 @@ import quakemesh
 from quakemesh.catalog.console import api
 from quakemesh.catalog.console.node_health import survey_health
 from quakemesh.catalog.database import open_database
+from quakemesh.node.status import NodeStatus
+from quakemesh.node.status_checks import check_status
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.health import Activity, Health
 from quakemesh.seismology.geometry import compute_distance_km
@@ -45,6 +47,15 @@ async def test_only_the_public_routes_answer_without_a_token_and_they_hold_no_po
         assert (await network.send_request(f"{path}?detailed=true"))[0] == 401
     _, body = await network.send_request("/console/nodes", token=OPERATOR_TOKEN)
     assert all(coordinate in body.decode() for coordinate in coordinates)
+
+
+@pytest.mark.parametrize(("backlog_count", "is_problem"), [(10, False), (11, True)])
+def test_console_and_node_status_agree_on_a_backlog(tmp_path, backlog_count, is_problem):
+    network, health = Network(tmp_path), Health(backlog_count=backlog_count)
+    network.ingest_health([0], health)
+    assert bool(survey_network(network, time.time()).problems["backlog"]) == is_problem
+    (check,) = (item for item in check_status(NodeStatus(health=health)) if item.name == "backlog")
+    assert (check.advice is not None) == is_problem
 
 
 async def test_each_problem_is_attributed_to_its_node(sqlite_network):

@@ -13,7 +13,7 @@ from quakemesh.catalog.console.partitions import find_partitions
 from quakemesh.catalog.node_store import NodeStatus, select_node_statuses
 from quakemesh.catalog.pick_store import count_picks_by_node
 from quakemesh.catalog.review.station_findings import select_station_findings
-from quakemesh.protocol.health import Health
+from quakemesh.protocol.health import BACKLOG_COUNT_MAX, Health
 from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.network_extent import NetworkExtent
 from quakemesh.seismology.residuals.comparison import StationFinding
@@ -41,7 +41,6 @@ Problem = Literal[
 ]
 
 CLOCK_OFFSET_S_MAX = 0.25
-BACKLOG_COUNT_MAX = 10
 PICK_COUNT_WINDOW_S = 3600.0
 
 # A node is noisy above both limits. The second keeps an aftershock sequence from flagging every node.
