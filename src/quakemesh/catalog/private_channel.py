@@ -3,6 +3,7 @@
 from ipaddress import IPv6Address, ip_address
 
 from aiohttp import web
+from yarl import URL
 
 
 def require_private_channel(request: web.Request) -> None:
@@ -17,6 +18,12 @@ def require_private_channel(request: web.Request) -> None:
             "that sets X-Forwarded-Proto and connects from a private address; behind another public "
             "proxy, it must append to that header"
         )
+
+
+def build_client_url(request: web.Request) -> URL:
+    """Return the URL that the client has used, if each proxy passes on `Host` and reports the scheme."""
+    first_schemes = [scheme.lower() for _, scheme in _list_forwarded_hops(request)[:1]]
+    return request.url.with_scheme("https") if first_schemes == ["https"] else request.url
 
 
 def _list_forwarded_hops(request: web.Request) -> list[tuple[str, str]]:

@@ -4,6 +4,7 @@ import threading
 import time
 from pathlib import Path
 
+import aiohttp
 import pytest
 from lxml import etree
 from msgspec.structs import replace
@@ -185,3 +186,18 @@ async def test_event_type_takes_wildcards_and_errors_have_the_standard_layout(sq
     ):
         body = (await network.send_request(path + query))[1]
         assert body.startswith(heading) and body.endswith(b"Service version:\n1.2.0\n")
+
+
+@pytest.mark.parametrize(
+    "path",
+    [
+        "/v1/feeds/all_day.geojson",
+        "/fdsnws/event/1/application.wadl",
+        "/fdsnws/dataselect/1/application.wadl",
+    ],
+)
+@pytest.mark.parametrize("schemes", ["https", "HTTPS, http"])
+async def test_links_have_the_scheme_that_a_proxy_reports(sqlite_network, path, schemes):
+    headers = {"Host": "quakes.example.org", "X-Forwarded-Proto": schemes}
+    async with aiohttp.request("GET", sqlite_network.url + path, headers=headers) as response:
+        assert '"https://quakes.example.org/' in await response.text()

@@ -14,6 +14,7 @@ from quakemesh.catalog.api.fdsn_parameters import encode_wadl
 from quakemesh.catalog.api.parameters import Parameters, Timestamp, parse_parameters
 from quakemesh.catalog.context import CATALOG
 from quakemesh.catalog.operators import DIGEST_CHALLENGE, require_operator
+from quakemesh.catalog.private_channel import build_client_url
 from quakemesh.catalog.quakeml import NETWORK_CODE
 from quakemesh.catalog.recording_store import select_byte_counts, select_segments
 from quakemesh.protocol.waveforms import Segment
@@ -52,7 +53,7 @@ async def get_version(_request: web.Request) -> web.Response:
 
 @routes.get(_BASE_PATH + "application.wadl")
 async def get_wadl(request: web.Request) -> web.Response:
-    body = encode_wadl(str(request.url.with_path(_BASE_PATH)), _QueryParameters, ["queryauth"])
+    body = encode_wadl(str(build_client_url(request).with_path(_BASE_PATH)), _QueryParameters, ["queryauth"])
     return web.Response(body=body, content_type="application/xml")
 
 

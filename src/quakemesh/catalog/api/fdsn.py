@@ -20,6 +20,7 @@ from quakemesh.catalog.event_store import (
 from quakemesh.catalog.events import Event
 from quakemesh.catalog.operators import require_operator
 from quakemesh.catalog.pick_store import PickQuery, select_picks
+from quakemesh.catalog.private_channel import build_client_url
 from quakemesh.catalog.quakeml import AGENCY_ID, MAGNITUDE_TYPE, EventDetail, encode_quakeml, get_event_type
 from quakemesh.formats.timestamps import format_time
 from quakemesh.seismology.geometry import KM_PER_DEGREE, compute_distance_km
@@ -41,7 +42,9 @@ async def get_version(_request: web.Request) -> web.Response:
 
 @routes.get(_BASE_PATH + "application.wadl")
 async def get_wadl(request: web.Request) -> web.Response:
-    body = encode_wadl(str(request.url.with_path(_BASE_PATH)), QueryParameters, ["catalogs", "contributors"])
+    body = encode_wadl(
+        str(build_client_url(request).with_path(_BASE_PATH)), QueryParameters, ["catalogs", "contributors"]
+    )
     return web.Response(body=body, content_type="application/xml")
 
 

@@ -11,6 +11,7 @@ from quakemesh.catalog.api.parameters import Parameters, parse_parameters
 from quakemesh.catalog.context import CATALOG
 from quakemesh.catalog.event_store import EventQuery, select_events
 from quakemesh.catalog.events import Event
+from quakemesh.catalog.private_channel import build_client_url
 from quakemesh.catalog.quakeml import AGENCY_ID, MAGNITUDE_TYPE, get_event_type
 
 _PERIODS_S = {"hour": 3600, "day": 86_400, "week": 7 * 86_400, "month": 30 * 86_400}
@@ -41,7 +42,7 @@ def build_geojson_response(request: web.Request, events: Sequence[Event]) -> web
     features = [_build_feature(request, event) for event in events]
     metadata = {
         "generated": round(time.time() * 1000),
-        "url": str(request.url),
+        "url": str(build_client_url(request)),
         "title": "quakemesh earthquakes",
         "api": "1.0",
         "count": len(features),
@@ -69,7 +70,7 @@ def _build_feature(request: web.Request, event: Event) -> dict[str, Any]:
             "title": f"M {solution.magnitude:.1f} - {place}",
             "time": round(solution.origin_time * 1000),
             "updated": round(event.updated_time * 1000),
-            "url": str(request.url.with_path(f"/v1/events/{event.event_id}")),
+            "url": str(build_client_url(request).with_path(f"/v1/events/{event.event_id}")),
             "status": "deleted" if event.alert.status == "cancelled" else "automatic",
             "type": get_event_type(event),
             "net": AGENCY_ID,
