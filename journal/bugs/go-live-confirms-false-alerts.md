@@ -7,7 +7,8 @@ counted as missed.
 
 **Cause:** The type and the depth of a reference event were ignored.
 
-**Fix:** Only types of earthquake are read, and depth below the crust adds to the distance.
+**Fix:** Only types of earthquake are read, and depth below the crust adds to the distance. For a missed quake, only depth beyond
+70 km does: the first fix also excused a felt quake at 65 km.
 
 **Cost:** None known.
 

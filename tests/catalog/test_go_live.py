@@ -97,12 +97,13 @@ async def test_alerts_are_scored_against_the_reference(sqlite_network, tmp_path)
         replace(quake, origin_time=start_time + 3000, magnitude=1.0),
         replace(quake, origin_time=start_time + 965, magnitude=2.0, depth_km=150),
         replace(quake, origin_time=start_time + 4000, magnitude=3.5, depth_km=150),
+        replace(quake, origin_time=start_time + 4500, magnitude=3.5, depth_km=65),
     ]
     write_geojson(tmp_path / "usgs.json", quakes)
     page, rows = await run_report(network, range(12), "--reference", tmp_path / "usgs.json")
     assert rows[0][1:] == ["confirmed", "quake", "M4.5", "M4.2 at 37.93, -122.11", "2.0 km", "2.0 s"]
     assert [row[1:3] for row in rows[1:3]] == [["false", "thunder"], ["missed", ""]]
-    assert "confirmed: 1, false: 1, missed: 1" in page
+    assert "confirmed: 1, false: 1, missed: 2" in page
     assert "background is 2 of their own picks" in page
     assert ["Generated M6", "1 of 1"] in [row[:2] for row in rows]
 

@@ -19,8 +19,10 @@ FELT_ACCELERATION_M_S2 = 0.06
 _DETECTABLE_ACCELERATION_M_S2 = 0.001
 _VELOCITY_KM_S_MAX, _VELOCITY_KM_S_MIN = 8.0, 3.0
 _TIME_TOLERANCE_S = 3.0
-# The attenuation relation describes crustal quakes, so only a greater depth adds distance.
+# The attenuation relation describes crustal quakes, so only the depth beyond a limit adds distance. A quake
+# below the crust can shake harder than that predicts, so only intermediate depths excuse a missing alert.
 _CRUSTAL_DEPTH_KM_MAX = 15.0
+_SHALLOW_DEPTH_KM_MAX = 70.0
 
 
 class Comparison(NamedTuple):
@@ -39,11 +41,15 @@ class Comparison(NamedTuple):
 def compare_events(record: NetworkRecord, quakes: Sequence[ReferenceQuake]) -> list[Comparison]:
     """Return every event, and each quake without one that should have been felt at a node, oldest first."""
     stations = StationTable.from_stations(record.stations)
-    accelerations = {quake: _predict_acceleration(stations, quake) for quake in quakes}
-    remaining = [quake for quake, value in accelerations.items() if value >= _DETECTABLE_ACCELERATION_M_S2]
+    accelerations = {quake: _predict_acceleration(stations, quake, _CRUSTAL_DEPTH_KM_MAX) for quake in quakes}
+    remaining = list(accelerations)
     comparisons = []
     for event in record.events:
-        matches = [quake for quake in remaining if _can_cause_event(quake, event)]
+        matches = [
+            quake
+            for quake in remaining
+            if accelerations[quake] >= _DETECTABLE_ACCELERATION_M_S2 and _can_cause_event(quake, event)
+        ]
         comparisons.append(
             Comparison(event, match := max(matches, key=accelerations.__getitem__, default=None))
         )
@@ -53,14 +59,14 @@ def compare_events(record: NetworkRecord, quakes: Sequence[ReferenceQuake]) -> l
         Comparison(None, quake)
         for quake in remaining
         if record.start_time <= quake.origin_time <= record.end_time
-        and accelerations[quake] >= FELT_ACCELERATION_M_S2
+        and _predict_acceleration(stations, quake, _SHALLOW_DEPTH_KM_MAX) >= FELT_ACCELERATION_M_S2
     )
     return sorted(comparisons, key=lambda comparison: comparison.origin_time)
 
 
-def _predict_acceleration(stations: StationTable, quake: ReferenceQuake) -> float:
+def _predict_acceleration(stations: StationTable, quake: ReferenceQuake, ignored_depth_km: float) -> float:
     distances_km = compute_distance_km(quake.latitude, quake.longitude, stations.latitude, stations.longitude)
-    distance_km = math.hypot(distances_km.min(), max(quake.depth_km - _CRUSTAL_DEPTH_KM_MAX, 0.0))
+    distance_km = math.hypot(distances_km.min(), max(quake.depth_km - ignored_depth_km, 0.0))
     return float(compute_peak_acceleration(S_HORIZONTAL_SOIL, quake.magnitude, distance_km))
 
 
