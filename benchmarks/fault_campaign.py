@@ -57,8 +57,17 @@ LATENCY_HEADINGS = {
     "heal_to_last_merge": "Healing to last merge, s",
     "heal_to_catalog_merge": "Healing to catalog merge, s",
 }
-# Starting 100 siren commands costs CPU time, so only the families that could repeat or lose one have them.
-SIREN_FAMILIES = ("committee-5/", "partition/", "failing-disk/", "disk/")
+# The verdicts that a case must exercise, by the start of its name.
+REQUIRED_VERDICTS = {
+    "built-in/noise": ("durable",),
+    "built-in/no-quorum": ("durable", "refusal"),
+    "no-quorum/": ("durable", "refusal"),
+    "backlog/": ("durable",),
+    "pick-age/": ("durable",),
+    "oldest-pick/stale": ("durable",),
+    "oldest-pick/fresh": ("durable", "quorum", "one_siren"),
+    "": ("durable", "quorum", "timely", "one_event", "no_missed_quake", "one_siren"),
+}
 
 
 def derive_seed(case_name: str, campaign_seed: int) -> int:
@@ -299,7 +308,7 @@ def run_case(name: str, scenario: Scenario, output_directory: Path, options: lis
     directory = output_directory / name
     directory.mkdir(parents=True, exist_ok=True)
     scenario_file = directory / "scenario.toml"
-    write_toml(scenario_file, replace(scenario, sirens=name.startswith(SIREN_FAMILIES)))
+    write_toml(scenario_file, replace(scenario, sirens=True))
     (directory / "report.json").unlink(missing_ok=True)
     command = [sys.executable, "-m", "quakemesh", "simulate", scenario_file, "--output", directory, *options]
     with (directory / "output.txt").open("w") as output:
@@ -327,6 +336,8 @@ def read_report(name: str, directories: list[Path]) -> Report:
         for key, value in {"error_count": 0, **expected}.items()
         if report[key] != value
     ]
+    required = next(names for prefix, names in REQUIRED_VERDICTS.items() if name.startswith(prefix))
+    failures += [f"nothing_checked={key}" for key in required if not report["verdicts"][key]["checked_count"]]
     return {**report, "passed": report["passed"] and not failures, "failures": failures}
 
 

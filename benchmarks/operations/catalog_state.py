@@ -2,12 +2,14 @@
 
 import csv
 import gzip
+import json
 from typing import NamedTuple
 
 import msgspec
 
 from quakemesh.catalog.client import fetch_event, fetch_events, fetch_picks
 from quakemesh.formats.timestamps import parse_time
+from quakemesh.http.client import send_request
 from quakemesh.simulation.checker.history import EventLookup, PickRecord
 
 ARCHIVE_DIRECTORY_NAME = "archive"
@@ -18,6 +20,7 @@ class CatalogState(NamedTuple):
     statuses: dict[str, str]
     lookups: dict[str, EventLookup]
     versions: set[tuple[str, int]]
+    unverified_records: list[dict]
 
 
 def fetch_state(pilot):
@@ -28,7 +31,18 @@ def fetch_state(pilot):
         statuses,
         msgspec.convert(events, dict[str, EventLookup]),
         {(item["event_id"], item["version"]) for event in events.values() for item in event["versions"]},
+        list(_fetch_unverified_records(pilot)),
     )
+
+
+def _fetch_unverified_records(pilot):
+    # Release 0.1.0 keeps no such records.
+    offset = 0 if "quakemesh_catalog_unverified_records" in pilot.catalog.fetch_text("/metrics") else None
+    while offset is not None:
+        url = f"{pilot.catalog.url}/v1/unverified-records?limit=1000&offset={offset}"
+        page = json.loads(send_request(url, None, 2**26, token=pilot.operator_token))
+        yield from page["records"]
+        offset = page["next_offset"]
 
 
 def fetch_all_picks(pilot):

@@ -1,20 +1,27 @@
 """What the documents promise an organizer, beyond the five promises that the checker judges."""
 
-import json
+import itertools
+import math
 import re
+
+import msgspec
 
 from benchmarks.operations.record import read_alerts, read_lines, read_soundings
 from quakemesh.catalog.client import fetch_events
 from quakemesh.formats.timestamps import format_time
-from quakemesh.http.client import send_request
+from quakemesh.protocol.picks import Pick
 from quakemesh.simulation.checker.verdict import Verdict
+from quakemesh.simulation.observations import convert_pick
 
 _DELIVERY_WINDOW_S = 5.0
+_BOOT_PICK_COUNT_MAX = 10_000
 _LATER_PICK_REASON = "it was made after its node's revocation"
 
 
 def check_operations(pilot, truth, deliveries, catalog):
     """Return a verdict for each promise. A check yields whether a case held, and the message if not."""
+    get_node_id = pilot.read_roster().get_node_id
+    picks = [convert_pick(pick, get_node_id) for pick in pilot.record.picks]
     checks = {
         "failed_command": check_commands(pilot),
         "failed_process": check_processes(pilot),
@@ -23,7 +30,11 @@ def check_operations(pilot, truth, deliveries, catalog):
         "missed_drill": check_drills(pilot, truth),
         "missed_cancellation": check_cancellations(pilot, truth),
         "shadow_warning": check_shadow_mode(pilot, catalog),
-        "unverified_record": check_unverified_records(pilot),
+        "unverified_record": check_unverified_records(pilot, catalog),
+        "discarded_pick": check_revoked_picks(
+            picks, pilot.record.revocation_times, catalog, truth.history.end_time
+        ),
+        "unlogged_pick": check_pick_logs(picks),
         "public_evidence": check_privacy(pilot),
         "missing_version": check_catalog_versions(deliveries, catalog),
     }
@@ -109,19 +120,35 @@ def check_shadow_mode(pilot, catalog):
         yield event_id in catalog.statuses, f"the catalog lacks event {event_id} of shadow mode"
 
 
-def check_unverified_records(pilot):
+def check_unverified_records(pilot, catalog):
     """The catalog verifies every upload, except the snapshots and later picks of revoked nodes."""
-    if "quakemesh_catalog_unverified_records" not in pilot.catalog.fetch_text("/metrics"):
-        return  # Release 0.1.0 keeps no such records.
-    url = f"{pilot.catalog.url}/v1/unverified-records?limit=1000"
     revoked_ids = {machine.name for machine in pilot.removed_machines}
     reasons = [
         (item["node_id"], item["kind"], item["reason"])
-        for item in json.loads(send_request(url, None, 2**24, token=pilot.operator_token))["records"]
+        for item in catalog.unverified_records
         if item["node_id"] not in revoked_ids
         or (item["kind"] != "snapshot" and item["reason"] != _LATER_PICK_REASON)
     ]
     yield not reasons, f"the catalog could not verify {reasons}"
+
+
+def check_revoked_picks(picks, revocation_times, catalog, end_time):
+    """The picks that a node makes after its revocation are kept, at least as unverified records."""
+    kept_keys = {pick.key for pick in catalog.picks} | {
+        (item["node_id"], msgspec.convert(item["record"], Pick).sequence)
+        for item in catalog.unverified_records
+        if item["kind"] == "pick"
+    }
+    for pick in picks:
+        if revocation_times.get(pick.node_id, math.inf) <= pick.arrival_time < end_time:
+            yield pick.key in kept_keys, f"the catalog has no record of pick {pick.key} of a revoked node"
+
+
+def check_pick_logs(picks):
+    """A node numbers the picks of one boot consecutively, so a gap in its log is a pick that it lost."""
+    for previous, key in itertools.pairwise(sorted(pick.key for pick in picks)):
+        if previous[0] == key[0] and key[1] - previous[1] < _BOOT_PICK_COUNT_MAX:
+            yield key[1] == previous[1] + 1, f"the log of {key[0]} has no pick between {previous} and {key}"
 
 
 def check_privacy(pilot):

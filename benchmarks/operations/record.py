@@ -64,7 +64,7 @@ class Record:
     exclusions: list = field(default_factory=list)
     """The exemptions in which a node's picks must not count: quarantines and revocations."""
     revocation_times: dict = field(default_factory=dict)
-    """When each node's `revoke` or `replace` began. Only its later picks may be missing from the catalog."""
+    """When each node's `revoke` or `replace` began. Only its later picks may stay unverified."""
     shadow_interval: tuple = (math.inf, math.inf)
     """Its quakes are not part of the `History`, because they must warn nobody."""
     cancelled_event_ids: list = field(default_factory=list)
@@ -85,11 +85,12 @@ class Record:
         """Return the time by which every member must use a roster version."""
         outages = [item for item in self.outages + self.roster_outages if item.member_id == CATALOG_ID]
         faults = History(stations=[], end_time=math.inf, outages=outages, partitions=self.partitions)
-        return (
-            Reachability(faults).find_heal_time(
-                [CATALOG_ID], self.placements, publication_time, ROSTER_SPREAD_S
-            )
-            + ROSTER_SPREAD_S
+        intervals = Reachability(faults).list_healthy_intervals(
+            [CATALOG_ID], self.placements, publication_time
+        )
+        return next(
+            (first + ROSTER_SPREAD_S for first, last in intervals if first + ROSTER_SPREAD_S <= last),
+            math.inf,
         )
 
     def is_in_shadow_mode(self, origin_time):
@@ -190,6 +191,11 @@ def build_history(pilot, deliveries, catalog, end_time):
             )
             for item in record.partitions
         ],
+        former_station_ids={
+            item.station_id: [former.station_id for former in items[:index]]
+            for items in record.placements.values()
+            for index, item in enumerate(items)
+        },
         subscriber_gateways={item.name: [gateway.name] for gateway, item in pilot.subscribers.items()},
         cancelled_event_ids=record.cancelled_event_ids,
         catalog_picks=list(map(record.assign_station, catalog.picks)),

@@ -17,9 +17,12 @@ from benchmarks.operations.record import build_history, list_deliveries
 from quakemesh.service import configure_logging
 from quakemesh.simulation.checker.check import check_history
 from quakemesh.simulation.checker.measurements import measure_latencies
+from quakemesh.simulation.checker.verdict import require_coverage
 
 _SETTLE_S = 65.0
 _CHECK_INTERVAL_S = 10.0
+_TRANSIENT_VERDICTS = ("no_old_roster", "no_missing_version", "no_discarded_pick")
+_REQUIRED_VERDICTS = ("durable", "quorum", "timely", "one_event", "no_missed_quake", "one_siren")
 
 
 class TrialSettings(msgspec.Struct):
@@ -41,9 +44,8 @@ async def check_pilot(pilot):
     history = await asyncio.to_thread(build_history, pilot, deliveries, catalog, end_time)
     result = await asyncio.to_thread(check_history, history)
     verdicts = await asyncio.to_thread(check_operations, pilot, result.truth, deliveries, catalog)
-    has_converged = (
-        result.has_converged and verdicts["no_old_roster"].passed and verdicts["no_missing_version"].passed
-    )
+    require_coverage(result.verdicts, _REQUIRED_VERDICTS)
+    has_converged = result.has_converged and all(verdicts[name].passed for name in _TRANSIENT_VERDICTS)
     return result.truth, result.verdicts | verdicts, has_converged
 
 

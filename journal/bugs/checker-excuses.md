@@ -1,44 +1,71 @@
 # The history checker excused broken promises
 
-**Found by:** an audit of the checks (by a model).
+**Found by:** an audit of the checks, and an independent review of the first repair (both by models). The reviewer read the source at
+f0a7e1c, and confirmed 18 of the 47 excuses of this file and [the operations campaign](operations-campaign-excuses.md).
 
-**Symptom:** A second ID passed after any outages of three committee members, even brief or successive ones. Receivers
-had no deadline, a node with any outage never had to be warned, and the 30 s limit was 30.5 s.
+**Symptom:** A lost pick, a false catalog event, a silent siren or an unwarned node could pass. The first repair also made two checks kinder.
 
 **Cause:** The first version of the checker made these allowances, and they were never narrowed.
 
-**Fix:**
+**Fix:** The first table. **Cost:** Every real-process case now runs sirens, which takes CPU time during its quake.
 
-- A majority must be out of reach for 0.2 s, which is under the shortest timeout. The age limit is 30 s.
-- A connected receiver is due 5 s after the first. Any other node or gateway is due after 10 s of connection in total.
-- In virtual time, an unwarned gateway fails like an unwarned node.
-- A flapping member is offline only while its link is down, and one that loses some peers never. One that can only
-  receive is due a regular alert.
-- A pick counts as true until 2 s after the S wave, not for 30 s.
-- Only a partition among the receiver and the issuers postpones a merge, and only a kill before its deadline excuses one.
+**Test:** `tests/checker/test_excuses.py` and `test_promises.py`.
 
-**Cost:** None.
+## Removed or narrowed
 
-**Test:** `tests/checker/test_promises.py`.
+The reviewer confirmed none of these.
+
+| Excuse | Now |
+|---|---|
+| Virtual runs hid each version that only revoked nodes received from every verdict. | Only linking ignores it, which the reviewer confirmed. |
+| The go-live report excused a missed quake by any depth over 15 km. | Only depth over 70 km does, as [the wrong report](go-live-confirms-false-alerts.md) needs. |
+| A virtual node's picks were dropped for 5 s after its start. | For 0.5 s. New nodes of `--operations` start up to 1 s before a quake, not 5.5 s. |
+| A pick on a lost disk could be missing after its upload. | It must be catalogued if a receipt for the whole log followed it. |
+| The catalog could have one extra event for each quake without an alert, by count. | Each must match its own such quake within 3 s of origin time. |
+| Version order began anew after a kill. | A restarted receiver may get its last version again. Only a lost disk excuses an older one. |
+| A kill within 0.5 s excused a silent siren. | Only if it follows every receipt, and the node cannot catch up before the expiry. |
+| A siren had no deadline and no age limit. | It is due 1 s after the receipt, and may not start after the alert has expired. |
+| Only four families of the real-process campaign had sirens. | All have. |
+| A brief fault restarted the 60 s for linking. | It only suspends them. |
+| Separate losses of the committee's majority were added up to the 0.2 s that excuse a second ID. | One loss must last that long. |
+| A connected receiver had 5 s after the first. | 2 s. |
+| A returning node was excused if the first receiver had been killed, or if it was quarantined or moving. | Any member that has the alert and no outage counts as its source. Only enrolling nodes are excused. |
+| A subscriber was excused by any fault of its gateways, and had no deadline after its own. | It is due once its gateway has caught up and it has had the time to reconnect. |
+| Gateways had to be warned only in virtual time. | Also on real processes. The operations campaign observes each through its own subscriber. |
+| Quakes under M4, or over 50 km away, needed no alert. | Any quake with a qualifying pick must alert within 1.5 s. |
+| Nodes within a radius of 1 km needed no alert. | They must alert for an M5 or more within 20 km of the hypocenter. |
+| A restarted node's pick did not qualify. | It does if it was saved before the kill, on a disk that survived. |
+| "One wave" was tested only for pairs. | One source must also explain the four arrivals, within the same 1 s. |
+| A verdict that checked nothing passed. | Each campaign on real processes fails a run that did not exercise its verdicts. `simulate` prints `none`, not `pass`. |
 
 ## Excuses that remain
 
-| Excuse | Reason |
-|---|---|
-| A member that cannot receive needs no warning. One that cannot send needs no emergency alert, and its picks and votes do not count. | It cannot probe the majority, and a lone node must not trust such a certificate. |
-| The picks of a member that cannot receive start no deadline. | The promise is for reachable neighbors. |
-| A second ID passes after a majority was out of reach for 0.2 s in total. | [Unavoidable](../../docs/consensus.md#when-a-second-id-is-unavoidable). |
-| Each outage of a receiver restarts its 60 s for a merge. A kill before the deadline excuses it, and resets version order and repeated warnings. | The new process does not have the first ID. The siren verdict covers repeats across restarts. |
-| A kill within 0.5 s of a siren, or a lost disk, excuses a repeat. | Running a command and recording that cannot be atomic. |
-| Quakes under M4, over 50 km away, or picked only within a radius of 1 km need no alert. | The detector cannot always tell them from noise. This narrows the promise, and the guarantees say so. |
-| Only true P picks of nodes that stay up for 1.5 s, and that fit one wave, start the deadline. | Others are not a reachable quorum. |
-| An alert leaves at its first receiver. Nothing fails on the S wave, or on whether a version sounds. | Those depend on the quake's depth and size. They are measured. |
-| A subscriber that was down until the expiry, and enrolling or quarantined nodes. | No first warning is allowed after the expiry, and those nodes are not full members. |
-| Three true picks of up to six make an alert true. | Noise can supply the rest: a known issue of the detector. |
-| One wave is checked in pairs. | It is the brief's condition. The false-alert verdict checks the cause. |
-| Drills skip the checks of evidence. | They have none. A real quake that is sent as a drill fails as missed. |
-| A pick on a lost disk may be missing, and one just before a kill may be unknown or unsaved. | The history does not record uploads, and a killed process may not have reported the pick. |
-| The refusal verdict counts dead nodes, and only lasting partitions. | The quorum verdict checks the evidence of every alert anyway. |
-| A verdict that checked nothing passes, and a lost host is unchecked. | Not every run exercises every promise. `checked_count` shows it. |
-| Virtual runs have no log, catalog, subscriber or siren, and at most two kinds of fault. | The campaigns with real processes have those parts. |
-| Virtual runs omit a version that only revoked nodes received. | No member can fetch it, so none can merge it. |
+| Excuse | Review | Why the promise cannot apply, or what is still unchecked |
+|---|---|---|
+| A receiver that is killed before linking is due need not see the link. | Confirmed | The process that held the duplicate is gone. |
+| A kill within 0.5 s of a siren, or a lost disk, excuses a repeat. | Confirmed | Running a command and recording that cannot be atomic. |
+| A pick does not qualify if its node fails within 1.5 s, or if it fits no wave. | Confirmed | Promise 3 needs reachable neighbors, and promise 2 one wave. |
+| An alert has left when its first receiver outside the committee has it. | Confirmed | Its departure was no later. |
+| A subscriber that was down until the expiry, and an enrolling node, need no warning. | Confirmed | No warning may start later, and the roster lacks that node. |
+| The 30 s apply to the first four picks. Drills have no evidence. | Confirmed | Those four trigger the alert. A real quake that is sent as a drill fails as missed. |
+| Quarantined, moving and enrolling nodes do not count toward an expected alert. | Confirmed | The roster excludes them, or has another position. |
+| A pick on a lost disk may be missing before its upload. One just before a kill may be unknown or unsaved. | Confirmed | There is no other copy, and promise 1 covers saved picks. |
+| Promise 5 counts dead nodes and only lasting partitions. | Confirmed | Picks can cross a shorter partition. Promise 2 checks all evidence. |
+| A member that cannot receive counts as offline. Gateways have no P arrival. | Confirmed | It completes no round trip, and they have no sensor. |
+| A second ID passes after the committee's majority was out of reach for 0.2 s, also through crashes or pauses. | Not confirmed | The others cannot tell this from a partition in which the majority has issued an ID, and promise 3 makes them alert ([proof](../../docs/consensus.md#when-a-second-id-is-unavoidable)). Nobody may be warned twice, and the IDs must be linked. |
+| A restarted receiver may name its warning after another ID of the quake. | Not confirmed | The name is local to a process. The siren verdict spans restarts. Virtual runs do not check this. |
+| A receiver with an outage is due after 10 s of contact, so one that returns in the last 10 s of an alert is excused. | Not confirmed | **Open.** Some time is needed, but less: see below. |
+| A member that cannot send need not act on an emergency alert. | Not confirmed | It cannot check that the majority is away. If it acted, four stolen keys would sound it. This is a tradeoff, not a proof. |
+| Only picks from 0.1 s before to 1 s after the true P wave qualify. | Not confirmed | A later one is not that wave's arrival within the tolerance of promise 2. An M4 must alert whatever was picked. |
+| Noise may be among the four picks, if three of the six are a quake's. | Not confirmed | Promise 2 asks for arrivals that are consistent with one wave, which is now checked with a common source. No node can know the cause of its pick. See below. |
+| No verdict covers the S wave, or whether a version alarms. | Not confirmed | No network can beat the S wave above a shallow quake. **Both are only measured**, in `alarms.csv`. |
+| With `--lost-host`, that host's members are unchecked. | Not confirmed | Their records do not exist. The command warns, and no reported campaign uses it. |
+| Virtual runs have no log, catalog, subscriber or siren. | Not confirmed | **A gap in coverage.** Only the campaigns on real processes check those. |
+| The consensus invariants use the product's `is_same_quake`, and excuse killed members and resets. | Not confirmed | They only add to the history checker, which judges every delivered ID against the true quakes. |
+| Percentiles omit absent alerts, and a virtual seed without a qualifying pick passes. | Not confirmed | An absent alert fails its seed, and a side without a quorum is a valid test of promise 5. Each percentile states its count. |
+
+## Tried
+
+- **A limit of 3 s for a returning receiver.** Seed 109 took 3.5 s, and in seed 2018 a node waited 9.2 s after a partition healed.
+- **Failing a true alert with two noise picks among its first four.** Of the first 133 recorded seeds, six have one (21640, 22994, 28039, 28377, 51132
+  and 1004751). Each such quorum fits one source, so it keeps promise 2. The virtual campaign counts them.

@@ -1,6 +1,6 @@
 # The operations campaign excused failures
 
-**Found by:** the reviewer of the checkers (a model).
+**Found by:** two reviewers of the checkers (models). The second read the source at f0a7e1c.
 
 | Excuse | Now |
 |---|---|
@@ -10,17 +10,22 @@
 | A node's warning ID was derived from the true quake. | Nodes log their own. |
 | New, moved and released nodes were exempt until 12.5 s had passed without a fault on any member. | Only a partition, or a catalog that no member reaches, extends the 12.5 s. |
 | Quakes paused while a committee member was replaced. | They continue. |
+| Picks made after `revoke` or `replace` began could be missing. | Each must be catalogued, or kept as an unverified record. |
+| A pick that was acknowledged but never written could not show. | A gap in the sequence numbers of one boot fails, and so does a cited pick that no log has. |
+| A trial could pass without exercising a verdict. | It fails. |
 
 These remain:
 
-| Excuse | Reason |
-|---|---|
-| A revoked node's liveness snapshots may stay unverified. | Its key may be stolen, and nobody else signs them. They are kept, and no promise covers them. |
-| The warning IDs of nodes on releases 0.1 and 0.2 are still derived. | They log none. Their sirens are checked. |
-| A kill is recorded at the signal and at the exit, and a healing is an interval. | The true instant is not observable from outside. |
-| A moved node is two stations. | The checker has fixed positions. Its sirens are checked across the move. |
-| Quakes within 5 s of shadow mode are left out. | None is played then: quakes pause for 12.5 s before it and 42.5 s after it. The margin covers the error of an origin time. |
-| A pick counts as saved when it is found in the log. | The unchanged node has no outside acknowledgement. `quakemesh simulate` checks that with a hook. |
-| The roster poll is 5 s, links have no delay, and quakes are M4.1 to M4.4. | These are the workload. The other campaigns cover delay and other magnitudes. |
+| Excuse | Review | Reason |
+|---|---|---|
+| A revoked node's liveness snapshots may stay unverified. | Confirmed | Its key may be stolen, and promise 1 covers picks. |
+| The warning IDs of nodes on releases 0.1 and 0.2 are derived. | Confirmed | They log none. Their sirens are checked. |
+| A kill is recorded at the signal and at the exit, and a healing is an interval. | Confirmed | The true instant is not observable from outside. |
+| A moved node is two stations. | Confirmed | The checker has fixed positions. Its sirens are checked across the move. |
+| Quakes within 5 s of shadow mode are left out. | Confirmed | None is played then, so a change of mode during a quake is untested here. |
+| The picks of new, moved and released nodes need not count for 12.5 s. | Confirmed | A roster needs time to spread. |
+| A partition, or a catalog that no member reaches, restarts those 12.5 s, even for a node that has the roster. | Not confirmed | Its pick counts only if the holders of the roles have that roster too, and any node can become one. Of these nodes, only a new one is also excused from being warned. |
+| The last picks of a boot cannot show as unwritten unless an alert cites them. | Not confirmed | The unchanged node has no outside acknowledgement. `quakemesh simulate` checks that with a hook. |
+| The roster poll is 5 s, links have no delay, and quakes are M4.1 to M4.4. | Not confirmed | **A gap in coverage.** The test machine's kernel lacks `netem`. The other campaigns have delay and other magnitudes, but not these commands. |
 
-**Test:** `python -m benchmarks.operations`
+**Test:** `tests/checker/test_operations_promises.py`, and `python -m benchmarks.operations`.

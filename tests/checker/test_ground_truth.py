@@ -2,6 +2,7 @@ import subprocess
 import sys
 
 import pytest
+from msgspec.structs import replace
 
 from quakemesh.simulation.checker.geometry import Geometry
 from quakemesh.simulation.checker.ground_truth import GroundTruth
@@ -64,7 +65,9 @@ def test_each_side_has_its_own_qualifying_pick():
     ],
 )
 def test_alert_is_expected_only_with_enough_neighbors(positions_km, expected):
-    assert GroundTruth(build_silent_history(positions_km)).quakes[0].expect_alert is expected
+    history = build_silent_history(positions_km)
+    history.quakes = [replace(history.quakes[0], magnitude=4.5)]
+    assert GroundTruth(history).quakes[0].expect_alert is expected
 
 
 def test_latencies_are_measured_from_ground_truth():

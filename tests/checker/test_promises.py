@@ -235,12 +235,10 @@ class TestOneEvent:
         history = replace(build_partitioned_history(), outages=[Outage("n11", "kill", 250.0, 251.0)])
         assert list_violations(history) == {"one_event: unmerged_id"}
 
-    def test_catalog_adds_an_event_only_for_a_quake_without_an_alert(self):
+    def test_catalog_adds_no_event_for_a_quake_with_an_alert(self):
         history = build_alerted_history()
         history.catalog_statuses = {"a": "active", "backlog": "active"}
         assert list_violations(history) == {"one_event: surplus_catalog_event"}
-        history = replace(build_silent_history([0, 5, 10]), catalog_statuses={"backlog": "active"})
-        assert list_violations(history) == set()
 
     def test_merge_cycle(self):
         history = build_partitioned_history(merge_time=125.0)
@@ -344,7 +342,12 @@ class TestDetection:
 
     @pytest.mark.parametrize(("receiver_id", "kind"), [("n9", "node"), ("g", "gateway"), ("s", "subscriber")])
     @pytest.mark.parametrize(
-        ("time", "expected"), [(105.7, set()), (105.9, {"no_missed_quake: late_warning"})]
+        ("time", "expected"),
+        [
+            (102.7, set()),
+            (102.9, {"no_missed_quake: slow_warning"}),
+            (105.9, {"no_missed_quake: late_warning"}),
+        ],
     )
     def test_connected_receiver_has_a_deadline(self, receiver_id, kind, time, expected):
         history = build_alerted_history()

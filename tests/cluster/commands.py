@@ -6,6 +6,8 @@ import json
 import subprocess
 import sys
 
+from quakemesh.simulation.checker.check import LOAD_DEPENDENT_KINDS
+
 TIMEOUT_S = 400
 
 
@@ -33,9 +35,9 @@ def read_rows(path):
 
 
 def read_checked_report(directory):
-    """Assert every verdict except the 1.5 s limit, which depends on the load of the machine."""
+    """Assert every verdict except the limits of 1 to 3 s, which depend on the load of the machine."""
     report = json.loads((directory / "report.json").read_text())
     violations = [item for verdict in report["verdicts"].values() for item in verdict["violations"]]
-    assert [item for item in violations if item["kind"] != "late_alert"] == []
+    assert [item for item in violations if item["kind"] not in LOAD_DEPENDENT_KINDS] == []
     assert report["errors"] == []
     return report

@@ -20,6 +20,8 @@ _LATENCY_LABELS = {
 def exit_with_report(report: Report, output_directory: Path) -> NoReturn:
     for name, verdict in report["verdicts"].items():
         outcome = typer.style("pass", fg="green") if verdict.passed else typer.style("FAIL", fg="red")
+        if verdict.passed and not verdict.checked_count:
+            outcome = "none"
         typer.echo(f"{outcome}  {name} ({verdict.checked_count} checked)")
         for kind, count in verdict.violation_counts.items():
             example = next(violation for violation in verdict.violations if violation.kind == kind)

@@ -1,8 +1,12 @@
 """Promise 4 at the catalog: it has each event's last status, and any ID of a quake finds the survivor."""
 
+import math
+
 from quakemesh.simulation.checker.ground_truth import GroundTruth, get_latest_versions
 from quakemesh.simulation.checker.history import AlertRecord, EventLookup
 from quakemesh.simulation.checker.verdict import Verdict
+
+_ORIGIN_ERROR_S_MAX = 3.0
 
 
 def check_catalog_events(truth: GroundTruth, verdict: Verdict) -> None:
@@ -16,16 +20,24 @@ def check_catalog_events(truth: GroundTruth, verdict: Verdict) -> None:
 
 
 def _check_catalog_only_events(truth: GroundTruth, verdict: Verdict) -> None:
-    """The catalog may add one event for each quake that had no alert."""
+    """The catalog may add one event for each quake that had no alert, at that quake's origin time."""
     delivered_ids = {receipt.alert.event_id for receipt in truth.history.receipts}
-    event_ids = [
-        event_id
+    origin_times = sorted(quake.quake.origin_time for quake in truth.quakes if not quake.event_ids)
+    events = [
+        (_get_origin_time((truth.history.catalog_lookups or {}).get(event_id)), event_id)
         for event_id, status in (truth.history.catalog_statuses or {}).items()
         if status == "active" and event_id not in delivered_ids
     ]
-    if len(event_ids) > (quake_count := sum(not quake.event_ids for quake in truth.quakes)):
-        message = f"only the catalog has the events {event_ids}, and {quake_count} quakes had no alert"
-        verdict.add_violation("surplus_catalog_event", message)
+    for event_time, event_id in sorted(events):
+        if matches := [time for time in origin_times if abs(time - event_time) <= _ORIGIN_ERROR_S_MAX]:
+            origin_times.remove(matches[0])
+        else:
+            message = f"only the catalog has event {event_id}, and no quake without an alert explains it"
+            verdict.add_violation("surplus_catalog_event", message)
+
+
+def _get_origin_time(lookup: EventLookup | None) -> float:
+    return lookup.origin_time.timestamp() if lookup and lookup.origin_time else math.inf
 
 
 def _check_statuses(latest: dict[str, AlertRecord], statuses: dict[str, str], verdict: Verdict) -> None:

@@ -50,7 +50,7 @@ def check_durability(truth: GroundTruth) -> Verdict:
             continue
         verdict.checked_count += 1
         if observed.pick.key not in catalog_counts and not any(
-            loss.start_time <= observed.saved_time <= loss.end_time
+            max(loss.start_time, loss.upload_time) <= observed.saved_time <= loss.end_time
             for loss in disk_losses[observed.pick.node_id]
         ):
             verdict.add_violation("missing_pick", f"saved pick {observed.pick.key} is not in the catalog")

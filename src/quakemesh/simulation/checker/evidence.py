@@ -18,7 +18,7 @@ def is_quorum(geometry: Geometry, picks: Sequence[PickRecord]) -> bool:
         for pick in picks
         if pick.node_id in geometry.node_indexes
     }
-    return geometry.has_quorum(list(arrivals), arrivals)
+    return geometry.has_quorum(list(arrivals), arrivals) and geometry.has_common_source(arrivals)
 
 
 def check_quorum(truth: GroundTruth) -> Verdict:

@@ -1,6 +1,7 @@
 """The geometry of promise 2. It deliberately shares no code with the detector that it judges."""
 
 from collections.abc import Mapping, Sequence
+from itertools import product
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -17,6 +18,11 @@ _ENCLOSING_CIRCLE_ITERATION_COUNT = 300
 _P_VELOCITY_KM_S = 6.0
 # Real arrivals scatter by up to 0.5 s either way about a uniform crust.
 _ARRIVAL_DIFFERENCE_TOLERANCE_S = 1.0
+_GRID_OFFSETS_KM = np.sinh(np.linspace(-7, 7, 21))
+_SOURCE_GRID_KM = np.array(list(product(_GRID_OFFSETS_KM, repeat=3)))
+_SEARCH_START_COUNT = 32
+_SEARCH_STEPS = np.array(list(product(np.linspace(-1, 1, 5), repeat=3)))
+_SEARCH_STEP_SCALES = np.geomspace(0.5, 0.001, 30)
 
 ArrivalTimes = Mapping[int, float] | None
 """The times, by node, that must fit one wave. With None, only nodes, sites and distances count."""
@@ -68,6 +74,28 @@ class Geometry:
 
     def has_quorum(self, nodes: Sequence[int], arrival_times: ArrivalTimes = None) -> bool:
         return any(self.find_quorum(node, nodes[:count], arrival_times) for count, node in enumerate(nodes))
+
+    def has_common_source(self, arrival_times: Mapping[int, float]) -> bool:
+        """Return whether one source explains all `arrival_times`, which each pair alone does not show."""
+        positions_km = self.positions_km[list(arrival_times)]
+        times = np.array(list(arrival_times.values()))
+        center_km = positions_km.mean(axis=0)
+
+        def measure_spread_s(sources_km: FloatArray) -> FloatArray:
+            distances_km = compute_distances_km(center_km + sources_km[..., None, :], positions_km)
+            return np.asarray(np.ptp(times - times[0] - distances_km / _P_VELOCITY_KM_S, axis=-1))
+
+        # Search around each of the best sources of a coarse grid, in ever smaller steps.
+        sources_km = _SOURCE_GRID_KM[measure_spread_s(_SOURCE_GRID_KM).argsort()[:_SEARCH_START_COUNT]]
+        for scale in _SEARCH_STEP_SCALES:
+            if measure_spread_s(sources_km).min() <= _ARRIVAL_DIFFERENCE_TOLERANCE_S:
+                return True
+            steps_km = scale * (1 + np.linalg.norm(sources_km, axis=-1))[:, None, None] * _SEARCH_STEPS
+            neighbors_km = sources_km[:, None] + steps_km
+            sources_km = neighbors_km[
+                np.arange(len(sources_km)), measure_spread_s(neighbors_km).argmin(axis=1)
+            ]
+        return False
 
     def exceeds_noise_footprint(self, quorum: Sequence[int], candidates: Sequence[int]) -> bool:
         """Return whether `quorum` and the `candidates` that could join it fit in no noise footprint."""

@@ -5,6 +5,9 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import compress
+
+import numpy as np
 
 from quakemesh.simulation.checker.geometry import Geometry, compute_distances_km, compute_positions_km
 from quakemesh.simulation.checker.history import (
@@ -22,6 +25,8 @@ ALERT_LATENCY_S_MAX = 1.5
 EXPECTED_MAGNITUDE_MIN = 4.0
 EXPECTED_DISTANCE_KM_MAX = 50.0
 
+# Such a quake shakes a node with about 0.3 m/s² or more, within this time of its P wave.
+_STRONG_MAGNITUDE_MIN, _STRONG_DISTANCE_KM_MAX, _STRONG_SHAKING_DELAY_S_MAX = 5.0, 20.0, 10.0
 # A pick within these offsets from the true P arrival at its node is a true P pick.
 _P_WINDOW_S = (-0.1, 1.0)
 # A quake explains the picks from this offset from its P arrival to this offset from its S arrival.
@@ -157,16 +162,33 @@ class GroundTruth:
             for node, time in enumerate(quake.p_arrival_times)
             if (observed := self.find_pick(node, time + _P_WINDOW_S[0], time + _P_WINDOW_S[1]))
         }
-        epicenter_km = compute_positions_km(quake.latitude, quake.longitude)
-        is_near = compute_distances_km(self.geometry.positions_km, epicenter_km) <= EXPECTED_DISTANCE_KM_MAX
-        near_arrivals = {node: time for node, time in enumerate(quake.p_arrival_times) if is_near[node]}
-        expect_alert = quake.magnitude >= EXPECTED_MAGNITUDE_MIN and any(self._qualify_sides(near_arrivals))
         pick_times = {node: observed.true_arrival_time for node, observed in p_picks.items()}
         qualifications = list(self._qualify_sides(pick_times))
+        expect_alert = bool(qualifications) or self._must_be_picked(quake)
         return QuakeTruth(quake, min(quake.p_arrival_times), expect_alert, p_picks, qualifications)
 
+    def _must_be_picked(self, quake: TrueQuake) -> bool:
+        """Return whether `quake` must alert, whichever picks its nodes made."""
+        epicenter_km = compute_positions_km(quake.latitude, quake.longitude)
+        distances_km = compute_distances_km(self.geometry.positions_km, epicenter_km)
+
+        def select_arrivals(is_selected: Iterable[bool]) -> dict[int, float]:
+            return dict(compress(enumerate(quake.p_arrival_times), is_selected))
+
+        near_arrivals = select_arrivals(distances_km <= EXPECTED_DISTANCE_KM_MAX)
+        if quake.magnitude >= EXPECTED_MAGNITUDE_MIN and any(self._qualify_sides(near_arrivals)):
+            return True
+        # Local noise cannot imitate strong shaking, so even a compact group must alert once it has seen that.
+        strong_arrivals = select_arrivals(np.hypot(distances_km, quake.depth_km) <= _STRONG_DISTANCE_KM_MAX)
+        return quake.magnitude >= _STRONG_MAGNITUDE_MIN and any(
+            self._qualify_sides(strong_arrivals, _STRONG_SHAKING_DELAY_S_MAX, allows_compact=True)
+        )
+
     def _qualify_sides(
-        self, arrival_times: Mapping[int, float], stable_s: float = ALERT_LATENCY_S_MAX
+        self,
+        arrival_times: Mapping[int, float],
+        stable_s: float = ALERT_LATENCY_S_MAX,
+        allows_compact: bool = False,
     ) -> Iterator[Qualification]:
         """Yield each side's first arrival that completes a quorum which stays connected for `stable_s`."""
         node_ids = self.geometry.node_ids
@@ -187,8 +209,9 @@ class GroundTruth:
             is_reachable = partial(self._stays_reachable, arrival_times, time, deadline)
             arrived = side_nodes[side][: bisect_right(side_nodes[side], time, key=arrival_times.__getitem__)]
             quorum = self.geometry.find_quorum(node, list(filter(is_reachable, arrived)), arrival_times)
-            if quorum is not None and self.geometry.exceeds_noise_footprint(
-                quorum, list(filter(is_reachable, side_nodes[side]))
+            if quorum is not None and (
+                allows_compact
+                or self.geometry.exceeds_noise_footprint(quorum, list(filter(is_reachable, side_nodes[side])))
             ):
                 qualified_sides.add(side)
                 yield Qualification(side, node, time)
@@ -196,9 +219,22 @@ class GroundTruth:
     def _stays_reachable(
         self, arrival_times: Mapping[int, float], time: float, deadline: float, node: int
     ) -> bool:
-        """A node that has reconnected before `time` still holds its pick. One that has restarted does not."""
-        get_outages = partial(self.reachability.get_outages, self.geometry.node_ids[node])
-        return not get_outages(time, deadline) and not get_outages(arrival_times[node], time, ("kill",))
+        """A node that has returned before `time` still holds its pick, unless a kill destroyed that."""
+        node_id, arrival_time = self.geometry.node_ids[node], arrival_times[node]
+        if self.reachability.get_outages(node_id, time, deadline):
+            return False
+        if not (kills := self.reachability.get_outages(node_id, arrival_time, time, ("kill",))):
+            return True
+        observed = self.find_pick(node, arrival_time, arrival_time)
+        return (
+            observed is not None
+            and observed.saved_time is not None
+            and all(observed.saved_time < kill.start_time for kill in kills)
+            and not any(
+                loss.node_id == node_id and arrival_time <= loss.end_time <= time
+                for loss in self.history.disk_losses
+            )
+        )
 
     def _group_by_side(
         self, nodes: Sequence[int], start_time: float, end_time: float

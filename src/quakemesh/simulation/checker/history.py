@@ -3,6 +3,8 @@
 Times are Unix seconds on the true clock unless a field says otherwise. A *member* is a node or a gateway.
 """
 
+import math
+from datetime import datetime
 from typing import Literal
 
 import msgspec
@@ -101,6 +103,7 @@ class EventLookup(msgspec.Struct, frozen=True):
     linked_event_ids: tuple[str, ...] = ()
     refined: bool = False
     pick_count: int = 0
+    origin_time: datetime | None = None
 
 
 class Outage(msgspec.Struct, frozen=True):
@@ -133,11 +136,15 @@ class Partition(msgspec.Struct, frozen=True):
 
 
 class DiskLoss(msgspec.Struct, frozen=True):
-    """What `node_id` wrote between `start_time` and `end_time` was destroyed at `end_time`."""
+    """What `node_id` wrote between `start_time` and `end_time` was destroyed at `end_time`.
+
+    The catalog had acknowledged every pick that was saved before `upload_time`.
+    """
 
     node_id: str
     start_time: float
     end_time: float
+    upload_time: float = -math.inf
 
 
 class History(msgspec.Struct, kw_only=True):
@@ -157,6 +164,10 @@ class History(msgspec.Struct, kw_only=True):
     exemptions: list[Exemption] = msgspec.field(default_factory=list)
     partitions: list[Partition] = msgspec.field(default_factory=list)
     disk_losses: list[DiskLoss] = msgspec.field(default_factory=list)
+    revocation_times: dict[str, float] = msgspec.field(default_factory=dict)
+    """From when the other members may refuse each revoked node, which can keep running on its old roster."""
+    former_station_ids: dict[str, list[str]] = msgspec.field(default_factory=dict)
+    """A node that has moved is one station for each position. These are the earlier ones of each station."""
     gateway_ids: list[str] = msgspec.field(default_factory=list)
     """The gateways whose deliveries are all in `receipts`."""
     subscriber_gateways: dict[str, list[str]] = msgspec.field(default_factory=dict)

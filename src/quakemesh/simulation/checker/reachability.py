@@ -79,15 +79,14 @@ class Reachability:
     def measure_majority_loss_s(
         self, member_ids: Collection[str], source_id: str, start_time: float, end_time: float
     ) -> float:
-        """Return for how much of the interval `source_id` could reach no majority of `member_ids`."""
-        loss_s = 0.0
+        """Return the longest subinterval in which `source_id` reached no majority of `member_ids`."""
+        loss_s = longest_loss_s = 0.0
         for first, last in self._split_interval(member_ids, start_time, end_time):
             time = (first + last) / 2
-            if 2 * sum(self.is_reachable(item, source_id, time, time) for item in member_ids) <= len(
-                member_ids
-            ):
-                loss_s += last - first
-        return loss_s
+            reachable_count = sum(self.is_reachable(item, source_id, time, time) for item in member_ids)
+            loss_s = 0.0 if 2 * reachable_count > len(member_ids) else loss_s + last - first
+            longest_loss_s = max(longest_loss_s, loss_s)
+        return longest_loss_s
 
     def find_contact_time(
         self, member_id: str, source_id: str, start_time: float, end_time: float, duration_s: float
@@ -117,10 +116,10 @@ class Reachability:
             outage.kind == "kill" and outage.start_time < time for outage in self._outages.get(member_id, ())
         )
 
-    def find_heal_time(
-        self, member_ids: Collection[str], peer_ids: Collection[str], start_time: float, stable_s: float
-    ) -> float:
-        """Return the first time from `start_time` that begins `stable_s` without a relevant fault.
+    def list_healthy_intervals(
+        self, member_ids: Collection[str], peer_ids: Collection[str], start_time: float
+    ) -> list[tuple[float, float]]:
+        """Return the intervals from `start_time` without a relevant fault. The last one ends at infinity.
 
         That is an outage of one of `member_ids`, or a partition among them and `peer_ids`.
         """
@@ -131,11 +130,12 @@ class Reachability:
         ]
         for member_id in member_ids:
             faults += [(outage.start_time, outage.end_time) for outage in self._outages.get(member_id, ())]
-        heal_time = start_time
+        intervals = []
         for fault_start_time, fault_end_time in sorted(faults):
-            if fault_start_time < heal_time + stable_s:
-                heal_time = max(heal_time, fault_end_time)
-        return heal_time
+            if fault_start_time > start_time:
+                intervals.append((start_time, fault_start_time))
+            start_time = max(start_time, fault_end_time)
+        return [*intervals, (start_time, math.inf)]
 
     def _split_interval(
         self, member_ids: Collection[str], start_time: float, end_time: float

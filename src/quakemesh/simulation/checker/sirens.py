@@ -1,13 +1,19 @@
 """The siren of each warned node sounds once for a quake, also if the node restarts."""
 
+import math
 from collections import defaultdict
 from itertools import pairwise
 
-from quakemesh.simulation.checker.ground_truth import GroundTruth
+from quakemesh.simulation.checker.detection import find_catch_up_deadline, list_alert_holders
+from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
+from quakemesh.simulation.checker.history import Receipt, Sounding
+from quakemesh.simulation.checker.timeliness import PICK_AGE_S_MAX
 from quakemesh.simulation.checker.verdict import Verdict
 
 # A node needs this long to start its siren, and again to record that it did.
 _ACTION_DELAY_S_MAX = 0.5
+# A siren can also wait this long for a cancel command.
+_SIREN_DELAY_S_MAX = 2 * _ACTION_DELAY_S_MAX
 
 
 def check_sirens(truth: GroundTruth) -> Verdict:
@@ -15,19 +21,62 @@ def check_sirens(truth: GroundTruth) -> Verdict:
     if (soundings := truth.history.soundings) is None:
         return verdict
     for quake in truth.quakes:
-        sound_times = defaultdict(list)
-        for sounding in soundings:
-            if sounding.event_id in quake.event_ids:
-                sound_times[sounding.node_id].append(sounding.time)
-        for node_id, warning_time in quake.get_warning_times("node").items():
-            verdict.checked_count += 1
-            times = sorted(sound_times[node_id])
-            if not times and not _was_killed_after(truth, node_id, warning_time):
-                verdict.add_violation("silent_siren", f"{node_id} did not sound for {quake.event_ids}")
-            if not all(_has_lost_history(truth, node_id, *pair) for pair in pairwise(times)):
-                message = f"{node_id} sounded {len(times)} times for {quake.event_ids}"
-                verdict.add_violation("repeated_siren", message)
+        _check_quake(truth, quake, [item for item in soundings if item.event_id in quake.event_ids], verdict)
     return verdict
+
+
+def _check_quake(truth: GroundTruth, quake: QuakeTruth, soundings: list[Sounding], verdict: Verdict) -> None:
+    sound_times, warnings = defaultdict(list), defaultdict(list)
+    for sounding in soundings:
+        sound_times[sounding.node_id].append(sounding.time)
+    for receipt in quake.receipts:
+        if receipt.receiver_kind == "node" and receipt.alert.status == "active":
+            warnings[receipt.receiver_id].append(receipt)
+    expiry_time = _find_expiry_time(truth, quake)
+    for node_id in dict.fromkeys((*warnings, *sound_times)):
+        verdict.checked_count += 1
+        times, receipts = sorted(sound_times[node_id]), warnings[node_id]
+        if not times and _must_sound(truth, quake, receipts):
+            verdict.add_violation("silent_siren", f"{node_id} did not sound for {quake.event_ids}")
+        if times and times[0] > _find_siren_deadline(truth, receipts):
+            delay_s = times[0] - receipts[0].received_time
+            message = f"{node_id} sounded for {quake.event_ids} {delay_s:.1f} s after its warning"
+            verdict.add_violation("late_siren", message)
+        if times and times[-1] > expiry_time + _ACTION_DELAY_S_MAX:
+            message = f"{node_id} sounded for {quake.event_ids} on picks over {PICK_AGE_S_MAX:g} s old"
+            verdict.add_violation("stale_siren", message)
+        if not all(_has_lost_history(truth, node_id, *pair) for pair in pairwise(times)):
+            message = f"{node_id} sounded {len(times)} times for {quake.event_ids}"
+            verdict.add_violation("repeated_siren", message)
+
+
+def _must_sound(truth: GroundTruth, quake: QuakeTruth, receipts: list[Receipt]) -> bool:
+    """Kills excuse silence only if one followed each receipt, and the node could not catch up afterwards."""
+    node_id = receipts[0].receiver_id
+    if not all(_was_killed_after(truth, node_id, receipt.received_time) for receipt in receipts):
+        return True
+    start_time = receipts[-1].received_time + _ACTION_DELAY_S_MAX
+    return (
+        find_catch_up_deadline(truth, quake, list_alert_holders(truth, quake), node_id, start_time) < math.inf
+    )
+
+
+def _find_siren_deadline(truth: GroundTruth, receipts: list[Receipt]) -> float:
+    """Return the end of the delay after the first of `receipts` that no kill or pause followed."""
+    for receipt in receipts:
+        deadline = receipt.received_time + _SIREN_DELAY_S_MAX
+        if not truth.reachability.get_outages(
+            receipt.receiver_id, receipt.received_time, deadline, ("kill", "pause")
+        ):
+            return deadline
+    return math.inf
+
+
+def _find_expiry_time(truth: GroundTruth, quake: QuakeTruth) -> float:
+    """Return when the last version expired, of those that have evidence."""
+    quorums = {receipt.alert.quorum for receipt in quake.receipts} - {()}
+    pick_times = (min(map(truth.get_true_arrival_time, quorum)) for quorum in quorums)
+    return max(pick_times, default=math.inf) + PICK_AGE_S_MAX
 
 
 def _was_killed_after(truth: GroundTruth, node_id: str, time: float) -> bool:

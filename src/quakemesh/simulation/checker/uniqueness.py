@@ -34,9 +34,8 @@ def check_uniqueness(truth: GroundTruth) -> Verdict:
 
 
 def measure_merge_delays(truth: GroundTruth, quake: QuakeTruth) -> dict[str, float]:
-    """Return the seconds from healing until each receiver of a duplicate ID saw it merged, or infinity."""
-    reachability = truth.reachability
-    if not (duplicate_ids := _find_duplicate_ids(quake)):
+    """Return the seconds without a fault until each receiver of a duplicate ID saw it merged, or infinity."""
+    if not (duplicate_ids := _find_duplicate_ids(truth, quake)):
         return {}
     active_times: dict[tuple[str, str], float] = {}
     merged_times: dict[tuple[str, str], float] = {}
@@ -49,28 +48,48 @@ def measure_merge_delays(truth: GroundTruth, quake: QuakeTruth) -> dict[str, flo
     delays_s: dict[str, float] = {}
     for key, active_time in active_times.items():
         receiver_id, merged_time = key[0], merged_times.get(key, math.inf)
-        heal_time = _find_heal_time(truth, quake, receiver_id)
-        due_time = min(merged_time, heal_time + MERGE_DELAY_S_MAX)
-        has_lost_memory = reachability.get_outages(receiver_id, active_time, due_time, ("kill",))
-        if heal_time < truth.history.end_time and not has_lost_memory:
-            delays_s[receiver_id] = max(delays_s.get(receiver_id, 0.0), merged_time - heal_time)
+        intervals = _list_healed_intervals(truth, quake, receiver_id)
+        if not _measure_overlap_s(intervals, truth.history.end_time):
+            continue
+        kills = truth.reachability.get_outages(receiver_id, active_time, merged_time, ("kill",))
+        if all(_measure_overlap_s(intervals, kill.start_time) >= MERGE_DELAY_S_MAX for kill in kills):
+            delay_s = math.inf if merged_time == math.inf else _measure_overlap_s(intervals, merged_time)
+            delays_s[receiver_id] = max(delays_s.get(receiver_id, 0.0), delay_s)
     return delays_s
 
 
 def measure_catalog_merge_delay(truth: GroundTruth, quake: QuakeTruth) -> float | None:
-    """Return the seconds from healing until the catalog's last merge of a duplicate ID, if it had any."""
+    """Return the seconds without a fault until the catalog's last merge of a duplicate ID, if it had any."""
     merge_times = truth.history.catalog_merge_times
-    if not (merged_ids := _find_duplicate_ids(quake) & merge_times.keys()):
+    if not (merged_ids := _find_duplicate_ids(truth, quake) & merge_times.keys()):
         return None
     last_merge_time = max(merge_times[event_id] for event_id in merged_ids)
-    return max(0.0, last_merge_time - _find_heal_time(truth, quake, CATALOG_ID))
+    return _measure_overlap_s(_list_healed_intervals(truth, quake, CATALOG_ID), last_merge_time)
 
 
-def _find_duplicate_ids(quake: QuakeTruth) -> set[str]:
-    return set(quake.event_ids) - set(_list_unmerged_ids(quake)[:1])
+def _measure_overlap_s(intervals: list[tuple[float, float]], end_time: float) -> float:
+    return sum((min(last, end_time) - first for first, last in intervals if first < end_time), 0.0)
 
 
-def _find_heal_time(truth: GroundTruth, quake: QuakeTruth, receiver_id: str) -> float:
+def _get_linkable_versions(truth: GroundTruth, quake: QuakeTruth) -> dict[str, AlertRecord]:
+    """Return each ID's latest version that reached the network. What only revoked nodes hold has not."""
+    revocation_times = truth.history.revocation_times
+    return get_latest_versions(
+        receipt
+        for receipt in quake.receipts
+        if receipt.received_time < revocation_times.get(receipt.receiver_id, math.inf)
+    )
+
+
+def _find_duplicate_ids(truth: GroundTruth, quake: QuakeTruth) -> set[str]:
+    latest = _get_linkable_versions(truth, quake)
+    return set(latest) - set([event_id for event_id, alert in latest.items() if alert.status != "merged"][:1])
+
+
+def _list_healed_intervals(
+    truth: GroundTruth, quake: QuakeTruth, receiver_id: str
+) -> list[tuple[float, float]]:
+    """A further fault suspends the time for a merge, and does not restart it."""
     last_issue_time = truth.first_receipts[quake.event_ids[-1]].received_time
     issuer_ids = {member for item in quake.event_ids for member in truth.first_receipts[item].alert.committee}
     # An issuer postpones the deadline only if its outage can have caused the second ID, and it returns.
@@ -81,19 +100,11 @@ def _find_heal_time(truth: GroundTruth, quake: QuakeTruth, receiver_id: str) -> 
         and not _is_down_at_end(truth, member)
     }
     path = {receiver_id, *truth.history.subscriber_gateways.get(receiver_id, ())}
-    return truth.reachability.find_heal_time(
-        failed_ids | path, issuer_ids, last_issue_time, MERGE_DELAY_S_MAX
-    )
+    return truth.reachability.list_healthy_intervals(failed_ids | path, issuer_ids, last_issue_time)
 
 
 def _is_down_at_end(truth: GroundTruth, member_id: str) -> bool:
     return bool(truth.reachability.get_outages(member_id, truth.history.end_time, math.inf))
-
-
-def _list_unmerged_ids(quake: QuakeTruth) -> list[str]:
-    return [
-        alert.event_id for alert in get_latest_versions(quake.receipts).values() if alert.status != "merged"
-    ]
 
 
 def _check_versions(truth: GroundTruth, verdict: Verdict) -> None:
@@ -104,21 +115,33 @@ def _check_versions(truth: GroundTruth, verdict: Verdict) -> None:
         if contents.setdefault((alert.event_id, alert.version), content) != content:
             message = f"event {alert.event_id} version {alert.version} has two contents"
             verdict.add_violation("conflicting_version", message)
-    versions: dict[tuple[str, int, str], int] = {}
+    latest: dict[tuple[str, str], Receipt] = {}
     for receipt in truth.history.receipts:
-        alert = receipt.alert
-        boot_index = truth.reachability.count_kills(receipt.receiver_id, receipt.received_time)
-        key = (receipt.receiver_id, boot_index, alert.event_id)
-        if key in versions and alert.version <= versions[key]:
+        alert, key = receipt.alert, (receipt.receiver_id, receipt.alert.event_id)
+        if (previous := latest.get(key)) and not _may_follow(truth, previous, receipt):
             verdict.add_violation(
                 "version_regression",
                 f"{receipt.receiver_id} received event {alert.event_id} version {alert.version} "
-                f"after version {versions[key]}",
+                f"after version {previous.alert.version}",
             )
-        versions[key] = alert.version
+        latest[key] = receipt
+
+
+def _may_follow(truth: GroundTruth, previous: Receipt, receipt: Receipt) -> bool:
+    """A restarted receiver may get its last version again. Only a lost disk excuses an older one."""
+    if receipt.alert.version > previous.alert.version:
+        return True
+    receiver_id, times = receipt.receiver_id, (previous.received_time, receipt.received_time)
+    if receipt.alert.version == previous.alert.version:
+        return len({truth.reachability.count_kills(receiver_id, time) for time in times}) > 1
+    return any(
+        loss.node_id == receiver_id and loss.start_time <= times[0] <= loss.end_time <= times[1]
+        for loss in truth.history.disk_losses
+    )
 
 
 def _check_warnings(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict) -> None:
+    """A restarted receiver can name its warning after another ID. `check_sirens` spans restarts."""
     warning_ids = defaultdict(set)
     for receipt in quake.receipts:
         if receipt.alert.status == "active":
@@ -159,16 +182,15 @@ def _were_issuers_connected(truth: GroundTruth, quake: QuakeTruth, first: Receip
 
 
 def _check_merges(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict) -> None:
-    latest = get_latest_versions(quake.receipts)
+    for alert in get_latest_versions(quake.receipts).values():
+        if truth.event_quakes.get(alert.merged_into or alert.event_id, quake) is not quake:
+            verdict.add_violation("wrong_merge", f"event {alert.event_id} was merged into a different quake")
+    latest = _get_linkable_versions(truth, quake)
     if latest and all(alert.merged_into in latest for alert in latest.values()):
         verdict.add_violation("merge_cycle", f"the events {quake.event_ids} are all merged into each other")
     for alert in latest.values():
-        if alert.merged_into is None:
-            continue
-        survivor = latest.get(alert.merged_into)
-        if truth.event_quakes.get(alert.merged_into, quake) is not quake:
-            verdict.add_violation("wrong_merge", f"event {alert.event_id} was merged into a different quake")
-        elif survivor and survivor.status == "active" and alert.event_id not in survivor.linked_event_ids:
+        survivor = latest.get(alert.merged_into or "")
+        if survivor and survivor.status == "active" and alert.event_id not in survivor.linked_event_ids:
             verdict.add_violation("unmerged_id", f"event {survivor.event_id} does not link {alert.event_id}")
     delays_s = measure_merge_delays(truth, quake)
     # An ID that the catalog never merged fails `check_catalog_events`.

@@ -1,5 +1,7 @@
 """The result of one check."""
 
+from collections.abc import Iterable, Mapping
+
 import msgspec
 
 _LISTED_VIOLATION_COUNT_MAX = 10
@@ -28,3 +30,10 @@ class Verdict(msgspec.Struct):
         self.violation_counts[kind] = self.violation_counts.get(kind, 0) + 1
         if self.violation_counts[kind] <= _LISTED_VIOLATION_COUNT_MAX:
             self.violations.append(Violation(kind, message))
+
+
+def require_coverage(verdicts: Mapping[str, Verdict], names: Iterable[str]) -> None:
+    """Fail each of the verdicts `names` that checked nothing, because its run was meant to exercise it."""
+    for name in names:
+        if not verdicts[name].checked_count:
+            verdicts[name].add_violation("nothing_checked", f"the run did not exercise the verdict {name}")

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, cast
 
 from quakemesh.node.pick_log import PickLog
+from quakemesh.protocol.upload import Receipt
 from quakemesh.simulation.cluster.shared_state import SharedState
 
 # The work after a sleep runs on cold caches. Sleeping every 2 ms made a tenth of a core 26 times slower.
@@ -54,12 +55,27 @@ class CpuThrottle:
 
 
 class FaultyPickLog(PickLog):
-    """The real log on a disk whose condition the supervisor sets."""
+    """The real log on a disk whose condition the supervisor sets.
 
-    def __init__(self, member: int, state: SharedState, data_directory: Path) -> None:
+    `on_uploaded` is called after each receipt that acknowledges the whole log.
+    """
+
+    def __init__(
+        self,
+        member: int,
+        state: SharedState,
+        data_directory: Path,
+        on_uploaded: Callable[[], None] | None = None,
+    ) -> None:
         _access_disk(member, state)
         super().__init__(data_directory)
         self._connection = cast(sqlite3.Connection, _FaultyConnection(self._connection, member, state))
+        self._on_uploaded = on_uploaded
+
+    def save_receipt(self, receipt: Receipt, local_time_ms: int) -> None:
+        super().save_receipt(receipt, local_time_ms)
+        if self._on_uploaded is not None and not self.count_backlog():
+            self._on_uploaded()
 
 
 @dataclass

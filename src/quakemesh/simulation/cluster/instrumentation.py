@@ -18,7 +18,7 @@ from quakemesh.simulation.cluster.board import CpuThrottle, FaultyPickLog
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.links import UDP_IP_HEADER_BYTES, Link
 from quakemesh.simulation.observations import convert_certificate, convert_pick
-from quakemesh.simulation.scenario import SignalFault
+from quakemesh.simulation.scenario import KillFault, SignalFault
 
 
 def record_receipt(
@@ -65,7 +65,14 @@ class Instrumentation(Observer):
         }
 
     def open_pick_log(self, data_directory: Path) -> FaultyPickLog:
-        return FaultyPickLog(self._member, self._host.state, data_directory)
+        will_lose_disk = any(
+            isinstance(fault.spec, KillFault)
+            and fault.spec.disk != "intact"
+            and self._member in fault.members
+            for fault in self._host.plan.faults
+        )
+        on_uploaded = self._record_upload if will_lose_disk else None
+        return FaultyPickLog(self._member, self._host.state, data_directory, on_uploaded)
 
     def build_environment(self) -> Environment:
         return Environment(
@@ -104,6 +111,9 @@ class Instrumentation(Observer):
                 dict(counters),
             )
         )
+
+    def _record_upload(self) -> None:
+        self._write_record(records.Uploaded(self._member, time.time()))
 
     def _get_monotonic_time(self) -> float:
         return self._throttle.wait_for_cpu() + time.monotonic()

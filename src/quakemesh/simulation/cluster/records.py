@@ -34,6 +34,10 @@ class Saved(BaseRecord, frozen=True):
     sequence: int
 
 
+class Uploaded(BaseRecord, frozen=True):
+    """The catalog has acknowledged the node's whole log. Only a node that will lose its disk records it."""
+
+
 class Delivered(BaseRecord, frozen=True):
     alert: AlertRecord
     warning_id: str
@@ -194,6 +198,7 @@ Record = (
     Ready
     | Emitted
     | Saved
+    | Uploaded
     | Delivered
     | Redelivered
     | AlertLine

@@ -79,6 +79,9 @@ class RecordedRun:
             if item.alert.evidence
         }
         """By event ID and version, as the members received it. Subscribers get alerts without it."""
+        self._upload_times: defaultdict[str, list[float]] = defaultdict(list)
+        for upload in self.select_records(records.Uploaded):
+            self._upload_times[plan.member_ids[upload.member]].append(upload.time)
         self.history = self._build_history(max(record.time for one in host_records for record in one))
         if self.lost_hosts:
             self._exempt_lost_hosts()
@@ -185,6 +188,7 @@ class RecordedRun:
             ],
             picks=self._list_picks(),
             receipts=self._list_receipts(),
+            gateway_ids=[ids[gateway] for gateway in plan.roster.gateway_indexes],
             catalog_merge_times=self._find_catalog_merge_times(),
             cancelled_event_ids=[order.event_id for order in self.select_records(records.CancelOrdered)],
             subscriber_gateways={
@@ -205,6 +209,9 @@ class RecordedRun:
             groups = [[ids[member] for member in group] for group in applied.fault.groups]
             self._add_fault(history, applied, groups, ready_times)
         return history
+
+    def _find_upload_time(self, member_id: str, end_time: float) -> float:
+        return max((time for time in self._upload_times[member_id] if time <= end_time), default=-math.inf)
 
     def _add_fault(
         self,
@@ -233,4 +240,5 @@ class RecordedRun:
                     )
                     history.outages.append(Outage(member_id, "kill", start_time, ready_time))
                     if spec.disk != "intact":
-                        history.disk_losses.append(DiskLoss(member_id, lost_from_time, end_time))
+                        upload_time = self._find_upload_time(member_id, start_time)
+                        history.disk_losses.append(DiskLoss(member_id, lost_from_time, end_time, upload_time))

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from quakemesh.mesh.effects import Datagram
 from quakemesh.protocol.roster import Member, Roster, build_roster
 from quakemesh.simulation.checker.check import CheckResult, check_history
-from quakemesh.simulation.checker.history import History, Outage, OutageKind, Partition
+from quakemesh.simulation.checker.history import DiskLoss, History, Outage, OutageKind, Partition
 from quakemesh.simulation.checker.uniqueness import MERGE_DELAY_S_MAX
 from quakemesh.simulation.consensus_invariants import ConsensusMonitor
 from quakemesh.simulation.faults import Fault, resolve_faults
@@ -71,7 +71,6 @@ class VirtualCluster:
             for member in range(len(self._members))
         ]
         self.reported_outputs: defaultdict[int, list[PickerOutput]] = defaultdict(list)
-        self._revocation_times: dict[str, float] = {}
         self._kill_counts: Counter[int] = Counter()
         for host, offset_s in zip(self.hosts, plan.world.clock_offsets_s, strict=False):
             host.clock_offset_s = float(offset_s)
@@ -101,9 +100,9 @@ class VirtualCluster:
         """
         members = [replace(member, is_revoked=index in revoked) for index, member in enumerate(self._members)]
         roster = self.build_roster(members, version=2)
-        self._revocation_times = {self.plan.member_ids[member]: START_TIME + start_s for member in revoked}
         for member, host in enumerate(self.hosts):
             if member in revoked:
+                self.history.revocation_times[self.plan.member_ids[member]] = START_TIME + start_s
                 self._record_outage(member, "offline", start_s, math.inf)
                 self.network.schedule_call(end_s, partial(self.network.offline_counts.update, [member]))
             else:
@@ -125,7 +124,7 @@ class VirtualCluster:
         while True:
             self.network.run_until(end_s)
             self.history.end_time = START_TIME + end_s
-            result = check_history(self._omit_events_of_revoked_members())
+            result = check_history(self.history)
             result.verdicts["consensus"] = self._consensus_monitor.check_invariants(self._kill_counts.keys())
             has_duplicates = any(len(quake.event_ids) > 1 for quake in result.truth.quakes)
             extra_s = end_s - self.plan.scenario.duration_s
@@ -138,17 +137,6 @@ class VirtualCluster:
         for host in self.hosts:
             counters.update(host.node.counters if host.node else {})
         return counters
-
-    def _omit_events_of_revoked_members(self) -> History:
-        """A version that only revoked nodes received has never reached the network, and cannot be merged."""
-        receipts = self.history.receipts
-        versions = {
-            (item.alert.event_id, item.alert.version)
-            for item in receipts
-            if item.received_time < self._revocation_times.get(item.receiver_id, math.inf)
-        }
-        receipts = [item for item in receipts if (item.alert.event_id, item.alert.version) in versions]
-        return replace(self.history, receipts=receipts)
 
     def _report_output(self, node_index: int, output: PickerOutput) -> None:
         host = self.hosts[node_index]
@@ -229,6 +217,8 @@ class VirtualCluster:
             if spec.disk != "intact":
                 host.stored_changes.clear()
                 host.stored_certificates.clear()
+                loss = DiskLoss(self.plan.member_ids[member], -math.inf, START_TIME + self.network.now)
+                self.history.disk_losses.append(loss)
             if not self._kill_counts[member]:
                 host.start()
         elif isinstance(spec, PauseFault):

@@ -6,12 +6,13 @@ from quakemesh.seismology.picking.picker import Picker
 from quakemesh.seismology.types import AmplitudeUpdate, SampleBlock, Trigger
 from quakemesh.simulation.plan import Plan
 
-PICKER_WARM_UP_S = 5.0
+PICKER_WARM_UP_S = 0.5
+"""A node makes no pick for this long after its start, as docs/guarantees.md allows."""
 
 _BLOCK_S = 0.04
 # The picker's outputs do not depend on the block length, and long blocks cost half as much.
 _BATCH_S = 25 * _BLOCK_S
-_LEAD_S = PICKER_WARM_UP_S + 5.0
+_LEAD_S = 10.0
 _SHAKING_S = 25.0
 
 
