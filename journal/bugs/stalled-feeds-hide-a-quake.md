@@ -10,8 +10,20 @@ Nothing searched again when the feeds were found dead.
 
 **Fix:** The loss of a late site starts a search over all unclaimed picks.
 
-**Still open:** The alert then comes after 8.0 s (one run, load average 24), and after 2.2 and 2.7 s with healthy feeds of 6 s
-packets, against 0.6 s in release 0.2.0.
+A feed was found dead only after the 10 s that the longest record can take. A late station now stops counting once its feed has paused for 3 s
+longer than in its last ten minutes.
+
+| Five homes, nine stations with records of 1 s that arrive 3 s late | Release 0.2.0 | Fixed timeout | Now |
+|---|--:|--:|--:|
+| The feeds stop just before an M5.5 | No alert in 22 s | 8.9 s | 3.0 s |
+| The feeds continue | 4.6 s | | 4.4 s |
+
+Each is one run with real processes, at a load average of 50 to 75. A burst at the homes alerted in none.
+
+**Cost:** A burst can alert 4 s after most feeds have stopped, instead of 10 s.
+
+**Still open:** The alert waits for the first station's pick, or for that timeout. With records of 6 s it took 8.0 s after a stop, and 2.2 and 2.7 s
+with healthy feeds, against 0.6 s in release 0.2.0.
 
 | Tried and undone | Gain | Why it failed |
 |---|---|---|
@@ -23,4 +35,5 @@ Until the late stations report or are found dead, a quake and an equally strong 
 therefore waits for both or alerts for both.
 
 **Test:** `test_quake_alerts_once_late_sensors_are_found_dead`. `test_adjacent_homes_alert_in_time_when_late_feeds_stop` is expected
-to fail: its input is that of `test_late_sensors_count_against_a_local_source_only`, which must not alert.
+to fail: its input is that of `test_late_sensors_count_against_a_local_source_only`, which must not alert. So is
+`test_late_sensors_are_no_witnesses_against_late_picks`: see [the reason](silent-witness-cannot-pick.md).
