@@ -74,6 +74,20 @@ STALL_OWN_GATEWAY = """(stepS) => {
   self.fetch = (url, options) =>
     new URL(url, location).origin === location.origin ? new Promise(() => {}) : fetch(url, options);
 }"""
+FREEZE_PAGE = """() => {
+  const { setTimeout } = window;
+  window.setTimeout = () => 0;
+  document.dispatchEvent(new Event("freeze"));
+  window.resumePage = () => {
+    window.setTimeout = setTimeout;
+    document.dispatchEvent(new Event("resume"));
+  };
+}"""
+COUNT_CARDS = """
+window.cardCount = 0;
+const createElement = document.createElement.bind(document);
+document.createElement = (name) => ((cardCount += name === "article"), createElement(name));
+"""
 STORE_OLD_HISTORY = """async (history) =>
   (await caches.open("resident")).put("push-history", new Response(JSON.stringify(history)))"""
 CLICK_NOTIFICATION = """() => new Promise((resolve) => {
@@ -596,6 +610,37 @@ async def test_seventh_tab_is_warned(page, network, gateway):
     for tab in context.pages[1:]:
         await tab.goto("about:blank")
     await expect(context.pages[0].get_by_role("alertdialog")).to_be_visible()
+
+
+async def test_frozen_tab_releases_its_connection(page, network, gateway):
+    """Playwright keeps every tab visible, so Chromium would refuse to freeze one."""
+
+    async def has_no_stream():
+        return (await (await page.request.get(f"{gateway.url}/health")).json())["stream_count"] == 0
+
+    await set_up_page(page, gateway.url)
+    await page.evaluate(FREEZE_PAGE)
+    await wait_until(has_no_stream)
+    gateway.publish(network.issue_alert(magnitude=7.0, age_s=-600))
+    await page.evaluate("resumePage()")
+    await expect(page.get_by_role("alertdialog")).to_be_visible()
+
+
+async def test_replay_does_not_rebuild_the_cards_for_each_event(page, network, gateway):
+    for index in range(100):
+        gateway.publish(network.issue_alert(f"old{index}", age_s=3600))
+    await page.add_init_script(COUNT_CARDS)
+    await page.goto(gateway.url)
+    await expect(page.locator("article")).to_have_count(100)
+    assert await page.evaluate("cardCount") < 2000  # Once for each event would be 5,050.
+
+
+async def test_explanation_that_precedes_its_warning_is_shown(page, network, gateway):
+    await set_up_page(page, gateway.url)
+    gateway.publish(network.explain_alert(en="It was thunder."))
+    await asyncio.sleep(0.2)
+    gateway.publish(network.issue_alert(age_s=60, status="cancelled"))
+    await expect(page.locator("#notice")).to_contain_text("It was thunder.")
 
 
 async def test_silent_tabs_do_not_disconnect_the_one_that_can_sound(page, network, gateway):

@@ -10,6 +10,7 @@ import { recordAlert, recordExplanation } from "./warnings.js";
 
 const TEST_SOUND_S = 1.5;
 const COUNTDOWN_INTERVAL_MS = 100;
+const COMMIT_DELAY_MS = 100;
 const IDLE_INTERVAL_MS = 1000;
 const SETTINGS_RETRY_DELAY_MS = 3000;
 const PUSH_RETRY_DELAY_MS_MIN = 3000;
@@ -28,7 +29,9 @@ const state = {
   // An alarm that is restored by a reload stays silent until a tap or another alarm.
   isMuted: true,
   sirenEndTime: null,
+  explanations: new Map(),
   renderTimer: null,
+  commitTimer: null,
   pushTimer: null,
   wakeLock: null,
 };
@@ -79,13 +82,18 @@ function finishAlarms({ now, isTimeConfirmed }) {
   if (reopened.length + silenced.length + finished.length > 0) saveValue("warnings", state.warnings);
 }
 
-/** The only function that decides what the resident sees and hears. */
-function renderPage() {
-  const context = getContext();
+/** The only function that decides which alarm the resident sees and hears. It returns that warning. */
+function renderAlarm(context) {
   finishAlarms(context);
   const { warning, soundEndTime } = selectAlarm(state.warnings, context);
   updateSiren(state.isMuted ? null : soundEndTime, context.now);
   view.renderAlarm(warning, state.position, context.now);
+  return warning;
+}
+
+function renderPage() {
+  const context = getContext();
+  const warning = renderAlarm(context);
   view.renderStatus(selectStatus(streams, state.position, audioContext.state === "running"));
   view.renderLocation(state.position, state.locationError);
   view.renderPush(state.push);
@@ -104,8 +112,15 @@ function updateSiren(endTime, now) {
 }
 
 function commitWarnings() {
+  state.commitTimer = clearTimeout(state.commitTimer);
   renderPage();
   saveValue("warnings", state.warnings);
+}
+
+/** The cards and the storage take time for every warning, and a replay has over 100 events. Only the alarm cannot wait. */
+function scheduleCommit() {
+  renderAlarm(getContext());
+  state.commitTimer ??= setTimeout(commitWarnings, COMMIT_DELAY_MS);
 }
 
 function handleStatus() {
@@ -114,13 +129,22 @@ function handleStatus() {
 }
 
 function handleAlert(alert, delivery) {
-  if (recordAlert(state.warnings, alert, { ...delivery, ...getContext() })) state.isMuted = false;
-  commitWarnings();
+  const isAlarm = recordAlert(state.warnings, alert, { ...delivery, ...getContext() });
+  if (isAlarm) state.isMuted = false;
+  for (const eventId of [alert.event_id, ...alert.related_ids]) {
+    if (state.explanations.has(eventId)) recordExplanation(state.warnings, state.explanations.get(eventId));
+  }
+  scheduleCommit();
+  // A reload must not sound it again.
+  if (isAlarm) saveValue("warnings", state.warnings);
 }
 
+/** An explanation can precede its warning. */
 function handleExplanation(explanation) {
+  const known = state.explanations.get(explanation.event_id);
+  if (!(known?.issued_time_ms > explanation.issued_time_ms)) state.explanations.set(explanation.event_id, explanation);
   recordExplanation(state.warnings, explanation);
-  commitWarnings();
+  scheduleCommit();
 }
 
 function dismissAlarm(event) {
@@ -202,6 +226,10 @@ function connectStreams() {
   renderPage();
 }
 
+function disconnectStreams() {
+  for (const stream of streams) stream.scheduleReconnect();
+}
+
 view.getElement("language").addEventListener("change", (event) => {
   saveValue("language", event.target.value);
   setLanguage(event.target.value);
@@ -232,9 +260,12 @@ document.addEventListener("visibilitychange", () => {
   connectStreams();
   requestWakeLock();
 });
+// A frozen tab can neither sound nor give its connection up later.
+document.addEventListener("freeze", disconnectStreams);
+document.addEventListener("resume", connectStreams);
 audioContext.addEventListener("statechange", handleSoundChange);
 window.addEventListener("online", connectStreams);
-window.addEventListener("offline", () => streams.forEach((stream) => stream.scheduleReconnect()));
+window.addEventListener("offline", disconnectStreams);
 
 for (const [language, texts] of Object.entries(settings.locales)) {
   view.getElement("language").add(new Option(texts.language_name, language));

@@ -29,5 +29,10 @@ export function raiseClaim() {
   repeatClaim();
 }
 
+function withdrawClaim() {
+  channel?.postMessage({ ...ownClaim, rank: -Infinity });
+}
+
 channel?.addEventListener("message", ({ data }) => claims.set(data.tabId, { ...data, timeMs: performance.now() }));
-window.addEventListener("pagehide", () => channel?.postMessage({ ...ownClaim, rank: -Infinity }));
+window.addEventListener("pagehide", withdrawClaim);
+document.addEventListener("freeze", withdrawClaim);
