@@ -382,6 +382,28 @@ async def test_old_merges_do_not_evict_an_unsent_warning():
     await cancel_task(task)
 
 
+@pytest.mark.parametrize("raises_error", [True, False])
+async def test_output_stops_although_its_connection_loses_the_cancellation(raises_error):
+    """A task group raises a lost connection's error instead, and `asyncio.wait_for` can return its result."""
+
+    class LossyOutput(output.Output):
+        async def _run_connection(self):
+            if not is_connected.is_set():
+                is_connected.set()
+                with contextlib.suppress(asyncio.CancelledError):
+                    await asyncio.Future()
+                if raises_error:
+                    raise ConnectionError
+            await asyncio.Future()
+
+    is_connected = asyncio.Event()
+    config = WebhookConfig(url="http://127.0.0.1", secret=SECRET)
+    task = asyncio.create_task(LossyOutput("lossy", config, sends_versions=True).run())
+    await is_connected.wait()
+    task.cancel()
+    await wait_until(task.done)
+
+
 async def test_message_that_keeps_failing_blocks_no_later_one(network, start_gateway, start_receiver):
     receiver = await start_receiver(*[500] * 100)
     gateway = await start_gateway(webhook=(WebhookConfig(receiver.url, SECRET),))

@@ -6,7 +6,7 @@ import math
 import time
 from abc import ABC, abstractmethod
 from collections import Counter
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from dataclasses import dataclass
 from functools import partial
 from http import HTTPStatus
@@ -114,7 +114,7 @@ class Output(ABC):
         log_time = -math.inf
         while True:
             try:
-                await self._run_connection()
+                await _run_until_cancelled(self._run_connection())
             except* Exception as errors:
                 if time.monotonic() > log_time + _RETRY_DELAY_S_MAX:
                     _logger.warning("%s: %s; retrying", self._name, describe_error(errors.exceptions[0]))
@@ -250,6 +250,20 @@ class HttpOutput(Output):
             if response.status >= HTTPStatus.MULTIPLE_CHOICES:
                 _logger.error("%s: a message was refused with status %d", self._name, response.status)
             return response.status < HTTPStatus.MULTIPLE_CHOICES
+
+
+async def _run_until_cancelled(coroutine: Coroutine[Any, Any, None]) -> None:
+    """Await `coroutine`, and raise a cancellation even if it loses that, or raises an error instead."""
+    task = asyncio.create_task(coroutine)
+    try:
+        await asyncio.wait([task])
+    except asyncio.CancelledError:
+        while task.cancel():
+            await asyncio.wait([task], timeout=REQUEST_TIMEOUT_S)
+        if not task.cancelled():
+            task.exception()  # Otherwise asyncio logs it.
+        raise
+    task.result()
 
 
 def get_error_status(error: BaseException) -> int | None:
