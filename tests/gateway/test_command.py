@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import subprocess
 import sys
+import time
 
 import aiohttp
 import psutil
@@ -99,6 +100,24 @@ async def test_stalled_worker_is_replaced(network, start_gateway, monkeypatch):
     gateway.publish(network.issue_alert())
     assert await read_current_versions(gateway.url) == {network.versions["a"]}
     assert has_exited(stalled_worker)
+
+
+async def test_pause_of_the_whole_gateway_replaces_no_worker(network, start_gateway, monkeypatch):
+    monkeypatch.setattr(worker_pool, "STALL_TIMEOUT_S", 6.0)
+    other_children = set(psutil.Process().children())
+    gateway = await start_gateway(worker_count=2)
+    workers = set(psutil.Process().children()) - other_children
+    for worker in workers:
+        worker.suspend()
+    await asyncio.sleep(0.1)
+    time.sleep(6.5)
+    await asyncio.sleep(0.1)
+    assert not any(map(has_exited, workers))
+    for worker in workers:
+        worker.resume()
+    gateway.publish(network.issue_alert())
+    assert await read_current_versions(gateway.url) == {network.versions["a"]}
+    assert not any(map(has_exited, workers))
 
 
 async def test_worker_that_stalls_while_it_starts_is_replaced(start_gateway, monkeypatch):

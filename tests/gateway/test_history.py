@@ -28,6 +28,8 @@ from quakemesh.gateway.history import (
 from quakemesh.gateway.history_file import HistoryFile
 from quakemesh.gateway.listener import parse_stream_query
 from quakemesh.gateway.server import run_gateway
+from quakemesh.gateway.subscription import Subscription
+from quakemesh.gateway.trust import TrustStore
 from quakemesh.member.endpoint import MeshConfig
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import RenewedExplanation
@@ -279,6 +281,22 @@ async def test_stored_history_is_not_served_before_the_keys(network, start_gatew
             await gateway.start()
             assert (await read_task)[0] == "expired"
     finally:
+        await cancel_task(task)
+
+
+async def test_subscriber_that_catches_up_gets_an_event_before_its_explanation(network, gateway):
+    gateway.publish(network.issue_alert())
+    gateway.publish(network.explain_alert(en="Thunder."))
+    updates = []
+    subscription = Subscription(
+        [gateway.url], TrustStore(network.network_key), lambda _url: None, on_update=updates.append
+    )
+    async with subscription:
+        await asyncio.sleep(0.5)
+        await subscription.receive_delivery()
+        assert updates == []
+        task = asyncio.create_task(subscription.receive_delivery())
+        await wait_until(lambda: updates)
         await cancel_task(task)
 
 

@@ -1,7 +1,9 @@
 import asyncio
+import base64
 import itertools
 import json
 import logging
+import time
 from types import SimpleNamespace
 
 import aiohttp
@@ -15,6 +17,7 @@ from quakemesh.gateway.config import PushConfig
 from quakemesh.gateway.history import PastDelivery, RestoredExplanation
 from quakemesh.gateway.push import connection, routes, sender
 from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore, find_push_service
+from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.gateway.sent_log import SentKeys
 from quakemesh.protocol.explanations import RenewedExplanation
 from support.gateway.https_proxy import NGINX, run_https_proxy
@@ -421,3 +424,12 @@ async def test_explanation_that_overtakes_its_warning_is_sent(network, start_rec
     push_sender.publish_update(network.explain_alert(en="Thunder."))
     push_sender.publish_update(PastDelivery(network.issue_alert(age_s=60).certificate, "a"))
     assert device.receive_request((await service.wait_for_requests(1))[0])["body"] == "Thunder."
+
+
+@pytest.mark.parametrize("step_s", [-13 * 3600, 13 * 3600])
+def test_vapid_token_is_valid_after_a_step_of_the_clock(tmp_path, monkeypatch, step_s):
+    signer, now = VapidSigner(create_push_setup(tmp_path, "https://push.test")[1]), time.time()
+    for wall_time in (now, now + step_s):
+        monkeypatch.setattr(time, "time", lambda wall_time=wall_time: wall_time)
+        payload = signer.get_authorization("https://push.test").split(".")[1]
+        assert 0 < json.loads(base64.urlsafe_b64decode(payload + "=="))["exp"] - wall_time <= 24 * 3600

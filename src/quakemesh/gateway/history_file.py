@@ -60,8 +60,7 @@ class HistoryFile:
         return history.deliveries, list(history.explanations.values()), list(history.withheld.values())
 
     def _restore_sent_log(self, content: bytes) -> None:
-        self.sent_log.restore_keys(sent := SentKeys(msgspec.msgpack.decode(content, type=tuple[bytes, ...])))
-        self._publish(sent)
+        self.sent_log.restore_keys(SentKeys(msgspec.msgpack.decode(content, type=tuple[bytes, ...])))
 
     def _restore_history(self, content: bytes) -> None:
         deliveries, explanations, withheld_alerts = msgspec.msgpack.decode(content, type=_Content)

@@ -13,7 +13,7 @@ _KEY_COUNT_MAX = 4096
 
 
 class SentKeys(msgspec.Struct, frozen=True):
-    """A restored `SentLog`, for the push senders in child processes."""
+    """The content of a `SentLog`, for the push senders in child processes."""
 
     keys: tuple[bytes, ...]
     is_restored: bool = True
@@ -35,6 +35,9 @@ class SentLog:
     def add_key(self, key: bytes) -> None:
         self.keys[key] = None
         self.has_changed.set()
+
+    def export_keys(self) -> SentKeys:
+        return SentKeys(tuple(self.keys), self.is_restored)
 
     def restore_keys(self, sent: SentKeys) -> None:
         self.keys.update(dict.fromkeys(sent.keys))

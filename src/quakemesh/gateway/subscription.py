@@ -62,6 +62,7 @@ class _ExpiredEvent(NamedTuple):
 
 
 _SignedEvent = Certificate | _ExpiredEvent | SignedExplanation | SilentTestProof
+_QueueItem = tuple[Certificate, float, bool] | SignedExplanation | Exception
 
 
 class Subscription:
@@ -109,7 +110,7 @@ class Subscription:
         self._on_connected = on_connected
         self._ssl_context = ssl_context
         self._filter = DeliveryFilter()
-        self._queue: asyncio.Queue[tuple[Certificate, float, bool] | Exception] = asyncio.Queue(_QUEUE_SIZE)
+        self._queue: asyncio.Queue[_QueueItem] = asyncio.Queue(_QUEUE_SIZE)
         self._heartbeats: dict[str, api.Heartbeat] = {}
         self._roster_heartbeat = api.Heartbeat(0.0, False, "", 0, 0)
         """The latest from a gateway that has the current roster."""
@@ -148,11 +149,14 @@ class Subscription:
         await asyncio.wait(self._tasks)
 
     async def receive_delivery(self) -> tuple[Delivery, float]:
-        """Return the next alert and the time at which it was verified."""
+        """Return the next alert and the time at which it was verified, after the explanations before it."""
         while True:
             item = await self._queue.get()
             if isinstance(item, Exception):
                 raise item
+            if isinstance(item, SignedExplanation):
+                self._on_update(item)
+                continue
             certificate, received_time, is_expired = item
             # Filtered here and not on arrival, because an alert can expire while a slow consumer is busy.
             alert, monotonic_time, now = certificate.alert, time.monotonic(), self.clock.get_time()
@@ -345,7 +349,7 @@ class Subscription:
                 if (renewed := RenewedExplanation(event.explanation, event.signature)).replaces(known):
                     event = renewed
                 self._history.explanations[event.explanation.event_id] = event
-                self._on_update(event)
+                await self._queue.put(event)
             case SilentTestProof() if event.test_id not in self._recent_test_ids:
                 await self._load_epoch(url, event.epoch)
                 self._trust.verify_test_proof(event)

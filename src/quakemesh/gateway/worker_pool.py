@@ -9,6 +9,7 @@ are trusted.
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import pickle
 import socket
@@ -21,7 +22,7 @@ from typing import Any
 from quakemesh.gateway.config import GatewayConfig, PushConfig
 from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, LoadUpdate, SubmitOrder, Update
 from quakemesh.gateway.push.sender import PushSender
-from quakemesh.gateway.sent_log import SentKeys, SentLog
+from quakemesh.gateway.sent_log import SentLog
 from quakemesh.gateway.worker import Worker
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.orders import SignedOrder
@@ -55,6 +56,7 @@ Job = StreamJob | PushJob
 class WorkerPool:
     def __init__(self, jobs: Sequence[Job], submit_order: SubmitOrder) -> None:
         self.sent_log = SentLog()
+        self._has_shared_keys = False
         self._jobs = jobs
         self._submit_order = submit_order
         self._state = FeedState()
@@ -63,6 +65,8 @@ class WorkerPool:
     def publish_update(self, update: Update) -> None:
         self._state.apply_update(update)
         message = _encode_message(update)
+        if self.sent_log.is_restored and not self._has_shared_keys:
+            message, self._has_shared_keys = _encode_message(self.sent_log.export_keys()) + message, True
         for pipe in self._stream_counts:
             if not pipe.is_closing():
                 pipe.write(message)
@@ -109,14 +113,14 @@ class WorkerPool:
     ) -> bool:
         """Once the child exits or stalls, return whether it had started. Timeouts bound its pipe."""
         assert process.stdin is not None and process.stdout is not None
-        sent = SentKeys(tuple(self.sent_log.keys), self.sent_log.is_restored)
-        process.stdin.write(_encode_message((job, [sent, *self._state.build_snapshot()])))
+        process.stdin.write(
+            _encode_message((job, [self.sent_log.export_keys(), *self._state.build_snapshot()]))
+        )
         self._stream_counts[process.stdin] = 0
         has_started, timeout_s = False, start_timeout_s
         try:
             while True:
-                async with asyncio.timeout(timeout_s):
-                    message = await _read_message(process.stdout)
+                message = await _wait_for_message(process.stdout, timeout_s)
                 if isinstance(message, SignedOrder | SignedExplanation):
                     self._submit_order(message)
                 elif isinstance(message, bytes):
@@ -181,3 +185,15 @@ def _encode_message(value: object) -> bytes:
 async def _read_message(reader: asyncio.StreamReader) -> Any:
     (length,) = _LENGTH_PREFIX.unpack(await reader.readexactly(_LENGTH_PREFIX.size))
     return pickle.loads(await reader.readexactly(length))
+
+
+async def _wait_for_message(reader: asyncio.StreamReader, timeout_s: float) -> Any:
+    """A pause of this process counts as one interval toward `timeout_s`, since the child may share it."""
+    task = asyncio.create_task(_read_message(reader))
+    try:
+        for _ in range(math.ceil(timeout_s / STATUS_INTERVAL_S)):
+            if (await asyncio.wait([task], timeout=STATUS_INTERVAL_S))[0]:
+                return task.result()
+        raise TimeoutError
+    finally:
+        task.cancel()

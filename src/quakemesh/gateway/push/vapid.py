@@ -4,7 +4,7 @@ import hmac
 import time
 
 import jwt
-from cachetools import TTLCache
+from cachetools import LRUCache
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from jwt.utils import base64url_encode
@@ -31,7 +31,8 @@ class VapidSigner:
         self._key = jwt.Key.load(key, "ES256")
         self._ticket_key = key.private_numbers().private_value.to_bytes(32)
         self._contact = config.contact
-        self._headers: TTLCache[str, str] = TTLCache(_ORIGIN_COUNT_MAX, _TOKEN_LIFETIME_S / 2)
+        self._headers: LRUCache[tuple[str, int], str] = LRUCache(_ORIGIN_COUNT_MAX)
+        """By origin and period of the wall clock, so that no step of that clock leaves an invalid token."""
 
     def compute_ticket(self, endpoint: str) -> str:
         """Return a value that only the network's gateways can compute."""
@@ -39,9 +40,10 @@ class VapidSigner:
 
     def get_authorization(self, origin: str) -> str:
         """Return the Authorization header for the push service at `origin`."""
-        header = self._headers.get(origin)
+        now = int(time.time())
+        header = self._headers.get(key := (origin, now // (_TOKEN_LIFETIME_S // 2)))
         if header is None:
-            claims = {"aud": origin, "sub": self._contact, "exp": int(time.time()) + _TOKEN_LIFETIME_S}
+            claims = {"aud": origin, "sub": self._contact, "exp": now + _TOKEN_LIFETIME_S}
             token = jwt.encode(claims, self._key, algorithm="ES256")
-            header = self._headers[origin] = f"vapid t={token}, k={self.public_key}"
+            header = self._headers[key] = f"vapid t={token}, k={self.public_key}"
         return header
