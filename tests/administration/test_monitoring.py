@@ -14,7 +14,7 @@ from quakemesh.administration.registrar import run_registrar
 from quakemesh.errors import InputError
 from quakemesh.http.client import send_request
 from support.administration.organizer import NODE_IDS, run_server
-from support.waiting import TIMEOUT_S
+from support.waiting import TIMEOUT_S, wait_until
 
 
 async def fetch_text(organizer, path):
@@ -43,6 +43,19 @@ async def test_health_fails_for_an_overdue_publication_and_for_a_missing_key(org
         (organizer.directory / "network.key").unlink()
         with pytest.raises(OSError, match="503: cannot read"):
             await fetch_text(organizer, "/health")
+
+
+async def test_shortened_publication_interval_applies_without_a_restart(organizer):
+    settings_file = organizer.directory / "network.toml"
+    short_settings = settings_file.read_text()
+    settings_file.write_text(short_settings.replace("interval_s = 0.05", "interval_s = 600"))
+    organizer.network.reload_settings()
+    organizer.register_members(*NODE_IDS[:5])
+    async with run_server(run_registrar(organizer.network), organizer.network.settings.registrar.url):
+        await wait_until(organizer.network.roster_file.exists)
+        settings_file.write_text(short_settings)
+        organizer.register_members(NODE_IDS[5])
+        await wait_until(lambda: len(organizer.read_roster()) == 6)
 
 
 async def test_health_and_metrics_answer_while_a_command_holds_the_write_lock(organizer):

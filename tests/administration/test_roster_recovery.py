@@ -18,6 +18,7 @@ from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.server import run_catalog
 from quakemesh.errors import InputError
 from quakemesh.formats.toml_file import read_toml
+from quakemesh.gateway.config import GatewayConfig
 from quakemesh.http.client import send_request
 from quakemesh.member.endpoint import open_endpoint
 from quakemesh.member.environment import Environment
@@ -25,10 +26,12 @@ from quakemesh.member.roster_offer import RosterOfferQueue
 from quakemesh.member.roster_sync import run_roster_sync
 from quakemesh.node.config import NodeConfig
 from quakemesh.protocol.picks import sign_pick
+from quakemesh.protocol.roster import read_roster
 from quakemesh.protocol.roster_transfer import LOST_ROSTER_PATH, RosterBlocks
 from quakemesh.seismology.types import Trigger
 from support.administration.organizer import NODE_IDS, PASSPHRASE_INPUT, run_server
 from support.catalog.network import Network
+from support.ports import find_free_port
 from support.waiting import wait_until
 from tests.catalog.nodes import deliver_picks
 
@@ -43,8 +46,8 @@ def restore_server(organizer):
     roster_file.write_bytes(organizer.publish_roster().data)
     organizer.run_command("backup", backup_file, standard_input=PASSPHRASE_INPUT)
 
-    def restore_server(*node_ids):
-        organizer.publish_roster("--reset-committee")
+    def restore_server(*node_ids, resets_committee=True):
+        organizer.publish_roster(*["--reset-committee"] * resets_committee)
         for node_id in node_ids:
             shutil.copy(organizer.network.roster_file, organizer.root / node_id)
         shutil.rmtree(organizer.directory)
@@ -179,6 +182,46 @@ async def test_lost_committee_resets_are_vouched_for_and_superseded(organizer, r
     assert node.chain.current == node.roster.initial_epoch
     organizer.register_members("home-7")
     assert organizer.publish_roster().initial_epoch == node.roster.initial_epoch
+
+
+async def test_resets_before_and_after_a_restore_have_different_numbers(organizer, restore_server):
+    restore_server("home-0")
+    lost_epoch = read_roster(
+        organizer.root / "home-0/roster.bin", organizer.network.settings.network_key
+    ).initial_epoch
+    assert organizer.publish_roster("--reset-committee").initial_epoch.number > lost_epoch.number
+
+
+async def test_committee_is_reset_once_after_a_member_changes_its_index(organizer, restore_server):
+    organizer.register_members("home-6")
+    restore_server("home-6", resets_committee=False)
+    organizer.register_members("home-7")
+    old_epoch = organizer.publish_roster().initial_epoch
+    async with run_services(organizer), run_member(organizer, "home-6") as (_, task):
+        with pytest.raises(InputError, match="index 7 instead of 6"):
+            await asyncio.wait_for(task, 30)
+    assert (new_epoch := organizer.read_roster().initial_epoch).number > old_epoch.number
+    organizer.run_command("quarantine", "site-1")
+    assert organizer.publish_roster().initial_epoch == new_epoch
+
+
+async def test_gateway_offers_its_roster(organizer, restore_server):
+    organizer.run_command("add-gateway", "gateway-1", f"127.0.0.1:{find_free_port()}")
+    organizer.register_members("gateway-1")
+    organizer.run_command("revoke", "home-5")
+    restore_server("gateway-1")
+    organizer.publish_roster("--reset-committee")
+    config = read_toml(organizer.root / "gateway-1/gateway.toml", GatewayConfig)
+    mesh_config = replace(config.mesh, roster_poll_interval_s=0.1)
+    async with (
+        run_services(organizer),
+        open_endpoint(mesh_config, Environment(), lambda _effects: None) as endpoint,
+    ):
+        task = asyncio.create_task(run_roster_sync(mesh_config, config.catalog_url, endpoint))
+        try:
+            await wait_until(lambda: organizer.read_roster().is_revoked(5))
+        finally:
+            task.cancel()
 
 
 async def test_member_offers_its_roster_before_it_restarts(organizer, restore_server, monkeypatch):

@@ -1,9 +1,13 @@
 """Chooses the committee epoch that a roster version anchors, its `initial_epoch`."""
 
 import contextlib
+import random
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from quakemesh.administration.network import Network
+from quakemesh.administration.registry import Registry
 from quakemesh.administration.roster_query import extend_chain_from_members
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway.api import EPOCHS_PATH
@@ -14,6 +18,30 @@ from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT, EpochChain
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.roster_transfer import ROSTER_BYTES_MAX, ROSTER_EPOCHS_PATH
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
+
+_SKIPPED_ROOT_COUNTS = range(1000, 2000)
+"""After a restore, offline members may follow lost roots, also those of an earlier restore."""
+
+
+def select_epochs(
+    network: Network, registry: Registry, predecessors: Sequence[Roster], candidate: Roster, is_reset: bool
+) -> tuple[Epoch, tuple[Epoch, ...]]:
+    """Return the `initial_epoch` and `root_epochs` of `candidate`, which follows `predecessors[-1]`."""
+    previous = predecessors[-1]
+    root_epochs = dict.fromkeys(epoch for roster in predecessors for epoch in roster.root_epochs)
+    # Members may follow either side of a lost reset, and its indexes may have other owners now.
+    has_lost_reset = any(
+        epoch.number % EPOCHS_PER_ROOT == 0 for epoch in root_epochs.keys() - previous.root_epochs
+    )
+    if is_reset or ((has_lost_reset or registry.is_reset_pending()) and candidate.is_upgrade_finished):
+        epoch = select_new_committee(max(predecessors, key=lambda item: item.initial_epoch.number), candidate)
+        registry.save_reset_pending(False)
+    else:
+        epoch = select_initial_epoch(network, previous, candidate)
+    is_new_root = epoch.number // EPOCHS_PER_ROOT > previous.initial_epoch.number // EPOCHS_PER_ROOT
+    if is_new_root and registry.get_version_min():
+        epoch = replace(epoch, number=epoch.number + random.choice(_SKIPPED_ROOT_COUNTS) * EPOCHS_PER_ROOT)
+    return epoch, tuple(root_epochs | {epoch: None})
 
 
 def select_initial_epoch(network: Network, previous: Roster, candidate: Roster) -> Epoch:

@@ -7,7 +7,7 @@ from functools import partial
 from msgspec.structs import replace
 from nacl.signing import SigningKey
 
-from quakemesh.administration.committee import select_initial_epoch, select_new_committee
+from quakemesh.administration.committee import select_epochs
 from quakemesh.administration.explanation_log import renew_explanations
 from quakemesh.administration.network import Network, describe_publication
 from quakemesh.administration.positions import round_position
@@ -16,7 +16,6 @@ from quakemesh.administration.roster_adoption import adopt_roster
 from quakemesh.administration.roster_query import fetch_newest_roster
 from quakemesh.errors import InputError
 from quakemesh.protocol.alerts import COMMITTEE_SIZE
-from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.roster import Member, Roster, build_roster
 from quakemesh.protocol.roster_header import RosterTimeline
@@ -150,16 +149,8 @@ def _build_next_roster(
         return version, build()
     _validate_successor(network, previous, members)
     candidate = Roster(build(previous.initial_epoch), previous.network_key)
-    root_epochs = dict.fromkeys(epoch for roster in predecessors for epoch in roster.root_epochs)
-    # Members may follow either side of a lost reset, and its indexes may have other owners now.
-    has_lost_reset = any(
-        epoch.number % EPOCHS_PER_ROOT == 0 for epoch in root_epochs.keys() - previous.root_epochs
-    )
-    if reset_committee or (has_lost_reset and is_upgrade_finished):
-        epoch = select_new_committee(max(predecessors, key=lambda item: item.initial_epoch.number), candidate)
-    else:
-        epoch = select_initial_epoch(network, previous, candidate)
-    return version, build(epoch, root_epochs=tuple(root_epochs | {epoch: None}))
+    epoch, root_epochs = select_epochs(network, registry, predecessors, candidate, reset_committee)
+    return version, build(epoch, root_epochs=root_epochs)
 
 
 def _round_positions(members: Iterable[Member]) -> list[Member]:

@@ -4,9 +4,11 @@ It is the only server that reads the network's signing key, which is why it is n
 """
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import socket
+import time
 from urllib.parse import urlsplit
 
 from aiohttp import web
@@ -111,19 +113,26 @@ async def _refuse_invalid_request(request: web.Request, handler: Handler) -> web
 
 
 async def _publish_periodically(network: Network) -> None:
-    interval_s = network.settings.registrar.publication_interval_s
     for poll_index in itertools.count():
-        delay_s = interval_s
         try:
             version = await asyncio.to_thread(_publish_changes, network, poll_index)
         except (InputError, OSError) as error:
             logger.error("cannot publish the roster: %s", error)
         else:
             if version is None:
-                delay_s = min(interval_s, _POLL_INTERVAL_S)
-            else:
-                logger.info("published roster version %d", version)
-        await asyncio.sleep(delay_s)
+                await asyncio.sleep(min(network.settings.registrar.publication_interval_s, _POLL_INTERVAL_S))
+                continue
+            logger.info("published roster version %d", version)
+        await _wait_for_interval(network)
+
+
+async def _wait_for_interval(network: Network) -> None:
+    """An edit of `publication_interval_s` applies to the running interval too."""
+    start_time = time.monotonic()
+    while (delay_s := start_time + network.settings.registrar.publication_interval_s - time.monotonic()) > 0:
+        await asyncio.sleep(min(delay_s, _POLL_INTERVAL_S))
+        with contextlib.suppress(InputError, OSError):  # The next publication reports it.
+            await asyncio.to_thread(network.reload_settings)
 
 
 def _publish_changes(network: Network, poll_index: int) -> int | None:

@@ -181,18 +181,25 @@ class Registry:
         self._record_change()
 
     def is_shadow_mode(self) -> bool:
-        return bool(self._select_integer("SELECT count(*) FROM flags WHERE name = 'shadow_mode' AND value"))
+        return self._get_flag("shadow_mode")
 
     def save_shadow_mode(self, is_shadow_mode: bool) -> None:
-        self._connection.execute("REPLACE INTO flags VALUES ('shadow_mode', ?)", (is_shadow_mode,))
+        self._save_flag("shadow_mode", is_shadow_mode)
         self._record_change()
 
     def is_mode_selected(self) -> bool:
         """Return whether the organizer has selected a mode since the last restore, even the current one."""
-        return bool(self._select_integer("SELECT count(*) FROM flags WHERE name = 'mode_selected' AND value"))
+        return self._get_flag("mode_selected")
 
     def save_mode_selected(self, is_selected: bool) -> None:
-        self._connection.execute("REPLACE INTO flags VALUES ('mode_selected', ?)", (is_selected,))
+        self._save_flag("mode_selected", is_selected)
+
+    def is_reset_pending(self) -> bool:
+        """Return whether the next roster must appoint a new committee."""
+        return self._get_flag("reset_pending")
+
+    def save_reset_pending(self, is_pending: bool) -> None:
+        self._save_flag("reset_pending", is_pending)
 
     def get_version_min(self) -> int:
         """Return the lowest roster version that may be published after the last restore, or 0."""
@@ -287,6 +294,13 @@ class Registry:
     def _select_entries(self, clause: str, *parameters: str | bytes) -> list[Entry]:
         rows = self._connection.execute(f"SELECT entry FROM members {clause}", parameters)
         return [_decode_entry(entry) for (entry,) in rows]
+
+    def _get_flag(self, name: str) -> bool:
+        rows = self._connection.execute("SELECT value FROM flags WHERE name = ?", (name,))
+        return any(value for (value,) in rows)
+
+    def _save_flag(self, name: str, value: bool) -> None:
+        self._connection.execute("REPLACE INTO flags VALUES (?, ?)", (name, value))
 
     def _select_integer(self, query: str) -> int:
         return int(self._connection.execute(query).fetchone()[0])

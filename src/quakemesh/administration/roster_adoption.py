@@ -57,6 +57,10 @@ def adopt_superseded_roster(registry: Registry, roster: Roster) -> str:
         if merged != known:
             registry.save_entry(merged)
             changed_ids.append(merged.node_id)
+    owners = {(entry.node_index, entry.public_key) for entry in registry.list_entries()}
+    if any((entry.node_index, entry.public_key) not in owners for entry in entries):
+        # The members' epochs may name indexes that have other keys now.
+        registry.save_reset_pending(True)
     site_ids, was_live = registry.get_quarantined_sites(), not registry.is_shadow_mode()
     state = _build_state(roster, entries, base)
     _adopt_detection_state(registry, roster, base, state)

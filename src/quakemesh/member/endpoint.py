@@ -37,7 +37,8 @@ _logger = logging.getLogger(__name__)
 class MeshConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """The `[mesh]` table of a node or gateway. `port` defaults to the member's port in the roster.
 
-    With `registrar_url`, a node keeps its address and reachability in the roster current.
+    With `registrar_url`, a node keeps its address and reachability in the roster current, and any member
+    returns its roster to a server that was restored without it.
     """
 
     network_key: str
@@ -204,7 +205,7 @@ async def open_endpoint(
     )
     bound_address = transport.get_extra_info("sockname")
     jobs = [partial(maintain_addresses, node, config.peers_file, bound_address)]
-    if config.registrar_url is not None:
+    if config.registrar_url is not None and node_index not in node.roster.gateway_indexes:
         jobs.append(partial(endpoint.reachability_monitor.run_checks, config.registrar_url, bound_address[1]))
     tasks = [asyncio.create_task(_run_with_restart(job)) for job in jobs]
     try:
