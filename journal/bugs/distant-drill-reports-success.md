@@ -12,3 +12,8 @@ default threshold. A weak local drill is still allowed, as a silent test.
 **Cost:** None.
 
 **Test:** `test_drill_that_is_too_distant_to_sound_is_refused`
+
+**After review:** The operator's tester (a model) found that an M5 drill 45 km away exited 0 without a siren or a
+notice, although the docs said that it is refused. Refusing every weak drill would break silent tests, and sirens with a
+lower threshold. The command now says before its confirmation that no siren will sound. Test:
+`test_drill_that_is_too_weak_to_sound_says_so`.

@@ -1,5 +1,7 @@
 """A mistyped position is refused by name."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -80,3 +82,12 @@ def test_drill_that_is_too_distant_to_sound_is_refused(organizer, longitude, adv
     organizer.publish_roster()
     with pytest.raises(InputError, match=advice):
         organizer.run_command("drill", "--latitude=37.8", f"--longitude={longitude}", "--yes")
+
+
+@pytest.mark.parametrize(("latitude", "is_silent"), [(37.8, False), (38.2, True)])
+def test_drill_that_is_too_weak_to_sound_says_so(organizer, monkeypatch, latitude, is_silent):
+    organizer.register_members("home-0", "home-1")
+    organizer.publish_roster()
+    monkeypatch.setattr("quakemesh.cli.network.orders._run_order", Mock())
+    position = (f"--latitude={latitude}", "--longitude=-122.2")
+    assert ("no siren" in organizer.run_command("drill", *position, "--magnitude=5", "--yes")) == is_silent

@@ -249,7 +249,7 @@ async def test_failed_upgrade_keeps_the_way_back_from_the_running_release(
         None,
     ]
     assert await machine.run_agent() == "90.0"
-    run_catalog_command(network.config, "roll-back", "90.0")
+    run_catalog_command(network.config, "roll-back", "90.0", "--yes")
     assert await machine.run_agent() == __version__
 
 

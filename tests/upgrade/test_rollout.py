@@ -193,6 +193,14 @@ def test_restore_pauses_the_rollout_and_a_rollback_reaches_nodes_that_the_backup
             assert database.write(request_lease, network, 0, release).release is None
 
 
+def test_rollback_to_an_older_release_does_not_withdraw_it_unasked(network):
+    with open_database(network.config) as database:
+        database.write(rollout.start_rollout, "2.0", 0)
+        with pytest.raises(AssertionError, match=r"does not return to 1\.0"):
+            run_catalog_command(network.config, "roll-back", "1.0")
+        assert not database.read(rollout.select_withdrawn_releases)
+
+
 def test_lease_from_when_the_clock_was_ahead_expires(connection, network):
     request_lease(connection, network, 0, now=time.time() + 1000 * LEASE_S)
     assert "has not reported" in rollout.select_failures(connection)[0]

@@ -26,7 +26,7 @@ from quakemesh.protocol.orders import ORDER_AGE_S_MAX, Cancellation, Drill, sign
 from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.network_extent import NetworkExtent
-from quakemesh.seismology.types import Solution
+from quakemesh.seismology.types import FloatArray, Solution
 
 _RESEND_INTERVAL_S = 2.0
 _RECEIPT_POLL_INTERVAL_S = 0.25
@@ -46,18 +46,28 @@ def build_drill(latitude: float, longitude: float, depth_km: float, magnitude: f
     return Drill(build_event_id(now, randbits(32)), round(now * 1000), solution)
 
 
+def can_sound_siren(roster: Roster, solution: Solution) -> bool:
+    """Return whether the node nearest to the epicenter would sound with the default threshold."""
+    latitude, longitude = _get_sensor_positions(roster)
+    index = compute_distance_km(solution.latitude, solution.longitude, latitude, longitude).argmin()
+    return bool(
+        predict_upper_intensity(solution, latitude[index], longitude[index]) >= DEFAULT_ALARM_INTENSITY
+    )
+
+
 def validate_epicenter(roster: Roster, solution: Solution) -> None:
-    """Raise InputError for a drill so distant that no siren with the default threshold would sound."""
-    epicenter, node_indexes = (solution.latitude, solution.longitude), roster.sensor_indexes
-    latitude, longitude = roster.stations.latitude[node_indexes], roster.stations.longitude[node_indexes]
-    nearest_index = compute_distance_km(*epicenter, latitude, longitude).argmin()
-    intensity = predict_upper_intensity(solution, latitude[nearest_index], longitude[nearest_index])
-    extent = NetworkExtent.from_positions(latitude, longitude)
+    """Raise InputError if the epicenter of a drill that would sound no siren looks mistyped."""
+    epicenter = (solution.latitude, solution.longitude)
+    extent = NetworkExtent.from_positions(*_get_sensor_positions(roster))
     correction = extent.find_correction(*epicenter)
-    if intensity < DEFAULT_ALARM_INTENSITY and (correction or extent.is_distant(*epicenter)):
+    if not can_sound_siren(roster, solution) and (correction or extent.is_distant(*epicenter)):
         advice = "Did you mean {}, {}?".format(*correction) if correction else "Check its digits."
         distance_km = float(extent.compute_distance_km(*epicenter))
         raise InputError(f"the epicenter is {distance_km:,.0f} km away, so no siren would sound. {advice}")
+
+
+def _get_sensor_positions(roster: Roster) -> tuple[FloatArray, FloatArray]:
+    return roster.stations.latitude[roster.sensor_indexes], roster.stations.longitude[roster.sensor_indexes]
 
 
 def build_cancellation(event_id: str) -> Cancellation:

@@ -12,6 +12,7 @@ from typing import Annotated
 import msgspec
 import sqlalchemy as sa
 import typer
+from packaging.version import Version
 
 from quakemesh.administration.network import get_login_name
 from quakemesh.catalog import operators, rollout
@@ -25,7 +26,7 @@ from quakemesh.catalog.event_export import select_event_records, write_event_fil
 from quakemesh.catalog.node_store import select_node_statuses
 from quakemesh.catalog.roster_archive import require_same_network, select_newest_roster
 from quakemesh.catalog.server import run_catalog
-from quakemesh.cli.network.options import refuse_existing_file
+from quakemesh.cli.network.options import IsConfirmed, refuse_existing_file
 from quakemesh.errors import InputError, report_file_errors
 from quakemesh.formats.atomic_file import stage_replacement
 from quakemesh.formats.timestamps import format_time
@@ -221,6 +222,7 @@ def start_rollout(context: typer.Context, release: str, config_file: _ConfigOpti
 def start_rollback(
     context: typer.Context,
     release: Annotated[str | None, typer.Argument(show_default="that of the current rollout")] = None,
+    is_confirmed: IsConfirmed = False,
     config_file: _ConfigOption = None,
 ) -> None:
     """Withdraw a release: stop its rollout, and return the nodes that run it to their previous release."""
@@ -228,11 +230,24 @@ def start_rollback(
         msgspec.convert(release, Release | None)
     except msgspec.ValidationError as error:
         raise InputError(f"release {release!r} is not a version such as 0.3.0") from error
+    config = _read_config(context, config_file)
+    if release is not None and not is_confirmed:
+        _confirm_older_release(config, release)
     command = "roll-back" if release is None else f"roll-back {release}"
-    _commit_command(
-        _read_config(context, config_file), command, partial(rollout.start_rollback, release=release)
-    )
+    _commit_command(config, command, partial(rollout.start_rollback, release=release))
     print_rollout_status(context, config_file)
+
+
+def _confirm_older_release(config: CatalogConfig, release: str) -> None:
+    """The operator may mean the release to return to."""
+    with _open_for_maintenance(config) as database:
+        current = database.read(rollout.find_rollout)
+    if current is not None and Version(release) < Version(current.release):
+        typer.confirm(
+            f"This does not return to {release}, but withdraws it. To withdraw {current.release}, "
+            f"run `roll-back` without a release. Withdraw {release}?",
+            abort=True,
+        )
 
 
 @_commands.command("rollout-status")

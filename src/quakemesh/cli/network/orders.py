@@ -14,6 +14,7 @@ from quakemesh.administration.orders import (
     UnconfirmedOrderError,
     build_cancellation,
     build_drill,
+    can_sound_siren,
     execute_order,
     validate_epicenter,
 )
@@ -45,7 +46,10 @@ def start_drill(
 ) -> None:
     """Send every node and subscriber an alert that is labelled as a drill."""
     network = Network(directory)
-    validate_epicenter(network.read_roster(), build_drill(latitude, longitude, depth_km, magnitude).solution)
+    roster, solution = network.read_roster(), build_drill(latitude, longitude, depth_km, magnitude).solution
+    validate_epicenter(roster, solution)
+    if not can_sound_siren(roster, solution):
+        print("At this magnitude and distance, no siren with the default threshold will sound.")
     if not is_confirmed:
         typer.confirm(f"Send a magnitude {magnitude:.1f} drill to every siren and subscriber?", abort=True)
     alert = _run_order(
