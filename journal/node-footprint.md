@@ -108,3 +108,16 @@ for an unknown reason. Its associator peaked at 73.0 MiB in 30 quakes, against 6
 time, against 102-115 kB at cc72024.
 
 With standard input (seed 6404, both at the same time), an idle ordinary node used 2.20% of a core against 1.75% at cc72024. The target is 2%.
+
+## The cost of the fixes after release 0.2.0
+
+`--idle-s 20 --quakes 1 --seed 6401` at 47aefc2 and 3cb8f68, alternately, three times each, on an idle 32-core machine. Medians after the quake:
+
+| | Resident MiB | Private MiB | % of a core | Written kB |
+|---|---|---|---|---|
+| Ordinary node | 62.6, 63.4 | 30.7, 31.5 | 0.30, 0.40 | 115, 141 |
+| Aggregator | 62.5, 63.9 | 31.2, 32.1 | 0.48, 0.60 | 119, 170 |
+| Committee member | 63.5, 64.3 | 31.5, 32.4 | 0.83, 0.88 | 209, 305 |
+| Associator | 70.9, 73.1 | 36.9, 39.1 | 6.91, 6.91 | 303, 350 |
+
+The ordinary node's peak exceeded 64 MiB in one of the three later runs (64.2).
