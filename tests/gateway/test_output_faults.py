@@ -440,6 +440,21 @@ async def test_two_gateways_sound_once_on_topics_where_neither_is_announced(
     assert len(await server.list_ids(topics=topics)) == len(topics)
 
 
+@pytest.mark.xfail(
+    reason="a limited server has no request for the onset on each topic", strict=True, raises=AssertionError
+)
+async def test_onset_is_published_on_each_of_12_topics_of_a_limited_server(
+    network, start_program, start_gateway, tmp_path
+):
+    await (server := Ntfy(start_program, tmp_path)).start(exempts_gateways=False)
+    topics = [f"area{index}" for index in range(12)]
+    (await start_gateway(**server.build_config(topics))).publish(network.issue_alert())
+    await wait_for_ids(server, len(topics), topics=topics)
+    await asyncio.sleep(2)
+    marker_ids = await server.list_ids(priority=None, topics=topics)
+    assert sum(marker_id.startswith("onset_") for marker_id in marker_ids) == len(topics)
+
+
 async def test_replacements_and_explanations_leave_the_requests_for_an_aftershock(
     network, start_program, start_gateway, tmp_path, caplog, monkeypatch
 ):
