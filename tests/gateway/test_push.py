@@ -433,3 +433,31 @@ def test_vapid_token_is_valid_after_a_step_of_the_clock(tmp_path, monkeypatch, s
         monkeypatch.setattr(time, "time", lambda wall_time=wall_time: wall_time)
         payload = signer.get_authorization("https://push.test").split(".")[1]
         assert 0 < json.loads(base64.urlsafe_b64decode(payload + "=="))["exp"] - wall_time <= 24 * 3600
+
+
+async def test_alarm_is_retried_after_microsofts_status_for_throttling(network, start_receiver, start_sender):
+    service = await start_receiver(406)
+    push_sender, _ = await start_sender([service], [Device(service.url)])
+    push_sender.publish_update(network.issue_alert())
+    await service.wait_for_requests(2)
+
+
+async def test_closing_a_surplus_connection_retries_its_requests(
+    network, start_receiver, start_sender, monkeypatch
+):
+    monkeypatch.setattr("quakemesh.gateway.push.service.STREAM_COUNT", 1)
+    service = await start_receiver()
+    devices = [Device(f"{service.url}/{index}") for index in range(2)]
+    push_sender, config = await start_sender([service], devices)
+    service.is_responsive.clear()
+    push_sender.publish_update(network.issue_alert(age_s=-2 * TIMEOUT_S))
+    requests = await service.wait_for_requests(2)
+    await SubscriptionStore(config).delete_subscription(devices[0].subscription["endpoint"])
+    (closed,) = await wait_until(lambda: [request for request in requests if not request.is_open()])
+    service.is_responsive.set()
+    assert (await service.wait_for_requests(3))[2].path == closed.path
+
+
+def test_default_origins_include_chromiums_second_host(tmp_path):
+    config = PushConfig(tmp_path, "mailto:operator@example.org", "http://127.0.0.1", "token")
+    assert find_push_service(config, "https://jmt17.google.com/fcm/send/a") == "https://jmt17.google.com"

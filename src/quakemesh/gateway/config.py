@@ -21,6 +21,7 @@ MqttTopic = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_-]+(/[A-Za-z0-9_-
 
 _BROWSER_PUSH_SERVICES = (
     "https://fcm.googleapis.com",
+    "https://jmt17.google.com",
     "https://updates.push.services.mozilla.com",
     "https://web.push.apple.com",
     "https://*.push.apple.com",

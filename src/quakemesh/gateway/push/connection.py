@@ -84,17 +84,20 @@ class Connection(Generic[Context]):
     def is_silent_since(self, monotonic_time: float) -> bool:
         return self._response_time < monotonic_time
 
+    def list_contexts(self) -> list[Context]:
+        """Return those of the open requests."""
+        return [context for context in self._contexts.values() if context is not None]
+
     def reconnect(self) -> list[Context]:
         """Close the sockets, and return the contexts of the requests that were open.
 
         A timeout resets only its HTTP/2 stream, so libcurl would keep using a connection that is dead.
         """
-        contexts = []
+        contexts = self.list_contexts()
         for handle, context in self._contexts.items():
             self._multi.remove_handle(handle)
             if context is not None:
                 self._free_handles.append(handle)
-                contexts.append(context)
         self._contexts.clear()
         # In a thread, because libcurl waits for any name lookup that is still running.
         threading.Thread(target=self._multi.close, daemon=True).start()

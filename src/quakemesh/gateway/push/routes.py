@@ -21,10 +21,11 @@ from yarl import URL
 
 from quakemesh.gateway.api import PUSH_PATH, Area
 from quakemesh.gateway.config import PushConfig
-from quakemesh.gateway.outputs.output import TEMPORARY_STATUSES, describe_error
+from quakemesh.gateway.outputs.output import describe_error
 from quakemesh.gateway.push.connection import REQUEST_TIMEOUT_S
 from quakemesh.gateway.push.notifications import build_quiet_notification
 from quakemesh.gateway.push.recipients import Recipient
+from quakemesh.gateway.push.service import TEMPORARY_PUSH_STATUSES
 from quakemesh.gateway.push.subscriptions import Endpoint, PushSubscription, SubscriptionStore
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.gateway.texts import Wording, load_locales
@@ -133,7 +134,7 @@ class _Registrar:
             timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_S),
             allow_redirects=False,
         ) as response:
-            if response.status in TEMPORARY_STATUSES:
+            if response.status in TEMPORARY_PUSH_STATUSES:
                 response.raise_for_status()
             if response.status >= HTTPStatus.MULTIPLE_CHOICES:
                 raise ValueError(f"endpoint: its push service answered with status {response.status}")

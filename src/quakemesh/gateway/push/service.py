@@ -19,6 +19,9 @@ from quakemesh.gateway.push.recipients import Recipient
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.waiting import wait_for_event
 
+TEMPORARY_PUSH_STATUSES = {*TEMPORARY_STATUSES, HTTPStatus.NOT_ACCEPTABLE}
+"""Microsoft's service answers 406 when it throttles a sender."""
+
 _CONNECTION_COUNT_MAX = 32
 _RETRY_DELAY_S_MIN = 0.1
 _RETRY_DELAY_S_MAX = 4.0
@@ -88,19 +91,26 @@ class PushService:
 
     async def _run_connection(self) -> None:
         with contextlib.closing(_Connection(self._origin)) as connection:
-            connection.add_keepalive_request()
-            while True:
-                # What has cut one connection has probably cut the idle ones, which a retry would try in turn.
-                self._stall_time = max(self._stall_time, connection.stall_time)
-                if connection.is_silent_since(self._stall_time):
-                    for job, recipient in connection.reconnect():
-                        self._handle_response(job, recipient, status=0, retry_after_s=0)
-                self._fill_streams(connection)
-                if connection.has_open_request:
-                    for (job, recipient), status, retry_after_s in await connection.exchange_data():
-                        self._handle_response(job, recipient, status, retry_after_s)
-                elif not await wait_for_event(self._has_jobs, KEEPALIVE_INTERVAL_S):
-                    connection.add_keepalive_request()
+            try:
+                await self._exchange_messages(connection)
+            finally:
+                for job, recipient in connection.list_contexts():
+                    self._handle_response(job, recipient, status=0, retry_after_s=0)
+
+    async def _exchange_messages(self, connection: _Connection) -> None:
+        connection.add_keepalive_request()
+        while True:
+            # What has cut one connection has probably cut the idle ones, which a retry would try in turn.
+            self._stall_time = max(self._stall_time, connection.stall_time)
+            if connection.is_silent_since(self._stall_time):
+                for job, recipient in connection.reconnect():
+                    self._handle_response(job, recipient, status=0, retry_after_s=0)
+            self._fill_streams(connection)
+            if connection.has_open_request:
+                for (job, recipient), status, retry_after_s in await connection.exchange_data():
+                    self._handle_response(job, recipient, status, retry_after_s)
+            elif not await wait_for_event(self._has_jobs, KEEPALIVE_INTERVAL_S):
+                connection.add_keepalive_request()
 
     def _fill_streams(self, connection: _Connection) -> None:
         while self._jobs and connection.has_free_stream:
@@ -130,7 +140,7 @@ class PushService:
         self.outcome_counts[status or "no response"] += 1
         if status in _GONE_STATUSES:
             self.gone_endpoints.add(recipient.subscription.endpoint)
-        if not status or status in TEMPORARY_STATUSES:
+        if not status or status in TEMPORARY_PUSH_STATUSES:
             # Only this recipient waits: a limit may apply to one device, and anyone can register one.
             backoff_s = min(_RETRY_DELAY_S_MIN * 2**job.failure_count, _RETRY_DELAY_S_MAX)
             delay_s = retry_after_s + backoff_s * random.uniform(0.5, 1.0)
