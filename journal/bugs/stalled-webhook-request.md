@@ -16,6 +16,8 @@
 - **Third fix:** That rule also held back slow receivers that handle requests concurrently, where a stall delayed the next version by up to 15 s.
   An overlapping request shows which kind a receiver is: it overtakes the earlier one, or takes at most 0.5 s longer than a request alone. For such a
   receiver, a new version always starts after 3 s. Each overlapping answer revises the verdict, and a timeout withdraws it.
+- **Fourth fix:** The learned timeout also grew with each request that timed out. The clients tester (a model) showed a quake posted 11.6 s after a hung
+  receiver had recovered. Only answers now set it: `test_timeout_does_not_prolong_the_wait_for_the_next_repeat`.
 - **Rejected:** An `OPTIONS` probe would tell at once, but a receiver that expects only posts may crash on it, or sound.
 - **Cost:** A receiver that takes over 3 s gets some overlapping requests and repeats. Until it has answered one of them, a second stall within a
   minute waits for twice its last response time, at most 15 s. Up to then, its answers equal those of a serial receiver with a backlog, at which

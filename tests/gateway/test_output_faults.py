@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from quakemesh.gateway.config import MqttConfig, NtfyConfig
 from quakemesh.gateway.history import PastDelivery, RestoredDelivery, RestoredExplanation
 from quakemesh.gateway.outputs import mqtt, ntfy, standby
+from quakemesh.gateway.outputs.ntfy_server import RequestBudget
 from support.gateway.network import LATITUDE, LONGITUDE
 from support.gateway.tcp_proxy import open_tcp_proxy
 from support.ports import find_free_port
@@ -438,6 +439,28 @@ async def test_two_gateways_sound_once_on_topics_where_neither_is_announced(
     await wait_for_ids(server, len(topics), topics=topics)
     await asyncio.sleep(3)
     assert len(await server.list_ids(topics=topics)) == len(topics)
+
+
+@pytest.mark.usefixtures("start_gateways")
+async def test_new_gateway_gives_a_slow_primary_its_full_delay_on_unannounced_topics(
+    network, start_program, start_gateway, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("NTFY_VISITOR_REQUEST_LIMIT_BURST", "200")  # The two share an address.
+    await (server := Ntfy(start_program, tmp_path)).start(exempts_gateways=False)
+    topics = [f"area{index}" for index in range(14)]
+    with monkeypatch.context() as patch:
+        patch.setattr(RequestBudget, "has_surplus", True)
+        primary = await start_gateway(**server.build_config(topics))
+        await wait_for_ids(server, len(topics), priority=None, topics=topics)
+    gateway = await start_gateway(**server.build_config(topics))
+    await wait_for_ids(server, len(topics) + 1, priority=None, topics=topics)
+    await asyncio.sleep(1)
+    gateway.publish(delivery := network.issue_alert(drill=True))
+    await asyncio.sleep(1.3)
+    sent_count = len(await server.list_ids(topics=topics))
+    primary.publish(delivery)
+    assert sent_count < len(topics)
+    assert len(await wait_for_ids(server, len(topics), topics=topics)) == len(topics)
 
 
 @pytest.mark.xfail(

@@ -552,6 +552,22 @@ async def test_next_version_overtakes_a_stalled_request_only_if_the_slow_receive
     assert len(set(map(id, messages))) == len(messages) == 3 + is_concurrent
 
 
+async def test_timeout_does_not_prolong_the_wait_for_the_next_repeat(
+    network, start_receiver, exit_stack, monkeypatch
+):
+    monkeypatch.setattr(WEBHOOK_TIMEOUT, 0.1)
+    monkeypatch.setattr(output, "REQUEST_TIMEOUT_S", 0.1)
+    monkeypatch.setattr("quakemesh.gateway.outputs.webhook.SLOW_REQUEST_TIMEOUT_S", 0.5)
+    receiver = await start_receiver()
+    receiver.is_responsive.clear()
+    webhook = WebhookOutput(WebhookConfig(receiver.url, SECRET))
+    exit_stack.push_async_callback(cancel_task, asyncio.create_task(webhook.run()))
+    webhook.publish_update(network.issue_alert(age_s=-2 * TIMEOUT_S))
+    first, *_ = await receiver.wait_for_requests(1)
+    await wait_until(lambda: not first.is_open())
+    assert webhook._timeout_s == 0.1
+
+
 async def test_stalled_warning_cannot_arrive_after_its_cancellation(network, stalled_webhook):
     receiver, webhook = stalled_webhook
     webhook._timeout_s = 0.5

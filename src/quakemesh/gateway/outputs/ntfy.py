@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from email.utils import mktime_tz, parsedate_tz
 from http import HTTPStatus
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import aiohttp
 from cachetools import FIFOCache
@@ -101,6 +101,7 @@ class NtfyOutput(HttpOutput):
         self._server = server
         self._start_time = time.monotonic()
         self._standby = Standby()
+        self._standby.gateway_id = self._standby.primary_id = server.id_prefix + self._standby.gateway_id
         self._sequences: FIFOCache[str, _Sequence] = FIFOCache(EVENT_COUNT_MAX)
         self._unsent_markers: list[_OnsetMarker] = []
         self._announcement = _Announcement(0.0, 0, "")
@@ -158,7 +159,7 @@ class NtfyOutput(HttpOutput):
         is_concurrent = abs(announcement.time - self._announcement.time) <= REQUEST_TIMEOUT_S
         self._announcement = max(announcement, self._announcement) if is_concurrent else announcement
         self._standby.primary_id = self._announcement.gateway_id
-        self._server.announcements[self.topic] = self._announcement, self._standby.is_primary
+        self._server.announcements[self.topic] = self._announcement
 
     def _record_message(self, event: TopicEvent, age_s: float = 0.0) -> None:
         """`event` has no ID if it stands for this gateway's own request."""
@@ -291,10 +292,12 @@ class NtfyOutput(HttpOutput):
 
     async def _must_send(self, message_id: str, is_sent: Callable[[], bool]) -> bool:
         """The gateway that announced itself last, on any topic, precedes others where it has yet to do so."""
-        _, is_latest = max(self._server.announcements.values(), default=(None, False))
-        return await self._standby.must_send(
-            message_id, is_sent, self._synchronize, is_latest and self._must_announce
-        )
+        *_, latest_id = max(self._server.announcements.values(), default=self._announcement)
+        prefix = latest_id[: len(self._server.id_prefix)]
+        rank: Literal["first", "second"] | None = None
+        if not self._announcement.gateway_id.startswith(prefix):
+            rank = "first" if prefix == self._server.id_prefix else "second"
+        return await self._standby.must_send(message_id, is_sent, self._synchronize, rank)
 
     async def _synchronize(self, is_takeover: bool) -> None:
         await self._probe_server()

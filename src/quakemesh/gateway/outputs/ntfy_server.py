@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import logging
 import math
+import secrets
 import time
 from collections.abc import Callable, Iterator
 from http import HTTPStatus
@@ -136,8 +137,10 @@ class NtfyServer:
         self.readers: list[TopicReader] = []
         self.onsets: FIFOCache[str, Onset] = FIFOCache(EVENT_COUNT_MAX)
         """Those of the alarms that any gateway has sent, by sequence ID."""
-        self.announcements: dict[str, tuple[tuple[float, int, str], bool]] = {}
-        """The latest of each topic, and whether this gateway made it."""
+        self.announcements: dict[str, tuple[float, int, str]] = {}
+        """The latest of each topic."""
+        self.id_prefix = secrets.token_hex(4)
+        """Shows other gateways which announcements come from one process."""
         self.is_streaming = False
         self._is_refused = False
         self._unreadable_topics: set[str] = set()

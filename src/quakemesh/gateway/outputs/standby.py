@@ -11,6 +11,7 @@ import random
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Hashable
+from typing import Literal
 
 from cachetools import LRUCache
 
@@ -56,11 +57,12 @@ class Standby:
         message_id: str,
         is_sent: Callable[[], bool],
         synchronize: Callable[[bool], Awaitable[None]],
-        is_first_standby: bool = False,
+        rank: Literal["first", "second"] | None = None,
     ) -> bool:
         """Wait for this gateway's turn, and return whether the message is still missing.
 
         `synchronize` makes a round trip to the server, or raises. Its argument is true before a takeover.
+        Standbys that agree on their order pass `rank`. Each then leaves the one before it a primary's time.
         """
         await wait_for_event(self.has_history, self._history_deadline - time.monotonic())
         # After an outage, the delay starts when the server answers, as the primary's next attempt does.
@@ -68,7 +70,8 @@ class Standby:
         if not self.is_primary:
             # One delay for all topics, so that they share a request and fall to the same gateway.
             delay_s = random.Random(_DELAY_SEED + message_id).uniform(*DELAY_RANGE_S)
-            deadline = time.monotonic() + (DELAY_RANGE_S[0] / 3 if is_first_standby else delay_s)
+            delays_s = {None: delay_s, "first": DELAY_RANGE_S[0], "second": DELAY_RANGE_S[0] + delay_s}
+            deadline = time.monotonic() + delays_s[rank]
             while not is_sent() and time.monotonic() < deadline:
                 self._has_new_key.clear()
                 await wait_for_event(self._has_new_key, deadline - time.monotonic())

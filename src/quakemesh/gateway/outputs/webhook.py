@@ -120,7 +120,6 @@ class WebhookOutput(HttpOutput):
                     self._record_sent(message)
         except TimeoutError:
             self._is_concurrent = False
-            self._adapt_timeout(max(self._timeout_s / 2, time.monotonic() - start_time))
             raise
         self._adapt_timeout(duration_s := time.monotonic() - start_time)
         if duration_s < REQUEST_TIMEOUT_S / 2:
