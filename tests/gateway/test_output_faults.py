@@ -536,6 +536,17 @@ async def test_standby_sends_an_alarm_that_the_broker_refuses_from_the_primary(
     assert await wait_for_ids(server, 1) == ["a"]
 
 
+async def test_broker_without_retained_messages_gets_each_alarm_once(
+    network, start_program, start_gateways, tmp_path, exit_stack
+):
+    await (server := Mosquitto(start_program, tmp_path, exit_stack)).start("retain_available false\n")
+    gateways = await start_gateways(server.build_config(), server.build_config())
+    delivery = network.issue_alert(age_s=-TIMEOUT_S)
+    for gateway in gateways:
+        gateway.publish(delivery)
+    assert await list_alarms_before_drills(network, server, gateways) == ["a"]
+
+
 async def test_connection_that_the_broker_never_acknowledges_is_closed(start_gateway, monkeypatch):
     async def read_until_closed(reader, writer):
         with contextlib.suppress(ConnectionError), contextlib.closing(writer):

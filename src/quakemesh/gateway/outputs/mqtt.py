@@ -39,6 +39,7 @@ STATUS_LIFETIME_S = 60
 """A broker that crashes sends no will, so `online` must expire unless it is repeated."""
 
 _KEEPALIVE_S = 15
+_RETAIN_NOT_SUPPORTED = 0x9A
 
 
 class _AlarmRecord(msgspec.Struct, omit_defaults=True):
@@ -65,6 +66,7 @@ class MqttOutput(Output):
         self._onsets: FIFOCache[str, Onset] = FIFOCache(EVENT_COUNT_MAX)
         self._explanation_times: FIFOCache[str, float] = FIFOCache(EVENT_COUNT_MAX)
         """The `issued_time` of the latest explanation that any gateway has sent, by event ID."""
+        self._may_retain = True
         self._tls_context = ssl.create_default_context() if config.tls else None
 
     async def _run_connection(self) -> None:
@@ -75,15 +77,20 @@ class MqttOutput(Output):
             username=config.username,
             password=config.password,
             tls_context=self._tls_context,
-            will=aiomqtt.Will(self._status_topic, "offline", retain=True),
+            will=aiomqtt.Will(self._status_topic, "offline", retain=self._may_retain),
             keepalive=_KEEPALIVE_S,
             protocol=aiomqtt.ProtocolVersion.V5,
             timeout=REQUEST_TIMEOUT_S,
             socket_options=[DISCARD_ON_CLOSE_OPTION, (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)],
         )
         client.handle_message = self._handle_message
-        with contextlib.closing(client):
-            await self._run_session(client)
+        try:
+            with contextlib.closing(client):
+                await self._run_session(client)
+        except aiomqtt.MqttCodeError as error:
+            # Such a broker refuses the will. Alarms do not depend on retained messages.
+            self._may_retain &= error.rc != _RETAIN_NOT_SUPPORTED
+            raise
 
     async def _run_session(self, client: MqttClient) -> None:
         async with client, asyncio.TaskGroup() as tasks:
@@ -144,7 +151,7 @@ class MqttOutput(Output):
         for component, payload in (("event", entity), ("binary_sensor", status_entity)):
             topic = f"{self._config.discovery_prefix}/{component}/{object_id}/config"
             try:
-                await client.publish_payload(topic, json.dumps(payload), qos=1, retain=True)
+                await client.publish_payload(topic, json.dumps(payload), qos=1, retain=self._may_retain)
             except aiomqtt.MqttError as error:
                 _logger.warning("%s: Home Assistant cannot discover the entities: %s", self._name, error)
                 return
@@ -164,14 +171,14 @@ class MqttOutput(Output):
                 if status != published_status or (now > refresh_time and may_refresh):
                     properties = _build_properties(STATUS_LIFETIME_S) if is_online else None
                     await client.publish_payload(
-                        self._status_topic, status, retain=True, properties=properties
+                        self._status_topic, status, retain=self._may_retain, properties=properties
                     )
                     published_status, refresh_time = status, now + STATUS_LIFETIME_S / 3
                 await wait_for_event(self._is_reported_offline, STATUS_INTERVAL_S)
         finally:
             # The broker discards the will on an orderly disconnection.
             with contextlib.suppress(aiomqtt.MqttError):
-                await client.publish_payload(self._status_topic, "offline", retain=True)
+                await client.publish_payload(self._status_topic, "offline", retain=self._may_retain)
 
     async def _publish_message(self, client: MqttClient, message: Message | Notice) -> None:
         try:
@@ -251,7 +258,7 @@ class MqttOutput(Output):
         """The alarm itself is not retained, because it would sound at every client that connects."""
         topic = f"{self._sent_topic}/{record.event_id}/{record.event_type}"
         payload, properties = msgspec.json.encode(record).decode(), _build_properties(REPLAY_DURATION_S)
-        await client.publish_payload(topic, payload, retain=True, properties=properties)
+        await client.publish_payload(topic, payload, retain=self._may_retain, properties=properties)
 
 
 def _get_event_type(message: Message) -> str:
