@@ -1,4 +1,4 @@
-# Open: no committee member is replaced while most nodes are offline
+# No committee member was replaced while most nodes were offline (fixed for one failure at a time)
 
 **Found by:** a reviewing tester (a model).
 
@@ -7,8 +7,14 @@ but cancellations failed.
 
 **Cause:** The rule that prevents a forked chain counts an offline witness against a replacement.
 
-**Fix:** Half of the witnesses now suffice, which covers that case.
+**Fix:** Half of the witnesses now suffice, which covers that case. One failed member is also replaced without witnesses if the
+other four confirm the epoch. Every majority of the old epoch then has two members that learn of the successor, so one lost disk
+forks nothing. With 22 of 30 nodes off, three members that fail 70 s apart are all replaced.
 
+**Cost:** If two of those four lose their disks, the other two and the new member are off, and over two thirds of the witnesses return
+without them, the chain forks. It converged within 10 s of their return in the test.
+
+**Still open:** two members that fail within 60 s of each other, while over half of the witnesses are off.
 **No rule gives both** a replacement whenever a majority runs, and one successor for each epoch. Take members A to E and
 a candidate X.
 
@@ -25,4 +31,5 @@ the other's alerts, and during an upgrade it may not end. That would trade a mis
 that work through a third failure. The organizer can end the wait by revoking the lost nodes or resetting the committee.
 
 **Test:** `test_failed_member_is_replaced_while_many_nodes_are_offline` in `tests/consensus/test_committee.py`, whose
-second case is expected to fail.
+second case is expected to fail, `test_members_that_fail_in_turn_are_replaced_without_witnesses` and
+`test_replacement_without_witnesses_survives_lost_disks`.

@@ -14,4 +14,4 @@ changes, and `publish --reset-committee` is the remedy.
 
 **Cost:** A revocation waits 2 s if one of those members does not answer, and for the timeout of each such URL.
 
-**Test:** The last two tests of `tests/administration/test_committee.py`.
+**Test:** The last three tests of `tests/administration/test_committee.py`. The one in which no member answers is expected to fail.

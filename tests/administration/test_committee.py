@@ -11,7 +11,7 @@ from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.database import open_database
 from quakemesh.catalog.event_store import insert_epoch_change
 from quakemesh.catalog.server import run_catalog
-from quakemesh.errors import InputError
+from quakemesh.errors import InputError, VerificationError
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.member.endpoint import open_endpoint
 from quakemesh.member.environment import Environment
@@ -121,6 +121,22 @@ async def test_revocation_uses_the_changes_that_only_a_gateway_has(organizer, ch
         )
         organizer.run_command("revoke", "home-1", "home-2")
         chain = EpochChain(await asyncio.to_thread(organizer.publish_roster))
+
+    for change in changes:
+        chain.add_change(change)
+    assert chain.current == changes[-1].successor
+
+
+@pytest.mark.xfail(
+    reason="the server cannot learn of changes that only silent members have",
+    raises=VerificationError,
+    strict=True,
+)
+async def test_epoch_chain_verifies_after_a_revocation_that_no_member_answers(organizer, changes):
+    with open_database(read_toml(organizer.directory / "catalog.toml", CatalogConfig)) as database:
+        database.write(lambda connection: connection.execute(schema.epoch_changes.delete()).rowcount)
+    organizer.run_command("revoke", "home-1", "home-2")
+    chain = EpochChain(await asyncio.to_thread(organizer.publish_roster))
 
     for change in changes:
         chain.add_change(change)

@@ -138,7 +138,7 @@ def test_three_brief_restarts_during_a_quake_give_it_one_id(start_s, spacing_s):
     assert len(cluster.get_event_ids()) == 1
 
 
-NEEDS_WITNESSES = pytest.mark.xfail(reason="a replacement needs half of the witnesses", strict=True)
+NEEDS_WITNESSES = pytest.mark.xfail(reason="two failed members need half of the witnesses", strict=True)
 
 
 @pytest.mark.parametrize("offline_count", [5, pytest.param(6, marks=NEEDS_WITNESSES)])
@@ -148,6 +148,17 @@ def test_failed_member_is_replaced_while_many_nodes_are_offline(offline_count):
     cluster.add_fault(KillFault(at_s=5), (cluster.committee[3:] + others)[:offline_count])
     cluster.run_until(74)
     assert cluster.get_node(cluster.gateways[0]).chain.current.number > 0
+
+
+def test_members_that_fail_in_turn_are_replaced_without_witnesses():
+    cluster = ScriptedCluster(215, quakes=(), node_count=30)
+    others = [node for node in cluster.nodes if node not in cluster.committee]
+    cluster.add_fault(KillFault(at_s=5), others[3:])
+    for index, member in enumerate(cluster.committee[:3]):
+        cluster.add_fault(KillFault(at_s=5 + 70 * index), [member])
+    cluster.run_until(214)
+    epoch = cluster.get_node(cluster.gateways[0]).chain.current
+    assert set(epoch.members) == {*cluster.committee[3:], *others[:3]}
 
 
 def test_alerts_are_regular_again_after_two_lost_disks_and_a_revocation():

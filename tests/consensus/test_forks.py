@@ -8,7 +8,7 @@ from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.messages import Announcement, EpochUpdate, Role
 from quakemesh.protocol.roster import Roster, build_roster
-from quakemesh.simulation.scenario import KillFault, QuakeSpec
+from quakemesh.simulation.scenario import KillFault, PartitionFault, QuakeSpec
 from support.mesh.harness import ScriptedCluster
 from support.mesh.impostor import Impostor, StolenKeys
 from support.protocol.signing import sign_certificate, sign_epoch_change
@@ -38,6 +38,27 @@ def test_lost_disks_and_a_staged_return_of_power_decide_no_second_successor(
     cluster.add_fault(KillFault(at_s=80, duration_s=190), set(cluster.nodes) - {*east, *wiped})
     cluster.start_sensors()
     cluster.assert_promises()
+    assert cluster.get_warning_counts() == {1}
+    assert len(get_current_epochs(cluster)) == 1
+
+
+@pytest.mark.parametrize("wiped_count", [1, 2])
+def test_replacement_without_witnesses_survives_lost_disks(wiped_count):
+    """Four members replace the fifth alone. Later only two of them run, with everyone who missed that.
+
+    With one lost disk, the other knows of the successor. With two, the chain forks and then converges.
+    """
+    cluster = ScriptedCluster(300, [QuakeSpec(290, magnitude=5.5)], node_count=20, layout="district")
+    standby, *others = (node for node in cluster.roster.topology.committee_ranking[5:])
+    cluster.add_fault(KillFault(at_s=5, duration_s=76), [cluster.committee[4], *others])
+    wiped = [*cluster.committee[:wiped_count], *cluster.gateways]
+    cluster.add_fault(KillFault(at_s=80, duration_s=1, disk="wiped"), wiped)
+    cluster.add_fault(KillFault(at_s=80, duration_s=200), [*cluster.committee[2:4], standby])
+    cluster.start_sensors()
+    cluster.run_until(79)
+    assert cluster.get_node(standby).chain.current.number == 1
+    kinds = {violation.kind for violation in cluster.run_to_convergence().violations}
+    assert kinds == (set() if wiped_count == 1 else {"forked_chain"})
     assert cluster.get_warning_counts() == {1}
     assert len(get_current_epochs(cluster)) == 1
 
@@ -83,6 +104,24 @@ def test_keys_of_a_past_epoch_cannot_make_members_follow_a_longer_branch(node_co
     assert all(epoch in cluster.get_node(member).chain for member in keys.honest_members)
     assert get_current_epochs(cluster, keys.honest_members) == {changes[-1].successor}
     assert cluster.history.receipts == []
+
+
+def test_keys_of_a_past_epoch_cannot_capture_nodes_that_are_cut_off_with_them():
+    cluster = ScriptedCluster(quakes=())
+    for host in cluster.hosts:
+        host.stored_changes = changes = build_branch(cluster, cluster.committee, 1)
+    cluster.run_until(8)
+    keys = StolenKeys(cluster)
+    nodes = [node for node in cluster.ordinary_nodes if node not in keys.members][:5]
+    cluster.add_fault(PartitionFault(at_s=8), nodes + keys.members)
+    forged_changes = build_branch(cluster, keys.members[:5], 2)
+    for impostor in keys.impostors:
+        impostor.epoch = forged_changes[-1].successor
+    for _ in range(8):
+        keys.broadcast_message(EpochUpdate(tuple(forged_changes)))
+        cluster.run_for(1)
+    assert all(forged_changes[-1].successor in cluster.get_node(node).chain for node in nodes)
+    assert get_current_epochs(cluster, nodes) == {changes[-1].successor}
 
 
 def test_appointment_of_a_rival_epoch_selects_its_whole_branch():

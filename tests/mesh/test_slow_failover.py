@@ -10,7 +10,7 @@ from support.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
 IS_LATE = pytest.mark.xfail(reason="a failover needs several timeouts", raises=AssertionError, strict=True)
 
 
-@pytest.mark.parametrize("round_trip_ms", [80, pytest.param(300, marks=IS_LATE)])
+@pytest.mark.parametrize("round_trip_ms", [80, 180, pytest.param(300, marks=IS_LATE)])
 def test_alert_is_in_time_without_the_committee_on_slow_links(round_trip_ms):
     cluster = ScriptedCluster(node_count=30, links=replace(LINKS, round_trip_ms=round_trip_ms))
     cluster.add_fault(KillFault(at_s=FIRST_P_S + 0.5), cluster.committee[:3])

@@ -1,7 +1,7 @@
 """Replaces a failed committee member once a majority has independently chosen the same successor."""
 
 from quakemesh.mesh.clock import Clock
-from quakemesh.mesh.consensus.core.quorum import may_replace_member
+from quakemesh.mesh.consensus.core.quorum import is_known_to_every_majority, may_replace_member
 from quakemesh.mesh.consensus.witnesses import Witnesses
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
@@ -55,7 +55,11 @@ class EndorsementTable:
             candidates = self._probe_reachable_candidates(members)
         if not candidates or not route.are_replicas_confirmed(_ENDORSEMENT_AGE_S_MAX):
             return None
-        if not may_replace_member(self._witnesses.poll_confirmations()):
+        confirming_count = sum(map(self._witnesses.has_confirmed_epoch, epoch.members))
+        if not (
+            may_replace_member(self._witnesses.poll_confirmations())
+            or is_known_to_every_majority(epoch, confirming_count)
+        ):
             return None
         successor = Epoch(epoch.number + 1, (*members, candidates[0]))
         return Endorsement(

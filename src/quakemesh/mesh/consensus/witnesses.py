@@ -42,10 +42,12 @@ class Witnesses:
             # An inventory makes whichever node is behind catch up.
             inventory = Inventory(epoch.number, self._events.list_inventory(), needs_reply=True)
             self._channel.broadcast(witnesses, Inventory, inventory)
+        return list(map(self.has_confirmed_epoch, witnesses))
+
+    def has_confirmed_epoch(self, peer: int) -> bool:
         # Earlier releases report no epoch in an acknowledgement, but do answer with the later changes.
-        confirming_reports = (None, compute_epoch_id(epoch))
-        return [
-            self._detector.has_answered_since(witness, now - _ANSWER_AGE_S_MAX)
-            and self._channel.get_peer_epoch(witness) in confirming_reports
-            for witness in witnesses
-        ]
+        confirming_reports = (None, compute_epoch_id(self._member.chain.current))
+        return (
+            self._detector.has_answered_since(peer, self._clock.monotonic - _ANSWER_AGE_S_MAX)
+            and self._channel.get_peer_epoch(peer) in confirming_reports
+        )

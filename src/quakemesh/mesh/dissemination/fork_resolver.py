@@ -10,6 +10,7 @@ from collections.abc import Callable
 from quakemesh.mesh.dissemination.repair import Repair
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
+from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.alerts import Epoch
@@ -30,6 +31,7 @@ class ForkResolver:
         scheduler: Scheduler,
         detector: FailureDetector,
         probes: ProbeScheduler,
+        quorum: QuorumMonitor,
         repair: Repair,
         rng: random.Random,
         follow_branch: Callable[[int, Epoch], None],
@@ -38,6 +40,7 @@ class ForkResolver:
         self._detector = detector
         self._health = detector.health
         self._probes = probes
+        self._quorum = quorum
         self._repair = repair
         self._rng = rng
         self._follow_branch = follow_branch
@@ -65,9 +68,23 @@ class ForkResolver:
         sample = sensors[self._rng.sample(range(len(sensors)), min(len(sensors), _SAMPLE_SIZE))].tolist()
         self._polled_epochs = dict.fromkeys(sample)
         self._probes.request_results(sample)
+        self._quorum.request_results(0.0)
         self._decision_timer.start(_POLL_TIMEOUT_COUNT * self._health.timeout_s)
 
+    def _is_cut_off(self) -> bool:
+        """If so, a few stolen keys can be most of the answers, and would hide the emergency alerts."""
+        start_time = self._poll_timer.last_run_time
+        answered_count = sum(
+            self._detector.has_answered_since(peer, start_time) for peer in self._polled_epochs
+        )
+        return 2 * answered_count <= len(
+            self._polled_epochs
+        ) and not self._quorum.has_majority_answered_since(start_time)
+
     def _finish_poll(self) -> None:
+        if self._is_cut_off():
+            self._polled_epochs = {}
+            return
         chain = self._member.chain
         if self._member.node_index in self._polled_epochs:
             self._polled_epochs[self._member.node_index] = chain.current

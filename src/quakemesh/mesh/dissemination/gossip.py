@@ -95,7 +95,7 @@ class Gossip:
         self._archive_timer = scheduler.create_timer(self._synchronize_archive)
         events.archive.on_added = self._handle_record_archived
         self._fork_resolver = ForkResolver(
-            member, scheduler, detector, probes, self._repair, rng, self._follow_branch
+            member, scheduler, detector, probes, quorum, self._repair, rng, self._follow_branch
         )
         channel.on_peer_epoch = self._fork_resolver.handle_peer_epoch
         self._gateway_tally = Tally(member, scheduler.clock, channel, detector, events)

@@ -19,7 +19,6 @@ from quakemesh.mesh.liveness.local_health import (
     TIMEOUT_S_MAX,
     TIMEOUT_S_MIN,
     LocalHealth,
-    compute_penalty_s,
 )
 from quakemesh.mesh.transport.links import PEER_COUNT_MAX
 from quakemesh.protocol.alerts import Epoch
@@ -118,7 +117,7 @@ class FailureDetector:
     def has_failed_within(self, peer: int, age_s_max: float) -> bool:
         """Return whether `peer` is suspected on a recent timeout. Congestion extends `age_s_max`."""
         age_s = self._clock.monotonic - self.get_timeout_time(peer)
-        return peer in self.suspects and age_s <= age_s_max * self.health.slowdown
+        return peer in self.suspects and age_s <= age_s_max * (self.health.timeout_s / TIMEOUT_S_MIN)
 
     def has_lacked_majority(self, epoch: Epoch) -> bool:
         """Return whether `epoch` has no majority without the members that failed lately, even briefly."""
@@ -158,7 +157,7 @@ class FailureDetector:
         state, health = self._peers.get(peer, _UNKNOWN_PEER), self.health
         timeout_s = health.timeout_s
         if min(state.waiting_since, self._clock.monotonic) - state.ack_time < _ROUND_TRIP_AGE_S_MAX:
-            penalty_s = max(health.own_penalty_s, compute_penalty_s(state.round_trip_s))
+            penalty_s = health.compute_peer_penalty_s(state.round_trip_s)
             timeout_s = min(TIMEOUT_S_MIN + penalty_s, max(timeout_s, ATTEMPT_COUNT * ROUND_TRIP_S_MAX))
         return max(timeout_s, ATTEMPT_COUNT * state.backlog_s)
 

@@ -6,7 +6,7 @@ failover machinery is therefore multiplied by `slowdown`, which makes the load f
 
 import math
 import statistics
-from collections import OrderedDict
+from collections import OrderedDict, deque
 
 from quakemesh.mesh.clock import Clock
 
@@ -36,6 +36,8 @@ _IDLE_ROUND_TRIP_S = 0.05
 _QUEUE_MARGIN = 2.0
 _PAUSE_INTERVAL_S_MIN = 5.0
 _RESUMPTION_S = 0.02
+_BASE_WINDOW_S = 120.0
+_BASE_SAMPLE_COUNT_MIN = 3
 
 
 def compute_penalty_s(round_trip_s: float) -> float:
@@ -71,10 +73,35 @@ class _Penalty:
             self._peak_s *= _RECOVERY_RATIO
 
 
+class _BaseRoundTrip:
+    """The lowest round trip of the last minutes. Like LEDBAT's base delay, it is not due to a queue."""
+
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        self._minimums_s = deque([math.inf], maxlen=2)
+        self._window_time = clock.monotonic
+        self._sample_count = 0
+        self.value_s = 0.0
+        """Zero while `TIMEOUT_S_MIN` allows for it."""
+
+    def add_sample(self, round_trip_s: float) -> None:
+        if self._sample_count >= _BASE_SAMPLE_COUNT_MIN and (
+            self._clock.monotonic - self._window_time >= _BASE_WINDOW_S
+        ):
+            self._minimums_s.append(math.inf)
+            self._window_time, self._sample_count = self._clock.monotonic, 0
+        self._minimums_s[-1] = min(self._minimums_s[-1], round_trip_s)
+        self._sample_count += 1
+        if self._sample_count >= _BASE_SAMPLE_COUNT_MIN or len(self._minimums_s) > 1:
+            minimum_s = min(*self._minimums_s, ROUND_TRIP_S_MAX)
+            self.value_s = minimum_s if minimum_s > _IDLE_ROUND_TRIP_S else 0.0
+
+
 class LocalHealth:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         self._round_trips_s: dict[int, float] = {}
+        self._base_round_trip = _BaseRoundTrip(clock)
         self._lag_penalty = _Penalty(clock)
         self._network_penalty = _Penalty(clock)
         self._resume_time = -math.inf
@@ -103,6 +130,10 @@ class LocalHealth:
     @property
     def penalty_s(self) -> float:
         """Also allows for the round trips of most peers."""
+        return self._load_penalty_s + ATTEMPT_COUNT * self._base_round_trip.value_s
+
+    @property
+    def _load_penalty_s(self) -> float:
         return max(self.own_penalty_s, self._network_penalty.get_value_s())
 
     @property
@@ -116,7 +147,8 @@ class LocalHealth:
 
     @property
     def slowdown(self) -> float:
-        return self.timeout_s / TIMEOUT_S_MIN
+        """A link that is always slow needs a longer timeout, but has no load to shed."""
+        return (TIMEOUT_S_MIN + self._load_penalty_s) / TIMEOUT_S_MIN
 
     @property
     def is_congested(self) -> bool:
@@ -132,6 +164,11 @@ class LocalHealth:
     def has_just_resumed(self) -> bool:
         """True while the datagrams being read may have arrived during a pause of this process."""
         return self._clock.monotonic - self._resume_time < _RESUMPTION_S
+
+    def compute_peer_penalty_s(self, round_trip_s: float) -> float:
+        """Like `penalty_s`, for a peer that has just answered after `round_trip_s`."""
+        base_s = self._base_round_trip.value_s
+        return max(self.own_penalty_s, compute_penalty_s(round_trip_s - base_s)) + ATTEMPT_COUNT * base_s
 
     def add_active_sender(self, peer: int) -> None:
         self._sender_times[peer] = self._clock.monotonic
@@ -149,11 +186,13 @@ class LocalHealth:
         self._round_trips_s[peer] = round_trip_s
         if len(self._round_trips_s) > _ROUND_TRIP_COUNT:
             del self._round_trips_s[next(iter(self._round_trips_s))]
+        self._base_round_trip.add_sample(round_trip_s)
+        base_s = self._base_round_trip.value_s
         for penalty in (self._lag_penalty, self._network_penalty):
-            penalty.lower_towards(compute_penalty_s(round_trip_s))
-        if round_trip_s > _IDLE_ROUND_TRIP_S:
+            penalty.lower_towards(compute_penalty_s(round_trip_s - base_s))
+        if round_trip_s - base_s > _IDLE_ROUND_TRIP_S:
             median_s = statistics.median_low(self._round_trips_s.values())
-            self._network_penalty.raise_to(compute_penalty_s(min(median_s, round_trip_s)))
+            self._network_penalty.raise_to(compute_penalty_s(min(median_s, round_trip_s) - base_s))
 
     def add_datagram_cost(self, duration_s: float) -> None:
         """Move the estimate one step towards `duration_s`, so that it settles at the median."""

@@ -23,3 +23,11 @@ def may_replace_member(confirmations: Collection[bool]) -> bool:
 def has_caught_up(confirmations: Collection[bool]) -> bool:
     """Return whether the confirming witnesses overlap every half, with a margin for lost disks."""
     return 3 * sum(confirmations) > 2 * len(confirmations)
+
+
+def is_known_to_every_majority(epoch: Epoch, confirming_count: int) -> bool:
+    """Return whether each majority of `epoch` has two of the confirming members.
+
+    If one loses its disk, the other knows of a successor, so no witness is needed.
+    """
+    return confirming_count + epoch.majority - len(epoch.members) >= 2
