@@ -5,6 +5,7 @@ from functools import partial
 from itertools import product
 
 import pytest
+from msgspec.structs import replace
 
 from quakemesh.mesh import local_member
 from quakemesh.protocol import wire
@@ -14,7 +15,7 @@ from quakemesh.protocol.topology import CELL_SIZE_MAX
 from quakemesh.simulation.scenario import OfflineFault, PartitionFault, PauseFault, QuakeSpec
 from quakemesh.simulation.virtual import cluster as virtual_cluster
 from quakemesh.simulation.virtual.network import build_address
-from support.mesh.harness import FIRST_P_S, ScriptedCluster
+from support.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
 
 CUT_TIMES_S = [4.0, FIRST_P_S - 0.05]
 
@@ -177,3 +178,28 @@ def test_node_that_drops_out_after_the_first_version_gets_the_latest_on_its_retu
     cluster.run_for(9.5)
     receivers = absent + cluster.gateways
     assert len({cluster.list_receipts(member)[-1].alert.version for member in receivers}) == 1
+
+
+def test_relays_are_left_once_the_direct_links_work_again():
+    cluster = ScriptedCluster(30, quakes=(), node_count=20, links=replace(LINKS, loss=0, jitter_ms=0))
+    cluster.run_until(8)
+    cluster.cut_links(cluster.committee, cluster.committee)
+    cluster.run_until(12)
+    for member in cluster.committee:
+        cluster.network.receivers[member] = cluster.hosts[member].receive_datagram
+    cluster.run_until(16)
+    records = [cluster.record_datagrams(member) for member in cluster.committee]
+    cluster.run_until(20)
+    assert "RelayRequest" not in {datagram.message_type for record in records for datagram in record}
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_associators_relay_to_aggregators_that_only_they_reach(seed):
+    cluster = ScriptedCluster(node_count=30)
+    cluster.network.rng.seed(seed)
+    aggregators = cluster.list_holders("aggregator")[:2]
+    others = set(cluster.members) - {*aggregators, *cluster.list_holders("associator")}
+    cluster.schedule_call(FIRST_P_S - 0.1, cluster.cut_links, aggregators, others)
+    cluster.start_sensors()
+    cluster.run_until(FIRST_P_S + 1.6)
+    assert cluster.get_warning_counts() == {1}

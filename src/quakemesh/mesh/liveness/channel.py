@@ -40,6 +40,8 @@ class _Transmission:
 @dataclass(slots=True)
 class _Path:
     relay: int | None = None
+    has_left_relay: bool = False
+    """A direct acknowledgement has replaced an earlier `relay`."""
     peer_epoch: EpochId | None = None
     peer_lacks_majority: bool = False
     transmissions: dict[int, _Transmission] = field(default_factory=dict)
@@ -141,7 +143,7 @@ class Channel:
         else:
             if header.needs_ack:
                 self._send_ack(peer, header.counter)
-            if relay is not None and (not self.has_relay(peer) or self._detector.is_overdue(peer)):
+            if relay is not None and self._needs_senders_relay(peer):
                 # Otherwise `peer` would get acknowledgements, but no replies.
                 self._get_path(peer).relay = relay
         self.on_received(peer, outage_s)
@@ -149,6 +151,12 @@ class Channel:
 
     def _get_path(self, peer: int) -> _Path:
         return self._paths.get(peer) or self._paths.setdefault(peer, _Path())
+
+    def _needs_senders_relay(self, peer: int) -> bool:
+        """Two peers whose link works again must not keep adopting the relay from each other's copies."""
+        path = self._get_path(peer)
+        is_link_restored = path.has_left_relay and self._links.is_heard_directly(peer)
+        return self._detector.is_overdue(peer) or (path.relay is None and not is_link_restored)
 
     def _send_ack(self, peer: int, counter: int) -> None:
         health = self._detector.health
@@ -200,6 +208,7 @@ class Channel:
         message, sent_time = transmission.message, transmission.sent_time
         path.peer_epoch, path.peer_lacks_majority = ack.epoch, ack.lacks_majority
         if self._links.received_via is None:
+            path.has_left_relay |= path.relay is not None
             path.relay = None
             self._links.confirm_address(peer, source)
             self._detector.record_round_trip(peer, sent_time, ack)

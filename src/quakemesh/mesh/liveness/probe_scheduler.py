@@ -82,13 +82,20 @@ class ProbeScheduler:
         self.request_results(unheard, age_s_max, is_bulk=True)
         return sample
 
-    def request_indirect_results(self, peers: Iterable[int], relays: Sequence[int], age_s_max: float) -> None:
-        """Probe `peers` through one of `relays`, unless that was done in the last `age_s_max`."""
+    def request_indirect_results(
+        self, peers: Iterable[int], relays: Sequence[int], age_s_max: float, next_tier: Sequence[int] = ()
+    ) -> None:
+        """Probe `peers` through one of `relays`, unless that was done in the last `age_s_max`.
+
+        One of `next_tier` relays a probe too, except during a quake of a large network, which loads it most.
+        """
         now = self._clock.monotonic
+        is_affordable = self._member.is_network_small or self._phase.current is Phase.QUIET
+        rankings = [relays, next_tier] if next_tier and is_affordable else [relays]
         for peer in peers:
             if now - self._indirect_times.get(peer, -math.inf) >= age_s_max * self._detector.health.slowdown:
                 self._indirect_times[peer] = now
-                self._probe_indirectly(peer, relays, 1, RESERVED_PROBE_COUNT)
+                self._probe_indirectly(peer, rankings, 1, RESERVED_PROBE_COUNT)
 
     def _probe_peer(self, peer: int, reserved_count: int = 0) -> None:
         is_idle = peer != self._member.node_index and not self._detector.is_awaited(peer)
@@ -129,7 +136,7 @@ class ProbeScheduler:
             for witness in (*self._witnesses, *filter(self._detector.is_answering, committee)):
                 self._probe_peer(witness)
         if self._needs_indirect_probe(peer, miss_count):
-            self._probe_indirectly(peer, self._member.roster.topology.committee_ranking, _RELAY_COUNT)
+            self._probe_indirectly(peer, [self._member.roster.topology.committee_ranking], _RELAY_COUNT)
 
     def _needs_indirect_probe(self, peer: int, miss_count: int) -> bool:
         """Links need not be transitive. Committee members that could not reach each other would issue
@@ -146,10 +153,10 @@ class ProbeScheduler:
         return is_first_choice and (status is PeerStatus.SUSPECT or self._phase.current is not Phase.QUIET)
 
     def _probe_indirectly(
-        self, peer: int, ranking: Sequence[int], relay_count: int, reserved_count: int = 0
+        self, peer: int, rankings: Sequence[Sequence[int]], relay_count: int, reserved_count: int = 0
     ) -> None:
         if self._charge_probe(reserved_count):
-            for relay in self._relays.select_relays(peer, ranking, relay_count):
+            for relay in self._relays.select_relays(peer, rankings, relay_count):
                 self._channel.send_indirect_probe(peer, relay)
 
     def _discover_peers(self) -> None:

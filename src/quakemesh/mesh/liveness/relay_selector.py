@@ -24,12 +24,14 @@ class RelaySelector:
         if relay not in self._proven_relays:
             self._proven_relays.append(relay)
 
-    def select_relays(self, peer: int, ranking: Iterable[int], random_count: int) -> list[int]:
-        """Return `random_count` of the best candidates in `ranking`, and those that may join two sides."""
+    def select_relays(self, peer: int, rankings: Iterable[Iterable[int]], random_count: int) -> list[int]:
+        """Return `random_count` of the best in each of `rankings`, and those that may join two sides."""
         member, excluded = self._member, (peer, self._member.node_index)
-        best = islice(filterfalse(self._detector.is_overdue, ranking), _CANDIDATE_COUNT)
-        candidates = [node for node in best if node not in excluded]
-        relays = self._rng.sample(candidates, min(len(candidates), random_count))
+        relays: list[int] = []
+        for ranking in rankings:
+            best = islice(filterfalse(self._detector.is_overdue, ranking), _CANDIDATE_COUNT)
+            candidates = [node for node in best if node not in excluded]
+            relays += self._rng.sample(candidates, min(len(candidates), random_count))
         # One member cannot carry the traffic between the sides of a large network.
         if member.is_network_small:
             relays += [*self._proven_relays, *member.roster.gateway_indexes]

@@ -150,7 +150,14 @@ class Candidates:
         count_max = 2 * REPLICA_COUNT if self._member.is_network_small else REPLICA_COUNT
         failed = list(islice(filter(self._detector.is_overdue, better), count_max))
         if 2 * len(failed) > REPLICA_COUNT:
-            self._probes.request_indirect_results(failed, standbys, age_s_max)
+            self._probes.request_indirect_results(failed, standbys, age_s_max, self._list_next_tier())
+
+    def _list_next_tier(self) -> Ranking:
+        """Return the default replicas of the role to which this one reports."""
+        topology = self._member.roster.topology
+        if self.role is Role.AGGREGATOR and (district := topology.get_district(self.ranking[0])) is not None:
+            return topology.rank_associators(district)[:REPLICA_COUNT]
+        return self._member.chain.current.members
 
     def _advance_search(self, start_time: float, width_min: int = 0) -> None:
         """Ask about the next candidates: for each missing responder, as many as have failed so far.

@@ -10,7 +10,7 @@ from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
-from quakemesh.mesh.local_member import IDLE_TIMEOUT_S, LocalMember
+from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, IDLE_TIMEOUT_S, LocalMember
 from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.activation import RoleActivation
 from quakemesh.mesh.roles.district_view import DistrictView
@@ -63,6 +63,8 @@ class Poller:
         self._sample_timer = activation.create_timer(self._sample_aggregators)
         self._notice_timer = activation.create_timer(self._notify_committee)
         self._unconfirmed_timer = activation.create_timer(self._poll_for_unconfirmed_alert)
+        self._silence_timer = activation.create_timer(self._check_silent_cells)
+        self._silence_timer.start(HEARTBEAT_INTERVAL_S)
         self._start_time = self._clock.monotonic
         self._poll_time = self._notice_time = -math.inf
         self._last_poll = Poll()
@@ -127,6 +129,15 @@ class Poller:
         if self._has_unconfirmed_alert():
             self._unconfirmed_timer.start(_INTERVAL_S * self._detector.health.slowdown)
             self.request_summaries()
+
+    def _check_silent_cells(self) -> None:
+        """Nobody reports the failure of a whole cell, so its silence would count against every quake."""
+        self._silence_timer.start(HEARTBEAT_INTERVAL_S)
+        topology, (_, district) = self._member.roster.topology, self._member.get_groups()
+        for cell in topology.get_covered_cells(district):
+            members = topology.cell_members[cell].tolist()
+            if all(self._detector.get_silence_s(member) >= IDLE_TIMEOUT_S for member in members):
+                self._routes.get_cell_route(cell).check_replicas()
 
     def _is_role_needed(self) -> bool:
         """A few aggregators can start a standby by mistake, whose poll would add to the replicas' load."""
