@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from quakemesh.protocol.messages import Announcement, Role
 from quakemesh.simulation.scenario import KillFault, OfflineFault
 from support.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
-from support.mesh.impostor import StolenKeys
+from support.mesh.impostor import Impostor, Signers, StolenKeys
 from support.protocol.signing import sign_certificate
 
 LOSSLESS_LINKS = replace(LINKS, loss=0)
@@ -126,3 +126,27 @@ def test_certificate_older_than_a_full_table_does_not_displace_a_recent_one():
     announce_alert("old", 20_000)
     event_ids = {item.alert.event_id for item in cluster.get_node(gateway).list_trusted_certificates()}
     assert event_ids == {f"event{index}" for index in range(24)}
+
+
+STORES_NO_VERSION = pytest.mark.xfail(
+    reason="only signers and cited nodes store the versions that they receive",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("is_cited", [True, pytest.param(False, marks=STORES_NO_VERSION)])
+def test_restarted_node_delivers_no_version_below_its_last_one(is_cited):
+    cluster = ScriptedCluster(quakes=(), links=LOSSLESS_LINKS)
+    keys, sender = Signers(cluster), Impostor(cluster, cluster.gateways[0])
+    cluster.run_until(5)
+    first = keys.forge_alert()
+    second = replace(first, version=keys.forge_alert(revision=2).version)
+    cited_nodes = {pick.node_index for pick in first.evidence}
+    node = next(node for node in cluster.ordinary_nodes if (node in cited_nodes) == is_cited)
+    cluster.cut_links([node], cluster.nodes)
+    for alert in (second, first):
+        sender.send_message([node], Announcement(Role.MEMBER, sign_as_committee(cluster, alert)))
+        cluster.run_for(1)
+        cluster.restart_member(node)
+    assert [receipt.alert.version for receipt in cluster.list_receipts(node)] == [second.version]

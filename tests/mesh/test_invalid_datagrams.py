@@ -28,6 +28,7 @@ from quakemesh.protocol.messages import (
 from quakemesh.protocol.observations import pack_observation
 from quakemesh.protocol.picks import sign_pick
 from quakemesh.seismology.types import Observation, Trigger
+from quakemesh.simulation.scenario import KillFault
 from support.mesh.harness import FIRST_P_S, ScriptedCluster
 from support.mesh.impostor import Impostor
 from support.protocol.signing import (
@@ -154,6 +155,7 @@ def test_distinct_forged_certificates_are_charged_for_their_verification(node):
 def test_quake_is_alerted_in_time_while_a_member_floods_every_holder_with_picks():
     cluster = ScriptedCluster(duration_s=15)
     impostor = Impostor(cluster, cluster.select_neighbors(20)[-1])
+    cluster.add_fault(KillFault(at_s=0), [impostor.member])  # It runs no node that could be warned.
     holders = [node for node in cluster.nodes if node not in cluster.ordinary_nodes]
     key = cluster.plan.derive_key(impostor.member)
     cluster.start_sensors()
@@ -212,6 +214,7 @@ def test_highest_possible_ballot_does_not_stop_the_committee():
     cluster = ScriptedCluster(duration_s=15)
     cluster.start_sensors()
     impostor = Impostor(cluster, cluster.committee[-1])
+    cluster.add_fault(KillFault(at_s=0), [impostor.member])  # It runs no node that could be warned.
     ballot = Ballot(2**53 - 1, impostor.member, 1)
     for message in (Reject(ballot), Prepare(cluster.roster.initial_epoch, ballot)):
         cluster.schedule_call(5, impostor.send_message, cluster.committee[:-1], message)

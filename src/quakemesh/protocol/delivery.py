@@ -67,6 +67,11 @@ class DeliveryFilter:
                 del warnings[min(warnings, key=lambda event_id: warnings[event_id][0].solution.origin_time)]
         return warning_id
 
+    def restore_version(self, alert: Alert) -> None:
+        """Drop the versions below that of `alert`, which an earlier process has admitted."""
+        if alert.version > self._entries.get(alert.event_id, _Entry(0, None)).version:
+            self._entries[alert.event_id] = _Entry(alert.version, self.get_warning_id(alert.event_id))
+
     def get_warning_id(self, event_id: str) -> str | None:
         entry = self._entries.get(event_id)
         return None if entry is None else entry.warning_id

@@ -49,6 +49,9 @@ class Deliverer:
     def has_delivered(self, event_id: str) -> bool:
         return self._delivery_filter.get_warning_id(event_id) is not None
 
+    def restore_version(self, alert: Alert) -> None:
+        self._delivery_filter.restore_version(alert)
+
     def retry_deliveries(self) -> None:
         """Deliver the alerts that looked expired on a wrong clock."""
         for entry in self._events:

@@ -136,7 +136,8 @@ class Gossip:
 
         They start no warning, since the clock may have stopped. So peers first get time to supply a live one.
         """
-
+        for certificate in certificates:
+            self._deliverer.restore_version(certificate.alert)
         pending = list(reversed(certificates))
 
         def announce_certificate() -> None:
