@@ -97,7 +97,10 @@ def _update_event(
             event, alert=replace(event.alert, status=status, solution=solution or event.alert.solution)
         )
     else:
-        updated = replace(event, refined_solution=solution)
+        # The alert had amplitude updates and phase hints, which can outweigh any number of further sites.
+        uncertainty_km_max = event.alert.solution.horizontal_uncertainty_km
+        is_usable = solution is not None and solution.horizontal_uncertainty_km <= uncertainty_km_max
+        updated = replace(event, refined_solution=solution if is_usable else None)
     if updated != event:
         upsert_event(connection, replace(updated, updated_time=now))
     return updated

@@ -18,6 +18,7 @@ from quakemesh.catalog.pick_store import (
     select_last_pick_id,
     select_picks,
 )
+from quakemesh.catalog.review.association import select_p_picks
 from quakemesh.catalog.review.overdue_reports import select_awaited_nodes
 from quakemesh.catalog.review.windows import REPLAY_LEAD_S, REPLAY_TAIL_S, Window
 from quakemesh.catalog.roster_archive import (
@@ -44,6 +45,8 @@ class ReplayInput:
     picks: list[StoredPick]
     untrusted_picks: list[StoredPick]
     """Uploaded with a key that was already revoked. Only a certificate can associate one with an event."""
+    p_pick_ids: set[int]
+    """The picks on the P wave of a certified event. A stored pick has no phase hint of its own."""
 
 
 def select_replay_input(
@@ -86,14 +89,22 @@ def select_replay_input(
         _list_liveness_changes([gap for gap in gaps if gap.node_index in nodes], picks, start_time, end_time)
     )
     untrusted_picks = select_picks(connection, dataclasses.replace(query, after_revocation=True))
+    node_indexes = np.array(sorted(nodes), np.int64)
+    p_pick_ids = {
+        item.pick_id
+        for event in events
+        if event.source != "backlog" and event.alert.status == "active"
+        for item in select_p_picks(stations, node_indexes, event.alert.solution, picks)
+    }
     return ReplayInput(
         select_last_pick_id(connection),
         roster,
         stations,
-        np.array(sorted(nodes), np.int64),
+        node_indexes,
         liveness,
         picks,
         untrusted_picks,
+        p_pick_ids,
     )
 
 

@@ -37,7 +37,7 @@ from quakemesh.protocol.roster import Roster
 from quakemesh.replay.engine import ReceivedPick, Replay
 from quakemesh.seismology.detector import Rejection
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
-from quakemesh.seismology.types import Solution, StationTable
+from quakemesh.seismology.types import PhaseHint, Solution, StationTable
 
 _PASS_WINDOW_COUNT_MAX = 15
 # Windows that are not settled are reviewed again and again for the console, within this share of a core.
@@ -171,12 +171,16 @@ def _replay_picks(replay_input: ReplayInput) -> tuple[list[Solution], list[Rejec
     node_rows = {node_index: row for row, node_index in enumerate(node_indexes.tolist())}
     received_picks = [
         ReceivedPick(
-            pick.arrival_time,
-            pick.sequence,
-            replace(pick.to_observation(), node_index=node_rows[pick.node_index]),
+            item.pick.arrival_time,
+            item.pick.sequence,
+            replace(
+                item.pick.to_observation(),
+                node_index=node_rows[item.pick.node_index],
+                phase_hint=PhaseHint.P if item.pick_id in replay_input.p_pick_ids else PhaseHint.UNKNOWN,
+            ),
         )
-        for pick in (item.pick for item in picks)
-        if pick.node_index in node_rows
+        for item in picks
+        if item.pick.node_index in node_rows
     ]
     if len(received_picks) < QUORUM_NODE_COUNT:
         return [], []
