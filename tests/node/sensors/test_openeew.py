@@ -3,6 +3,8 @@ import contextlib
 import itertools
 import json
 import shutil
+import socket
+import struct
 import subprocess
 from unittest.mock import AsyncMock, Mock
 
@@ -14,7 +16,7 @@ from quakemesh.node.sensors.config import OpenEewConfig
 from quakemesh.node.sensors.openeew import OpenEewDecoder
 from quakemesh.seismology.types import SampleBlock
 from support.ports import find_free_port
-from support.waiting import TIMEOUT_S, wait_for_port
+from support.waiting import TIMEOUT_S, wait_for_port, wait_until
 from tests.node.sensors.collector import collect_blocks
 from tests.node.test_siren_sequences import VirtualSelector
 
@@ -78,7 +80,7 @@ def test_malformed_message_is_rejected(payload):
 @pytest.mark.parametrize("fault_index", [9, 10])
 def test_short_message_in_whole_seconds_is_dated_after_a_fault(monkeypatch, fault, fault_index):
     class Client(contextlib.AsyncExitStack):
-        subscribe = AsyncMock()
+        subscribe_topic = AsyncMock()
 
         def __init__(self, *_arguments, **_options):
             super().__init__()
@@ -109,8 +111,34 @@ def test_short_message_in_whole_seconds_is_dated_after_a_fault(monkeypatch, faul
     with monkeypatch.context() as patch, asyncio.Runner(loop_factory=lambda: loop) as runner:
         patch.setattr("time.monotonic", lambda: selector.now)
         patch.setattr("time.time", lambda: selector.now)
-        patch.setattr("aiomqtt.Client", Client)
+        patch.setattr(openeew, "_Subscriber", Client)
         runner.run(check_blocks())
+
+
+@pytest.mark.parametrize("awaits_subscription", [False, True])
+async def test_input_reconnects_at_once_after_a_reset_of_a_new_connection(
+    monkeypatch, caplog, awaits_subscription
+):
+    async def accept_and_reset(reader, writer):
+        await reader.read(1024)
+        writer.write(b"\x20\x02\x00\x00")  # CONNACK
+        if awaits_subscription:
+            await reader.read(1024)
+        writer.get_extra_info("socket").setsockopt(
+            socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
+        )
+        writer.close()
+        writers.append(writer)
+
+    monkeypatch.setattr(aiomqtt.Client, "timeout", property(lambda _: 3600, lambda *_: None), raising=False)
+    monkeypatch.setattr("quakemesh.node.sensors.feed.RETRY_DELAY_S_MAX", 0.01)
+    writers, port = [], find_free_port()
+    async with (
+        await asyncio.start_server(accept_and_reset, "127.0.0.1", port),
+        collect_blocks(OpenEewConfig("127.0.0.1", "a1b2", port)),
+    ):
+        await wait_until(lambda: len(writers) >= 10)
+    assert "add_writer" not in caplog.text
 
 
 @contextlib.contextmanager

@@ -9,6 +9,8 @@ from paho.mqtt.client import Client, MQTTMessage
 from paho.mqtt.properties import Properties
 from paho.mqtt.reasoncodes import ReasonCode
 
+from quakemesh.member.mqtt_base import BaseMqttClient
+
 # MQTT 5, section 3.4.2.1: not authorized, topic name invalid, and payload format invalid.
 _PERMANENT_REASON_CODES = (0x87, 0x90, 0x99)
 
@@ -17,7 +19,7 @@ class RefusedMessageError(aiomqtt.MqttError):
     """Another attempt would be refused too."""
 
 
-class MqttClient(aiomqtt.Client):
+class MqttClient(BaseMqttClient):
     """Only one task may publish with QoS 1."""
 
     handle_message: Callable[[str, bytes], None]
@@ -48,22 +50,6 @@ class MqttClient(aiomqtt.Client):
 
     def _on_message(self, client: Client, userdata: Any, message: MQTTMessage) -> None:
         self.handle_message(message.topic, bytes(message.payload))
-
-    def _on_socket_register_write(self, client: Client, userdata: Any, sock: Any) -> None:
-        """aiomqtt would register the descriptor even if it has been closed, and perhaps reused, meanwhile."""
-
-        def write_packets() -> None:
-            try:
-                client.loop_write()
-            except Exception as error:
-                if not self._disconnected.done():
-                    self._disconnected.set_exception(error)
-
-        def add_writer() -> None:
-            if sock.fileno() >= 0:
-                self._loop.add_writer(sock.fileno(), write_packets)
-
-        self._loop.call_soon_threadsafe(add_writer)
 
     def _on_publish(
         self, client: Client, userdata: Any, mid: int, reason_code: ReasonCode, properties: Properties

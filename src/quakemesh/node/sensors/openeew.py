@@ -10,12 +10,13 @@ import ssl
 import time
 from collections import deque
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import aiomqtt
 import msgspec
 
 from quakemesh.formats.text_file import read_text
+from quakemesh.member.mqtt_base import BaseMqttClient
 from quakemesh.node.sensors.channels import build_block
 from quakemesh.node.sensors.config import OpenEewConfig, SampleRate
 from quakemesh.node.sensors.feed import (
@@ -124,6 +125,22 @@ class OpenEewDecoder:
         return start_time
 
 
+class _Subscriber(BaseMqttClient):
+    async def subscribe_topic(self, topic: str) -> None:
+        """Raise MqttError as soon as the connection is lost. `subscribe` alone would wait for its timeout."""
+        if (task := asyncio.current_task()) is not None and task.cancelling():
+            raise asyncio.CancelledError  # Python 3.11's `wait_for` can lose it while aiomqtt connects.
+        subscription = asyncio.create_task(self.subscribe(topic))
+        futures: list[asyncio.Future[Any]] = [subscription, self._disconnected]
+        try:
+            await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            subscription.cancel()
+        if not subscription.done():
+            raise aiomqtt.MqttError("the broker closed the connection") from self._disconnected.exception()
+        subscription.result()
+
+
 def stream_openeew(config: OpenEewConfig) -> BlockStream:
     password = read_text(config.password_file).strip() if config.password_file else None
     source_name = f"OpenEEW device {config.device_id} at {config.host}:{config.port}"
@@ -135,7 +152,7 @@ async def _receive_blocks(
     config: OpenEewConfig, password: str | None, warning_log: WarningLog
 ) -> BlockStream:
     decoder = OpenEewDecoder(config)
-    async with aiomqtt.Client(
+    async with _Subscriber(
         config.host,
         config.port,
         username=config.username,
@@ -144,7 +161,7 @@ async def _receive_blocks(
         max_queued_incoming_messages=_QUEUE_LENGTH_MAX,
         tls_context=ssl.create_default_context() if config.use_tls else None,
     ) as client:
-        await client.subscribe(config.topic or f"traces/+/{config.device_id}")
+        await client.subscribe_topic(config.topic or f"traces/+/{config.device_id}")
         async for message in client.messages:
             try:
                 # A retained message is old, but would be dated by its receipt.

@@ -1,0 +1,24 @@
+"""What the MQTT clients of gateways and sensors share."""
+
+from typing import Any
+
+import aiomqtt
+from paho.mqtt.client import Client
+
+
+class BaseMqttClient(aiomqtt.Client):
+    def _on_socket_register_write(self, client: Client, userdata: Any, sock: Any) -> None:
+        """aiomqtt would register the descriptor even if it has been closed, and perhaps reused, meanwhile."""
+
+        def write_packets() -> None:
+            try:
+                client.loop_write()
+            except Exception as error:
+                if not self._disconnected.done():
+                    self._disconnected.set_exception(error)
+
+        def add_writer() -> None:
+            if sock.fileno() >= 0:
+                self._loop.add_writer(sock.fileno(), write_packets)
+
+        self._loop.call_soon_threadsafe(add_writer)
