@@ -635,6 +635,16 @@ async def test_replay_does_not_rebuild_the_cards_for_each_event(page, network, g
     assert await page.evaluate("cardCount") < 2000  # Once for each event would be 5,050.
 
 
+async def test_replay_leaves_an_open_map_open(page, network, gateway):
+    gateway.publish(network.issue_alert(age_s=300))
+    await set_up_page(page, gateway.url)
+    await page.get_by_text("Measured shaking").click()
+    await page.evaluate("dispatchEvent(new Event('online'))")
+    gateway.publish(network.issue_alert("older", age_s=3600))
+    await expect(page.locator("#history")).to_contain_text("Earthquake detected")
+    assert await page.locator("#notice details").evaluate("(details) => details.open")
+
+
 async def test_explanation_that_precedes_its_warning_is_shown(page, network, gateway):
     await set_up_page(page, gateway.url)
     gateway.publish(network.explain_alert(en="It was thunder."))

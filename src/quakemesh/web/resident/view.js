@@ -136,7 +136,8 @@ function createCard(warning, position) {
 
 /** Fill the section `id` with one card for each of `warnings`. Unchanged cards are left alone. */
 export function renderWarnings(id, warnings, position) {
-  const content = JSON.stringify([warnings, position, document.documentElement.lang]);
+  const cards = warnings.map((warning) => [getCurrentAlert(warning), warning.explanation]);
+  const content = JSON.stringify([cards, position, document.documentElement.lang]);
   if (renderedCards.get(id) === content) return;
   renderedCards.set(id, content);
   getElement(id).hidden = warnings.length === 0;
