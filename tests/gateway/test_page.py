@@ -708,6 +708,24 @@ async def test_replaced_subscription_is_registered_after_an_outage(
     await expect(page.get_by_text("Notifications are on.")).to_be_visible()
 
 
+async def test_notifications_can_be_turned_off_while_the_catalog_is_down(
+    page, start_gateway, start_receiver, tmp_path
+):
+    service = await start_receiver()
+    catalog, config = create_push_setup(tmp_path, service.url)
+    gateway = await start_gateway(push=replace(config, shard_indexes=()))
+    await page.add_init_script(f"({USE_SUBSCRIPTION})({json.dumps(Device(service.url).subscription)})")
+    await set_up_page(page, gateway.url)
+    async with catalog.serve_catalog():
+        await page.get_by_role("button", name="Turn on notifications").click()
+        await expect(page.get_by_text("Notifications are on.")).to_be_visible()
+    await page.reload()
+    await expect(page.get_by_text("Notifications could not be set up")).to_be_visible()
+    assert await page.locator("#toggle-push").inner_text() == "Turn off notifications"
+    await page.locator("#toggle-push").click()
+    await expect(page.get_by_text("Notifications are off.")).to_be_visible()
+
+
 async def test_reconnecting_page_gets_a_cancellation_that_reached_the_gateway_late(page, network, gateway):
     network.clock_offset_s = -3600
     gateway.publish(network.issue_alert(magnitude=7.0))

@@ -96,7 +96,7 @@ function renderPage() {
   const warning = renderAlarm(context);
   view.renderStatus(selectStatus(streams, state.position, audioContext.state === "running"));
   view.renderLocation(state.position, state.locationError);
-  view.renderPush(state.push);
+  view.renderPush(state.push, isPushEnabled());
   for (const [id, warnings] of Object.entries(selectCards(state.warnings, context))) {
     view.renderWarnings(id, warnings, state.position);
   }
@@ -194,6 +194,11 @@ async function setPush(isEnabled, retryDelayMs = PUSH_RETRY_DELAY_MS_MIN) {
   renderPage();
 }
 
+/** A subscription that could not be registered again still gets notifications. */
+function isPushEnabled() {
+  return state.push === "on" || (state.push === "failed" && loadValue("push") === "on");
+}
+
 function refreshPush(retryDelayMs) {
   if (settings.push_key && loadValue("push") === "on") setPush(true, retryDelayMs);
 }
@@ -249,7 +254,7 @@ view.getElement("location-form").addEventListener("submit", (event) => {
   else setPosition(position);
 });
 view.getElement("test-sound").addEventListener("click", () => enableSound().then(() => startSiren(TEST_SOUND_S)));
-view.getElement("toggle-push").addEventListener("click", () => setPush(state.push !== "on"));
+view.getElement("toggle-push").addEventListener("click", () => setPush(!isPushEnabled()));
 view.getElement("dismiss").addEventListener("click", dismissAlarm);
 view.getElement("alarm").addEventListener("cancel", dismissAlarm);
 document.addEventListener("click", handleTap);

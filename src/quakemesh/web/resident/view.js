@@ -57,9 +57,9 @@ export function renderLocation(position, errorKey) {
   setText("location-error", errorKey ? formatText(errorKey) : "");
 }
 
-export function renderPush(pushState) {
+export function renderPush(pushState, isEnabled) {
   setText("push-state", formatText(`push_${pushState}`));
-  setText("toggle-push", formatText(pushState === "on" ? "disable_push" : "enable_push"));
+  setText("toggle-push", formatText(isEnabled ? "disable_push" : "enable_push"));
 }
 
 function formatTitle(alert, activeKey) {
