@@ -299,6 +299,24 @@ async def test_restart_repeats_a_command_that_was_killed_as_it_started(
     assert len(pid_file.read_text().split()) == expected_start_count
 
 
+async def test_command_that_outlived_one_restart_is_not_repeated_at_the_next(tmp_path):
+    async def save_history(history):
+        history.path.unlink(missing_ok=True)
+        writer = asyncio.create_task(history.run_writer())
+        await wait_until(history.path.exists)
+        await cancel_task(writer)
+
+    process = await asyncio.create_subprocess_exec("sleep", "60")
+    (history := SirenHistory(tmp_path)).add_starting_alarm(Network().issue_alert(), process.pid)
+    await save_history(history)
+    await (history := SirenHistory(tmp_path)).load_deliveries()
+    await save_history(history)
+    process.kill()
+    await process.wait()
+    await (history := SirenHistory(tmp_path)).load_deliveries()
+    assert len(history.deliveries) == 1
+
+
 async def test_cancellation_that_overtakes_a_slow_read_of_the_history_is_run(tmp_path):
     network, path = Network(), SirenHistory(tmp_path).path
     await sound_and_stop(tmp_path, network.issue_alert())

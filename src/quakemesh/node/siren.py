@@ -319,7 +319,7 @@ class Siren:
 
     async def _confirm_alarm(self, warning_id: str, process: Process) -> None:
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_EFFECT_DELAY_S_MAX):
+            async with asyncio.timeout(min(_EFFECT_DELAY_S_MAX, self._config.timeout_s)):
                 if await process.wait() < 0:
                     return
         self._history.confirm_alarm(warning_id)

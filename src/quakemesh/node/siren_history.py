@@ -70,6 +70,8 @@ class SirenHistory:
         if not self._has_command_run:
             self.failure = stored.failure
         deliveries = _omit_interrupted_alarms(stored)
+        if stored.starting_processes:
+            self._has_changed.set()  # The next boot must not mistake a later exit for an interruption.
         self.deliveries = deque([*deliveries, *self.deliveries], _DELIVERY_COUNT_MAX)
         self._silent_event_ids = deque(
             [*stored.silent_event_ids, *self._silent_event_ids], _DELIVERY_COUNT_MAX
