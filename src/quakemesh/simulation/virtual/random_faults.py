@@ -28,6 +28,8 @@ LINK_FAILURE_SEED_MIN = 1_000_000_000
 """From this seed on, one of the faults is a failure of single links."""
 CELL_LINK_FAILURE_SEED_MIN = 2_000_000_000
 """From this seed on, those are links between nodes and their aggregators."""
+HARSH_SEED_MIN = 3_000_000_000
+"""From this seed on, there are three or four faults, more wrong clocks and earlier aftershocks instead."""
 
 # Layout, node count, district size limit, and how often that network is drawn.
 _NETWORKS: list[tuple[Literal["citywide", "district"], int, int, int]] = [
@@ -53,6 +55,7 @@ class Trial:
     rng: random.Random
     node_count: int
     first_p_s: float
+    is_harsh: bool = False
     names: list[str] = field(default_factory=list)
     quakes: list[QuakeSpec] = field(default_factory=list)
     faults: list[FaultSpec] = field(default_factory=list)
@@ -101,7 +104,8 @@ def _add_partition(trial: Trial, order: Literal["random", "nearest", "west"]) ->
 def _add_clock_step(trial: Trial) -> None:
     rng = trial.rng
     offset_s = rng.choice([-86400.0, -31.0, -2.0, 2.0, 29.0, 3600.0])
-    target: dict[str, Any] = rng.choice([{"share": 0.1}, {"role": trial.draw_role(), "count": 1}])
+    share = rng.choice([0.1, 0.25, 0.4]) if trial.is_harsh else 0.1
+    target: dict[str, Any] = rng.choice([{"share": share}, {"role": trial.draw_role(), "count": 1}])
     trial.faults.append(ClockFault(at_s=rng.choice([0.0, trial.draw_start_s()]), offset_s=offset_s, **target))
 
 
@@ -109,7 +113,7 @@ def _add_quake_damage(trial: Trial) -> None:
     trial.faults.append(
         OfflineFault(at_s=trial.first_p_s + trial.rng.uniform(1, 3), order="nearest", share=1 / 3)
     )
-    trial.quakes.append(QuakeSpec(trial.first_p_s + trial.rng.uniform(35, 45)))
+    trial.quakes.append(QuakeSpec(trial.first_p_s + trial.rng.uniform(10 if trial.is_harsh else 35, 45)))
 
 
 def _add_impairment(trial: Trial) -> None:
@@ -133,13 +137,14 @@ _FAULT_KINDS: dict[str, Callable[[Trial], None]] = {
 
 
 def build_random_cluster(seed: int, hardware: Hardware | None = None) -> tuple[VirtualCluster, Trial]:
-    """Return a cluster with one or two kinds of fault, on links that lose, duplicate and reorder."""
+    """Return a cluster with up to four kinds of fault, on links that lose, duplicate and reorder."""
     rng = random.Random(f"faults {seed}")
     weights = [network[3] for network in _NETWORKS]
     layout, node_count, district_size_max, _ = rng.choices(_NETWORKS, weights)[0]
-    trial = Trial(rng, node_count, first_p_s=rng.choice([12.0, 20.0, 80.0]))
+    trial = Trial(rng, node_count, first_p_s=rng.choice([12.0, 20.0, 80.0]), is_harsh=seed >= HARSH_SEED_MIN)
     trial.quakes.append(QuakeSpec(trial.first_p_s))
-    kind_count = rng.randint(1, 2) - (seed >= LINK_FAILURE_SEED_MIN)
+    has_link_failure = LINK_FAILURE_SEED_MIN <= seed < HARSH_SEED_MIN
+    kind_count = rng.randint(1, 2) + 2 * trial.is_harsh - has_link_failure
     trial.names = rng.sample(list(_FAULT_KINDS), kind_count, counts=[4, 4, 3, 3, 3, 2, 2, 1])
     for name in trial.names:
         _FAULT_KINDS[name](trial)
@@ -165,7 +170,7 @@ def build_random_cluster(seed: int, hardware: Hardware | None = None) -> tuple[V
         for member in rng.sample(holders, min(len(holders), rng.randint(1, 3)))
     )
     link_failure = None
-    if seed >= LINK_FAILURE_SEED_MIN:
+    if has_link_failure:
         draw_links = draw_failed_links if seed < CELL_LINK_FAILURE_SEED_MIN else draw_failed_cell_links
         name, pairs = draw_links(rng, plan)
         link_failure = LinkFailure(frozenset(pairs), trial.draw_start_s())
