@@ -30,6 +30,8 @@ The reviewer confirmed none of these.
 | Separate losses of the committee's majority were added up to the 0.2 s that excuse a second ID. | One loss must last that long. |
 | A connected receiver had 5 s after the first. | 2 s. |
 | A returning node was excused if the first receiver had been killed, or if it was quarantined or moving. | Any member that has the alert and no outage counts as its source. Only enrolling nodes are excused. |
+| A cancellation at any time excused a returning node. | Only one before its deadline does. That now also excuses a connected receiver: two nodes failed wrongly because a cancellation overtook the alert by 0.1 s. |
+| A seed had at most two kinds of fault, few wrong clocks and only late aftershocks. | From seed 3,000,000,000 on, it has three or four faults, up to 40% wrong clocks, and aftershocks from 10 s. |
 | A subscriber was excused by any fault of its gateways, and had no deadline after its own. | It is due once its gateway has caught up and it has had the time to reconnect. |
 | Gateways had to be warned only in virtual time. | Also on real processes. The operations campaign observes each through its own subscriber. |
 | Quakes under M4, or over 50 km away, needed no alert. | Any quake with a qualifying pick must alert within 1.5 s. |

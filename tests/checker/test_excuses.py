@@ -137,6 +137,24 @@ class TestReturningNode:
         assert list_violations(history) == {"no_missed_quake: unwarned_subscriber"}
 
 
+@pytest.mark.parametrize(
+    ("outages", "cancellation_time", "is_excused"),
+    [
+        ([], 101.0, True),
+        ([], 103.0, False),
+        ([Outage("n11", "offline", 99.0, 105.0)], 106.0, True),
+        ([Outage("n11", "offline", 99.0, 105.0)], 120.0, False),
+    ],
+)
+def test_cancellation_excuses_only_a_warning_that_was_not_yet_due(outages, cancellation_time, is_excused):
+    history = replace(build_silent_history(), outages=outages, cancelled_event_ids=["a"])
+    warn_nodes(history, excluded_ids=["n11"])
+    deliver_alert(history, build_alert(history, "a", 2, "cancelled"), cancellation_time)
+    assert list_violations(history, ignored_kinds=()) == (
+        set() if is_excused else {"no_missed_quake: unwarned_node"}
+    )
+
+
 class TestSiren:
     @pytest.mark.parametrize(("end_time", "expected"), [(110.0, {"one_siren: silent_siren"}), (131.0, set())])
     def test_kill_excuses_silence_only_if_the_node_stays_down(self, end_time, expected):

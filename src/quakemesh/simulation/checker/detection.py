@@ -31,7 +31,7 @@ def _find_deadline(truth: GroundTruth, quake: QuakeTruth, member_id: str) -> flo
             kinds = ANY_OUTAGE if first.alert.is_emergency else INBOUND_OUTAGE
             if reachability.is_reachable(member_id, first.receiver_id, quake.first_p_time, end_time, kinds):
                 deadline = min(deadline, end_time)
-    return deadline
+    return deadline if deadline < quake.cancellation_time else math.inf
 
 
 def list_alert_holders(truth: GroundTruth, quake: QuakeTruth) -> list[Receipt]:
@@ -79,15 +79,14 @@ def find_catch_up_deadline(
         ),
         default=math.inf,
     )
-    is_due = deadline < math.inf and all(receipt.alert.status != "cancelled" for receipt in quake.receipts)
-    return deadline if is_due else math.inf
+    return deadline if deadline < quake.cancellation_time else math.inf
 
 
 def _find_reconnection_deadline(
     truth: GroundTruth, quake: QuakeTruth, holders: list[Receipt], subscriber_id: str
 ) -> float:
     """Return when a warning is due at `subscriber_id` despite its and its gateways' faults, or infinity."""
-    end_time = min(quake.first_p_time + PICK_AGE_S_MAX, truth.history.end_time)
+    end_time = min(quake.first_p_time + PICK_AGE_S_MAX, truth.history.end_time, quake.cancellation_time)
     return min(
         (
             truth.reachability.find_contact_time(

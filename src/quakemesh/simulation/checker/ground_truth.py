@@ -1,5 +1,6 @@
 """The terms that follow from ground truth: true P picks, qualifying picks, expected alerts."""
 
+import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -55,6 +56,8 @@ class QuakeTruth:
     qualifications: list[Qualification]
     event_ids: list[str] = field(default_factory=list)
     receipts: list[Receipt] = field(default_factory=list)
+    cancellation_time: float = math.inf
+    """When the first receiver had a cancellation, after which no warning should start."""
 
     def get_warning_times(self, receiver_kind: ReceiverKind) -> dict[str, float]:
         """Return the time of each receiver's first active alert."""
@@ -255,6 +258,8 @@ class GroundTruth:
                 cause.event_ids.append(event_id)
         if truth := self.event_quakes.get(event_id):
             truth.receipts.append(receipt)
+            if receipt.alert.status == "cancelled":
+                truth.cancellation_time = min(truth.cancellation_time, receipt.received_time)
 
     def find_cause(self, evidence: Sequence[PickRecord]) -> QuakeTruth | None:
         """Return the quake that was shaking the nodes of `evidence` when they picked."""
