@@ -55,12 +55,12 @@ class Trial:
     rng: random.Random
     node_count: int
     first_p_s: float
-    is_harsh: bool = False
     names: list[str] = field(default_factory=list)
     quakes: list[QuakeSpec] = field(default_factory=list)
     faults: list[FaultSpec] = field(default_factory=list)
     impaired_role: Role | None = None
     revocation_s: float | None = None
+    is_harsh: bool = False
 
     def draw_start_s(self) -> float:
         """Return a time well before the quake, just before it, or while its alert is being decided."""
