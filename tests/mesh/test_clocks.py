@@ -127,3 +127,33 @@ def test_precise_samples_expire_on_a_link_that_has_become_slow():
             clock.advance(now := Instant(monotonic_s, 1000 + monotonic_s + step_s))
             clock.add_sample(peer, now.wall - round_trip_s / 2, round_trip_s)
     assert clock.correction_s == 0
+
+
+def run_with_corrected_clocks(offset_s, second_first_p_s):
+    """All clocks are `offset_s` fast during the first quake, and are corrected 20 s after it."""
+    quakes = [QuakeSpec(first_p_s, magnitude=5.5) for first_p_s in (FIRST_P_S, second_first_p_s)]
+    cluster = ScriptedCluster(second_first_p_s + 5, quakes, node_count=14, layout="district")
+    cluster.add_fault(ClockFault(at_s=0, duration_s=FIRST_P_S + 20, offset_s=offset_s), cluster.members)
+    cluster.start_sensors()
+    cluster.run_until(FIRST_P_S + 24)
+    return cluster
+
+
+def test_event_is_cancelled_after_all_clocks_have_stepped_back_by_an_hour():
+    cluster = run_with_corrected_clocks(3600, second_first_p_s=60)
+    (event_id,) = cluster.get_event_ids()
+    cluster.cancel_event(event_id)
+    cluster.run_for(3)
+    assert {cluster.get_statuses(member)[event_id] for member in cluster.members} == {"cancelled"}
+
+
+SHARES_WALL_TIME = pytest.mark.xfail(
+    reason="two quakes with one onset by the wall clock are one event", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("offset_s", [3600, pytest.param(60, marks=SHARES_WALL_TIME)])
+def test_second_quake_warns_after_all_clocks_have_stepped_back(offset_s):
+    cluster = run_with_corrected_clocks(offset_s, second_first_p_s=FIRST_P_S + 60)
+    cluster.run_until(FIRST_P_S + 64)
+    assert cluster.get_warning_counts() == {2}

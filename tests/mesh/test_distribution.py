@@ -150,3 +150,16 @@ def test_restarted_node_delivers_no_version_below_its_last_one(is_cited):
         cluster.run_for(1)
         cluster.restart_member(node)
     assert [receipt.alert.version for receipt in cluster.list_receipts(node)] == [second.version]
+
+
+def test_returning_nodes_are_warned_soon_although_most_of_their_cell_is_absent():
+    """They make no pick, and stay silent after their dropout."""
+    cluster = ScriptedCluster(30, node_count=48, links=LOSSLESS_LINKS)
+    absent_nodes = cluster.ordinary_nodes[:-2]
+    cluster.add_fault(OfflineFault(at_s=8, duration_s=8), absent_nodes[::6])
+    cluster.add_fault(KillFault(at_s=8), set(absent_nodes) - set(absent_nodes[::6]))
+    cluster.start_sensors(set(cluster.nodes) - set(absent_nodes))
+    cluster.run_until(16)
+    assert cluster.get_warning_counts(cluster.gateways) == {1}
+    cluster.run_for(2.2)
+    assert cluster.get_warning_counts(absent_nodes[::6]) == {1}

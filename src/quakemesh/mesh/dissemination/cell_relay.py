@@ -133,12 +133,17 @@ class CellRelay:
         )
         self._digest_timer.start(DIGEST_INTERVAL_S * (position + 1) / REPLICA_COUNT)
 
-    def _send_update(self, entry: TableEntry, rotation: int) -> None:
+    def _list_share(self, rotation: int) -> list[int]:
+        """Return this aggregator's third of the members, or nothing if it is a standby."""
         aggregators = self._list_aggregators()
         # The acknowledgements of the first version have shown whether the better candidates answer.
-        if self._member.node_index in aggregators and self._entries.get(entry.alert.event_id) is entry:
-            start = (aggregators.index(self._member.node_index) + rotation) % len(aggregators)
-            members = self._list_members()[start :: len(aggregators)]
+        if self._member.node_index not in aggregators:
+            return []
+        start = (aggregators.index(self._member.node_index) + rotation) % len(aggregators)
+        return self._list_members()[start :: len(aggregators)]
+
+    def _send_update(self, entry: TableEntry, rotation: int) -> None:
+        if (members := self._list_share(rotation)) and self._entries.get(entry.alert.event_id) is entry:
             # Any live update can be the first version that sounds at a member.
             if is_live := entry.can_start_warning(self._clock.wall):
                 self._sent_times |= dict.fromkeys(members, self._clock.monotonic)
@@ -153,7 +158,9 @@ class CellRelay:
             self._digest_timer.start(DIGEST_INTERVAL_S)
             self._update_absent_members(filterfalse(self._detector.is_awaited, self._list_members()))
             absent = self._absent_members
-            self._send_digests(absent[:_DIGEST_COUNT_MAX])
+            # However many are absent, the shares of the aggregators reach each one in every interval.
+            own_share = set(self._list_share(rotation=0)).intersection(absent)
+            self._send_digests(sorted(own_share.union(absent[:_DIGEST_COUNT_MAX])))
             self._probe_through_members(absent[:_DIGEST_COUNT_MAX])
             self._absent_members = absent[_DIGEST_COUNT_MAX:] + absent[:_DIGEST_COUNT_MAX]
 

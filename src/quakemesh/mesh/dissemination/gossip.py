@@ -319,7 +319,9 @@ class Gossip:
         now = self._clock.wall
         if alert.is_live(now):
             self._fork_resolver.review_epoch(epoch)
-        if max(alert.issued_time, alert.expiry_time) > now + 2 * PICK_AGE_S_MAX or (
+        # The evidence of a cancelled event may have been dated by clocks that were corrected since.
+        expiry_time = now if alert.status == "cancelled" else alert.expiry_time
+        if max(alert.issued_time, expiry_time) > now + 2 * PICK_AGE_S_MAX or (
             self._member.chain.is_retired(epoch) and alert.is_live(now)
         ):
             self._member.counters["dropped.invalid"] += 1
