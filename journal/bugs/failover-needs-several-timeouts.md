@@ -1,12 +1,16 @@
-# Open: a failover is late on slow links and busy CPUs
+# A failover is late on slow links and busy CPUs (fixed in part)
 
 - **Found by:** the fault campaigns with weak boards and with 12,000 nodes.
-- **Symptom:** After a partition or the loss of the committee, alerts and sirens come seconds late. In virtual time with 30 nodes, a round trip of 80 ms gave
-  at most 1.11 s (24 runs), and one of 300 ms 3.6 to 4.3 s (8 runs). On one core at an eighth of the speed, 3 of 4 runs took 2.0 to 2.8 s. At a sixteenth,
-  3 of 4 had no alert after 8 s.
+- **Symptom:** After a partition or the loss of the committee, alerts and sirens come seconds late.
 - **Cause:** A timeout is 0.24 s plus eight times the lag, and up to four steps each wait for one.
-- **Tried:** [failover-under-load](../failover-under-load.md) has the attempts: evidence from later acknowledgements, which weakened the defence against
-  forged certificates, and a shorter margin, which was worse. No further one was made.
+- **Fixed for slow links** up to about 130 ms: see [slow-link-counted-as-congestion](slow-link-counted-as-congestion.md). At 300 ms, the path and
+  the emergency ballot alone take 3.5 round trips, or 1.05 s, and noticing the failure at least one more.
+- **Fixed in part for sirens:** A starved node waited for its whole stretched timeout, up to 10 s, before it acted on an emergency certificate. For one from its
+  own replicas, it now waits 1 s or a quarter of the timeout, once its socket is empty. With 30 nodes on one core at an eighth or a sixteenth of the speed, the
+  median from the first to the last warning fell from 4.2 to 3.5 s (20 runs, before the condition on the socket was tightened). **Cost:** Such a node
+  decides after one or two probes instead of four, so a forgery by one of its replicas needs fewer lost datagrams.
+- **Open for saturated cores:** In those runs, 17 of 20 alerts were late before and after. In the five that were sampled, the core was busy for 98 to 100% of
+  the time until the alert, so shorter timeouts would only add work. [failover-under-load](../failover-under-load.md) has earlier attempts.
 - **Marginal without load:** Two partitions within a second need two failovers. With other link delays, seed 4003823 took 1.09 to 1.52 s (4 runs), 73017025 up to 1.34 s (4),
   and 80761 up to 1.26 s (6). A single partition that heals in the second before the alert gave no late one in 200 runs of 30 nodes.
 - **Test:** `tests/mesh/test_slow_failover.py`, whose slow cases are expected to fail.

@@ -1,6 +1,7 @@
 """The committee replaces failed members, and every member follows the chain of epochs."""
 
 import pytest
+from msgspec.structs import replace
 
 from quakemesh.simulation.scenario import KillFault, OfflineFault, PartitionFault, QuakeSpec
 from support.mesh.harness import FIRST_P_S, ScriptedCluster
@@ -128,3 +129,21 @@ def test_roster_update_at_every_member_during_a_quake_does_not_delay_the_alert(d
     cluster.start_sensors()
     cluster.assert_promises()
     assert cluster.get_warning_counts() == {1}
+
+
+def test_member_with_a_reused_index_is_warned_by_peers_that_knew_its_former_owner():
+    cluster = ScriptedCluster(node_count=14, layout="district")
+    node, key = cluster.ordinary_nodes[0], cluster.plan.derive_key("new owner")
+    members = list(map(cluster.roster.get_member, cluster.members))
+    members[node] = replace(members[node], public_key=bytes(key.verify_key))
+    roster = cluster.build_roster(members, version=2)
+    cluster.run_until(8)
+    cluster.hosts[node].kill()
+    for host in cluster.hosts:
+        host.replace_roster(roster)
+    cluster.hosts[node]._key = key
+    cluster.hosts[node].start()
+    cluster.start_sensors()
+    cluster.run_until(16)
+    assert cluster.get_warning_counts() == {1}
+    assert cluster.sum_counters()["dropped.unauthenticated"] == 0

@@ -3,9 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from quakemesh.mesh.mesh_node import MeshNode
+from quakemesh.protocol.messages import Announcement, Role
 from quakemesh.simulation.scenario import KillFault, PartitionFault
 from quakemesh.simulation.virtual.cpu import Hardware
 from support.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
+from support.mesh.impostor import Impostor, Signers
 
 IS_LATE = pytest.mark.xfail(reason="a failover needs several timeouts", raises=AssertionError, strict=True)
 
@@ -25,3 +28,24 @@ def test_both_sides_of_a_partition_are_warned_in_time_on_one_shared_core(slowdow
     cluster.start_sensors()
     cluster.run_until(FIRST_P_S + 4)
     assert cluster.get_warning_counts() == {1}
+
+
+@pytest.mark.parametrize(("killed_count", "warning_count"), [(3, 1), (2, 0)])
+def test_starved_node_does_not_wait_for_its_stretched_timeout(killed_count, warning_count):
+    cluster = ScriptedCluster(quakes=(), links=replace(LINKS, loss=0))
+    keys, aggregator = Signers(cluster), Impostor(cluster, cluster.list_holders("aggregator")[0])
+    node = next(node for node in cluster.ordinary_nodes if node not in keys.members)
+    cluster.add_fault(KillFault(at_s=5), cluster.committee[:killed_count])
+
+    def run_with_lag(duration_s):
+        for _ in range(round(duration_s / 0.02)):
+            cluster.run_for(0.02)
+            cluster.hosts[node].apply_input(MeshNode.run_timers)
+            cluster.get_node(node)._detector.health.add_lag(0.4)
+
+    cluster.run_until(8)
+    run_with_lag(1)
+    assert cluster.get_node(node)._detector.health.timeout_s > 3
+    aggregator.send_message([node], Announcement(Role.MEMBER, keys.forge_certificate(keys.forge_alert())))
+    run_with_lag(1.2)
+    assert cluster.get_warning_counts([node]) == {warning_count}

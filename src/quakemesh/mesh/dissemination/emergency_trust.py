@@ -19,6 +19,7 @@ from quakemesh.protocol.messages import Announcement, Role
 _PROBE_AGE_S_MAX = 0.1
 _FAILURE_AGE_S_MAX = 1.5
 _EXCHANGE_INTERVAL_S = 0.5
+_ANSWER_WAIT_S = 0.9
 
 
 class EmergencyTrust:
@@ -50,12 +51,14 @@ class EmergencyTrust:
         self._on_events_changed = on_events_changed
         self._exchange_count = 0
         self._exchange_timer = scheduler.create_timer(self._exchange_with_committee)
+        self._review_timer = scheduler.create_timer(self._review_relayed_entries)
 
     def handle_announcement(self, entry: TableEntry, sender: int, announcement: Announcement) -> None:
         """A sender that acts on an emergency certificate misses the majority, and relays no regular one."""
         if not (entry.is_trusted or announcement.is_untrusted):
             entry.is_relayed_by_replica |= self._routes.is_own_replica(sender)
             self._exchange_timer.start(2 * self._detector.health.timeout_s)
+            self._review_timer.start(_EXCHANGE_INTERVAL_S)
 
     def review_entry(self, entry: TableEntry, sender: int) -> None:
         if self._quorum.is_majority_missing(_FAILURE_AGE_S_MAX):
@@ -101,34 +104,40 @@ class EmergencyTrust:
 
     def _exchange_with_committee(self) -> None:
         """Give the majority the certificates that this member has refused, and fetch the regular ones."""
-        if not (entries := self._events.list_unconfirmed_entries(self._clock.wall)):
+        if not self._events.list_unconfirmed_entries(self._clock.wall):
             return
-        if relayed_entries := [entry for entry in entries if entry.is_relayed_by_replica]:
-            self._quorum.request_results(_PROBE_AGE_S_MAX)
-            if self._is_majority_divided():
-                for entry in relayed_entries:
-                    self._deliverer.deliver_entry(entry)
-                self._on_events_changed()
         self._exchange_timer.start(self._add_jitter(_EXCHANGE_INTERVAL_S * self._detector.health.slowdown))
         members = self._member.chain.current.members
         self._exchange_count += 1
         self._repair.send_inventory(members[(self._member.node_index + self._exchange_count) % len(members)])
 
-    def _is_majority_divided(self) -> bool:
-        """Members that answer this one, but not each other, issue no regular certificate.
+    def _review_relayed_entries(self) -> None:
+        """This member's own replicas miss the majority, so less evidence of its failure is needed."""
+        unconfirmed = self._events.list_unconfirmed_entries(self._clock.wall)
+        if not (entries := [entry for entry in unconfirmed if entry.is_relayed_by_replica]):
+            return
+        self._review_timer.start(_EXCHANGE_INTERVAL_S)
+        self._quorum.request_results(_PROBE_AGE_S_MAX)
+        epoch = self._member.chain.current
+        if len(epoch.members) - sum(map(self._is_member_unusable, epoch.members)) < epoch.majority:
+            for entry in entries:
+                self._deliverer.deliver_entry(entry)
+            self._on_events_changed()
 
-        A false report achieves no more than its sender could by withholding the acknowledgement.
-        """
-        epoch, detector = self._member.chain.current, self._detector
-        failed_count = sum(
-            detector.has_failed_within(member, _FAILURE_AGE_S_MAX)
-            or (
-                self._channel.lacks_majority(member)
-                and detector.get_result_age_s(member) <= _FAILURE_AGE_S_MAX
-            )
-            for member in epoch.members
+    def _is_member_unusable(self, member: int) -> bool:
+        detector, wait_s = self._detector, self._detector.get_wait_s(member)
+        # Load stretches a timeout to seconds so that it causes no failover, which a siren does not start.
+        is_late = wait_s >= max(_ANSWER_WAIT_S, detector.health.answer_delay_s)
+        # Members that answer this one, but not each other, issue no regular certificate. A false report
+        # achieves no more than its sender could by withholding the acknowledgement.
+        is_divided = (
+            self._channel.lacks_majority(member) and detector.get_result_age_s(member) <= _FAILURE_AGE_S_MAX
         )
-        return len(epoch.members) - failed_count < epoch.majority
+        return (
+            detector.has_failed_within(member, _FAILURE_AGE_S_MAX)
+            or is_divided
+            or (is_late and not detector.health.has_unread_datagrams)
+        )
 
     def _complete_probe(self, entries: list[TableEntry]) -> None:
         """Probe the members that have no result, since suspicions are dropped after a presumed dropout."""

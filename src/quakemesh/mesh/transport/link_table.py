@@ -112,9 +112,12 @@ class LinkTable:
         self._failing_sources: LRUCache[Address, TokenBucket] = LRUCache(_SOURCE_COUNT_MAX)
 
     def replace_roster(self, roster: Roster) -> None:
-        """Close the links of revoked members, and adopt the addresses that `roster` has changed."""
+        """Close the links of revoked or replaced members, and adopt the changed addresses of `roster`."""
         for peer, link in list(self.links.items()):
             if peer >= len(roster) or roster.is_revoked(peer):
+                del self.links[peer]
+            elif roster.get_public_key(peer) != self.roster.get_public_key(peer):
+                # A restored server has given the index to another member.
                 del self.links[peer]
             elif (address := roster.get_address(peer)) != self.roster.get_address(peer):
                 link.set_address(address)
