@@ -163,21 +163,51 @@ async def test_client_that_was_away_for_an_hour_gets_the_cancellation(network, g
     assert await client.wait_for_alerts(2) == [first.certificate, cancellation.certificate]
 
 
-async def test_restarted_client_gets_the_cancellation(network, gateway, connect_client):
+CANNOT_TELL_A_RESTART = pytest.mark.xfail(
+    reason="only the caller knows whether it remembers an earlier process's warnings",
+    strict=True,
+    raises=AssertionError,
+)
+
+
+@pytest.mark.parametrize(
+    "options", [{"resumes_warnings": True}, pytest.param({}, marks=CANNOT_TELL_A_RESTART)]
+)
+async def test_restarted_client_gets_the_cancellation(network, gateway, connect_client, options):
     gateway.publish(network.issue_alert())
     await (client := await connect_client(gateway.url)).wait_for_alerts(1)
     await cancel_task(client.task)
     gateway.publish(cancellation := network.issue_alert(status="cancelled"))
-    client = await connect_client(gateway.url)
+    client = await connect_client(gateway.url, **options)
     gateway.publish(network.issue_alert("drill", drill=True))
     assert (await client.wait_for_alerts(1))[0] == cancellation.certificate
+
+
+async def test_first_alert_of_a_new_client_is_live(network, gateway, connect_client):
+    gateway.publish(network.issue_alert("earlier", age_s=100, status="cancelled"))
+    client = await connect_client(gateway.url)
+    await assert_only_live_alert_arrives(network, gateway, client)
+
+
+async def test_command_resumes_the_warnings_of_an_earlier_process(network, gateway):
+    gateway.publish(network.issue_alert(age_s=100, status="cancelled"))
+    process = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-m", "quakemesh", "subscribe", gateway.url, "--resume", "--count", "1"),
+        stdout=asyncio.subprocess.PIPE,
+    )
+    try:
+        output, _ = await asyncio.wait_for(process.communicate(), TIMEOUT_S)
+    finally:
+        if process.returncode is None:
+            process.kill()
+    assert json.loads(output).items() >= {"status": "cancelled", "live": False}.items()
 
 
 async def test_restarted_client_gets_a_later_cancellation_once_from_two_gateways(
     network, gateway, start_gateway, connect_client
 ):
     gateways, warning = [gateway, await start_gateway()], network.issue_alert(age_s=60)
-    client = await connect_client(*(item.url for item in gateways))
+    client = await connect_client(*(item.url for item in gateways), resumes_warnings=True)
     cancellation = network.issue_alert(age_s=60, status="cancelled")
     for index, item in enumerate(gateways):
         for delivery in (warning, cancellation, network.issue_alert(f"drill{index}", drill=True)):
@@ -190,7 +220,7 @@ async def test_restarted_client_gets_a_later_cancellation_once_from_two_gateways
 async def test_client_gets_no_cancellation_of_a_warning_that_it_missed_while_running(
     network, gateway, connect_client
 ):
-    client = await connect_client(gateway.url)
+    client = await connect_client(gateway.url, resumes_warnings=True)
     network.clock_offset_s = 60
     gateway.publish(network.issue_alert(status="cancelled"))
     await asyncio.sleep(0.2)

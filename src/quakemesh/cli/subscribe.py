@@ -30,18 +30,20 @@ def print_alerts(
         typer.Option(metavar="LATITUDE LONGITUDE", help="Sent rounded to about 5 km, to order the fan-out."),
     ] = None,
     count: Annotated[int | None, typer.Option(min=1, help="Exit after this many lines.")] = None,
+    resumes_warnings: Annotated[
+        bool, typer.Option("--resume", help="Also print the cancellations of warnings from before the start.")
+    ] = False,
 ) -> None:
     """Verify alerts and print them as JSON lines."""
 
     async def print_stream() -> None:
         line_count = 0
-        # A loop of counted runs would print one cancellation again and again, and never wait for an alert.
         alerts = subscribe(
             urls,
             network_key,
             position=position,
             on_explanation=_log_explanation,
-            resumes_warnings=count is None,
+            resumes_warnings=resumes_warnings,
         )
         async with contextlib.aclosing(alerts):
             async for alert in alerts:

@@ -36,7 +36,7 @@ async def subscribe(
     on_explanation: Callable[[Explanation], object] = lambda _explanation: None,
     position: tuple[float, float] | None = None,
     ssl_context: ssl.SSLContext | None = None,
-    resumes_warnings: bool = True,
+    resumes_warnings: bool = False,
 ) -> AsyncGenerator[ReceivedAlert, None]:
     """Hold a stream to each gateway in `urls`, and yield each verified version once, in increasing order.
 
