@@ -11,7 +11,8 @@
 - **Tried:** A reserve that ignored queued alarms lost 6 of an aftershock's 20, because the first topics spent it
   while the others still waited. Two unannounced gateways with random delays doubled alarms, as a tester (a model) found. The one
   that announced itself last, on any topic, then waited 0.23 s. That was less than a distant primary needs, and the clients tester (a model) got two
-  alarms on 5 of 14 topics. It now waits 0.7 s, as any standby does at least, and the other 0.7 s longer than usual.
+  alarms on 5 of 14 topics. It now waits 0.7 s, as any standby does at least, and the other 0.7 s longer than usual,
+  but not behind release 0.2 (`test_standby_does_not_wait_longer_for_a_primary_of_release_0_2`).
 - **Cost:** Where the server does not exempt the gateway, all but nine topics get alarms 0.7 s and a poll later, for 5 s per topic
   after a start. Replacements and explanations can be minutes late there.
 - **Test:** `test_default_limit_of_ntfy_lasts_for_a_quake_just_after_a_start`,

@@ -17,7 +17,9 @@
   An overlapping request shows which kind a receiver is: it overtakes the earlier one, or takes at most 0.5 s longer than a request alone. For such a
   receiver, a new version always starts after 3 s. Each overlapping answer revises the verdict, and a timeout withdraws it.
 - **Fourth fix:** The learned timeout also grew with each request that timed out. The clients tester (a model) showed a quake posted 11.6 s after a hung
-  receiver had recovered. Only answers now set it: `test_timeout_does_not_prolong_the_wait_for_the_next_repeat`.
+  receiver had recovered. Only answers now set it: `test_timeout_does_not_prolong_the_wait_for_the_next_repeat`. That alone sent a request
+  every 3 s to a serial receiver that had stalled, and a tester (a model) showed that one of 6 or 8 s never caught up, and missed a quake 70 s later. After a timeout,
+  everything but a new live version therefore goes one at a time: `test_only_live_versions_overtake_after_a_timeout`.
 - **Rejected:** An `OPTIONS` probe would tell at once, but a receiver that expects only posts may crash on it, or sound.
 - **Cost:** A receiver that takes over 3 s gets some overlapping requests and repeats. Until it has answered one of them, a second stall within a
   minute waits for twice its last response time, at most 15 s. Up to then, its answers equal those of a serial receiver with a backlog, at which

@@ -279,6 +279,24 @@ async def test_ntfy_replay_that_follows_a_live_announcement_leaves_the_gateway_p
     assert standbys[0].primary_id == standbys[0].gateway_id
 
 
+async def test_standby_does_not_wait_longer_for_a_primary_of_release_0_2():
+    async def record_rank(*arguments):
+        ranks.append(arguments[-1])
+
+    ranks = []
+    outputs = create_ntfy_outputs(
+        [NtfyConfig(f"http://127.0.0.1/{name}", LATITUDE, LONGITUDE) for name in "ab"]
+    )
+    for item in outputs:
+        item.handle_event(
+            TopicEvent("message_clear", sequence_id=f"gateway-{16 * item.topic}"), is_cached=False
+        )
+    for item in outputs:
+        item._standby.must_send = record_rank
+        await item._must_send("a", lambda: False)
+    assert ranks == [None, None]
+
+
 def test_gateways_agree_on_the_primary_if_ntfy_reorders_their_announcements():
     outputs = [
         create_ntfy_outputs([NtfyConfig("http://127.0.0.1/area", LATITUDE, LONGITUDE)])[0] for _ in range(2)
@@ -566,6 +584,27 @@ async def test_timeout_does_not_prolong_the_wait_for_the_next_repeat(
     first, *_ = await receiver.wait_for_requests(1)
     await wait_until(lambda: not first.is_open())
     assert webhook._timeout_s == 0.1
+
+
+async def test_only_live_versions_overtake_after_a_timeout(network, stalled_webhook):
+    """A serial receiver would otherwise never work off the requests of its stall."""
+
+    async def send_message(message):
+        messages.append(message)
+        if len(messages) == 1:
+            raise TimeoutError
+        await asyncio.Future()
+
+    messages, (_, webhook) = [], stalled_webhook
+    webhook._timeout_s = 0.1
+    webhook._send_message = send_message
+    for event_id in "abc":
+        webhook.publish_update(network.issue_alert(event_id, status="cancelled"))
+    await wait_until(lambda: len(messages) >= 2)
+    await asyncio.sleep(1)
+    assert len(messages) == 2
+    webhook.publish_update(live := network.issue_alert("live", age_s=-2 * TIMEOUT_S))
+    await wait_until(lambda: messages[-1].delivery is live)
 
 
 async def test_stalled_warning_cannot_arrive_after_its_cancellation(network, stalled_webhook):

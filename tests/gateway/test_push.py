@@ -409,6 +409,7 @@ async def test_explanation_from_release_0_2_or_from_a_rotation_is_not_pushed_aga
     service, signed = await start_receiver(), network.explain_alert(age_s=1, en="Thunder.")
     history = [
         network.issue_alert(status="cancelled"),
+        network.explain_alert(age_s=3600, en="Thunder."),
         explanation_type(signed.explanation, signed.signature),
     ]
     push_sender, _ = await start_sender([service], [device := Device(service.url)], history=history)
@@ -416,6 +417,16 @@ async def test_explanation_from_release_0_2_or_from_a_rotation_is_not_pushed_aga
     await asyncio.sleep(0.3)
     push_sender.publish_update(network.explain_alert(en="A blast."))
     assert device.receive_request((await service.wait_for_requests(2))[1])["body"] == "A blast."
+
+
+async def test_renewal_of_an_unsent_explanation_does_not_count_as_sent(network, start_receiver, start_sender):
+    service, renewed = await start_receiver(), network.explain_alert(en="Thunder.")
+    service.is_responsive.clear()
+    history = [network.issue_alert(status="cancelled"), network.explain_alert(age_s=1, en="Thunder.")]
+    push_sender, _ = await start_sender([service], [Device(service.url)], history=history)
+    await service.wait_for_requests(1)
+    push_sender.publish_update(RenewedExplanation(renewed.explanation, renewed.signature))
+    assert not push_sender.sent_log.keys
 
 
 async def test_explanation_that_overtakes_its_warning_is_sent(network, start_receiver, start_sender):

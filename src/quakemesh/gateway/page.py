@@ -1,7 +1,6 @@
 """Serves the resident's page from memory."""
 
 import functools
-from collections.abc import Callable
 from email.utils import formatdate
 from pathlib import PurePath
 
@@ -10,8 +9,12 @@ from aiohttp import web
 from yarl import URL
 
 from quakemesh.gateway.config import GatewayConfig
+from quakemesh.gateway.feed import FeedState
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.gateway.texts import PAGE_DIRECTORY, load_locales
+
+_TIME_HEADER = "Network-Time"
+"""Any page's service worker judges a late push by it. A gateway that cannot warn may have a wrong clock."""
 
 _CONTENT_TYPES = {
     ".css": "text/css",
@@ -23,9 +26,7 @@ _CONTENT_TYPES = {
 }
 
 
-def add_page_routes(
-    application: web.Application, config: GatewayConfig, get_time: Callable[[], float]
-) -> None:
+def add_page_routes(application: web.Application, config: GatewayConfig, state: FeedState) -> None:
     files = {
         path.name: path.read_bytes()
         for path in PAGE_DIRECTORY.iterdir()
@@ -40,7 +41,7 @@ def add_page_routes(
     backup_origins = " ".join(str(URL(url).origin()) for url in config.page.backup_urls)
     headers = {
         "Access-Control-Allow-Origin": "*",
-        "Access-Control-Expose-Headers": "Date",
+        "Access-Control-Expose-Headers": _TIME_HEADER,
         "Cache-Control": "no-cache",
         "Content-Security-Policy": f"default-src 'self'; connect-src 'self' {backup_origins}",
         "X-Content-Type-Options": "nosniff",
@@ -48,12 +49,13 @@ def add_page_routes(
     }
 
     async def get_file(name: str, _request: web.Request) -> web.Response:
-        # The service worker of any gateway's page judges a late push by this time.
-        date_header = {"Date": formatdate(get_time(), usegmt=True)}
+        time_headers = {"Date": formatdate(state.get_time(), usegmt=True)}
+        if state.can_warn:
+            time_headers[_TIME_HEADER] = time_headers["Date"]
         return web.Response(
             body=files[name],
             content_type=_CONTENT_TYPES[PurePath(name).suffix],
-            headers=headers | date_header,
+            headers=headers | time_headers,
         )
 
     application.router.add_get("/", functools.partial(get_file, "index.html"))

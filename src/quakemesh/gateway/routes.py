@@ -49,7 +49,7 @@ def build_application(
     )
     add_cap_routes(application, state)
     add_shaking_routes(application, config, state.history)
-    add_page_routes(application, config, state.get_time)
+    add_page_routes(application, config, state)
     if config.push is not None:
         add_push_routes(application, config.push)
     return application

@@ -295,7 +295,9 @@ class NtfyOutput(HttpOutput):
         *_, latest_id = max(self._server.announcements.values(), default=self._announcement)
         prefix = latest_id[: len(self._server.id_prefix)]
         rank: Literal["first", "second"] | None = None
-        if not self._announcement.gateway_id.startswith(prefix):
+        # Release 0.2 has shorter IDs, with no prefix, and announces itself on all topics at once.
+        has_prefix = len(latest_id) == len(self._standby.gateway_id)
+        if has_prefix and not self._announcement.gateway_id.startswith(prefix):
             rank = "first" if prefix == self._server.id_prefix else "second"
         return await self._standby.must_send(message_id, is_sent, self._synchronize, rank)
 

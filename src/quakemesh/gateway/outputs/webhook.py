@@ -51,6 +51,8 @@ class WebhookOutput(HttpOutput):
         """Of the last answered request that started with no other open."""
         self._is_concurrent = False
         """Whether the last overlapping request did not wait for the others."""
+        self._has_timed_out = False
+        """Since the last answer. Only new live versions may then add to the receiver's backlog."""
 
     async def run(self) -> None:
         try:
@@ -90,9 +92,11 @@ class WebhookOutput(HttpOutput):
         may_overtake = (self._is_concurrent and not is_repeat) or not (
             self._count_requests(key) and self._may_be_overloaded()
         )
-        interval_s = (
-            REQUEST_TIMEOUT_S if may_overtake and is_urgent(self._queue[key], now) else self._timeout_s
-        )
+        is_live = is_urgent(self._queue[key], now)
+        if self._has_timed_out and (is_repeat or not is_live):
+            interval_s = SLOW_REQUEST_TIMEOUT_S
+        else:
+            interval_s = REQUEST_TIMEOUT_S if may_overtake and is_live else self._timeout_s
         return start_time + interval_s * max(1, self._count_requests(key)) - time.monotonic()
 
     def _start_request(self, key: tuple[str, str], now: float) -> None:
@@ -119,8 +123,9 @@ class WebhookOutput(HttpOutput):
                 if await self._send_message(message):
                     self._record_sent(message)
         except TimeoutError:
-            self._is_concurrent = False
+            self._is_concurrent, self._has_timed_out = False, True
             raise
+        self._has_timed_out = False
         self._adapt_timeout(duration_s := time.monotonic() - start_time)
         if duration_s < REQUEST_TIMEOUT_S / 2:
             self._overload_end_time = -math.inf

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import string
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
@@ -33,6 +34,7 @@ from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import (
     EXPLANATION_LIFETIME_S,
     Explanation,
+    RenewedExplanation,
     SignedExplanation,
 )
 
@@ -76,6 +78,8 @@ class PushSender:
         self._alarms: dict[_Position, Alarm] = {}
         self._batches: defaultdict[tuple[str, str], list[_Group]] = defaultdict(list)
         """The cancellations and explanations that are not queued yet, by message ID and origin."""
+        self._pending_ids: LRUCache[bytes, str] = LRUCache(_ORIGIN_COUNT_MAX * EVENT_COUNT_MAX)
+        """The message IDs of the batches that still lack an answer, by key."""
         self._notifications: LRUCache[str, dict[_Position, Notification]] = LRUCache(EVENT_COUNT_MAX)
         """The alarm of each warning and area."""
         self._explanations: LRUCache[str, dict[_Position, tuple[Explanation, Notification]]] = LRUCache(
@@ -83,6 +87,8 @@ class PushSender:
         )
 
     def publish_update(self, update: Update) -> None:
+        if isinstance(update, SignedExplanation) and self._is_presumed_sent(update):
+            self._record_sent(self._compute_sent_key(build_explanation_notice(update.explanation).message_id))
         self._state.apply_update(update)
         if isinstance(update, Delivery):
             self._queue_alert(update, self._alarms)
@@ -90,10 +96,6 @@ class PushSender:
             for event_id in update.event_ids & self._state.history.explanations.keys():
                 self._queue_explanation(self._state.history.explanations[event_id].explanation, self._alarms)
         elif isinstance(update, SignedExplanation):
-            if self.sent_log.is_presumed_sent(update):
-                self._record_sent(
-                    self._compute_sent_key(build_explanation_notice(update.explanation).message_id)
-                )
             self._queue_explanation(update.explanation, self._alarms)
         elif isinstance(update, SentKeys):
             self.sent_log.restore_keys(update)
@@ -162,6 +164,7 @@ class PushSender:
             key = self._compute_sent_key(message_id, origin, sorted({group.area for group in groups}))
             if key in self.sent_log.keys or self._compute_sent_key(message_id) in self.sent_log.keys:
                 continue
+            self._pending_ids[key] = message_id
             recipient_count = sum(len(group.recipients) for group in groups)
             on_answer = partial(self._count_answer, key, itertools.count(1), recipient_count)
             for _, is_bulk, notification, recipients in groups:
@@ -170,8 +173,20 @@ class PushSender:
                 )
         self._batches.clear()
 
+    def _is_presumed_sent(self, signed: SignedExplanation) -> bool:
+        """A renewal counts as sent only if the explanation that it replaces has no recipient left."""
+        if not isinstance(signed, RenewedExplanation):
+            return self.sent_log.is_presumed_sent(signed)
+        if (previous := self._state.history.explanations.get(signed.explanation.event_id)) is None:
+            return False
+        notice = build_explanation_notice(previous.explanation)
+        prefix = notice.message_id.rstrip(string.digits)
+        is_pending = not self._alarms or any(item.startswith(prefix) for item in self._pending_ids.values())
+        return not is_pending or notice.is_obsolete(self._state.get_time())
+
     def _count_answer(self, key: bytes, answer_counts: Iterator[int], recipient_count: int) -> None:
         if next(answer_counts) == recipient_count:
+            self._pending_ids.pop(key, None)
             self._record_sent(key)
 
     def _compute_sent_key(self, message_id: str, *audience: object) -> bytes:

@@ -74,7 +74,7 @@ async function fetchGatewayTime(signal) {
   const urls = [...new Set([self.registration.scope, ...backupUrls])].slice(0, CLOCK_GATEWAY_COUNT);
   const times = urls.map(async (url) => {
     const response = await fetch(`${url}settings.json`, { method: "HEAD", cache: "no-store", signal });
-    return Date.parse(response.headers.get("Date")) || Promise.reject(new Error(`${url} sent no Date header`));
+    return Date.parse(response.headers.get("Network-Time")) || Promise.reject(new Error(`${url} has no confirmed time`));
   });
   return Promise.any(times).catch(() => NaN);
 }
