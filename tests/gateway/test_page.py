@@ -577,13 +577,23 @@ async def test_backup_gateway_tells_the_age_of_a_push_at_once(
     assert was_silent == is_silent
 
 
+async def test_late_push_is_silent_if_a_gateway_that_cannot_warn_agrees_with_the_phone(
+    page, network, gateway
+):
+    worker = await open_service_worker(page, gateway.url)
+    gateway.can_warn = False
+    await expect(page.locator("#status")).to_contain_text("cannot warn now")
+    notification = build_alert_notification(Message(network.issue_alert(age_s=45), "sound"), (38, -122))
+    assert await deliver_push(worker, notification) == [["a", "", True]]
+
+
 async def test_fast_clock_of_a_gateway_that_cannot_warn_silences_no_push(
     page, network, gateway, start_gateway
 ):
     own_gateway = await start_gateway(page=PageConfig(backup_urls=(gateway.url,)))
     worker = await open_service_worker(page, own_gateway.url)
     for item in (gateway, own_gateway):
-        item.can_warn, item.clock_offset_s = False, 3600
+        item.can_warn, item.clock_offset_s = False, 3000
     await expect(page.locator("#status")).to_contain_text("cannot warn now")
     await worker.evaluate("() => { const { now } = Date; Date.now = () => now() + 3_600_000; }")
     notification = build_alert_notification(Message(network.issue_alert(age_s=-600), "sound"), (38, -122))

@@ -41,7 +41,7 @@ def add_page_routes(application: web.Application, config: GatewayConfig, state: 
     backup_origins = " ".join(str(URL(url).origin()) for url in config.page.backup_urls)
     headers = {
         "Access-Control-Allow-Origin": "*",
-        "Access-Control-Expose-Headers": _TIME_HEADER,
+        "Access-Control-Expose-Headers": f"Date, {_TIME_HEADER}",
         "Cache-Control": "no-cache",
         "Content-Security-Policy": f"default-src 'self'; connect-src 'self' {backup_origins}",
         "X-Content-Type-Options": "nosniff",

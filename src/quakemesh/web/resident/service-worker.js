@@ -14,6 +14,7 @@ const NOTICES_KEY = "push-notices";
 const NOTICE_COUNT_MAX = 100;
 const CLOCK_TIMEOUT_MS = 1000;
 const LONG_CLOCK_TIMEOUT_MS = 3000;
+const CLOCK_TOLERANCE_MS = 10_000;
 const CLOCK_GATEWAY_COUNT = 3;
 const CLOCK_OFFSET_KEY = "clock-offset";
 const RENEWAL_SYNC_TAG = "renew-subscription";
@@ -27,7 +28,7 @@ async function cachePage() {
   async function downloadFile(url) {
     const response = await fetch(url, { signal });
     if (!response.ok) throw new Error(`${url} has status ${response.status}`);
-    clockOffsetMs = Date.parse(response.headers.get("Date")) - Date.now();
+    clockOffsetMs = Date.parse(response.headers.get("Network-Time")) - Date.now();
     responses.set(url, response.clone());
     return response.text();
   }
@@ -38,7 +39,7 @@ async function cachePage() {
   await Promise.all(downloads);
   const cache = await caches.open(CACHE_NAME);
   await Promise.all([...responses].map(([url, response]) => cache.put(url, response)));
-  await saveRecord(CLOCK_OFFSET_KEY, clockOffsetMs);
+  if (!Number.isNaN(clockOffsetMs)) await saveRecord(CLOCK_OFFSET_KEY, clockOffsetMs);
 }
 
 /** A navigation replaces the whole cache or none of it, because the modules of two releases do not work together. */
@@ -62,11 +63,14 @@ async function hasExpired({ expiry_time: expiryTime }) {
   const verdicts = offsetsMs.map((offsetMs) => Date.now() + offsetMs > expiryTime * 1000);
   if (!verdicts.includes(true)) return false;
   const timeoutMs = verdicts.includes(false) ? CLOCK_TIMEOUT_MS : LONG_CLOCK_TIMEOUT_MS;
-  return (await fetchGatewayTime(AbortSignal.timeout(timeoutMs))) > expiryTime * 1000;
+  return (await fetchGatewayTime(offsetsMs[1] || 0, AbortSignal.timeout(timeoutMs))) > expiryTime * 1000;
 }
 
-/** Return the first answer of the page's gateway or some of its backups, in milliseconds, or NaN. */
-async function fetchGatewayTime(signal) {
+/**
+ * Return the first confirmed time of the page's gateway or some of its backups, in milliseconds, or NaN. The clock of a
+ * gateway that cannot warn is confirmed only by agreeing with the phone's, after `offsetMs` is added to that.
+ */
+async function fetchGatewayTime(offsetMs, signal) {
   const backupUrls = ((await loadRecord("settings.json"))?.backup_urls ?? [])
     .map((url) => ({ url: url.replace(/\/?$/, "/"), rank: Math.random() }))
     .sort((a, b) => a.rank - b.rank)
@@ -74,7 +78,10 @@ async function fetchGatewayTime(signal) {
   const urls = [...new Set([self.registration.scope, ...backupUrls])].slice(0, CLOCK_GATEWAY_COUNT);
   const times = urls.map(async (url) => {
     const response = await fetch(`${url}settings.json`, { method: "HEAD", cache: "no-store", signal });
-    return Date.parse(response.headers.get("Network-Time")) || Promise.reject(new Error(`${url} has no confirmed time`));
+    const [networkTimeMs, hostTimeMs] = ["Network-Time", "Date"].map((name) => Date.parse(response.headers.get(name)));
+    if (networkTimeMs) return networkTimeMs;
+    if (Math.abs(hostTimeMs - Date.now() - offsetMs) < CLOCK_TOLERANCE_MS) return hostTimeMs;
+    throw new Error(`${url} has no confirmed time`);
   });
   return Promise.any(times).catch(() => NaN);
 }
