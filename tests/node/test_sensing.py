@@ -87,15 +87,10 @@ def test_dead_feed_is_no_witness_after_4_s_and_stalled_after_12_s(run_sensing, c
     assert run_sensing(57, config, blocks)[0].monitor.state == "stalled"
 
 
-@pytest.mark.parametrize(
-    ("packet_s", "silence_s", "is_expected"), [(1, 3.5, True), (1, 5.5, False), (6, 8.5, True)]
-)
-def test_late_feed_counts_as_working_until_its_next_record_is_overdue(
-    run_sensing, packet_s, silence_s, is_expected
-):
-    _, node = run_sensing(63 + silence_s, SEEDLINK, Signal(60).build_blocks(100 * packet_s), 3.0)
+def test_late_feed_counts_as_working_through_a_stall_of_6_s(run_sensing):
+    _, node = run_sensing(70, SEEDLINK, Signal(60).build_blocks(100), 3.0)
     *_, is_late = node.set_sensing.call_args.args
-    assert is_late == is_expected
+    assert is_late
 
 
 def test_backlog_in_the_pipe_at_boot_does_not_make_a_prompt_sensor_late(run_sensing):

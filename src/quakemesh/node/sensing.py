@@ -79,7 +79,6 @@ class Sensing:
                 _logger.info("sensor state changed", extra=summary)
             is_healthy = set(faults) <= {"tilt"} and not self.is_cloned()
             is_late = is_healthy and self.monitor.state == "ok" and self.monitor.is_late(*self._read_clocks())
-            is_late &= self._config is None or not self.monitor.is_overdue(self._endpoint.read_clock())
             is_healthy &= self._config is None or self.monitor.would_pick_in_time(*self._read_clocks())
             has_fresh_pick = self._endpoint.read_clock().monotonic - self._pick_time < PICK_AGE_S_MAX
             is_running = self.monitor.state == "ok"

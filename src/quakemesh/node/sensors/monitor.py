@@ -18,7 +18,7 @@ from quakemesh.node.sensors.checks import (
     check_rest_state,
 )
 from quakemesh.node.sensors.config import SeedLinkConfig, SensorConfig
-from quakemesh.node.sensors.seedlink import TRANSPORT_JITTER_S, compute_record_timeout_s
+from quakemesh.node.sensors.seedlink import compute_record_timeout_s
 from quakemesh.protocol.health import SensorState
 from quakemesh.protocol.waveforms import select_valid_samples
 from quakemesh.seismology.types import SampleBlock
@@ -41,7 +41,6 @@ _WITNESS_DELAY_S_MAX = 1.2
 # Packets of this length alone give that mean delay.
 _WITNESS_PACKET_S_MAX = 2 * _WITNESS_DELAY_S_MAX
 _AVERAGING_S = 20.0
-_PAUSE_INTERVAL_COUNT = 15
 _DELAY_SUM_S, _DELAY_SUM_COUNT = 1.0, 9
 
 
@@ -73,8 +72,6 @@ class SensorMonitor:
         # The sample time minus the monotonic time of receipt, for the promptest block of each interval.
         self._clock_offset_s = self._previous_clock_offset_s = -math.inf
         self._signal_time = -math.inf
-        self._longest_pauses_s = deque([0.0], maxlen=_PAUSE_INTERVAL_COUNT)
-        """The longest time between two blocks in each recent interval."""
         self._delay_sums: deque[_DelaySum] = deque(maxlen=_DELAY_SUM_COUNT)
         self._armed_share, self._is_armed = 1.0, False
 
@@ -89,10 +86,6 @@ class SensorMonitor:
         previous, self._previous_block = self._previous_block or block, block
         # A working sensor always has noise; a disconnected one often repeats a constant.
         if len(set(filter(math.isfinite, (previous.vertical[-1], *block.vertical)))) > 1:
-            if self.state == "ok":
-                self._longest_pauses_s[-1] = max(
-                    self._longest_pauses_s[-1], now.monotonic - self._signal_time
-                )
             self._has_new_signal, self.state, self._signal_time = True, "ok", now.monotonic
         if _get_end_time(block) < _get_end_time(previous):
             self._clock_offset_s = self._previous_clock_offset_s = -math.inf
@@ -123,11 +116,6 @@ class SensorMonitor:
             and self.measure_delay_s(now, host_error_s) + self._get_excess_delay_s() > _WITNESS_DELAY_S_MAX
         )
 
-    def is_overdue(self, now: Instant) -> bool:
-        """Return whether the feed has paused for longer than in all recent intervals, if one has ended."""
-        timeout_s = max(self._longest_pauses_s) + TRANSPORT_JITTER_S
-        return len(self._longest_pauses_s) > 1 and now.monotonic - self._signal_time > timeout_s
-
     def would_pick_in_time(self, now: Instant, host_error_s: float) -> bool:
         """Return whether a wave at this moment would give a pick before the detector stops waiting for it."""
         has_samples = now.monotonic - self._signal_time <= _WITNESS_PACKET_S_MAX
@@ -136,7 +124,6 @@ class SensorMonitor:
     def close_interval(self) -> None:
         if self._has_new_signal:
             self._previous_clock_offset_s, self._clock_offset_s = self._clock_offset_s, -math.inf
-            self._longest_pauses_s.append(0.0)
         elif self.state == "ok":
             self.state, self.rest_state = "stalled", None
             self._rest_states.clear()

@@ -25,13 +25,13 @@ PACKET_TIMEOUT_S = 60.0
 _HEADER_SIZE = 8
 _RECORD_SIZE = 512
 _RECORD_SAMPLE_COUNT_MAX = 721
-TRANSPORT_JITTER_S = 3.0
+_TRANSPORT_JITTER_S = 3.0
 _SERIES_COUNT_MAX = 8
 
 
 def compute_record_timeout_s(sample_rate_hz: float) -> float:
     """Return the longest time between two records of a working channel."""
-    return min(PACKET_TIMEOUT_S, _RECORD_SAMPLE_COUNT_MAX / max(1.0, sample_rate_hz) + TRANSPORT_JITTER_S)
+    return min(PACKET_TIMEOUT_S, _RECORD_SAMPLE_COUNT_MAX / max(1.0, sample_rate_hz) + _TRANSPORT_JITTER_S)
 
 
 class RecordDecoder:
@@ -66,7 +66,7 @@ class RecordDecoder:
         blocks = align_trace(self._aligner, trace)
         if is_accelerometer_channel(stats.channel):
             end_times, start_time = self._end_times[stats.channel], stats.starttime.timestamp
-            is_first = not end_times and start_time < time.time() + TRANSPORT_JITTER_S
+            is_first = not end_times and start_time < time.time() + _TRANSPORT_JITTER_S
             if is_first or any(abs(start_time - end_time) <= GAP_S_MAX for end_time in end_times):
                 self._latest_times[stats.channel] = start_time, monotonic_time
             end_times.append(stats.endtime.timestamp + stats.delta)
