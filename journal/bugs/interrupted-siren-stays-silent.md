@@ -16,5 +16,9 @@ Repeating every command that did not exit by itself would sound a 30 s siren aga
 **Cost:** One more write for each alarm. A siren that was cut off in its first 3 s sounds a second time, and so does one whose node was killed
 before the write that follows the command's exit.
 
+**Open:** If only the node is killed in those 3 s, and the command finishes before the node returns, the siren sounds twice, as a tester (a model) showed.
+The next boot finds the same record and no process, whether the command finished or was killed, and only its parent could have learned which. A repeat is
+the lesser error. The installed service kills the command with the node. The test of this case is expected to fail.
+
 **Test:** `test_restart_repeats_a_command_that_was_killed_as_it_started`. With nine real nodes and a command that took 1.5 s to sound, the two that
 were stopped or killed with it stayed silent before the fix, and sounded once after it.

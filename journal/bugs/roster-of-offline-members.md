@@ -41,4 +41,5 @@ repeated. A mode that the organizer selected after the restore prevails, even if
 and `test_late_changes_that_would_stop_all_warnings_are_only_listed`, each seen failing first.
 
 An offer was also lost if the node restarted between replacing its roster and reaching the registrar. The replaced file now keeps a hard link,
-`roster.bin.offer`, until the answer. Test: `test_offer_survives_a_restart_before_the_registrar_answers`.
+`roster.bin.VERSION.offer`, until the answer. With a single link, an earlier unanswered offer displaced the lost roster, as a tester (a model) showed, so the latest four
+are kept. Test: `test_offer_survives_a_restart_before_the_registrar_answers`.

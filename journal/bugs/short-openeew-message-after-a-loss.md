@@ -17,7 +17,8 @@ the grid of the message length.
 | 60 ms | 0 | 10 | 12 |
 | 150 ms | 0 | 342 | 347 |
 
-**Tried and failed:** Waiting on every link. With 150 ms of jitter and no loss, misdated messages rose from 401 to 561.
+**Tried and failed:** Waiting on every link. With 150 ms of jitter and no loss, misdated messages rose from 401 to 561. Ending the wait at any message:
+on a shared topic another device's came first, as a tester (a model) showed.
 
 **Cost:** Such a message is picked up to half its length later.
 

@@ -12,6 +12,9 @@
 - **A readable history can be incomplete too,** after a failed write or a kill before it. So the same now applies to every alert that was live
   after the last recorded alarm began, including one that the new boot receives in a weaker version. Cancellations that a boot has seen
   end without a sound are recorded, and are not run later.
+- **Regressions of that,** found by a tester (a model): the cancellation of a weak alert that the node had missed stopped a real alarm after 94 s,
+  and a missed quake deferred a later drill's cancellation. An alert that began in this boot is now known not to have sounded. One that only may have
+  sounded takes the siren over from no recorded alarm, and defers no recorded alarm's cancellation.
 - **Rejected:** A mark for a clean stop. A read-only disk keeps an old mark through a boot that sounds.
 - **Cost:** A larger history file. A node that was off or restarted during an alert runs `cancel_command` once if that is cancelled, even
   if it never sounded.

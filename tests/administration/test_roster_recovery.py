@@ -256,6 +256,25 @@ async def test_offer_survives_a_restart_before_the_registrar_answers(organizer, 
         await wait_until(lambda: not list((organizer.root / "home-0").glob("*.offer")))
 
 
+async def test_unanswered_offer_does_not_displace_a_later_one(organizer, restore_server):
+    async def update_without_registrar(version):
+        config = read_toml(organizer.directory / "catalog.toml", CatalogConfig)
+        async with (
+            run_server(run_catalog(config), organizer.network.settings.catalog_url),
+            run_member(organizer, "home-0") as (node, _),
+        ):
+            await wait_until(lambda: node.roster.version == version)
+
+    shutil.copy(organizer.network.roster_file, organizer.root / "home-0")
+    organizer.publish_roster("--reset-committee")
+    organizer.run_command("revoke", "home-5")
+    await update_without_registrar(organizer.publish_roster("--reset-committee").version)
+    restore_server()
+    await update_without_registrar(organizer.publish_roster("--reset-committee").version)
+    async with run_services(organizer), run_member(organizer, "home-0") as (node, _):
+        await wait_until(lambda: node.roster.is_revoked(5))
+
+
 async def publish_and_recover(organizer):
     """Return the first roster that follows the return of home-0, whose lost roster revokes home-5."""
     organizer.publish_roster("--reset-committee")

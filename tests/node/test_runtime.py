@@ -20,7 +20,7 @@ from quakemesh.node.siren import Siren, SirenConfig
 from quakemesh.protocol.keys import write_signing_key
 from quakemesh.seismology.geometry import compute_distance_km
 from support.gateway.network import Network
-from support.protocol.signing import derive_key
+from support.protocol.signing import derive_key, sign_roster
 from support.seismology.signals import Signal
 from support.waiting import TIMEOUT_S, wait_until
 from tests.node.loopback import MEMBERS, NODE_COUNT, run_tasks, write_network
@@ -168,6 +168,22 @@ def test_mode_at_the_first_version_applies_to_the_whole_warning(tmp_path, modes,
         runtime.endpoint.node.roster.was_shadow_mode.return_value = is_shadow_mode
         runtime.handle_effects(Effects(deliveries=list(map(network.issue_alert, event_ids))))
     assert [call.args[0].warning_id for call in runtime.siren.handle_delivery.mock_calls] == expected_ids
+
+
+@pytest.mark.parametrize(
+    ("uptime_s", "clock_offset_s", "is_known_silent"),
+    [(100, 0.0, True), (20, 0.0, False), (100, None, False)],
+)
+def test_alert_that_began_in_this_boot_cannot_have_sounded_in_an_earlier_one(
+    tmp_path, uptime_s, clock_offset_s, is_known_silent
+):
+    runtime = NodeRuntime(write_network(tmp_path)[0], Environment(), Mock())
+    runtime.endpoint, runtime.siren, runtime.sensing = Mock(), Mock(), Mock(get_network_time=time.time)
+    runtime.endpoint.node.clock_offset_s, runtime.endpoint.node.roster = clock_offset_s, sign_roster(MEMBERS)
+    runtime._start_time -= uptime_s
+    certificate = Network().issue_alert(age_s=50).certificate
+    runtime.handle_effects(Effects(undelivered_certificates=[certificate]))
+    runtime.siren.handle_undelivered_certificate.assert_called_once_with(certificate, is_known_silent)
 
 
 async def test_key_of_a_gateway_is_refused(tmp_path):

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import math
 import os
 import time
 
@@ -315,6 +316,40 @@ async def test_command_that_outlived_one_restart_is_not_repeated_at_the_next(tmp
     await process.wait()
     await (history := SirenHistory(tmp_path)).load_deliveries()
     assert len(history.deliveries) == 1
+
+
+async def test_alert_that_may_not_have_sounded_does_not_take_the_siren_from_a_real_alarm(tmp_path):
+    network = Network()
+    network.clock_offset_s = -90
+    await sound_and_stop(tmp_path, replace(network.issue_alert("real"), deadline=math.inf))
+    network.clock_offset_s = 0
+    async with open_siren(tmp_path) as siren:
+        siren.handle_undelivered_certificate(network.issue_alert(status="cancelled").certificate)
+        await wait_until(lambda: siren._pending_cancellations or siren._cancellation_count)
+        assert not siren._cancellation_count
+
+
+async def test_quake_that_the_node_has_missed_does_not_defer_the_cancellation_of_a_drill(tmp_path):
+    network = Network()
+    async with open_siren(tmp_path, timeout_s=3600) as siren:
+        siren.handle_undelivered_certificate(network.issue_alert("missed", age_s=50).certificate)
+        siren.handle_delivery(network.issue_alert(drill=True))
+        await wait_until(lambda: not siren._tasks)
+        siren.handle_delivery(network.issue_alert(drill=True, status="cancelled"))
+        assert siren._cancellation_count == 1
+        await wait_until(lambda: not siren._tasks)
+
+
+@pytest.mark.xfail(reason="only its parent learns how a process ended", strict=True, raises=AssertionError)
+async def test_command_that_finished_after_a_kill_of_its_node_counts_as_sounded(tmp_path):
+    process = await asyncio.create_subprocess_exec("true")
+    (history := SirenHistory(tmp_path)).add_starting_alarm(Network().issue_alert(), process.pid)
+    writer = asyncio.create_task(history.run_writer())
+    await wait_until(history.path.exists)
+    await cancel_task(writer)
+    await process.wait()
+    await (history := SirenHistory(tmp_path)).load_deliveries()
+    assert history.deliveries
 
 
 async def test_cancellation_that_overtakes_a_slow_read_of_the_history_is_run(tmp_path):

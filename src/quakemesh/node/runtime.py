@@ -28,6 +28,7 @@ from quakemesh.node.siren import Siren
 from quakemesh.node.siren_history import SirenHistory
 from quakemesh.node.upload_slot import UploadSlot
 from quakemesh.node.waveform_service import WaveformService
+from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.delivery import (
     REMEMBERED_EVENT_COUNT_MAX,
     began_after_shadow_mode,
@@ -35,7 +36,7 @@ from quakemesh.protocol.delivery import (
 )
 from quakemesh.protocol.health import NOISE_M_S2_LIMIT, UPSTREAM_PEER_COUNT_MAX, Health
 from quakemesh.protocol.upload import Receipt
-from quakemesh.seismology.types import SampleBlock
+from quakemesh.seismology.types import PICK_AGE_S_MAX, SampleBlock
 from quakemesh.service import open_task_group
 
 _DEFAULT_ENVIRONMENT = Environment()
@@ -128,7 +129,8 @@ class NodeRuntime:
                 is_shadow_quake = began_in_shadow_mode(
                     self.endpoint.node.roster, alert, now=alert.expiry_time
                 )
-                self.siren.handle_undelivered_certificate(certificate, is_shadow_quake and not alert.drill)
+                is_known_silent = (is_shadow_quake and not alert.drill) or self._began_after_boot(alert)
+                self.siren.handle_undelivered_certificate(certificate, is_known_silent)
         for change in effects.epoch_changes:
             self.recorder.save_epoch_change(change)
         for certificate in effects.certificates_to_upload:
@@ -140,6 +142,12 @@ class NodeRuntime:
     def record_block(self, block: SampleBlock) -> None:
         if self.config.records_waveforms:
             self.waveforms.buffer.add_block(block)
+
+    def _began_after_boot(self, alert: Alert) -> bool:
+        """Return False until the peers have checked the host's clock."""
+        boot_time = self.sensing.get_network_time() - (time.monotonic() - self._start_time)
+        start_time = min(alert.solution.origin_time, alert.expiry_time - PICK_AGE_S_MAX)
+        return self.endpoint.node.clock_offset_s is not None and start_time > boot_time
 
     def _pass_to_siren(self, siren: Siren, delivery: Delivery) -> None:
         node, alert = self.endpoint.node, delivery.certificate.alert

@@ -140,10 +140,10 @@ class Siren:
         self._withheld_tasks[task := self._start_task(wait_for_release())] = delivery
         task.add_done_callback(self._withheld_tasks.pop)
 
-    def handle_undelivered_certificate(self, certificate: Certificate, is_shadow_quake: bool = False) -> None:
+    def handle_undelivered_certificate(self, certificate: Certificate, is_known_silent: bool = False) -> None:
         """It never sounds, but may cancel a warning that sounded before a restart."""
         self._apply_delivery(delivery := Delivery(certificate, certificate.alert.event_id, -math.inf))
-        if not is_shadow_quake:
+        if not is_known_silent:
             self._handle_unrecorded_delivery(delivery)
 
     async def run_test(self) -> None:
@@ -342,13 +342,17 @@ class Siren:
             self._history.add_delivery(delivery)
 
     def _is_siren_needed(self, cancellation: Delivery, received_time: float) -> bool:
-        activations = (*self._activations, *self._unrecorded_activations)
-        return any(self._needs_siren(item, cancellation, received_time) for item in activations)
+        """An alarm that may never have sounded defers only the cancellation of another such alarm."""
+        has_sounded = any(map(self._alarm.has_sounded, cancellation.event_ids))
+        activations = (*self._activations, *(() if has_sounded else self._unrecorded_activations))
+        return any(self._needs_siren(item, cancellation, received_time, has_sounded) for item in activations)
 
-    def _needs_siren(self, activation: _Activation, cancellation: Delivery, received_time: float) -> bool:
+    def _needs_siren(
+        self, activation: _Activation, cancellation: Delivery, received_time: float, has_sounded: bool
+    ) -> bool:
         """A command that has exited may have latched the siren, so its alarm counts for `timeout_s`.
 
-        If a later false alarm has taken the siren over, it counts only for the lifetime of an alert.
+        If a later false alarm `has_sounded` and taken the siren over, it counts only for an alert's lifetime.
         """
         alert, cancelled_alert = activation.delivery.certificate.alert, cancellation.certificate.alert
         start_time, duration_s = activation.start_time, self._config.timeout_s
@@ -363,7 +367,8 @@ class Siren:
             return True
         if activation.is_restored:
             start_time = min(start_time, received_time - (cancelled_alert.issued_time - alert.issued_time))
-        if not cancelled_alert.drill and cancelled_alert.solution.origin_time > alert.solution.origin_time:
+        is_earlier = alert.solution.origin_time < cancelled_alert.solution.origin_time
+        if has_sounded and is_earlier and not cancelled_alert.drill:
             duration_s = min(duration_s, PICK_AGE_S_MAX)
         return time.monotonic() < start_time + duration_s
 

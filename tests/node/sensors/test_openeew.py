@@ -78,7 +78,10 @@ def test_malformed_message_is_rejected(payload):
     ],
 )
 @pytest.mark.parametrize("fault_index", [9, 10])
-def test_short_message_in_whole_seconds_is_dated_after_a_fault(monkeypatch, fault, fault_index):
+@pytest.mark.parametrize("is_topic_shared", [False, True])
+def test_short_message_in_whole_seconds_is_dated_after_a_fault(
+    monkeypatch, fault, fault_index, is_topic_shared
+):
     class Client(contextlib.AsyncExitStack):
         subscribe_topic = AsyncMock()
 
@@ -96,7 +99,7 @@ def test_short_message_in_whole_seconds_is_dated_after_a_fault(monkeypatch, faul
                 payload = encode_message(
                     device_t=index // 4, sr=128, **{axis: [index] * 32 for axis in "xyz"}
                 )
-                yield Mock(retain=False, payload=payload)
+                yield Mock(retain=False, payload=payload if index >= 0 else encode_message(device_id="c3"))
 
     async def check_blocks():
         async for block in openeew._receive_blocks(CONFIG, None, Mock()):
@@ -107,6 +110,8 @@ def test_short_message_in_whole_seconds_is_dated_after_a_fault(monkeypatch, faul
     if fault != "loss":
         delayed_indexes = range(fault_index, 16) if fault == "lasting delay" else [fault_index]
         arrivals = [(time + 0.25 * (index in delayed_indexes), index) for time, index in arrivals]
+    arrivals += [(index / 4 + 0.05, -1) for index in range(16 * is_topic_shared)]
+    arrivals.sort()
     loop = asyncio.SelectorEventLoop(selector := VirtualSelector())
     with monkeypatch.context() as patch, asyncio.Runner(loop_factory=lambda: loop) as runner:
         patch.setattr("time.monotonic", lambda: selector.now)

@@ -162,22 +162,29 @@ async def _receive_blocks(
         tls_context=ssl.create_default_context() if config.use_tls else None,
     ) as client:
         await client.subscribe_topic(config.topic or f"traces/+/{config.device_id}")
+        # A late block, its start time after a loss, and the monotonic deadline for the device's next message.
+        held: tuple[SampleBlock, float, float] | None = None
         async for message in client.messages:
             try:
                 # A retained message is old, but would be dated by its receipt.
                 block = None if message.retain else decoder.decode_block(message.payload, time.time())
             except ValueError as error:
                 warning_log.log_warning(f"ignored a malformed message: {error}")
-                continue
+                block = None
             if block is not None:
-                if (loss := decoder.suspected_loss) and not await _wait_for_message(client, loss.timeout_s):
-                    block = msgspec.structs.replace(block, start_time=loss.start_time)
-                yield block
+                if held is not None:
+                    yield held[0]
+                loss = decoder.suspected_loss
+                held = None if loss is None else (block, loss.start_time, time.monotonic() + loss.timeout_s)
+                if held is None:
+                    yield block
+            if held is not None and not await _wait_for_message(client, held[2]):
+                yield msgspec.structs.replace(held[0], start_time=held[1])
+                held = None
 
 
-async def _wait_for_message(client: aiomqtt.Client, timeout_s: float) -> bool:
-    """Return whether a message is queued within `timeout_s`. It stays in the queue."""
-    deadline = time.monotonic() + timeout_s
+async def _wait_for_message(client: aiomqtt.Client, deadline: float) -> bool:
+    """Return whether a message is queued by the monotonic `deadline`. It stays in the queue."""
     while not len(client.messages) and time.monotonic() < deadline:
         await asyncio.sleep(_QUEUE_POLL_INTERVAL_S)
     return len(client.messages) > 0
