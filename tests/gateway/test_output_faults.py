@@ -547,6 +547,21 @@ async def test_broker_without_retained_messages_gets_each_alarm_once(
     assert await list_alarms_before_drills(network, server, gateways) == ["a"]
 
 
+async def test_restart_during_a_quake_repeats_no_alarm_that_the_broker_has_not_retained(
+    network, start_program, start_gateways, tmp_path, exit_stack
+):
+    await (server := Mosquitto(start_program, tmp_path, exit_stack)).start("retain_available false\n")
+    (gateway,) = await start_gateways(server.build_config() | {"history_file": tmp_path / "history"})
+    gateway.publish(network.issue_alert("quake", age_s=-TIMEOUT_S))
+    await gateway.wait_for_storage("quake", sent_count=2)
+    await gateway.stop()
+    await gateway.start()
+    gateway.publish(network.issue_alert("restored", magnitude=2.0))
+    await gateway.wait_for_storage("restored", sent_count=3)
+    gateway.publish(network.issue_alert("quake", age_s=-TIMEOUT_S))
+    assert await list_alarms_before_drills(network, server, [gateway]) == ["quake"]
+
+
 async def test_connection_that_the_broker_never_acknowledges_is_closed(start_gateway, monkeypatch):
     async def read_until_closed(reader, writer):
         with contextlib.suppress(ConnectionError), contextlib.closing(writer):

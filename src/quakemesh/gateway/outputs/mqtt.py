@@ -186,6 +186,8 @@ class MqttOutput(Output):
                 await self._publish_notice(client, message)
             elif await self._must_send(client, message):
                 await self._publish_alert(client, message)
+            elif not self._is_sent(message):
+                return  # It has expired or been cancelled.
         except RefusedMessageError as error:
             _logger.error("%s: %s", self._name, error)
         else:

@@ -63,6 +63,9 @@ class Message:
 
     @property
     def message_id(self) -> str:
+        """A warning has one alarm, whichever version sounds it."""
+        if self.action == "sound":
+            return f"sound-{self.delivery.warning_id}"
         alert = self.delivery.certificate.alert
         return f"{self.action or 'version'}-{alert.event_id}-{alert.version}"
 
