@@ -29,6 +29,7 @@ The reviewer confirmed none of these.
 | A brief fault restarted the 60 s for linking. | It only suspends them. |
 | Separate losses of the committee's majority were added up to the 0.2 s that excuse a second ID. | One loss must last that long. |
 | A connected receiver had 5 s after the first. | 2 s. |
+| A returning node had 10 s. | 4 s. Seed 2018 then failed, with a node that waited 9.2 s after a partition healed, and the mesh was repaired. |
 | A returning node was excused if the first receiver had been killed, or if it was quarantined or moving. | Any member that has the alert and no outage counts as its source. Only enrolling nodes are excused. |
 | A cancellation at any time excused a returning node. | Only one before its deadline does. That now also excuses a connected receiver: two nodes failed wrongly because a cancellation overtook the alert by 0.1 s. |
 | A seed had at most two kinds of fault, few wrong clocks and only late aftershocks. | From seed 3,000,000,000 on, it has three or four faults, up to 40% wrong clocks, and aftershocks from 10 s. |
@@ -55,8 +56,9 @@ The reviewer confirmed none of these.
 | Promise 5 counts dead nodes and only lasting partitions. | Confirmed | Picks can cross a shorter partition. Promise 2 checks all evidence. |
 | A member that cannot receive counts as offline. Gateways have no P arrival. | Confirmed | It completes no round trip, and they have no sensor. |
 | A second ID passes after the committee's majority was out of reach for 0.2 s, also through crashes or pauses. | Not confirmed | The others cannot tell this from a partition in which the majority has issued an ID, and promise 3 makes them alert ([proof](../../docs/consensus.md#when-a-second-id-is-unavoidable)). Nobody may be warned twice, and the IDs must be linked. |
+| A version that arrives in its last 0.5 s need not sound. | New | The command cannot start at once, and must not start after the expiry. A node that had 22 ms failed wrongly. |
 | A restarted receiver may name its warning after another ID of the quake. | Not confirmed | The name is local to a process. The siren verdict spans restarts. Virtual runs do not check this. |
-| A receiver with an outage is due after 10 s of contact, so one that returns in the last 10 s of an alert is excused. | Not confirmed | **Open.** Some time is needed, but less: see below. |
+| A node or gateway with an outage is due after 4 s of contact, so one that returns in the last 4 s of an alert is excused. A subscriber gets 4 s more. | Not confirmed at 10 s | A node cannot notice the end of a dropout. It gets a digest every 2 s, and must then fetch and check the certificate. |
 | A member that cannot send need not act on an emergency alert. | Not confirmed | It cannot check that the majority is away. If it acted, four stolen keys would sound it. This is a tradeoff, not a proof. |
 | Only picks from 0.1 s before to 1 s after the true P wave qualify. | Not confirmed | A later one is not that wave's arrival within the tolerance of promise 2. An M4 must alert whatever was picked. |
 | Noise may be among the four picks, if three of the six are a quake's. | Not confirmed | Promise 2 asks for arrivals that are consistent with one wave, which is now checked with a common source. No node can know the cause of its pick. See below. |
@@ -68,6 +70,5 @@ The reviewer confirmed none of these.
 
 ## Tried
 
-- **A limit of 3 s for a returning receiver.** Seed 109 took 3.5 s, and in seed 2018 a node waited 9.2 s after a partition healed.
 - **Failing a true alert with two noise picks among its first four.** Of the first 133 recorded seeds, six have one (21640, 22994, 28039, 28377, 51132
   and 1004751). Each such quorum fits one source, so it keeps promise 2. The virtual campaign counts them.

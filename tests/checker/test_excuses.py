@@ -115,7 +115,7 @@ class TestReturningNode:
         assert list_violations(history, ignored_kinds=()) == {"no_missed_quake: unwarned_node"}
 
     @pytest.mark.parametrize(
-        ("end_time", "expected"), [(119.9, {"no_missed_quake: unwarned_node"}), (120.1, set())]
+        ("end_time", "expected"), [(125.9, {"no_missed_quake: unwarned_node"}), (126.1, set())]
     )
     def test_it_is_excused_only_if_too_little_time_is_left(self, end_time, expected):
         history = build_silent_history()
@@ -170,6 +170,13 @@ class TestSiren:
         history = replace(build_alerted_history(), soundings=[], outages=[Outage("n5", "kill", 101.0, 128.0)])
         deliver_alert(history, build_alert(history), 129.0)
         assert list_violations(history) == {"one_siren: silent_siren"}
+
+    @pytest.mark.parametrize(("time", "expected"), [(129.4, {"one_siren: silent_siren"}), (129.6, set())])
+    def test_only_a_version_that_expires_at_once_need_not_sound(self, time, expected):
+        history = replace(build_alerted_history(), outages=[Outage("n9", "pause", 99.0, 129.0)])
+        history.soundings = [Sounding("n5", 100.9, "a")]
+        deliver_alert(history, build_alert(history), time, "n9")
+        assert list_violations(history) == expected
 
     def test_late_siren(self):
         history = replace(build_alerted_history(), soundings=[Sounding("n5", 102.0, "a")])

@@ -362,9 +362,14 @@ class TestDetection:
         assert list_violations(history, ignored_kinds=()) == {"no_missed_quake: unwarned_node"}
 
     @pytest.mark.parametrize(
-        ("time", "expected"), [(119.9, set()), (120.1, {"no_missed_quake: late_warning"})]
+        ("time", "expected"),
+        [
+            (107.9, set()),
+            (108.1, {"no_missed_quake: slow_warning"}),
+            (111.1, {"no_missed_quake: late_warning"}),
+        ],
     )
-    def test_flapping_node_is_due_after_10_s_of_connection(self, time, expected):
+    def test_flapping_node_is_due_after_4_s_of_connection(self, time, expected):
         history = build_alerted_history()
         history.outages = [Outage("n9", "offline", start, start + 1.0) for start in range(100, 140, 2)]
         deliver_alert(history, build_alert(history), time, "n9")

@@ -6,7 +6,7 @@ from itertools import pairwise
 
 from quakemesh.simulation.checker.detection import find_catch_up_deadline, list_alert_holders
 from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
-from quakemesh.simulation.checker.history import Receipt, Sounding
+from quakemesh.simulation.checker.history import AlertRecord, Receipt, Sounding
 from quakemesh.simulation.checker.timeliness import PICK_AGE_S_MAX
 from quakemesh.simulation.checker.verdict import Verdict
 
@@ -32,7 +32,8 @@ def _check_quake(truth: GroundTruth, quake: QuakeTruth, soundings: list[Sounding
     for receipt in quake.receipts:
         if receipt.receiver_kind == "node" and receipt.alert.status == "active":
             warnings[receipt.receiver_id].append(receipt)
-    expiry_time = _find_expiry_time(truth, quake)
+    alerts = {receipt.alert for receipt in quake.receipts if receipt.alert.quorum}
+    expiry_time = max((_get_expiry_time(truth, alert) for alert in alerts), default=math.inf)
     for node_id in dict.fromkeys((*warnings, *sound_times)):
         verdict.checked_count += 1
         times, receipts = sorted(sound_times[node_id]), warnings[node_id]
@@ -52,6 +53,14 @@ def _check_quake(truth: GroundTruth, quake: QuakeTruth, soundings: list[Sounding
 
 def _must_sound(truth: GroundTruth, quake: QuakeTruth, receipts: list[Receipt]) -> bool:
     """Kills excuse silence only if one followed each receipt, and the node could not catch up afterwards."""
+    # A version that expires as the command starts must not sound.
+    receipts = [
+        item
+        for item in receipts
+        if item.received_time + _ACTION_DELAY_S_MAX < _get_expiry_time(truth, item.alert)
+    ]
+    if not receipts:
+        return False
     node_id = receipts[0].receiver_id
     if not all(_was_killed_after(truth, node_id, receipt.received_time) for receipt in receipts):
         return True
@@ -72,11 +81,8 @@ def _find_siren_deadline(truth: GroundTruth, receipts: list[Receipt]) -> float:
     return math.inf
 
 
-def _find_expiry_time(truth: GroundTruth, quake: QuakeTruth) -> float:
-    """Return when the last version expired, of those that have evidence."""
-    quorums = {receipt.alert.quorum for receipt in quake.receipts} - {()}
-    pick_times = (min(map(truth.get_true_arrival_time, quorum)) for quorum in quorums)
-    return max(pick_times, default=math.inf) + PICK_AGE_S_MAX
+def _get_expiry_time(truth: GroundTruth, alert: AlertRecord) -> float:
+    return min(map(truth.get_true_arrival_time, alert.quorum), default=math.inf) + PICK_AGE_S_MAX
 
 
 def _was_killed_after(truth: GroundTruth, node_id: str, time: float) -> bool:
