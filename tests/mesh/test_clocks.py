@@ -3,8 +3,11 @@
 import pytest
 
 from quakemesh.mesh.clock import Clock, Instant
+from quakemesh.protocol.messages import Announcement, Role
 from quakemesh.simulation.scenario import ClockFault, OfflineFault, QuakeSpec
 from support.mesh.harness import FIRST_P_S, ScriptedCluster
+from support.mesh.impostor import Impostor, Signers
+from support.protocol.signing import sign_certificate
 
 
 @pytest.mark.parametrize("round_trip_s", [0.3, 0.8])
@@ -157,3 +160,35 @@ def test_second_quake_warns_after_all_clocks_have_stepped_back(offset_s):
     cluster = run_with_corrected_clocks(offset_s, second_first_p_s=FIRST_P_S + 60)
     cluster.run_until(FIRST_P_S + 64)
     assert cluster.get_warning_counts() == {2}
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_polls_add_up_to_a_narrow_majority(seed):
+    cluster = ScriptedCluster(quakes=(), node_count=30)
+    cluster.network.rng.seed(seed)
+    cluster.add_fault(ClockFault(at_s=8, offset_s=29), cluster.nodes[:13])
+    cluster.run_until(11)
+    offsets_s = [cluster.get_node(node).clock_offset_s for node in cluster.nodes[:13]]
+    assert offsets_s == pytest.approx([-29] * 13, abs=0.25)
+
+
+@pytest.mark.parametrize(("age_s", "warning_count"), [(29.6, 1), (29.9, 0)])
+def test_no_warning_starts_within_the_clock_tolerance_of_the_expiry(age_s, warning_count):
+    cluster = ScriptedCluster(quakes=())
+    node, sender = cluster.gateways[0], Impostor(cluster, cluster.gateways[1])
+    cluster.run_until(8)
+    alert = Signers(cluster).forge_alert(age_s=age_s)
+    certificate = sign_certificate(alert, cluster.roster.initial_epoch, get_key=cluster.plan.derive_key)
+    sender.send_message([node], Announcement(Role.MEMBER, certificate))
+    cluster.run_for(1)
+    assert cluster.get_warning_counts([node]) == {warning_count}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_all_members_follow_a_step_that_their_hosts_make_seconds_apart(seed):
+    cluster = ScriptedCluster(30, quakes=(), node_count=30)
+    cluster.network.rng.seed(seed)
+    for member in cluster.members:
+        cluster.add_fault(ClockFault(at_s=cluster.network.rng.uniform(3, 11), offset_s=3600), [member])
+    cluster.run_until(14)
+    assert {cluster.get_node(member)._clock.correction_s for member in cluster.members} == {0}

@@ -4,7 +4,22 @@ import pytest
 
 from quakemesh.simulation.virtual.random_faults import build_random_cluster
 
-REGRESSION_SEEDS = [5, 683, 808, 1546, 2018, 4052, 4934, 5061, 5137, 22590, 23826, 29673]
+REGRESSION_SEEDS = [
+    5,
+    683,
+    808,
+    1546,
+    2018,
+    4052,
+    4934,
+    5061,
+    5137,
+    22590,
+    23826,
+    29673,
+    1061003095,
+    2071000003,
+]
 
 
 @pytest.mark.parametrize("seed", [*range(100, 112), *REGRESSION_SEEDS])

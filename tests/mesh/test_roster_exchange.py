@@ -144,3 +144,12 @@ def test_roster_datagrams_of_one_peer_are_rate_limited():
     for _ in range(700):
         send_message(node, 0, OFFER)
     assert node.counters["dropped.rate_limited"] == 100
+
+
+def test_committee_gets_a_roster_first_while_many_peers_download_it():
+    cluster = ScriptedCluster(quakes=(), node_count=400, layout="district")
+    roster = cluster.build_next_roster(revoked=set(cluster.ordinary_nodes[::25]))
+    cluster.run_until(4)
+    cluster.hosts[cluster.list_holders("associator")[0]].replace_roster(roster)
+    cluster.run_for(1.2)
+    assert {cluster.get_node(member).roster.version for member in cluster.committee} == {2}

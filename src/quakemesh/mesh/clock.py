@@ -16,6 +16,8 @@ STEP_CHECK_INTERVAL_S = 1.0
 _FUTURE_TOLERANCE_S = 1.0
 _STEP_S_MIN = 0.5
 SAMPLE_COUNT_MAX = 15
+# Polls since the last step add up, so that a narrow majority which one has missed is found by the next.
+_STORED_SAMPLE_COUNT_MAX = 3 * SAMPLE_COUNT_MAX
 _SAMPLE_AGE_S_MAX = 120.0
 _SAMPLE_RENEWAL_S = 90.0
 
@@ -56,10 +58,11 @@ class Clock:
         self.monotonic = 0.0
         self.host_wall = 0.0
         self.correction_s = 0.0
+        self.host_step_time = -math.inf
         self.wall = 0.0
         self._samples: dict[int, _Sample] = {}
         self._consensus: _Sample | None = None
-        self._host_offset_s = self._offset_s = -math.inf
+        self._host_offset_s = self._offset_s = self._step_time = -math.inf
         self.on_step: Callable[[], None] = lambda: None
         """Called after a step of the host's clock or a peer's. The other peers' may have stepped too."""
         self.on_dissent: Callable[[], None] = lambda: None
@@ -75,7 +78,8 @@ class Clock:
         host_step_s, step_s = host_offset_s - self._host_offset_s, offset_s - self._offset_s
         self._host_offset_s, self._offset_s = host_offset_s, offset_s
         if abs(host_step_s) > _STEP_S_MIN and self._samples:
-            self.on_step()
+            self.host_step_time = now.monotonic
+            self._record_step()
         return host_step_s < -_STEP_S_MIN or step_s < -_STEP_S_MIN
 
     @property
@@ -109,7 +113,9 @@ class Clock:
             self.monotonic - sample.received_time < _SAMPLE_RENEWAL_S and sample.agrees_with(self._offset_s)
             for sample in samples
         )
-        return 2 * supporting_count < SAMPLE_COUNT_MAX and not all(
+        opposing_count = sum(not sample.agrees_with(self._offset_s) for sample in samples)
+        # A narrow lead in a sample may be chance.
+        return 2 * (supporting_count - opposing_count) < SAMPLE_COUNT_MAX and not all(
             sample.agrees_with(own) for sample in samples
         )
 
@@ -125,13 +131,20 @@ class Clock:
         sample = _Sample(self.monotonic, value, max(CLOCK_TOLERANCE_S, round_trip_s))
         previous = self._samples.pop(peer, None)
         self._samples[peer] = previous if previous and previous.is_better_than(sample) else sample
-        if len(self._samples) > SAMPLE_COUNT_MAX:
-            del self._samples[next(iter(self._samples))]
+        while len(self._samples) > SAMPLE_COUNT_MAX:
+            oldest_peer, oldest = next(iter(self._samples.items()))
+            if oldest.received_time > self._step_time and len(self._samples) <= _STORED_SAMPLE_COUNT_MAX:
+                break
+            del self._samples[oldest_peer]
         self._update_consensus()
         if not sample.agrees_with(self._offset_s):
             self.on_dissent()
             if previous is not None and abs(value - previous.wall_minus_monotonic) > _STEP_S_MIN:
-                self.on_step()
+                self._record_step()
+
+    def _record_step(self) -> None:
+        self._step_time = self.monotonic
+        self.on_step()
 
     def _update_consensus(self) -> None:
         cutoff = self.monotonic - _SAMPLE_AGE_S_MAX

@@ -18,6 +18,7 @@ _RETRY_INTERVAL_S = 0.5
 _RETRY_COUNT = 6
 # Clocks that one event steps do not step at the same instant.
 _RENEWAL_DELAY_S = 0.2
+_RECHECK_DELAY_SHARE = 0.25
 
 
 class ClockMonitor:
@@ -47,6 +48,7 @@ class ClockMonitor:
         self._retry_budget = TokenBucket(1 / _PROBE_INTERVAL_S_MIN, _RETRY_COUNT)
         self._contradicting_time = 0.0
         self._renewal_timer = scheduler.create_timer(self._renew_samples)
+        self._recheck_timer = scheduler.create_timer(self._recheck_correction)
         self._clock.on_step = partial(self._renewal_timer.start, _RENEWAL_DELAY_S)
         self._clock.on_dissent = self.schedule_review
 
@@ -69,16 +71,30 @@ class ClockMonitor:
 
     def _probe_peers(self) -> None:
         # Neighbors can share a wrong time after a power cut, so ask nodes from all over the network.
-        member_count = len(self._member.roster)
-        self._send_heartbeats(self._rng.sample(range(member_count), min(member_count, SAMPLE_COUNT_MAX)))
+        member_count, sampled_peers = len(self._member.roster), self._clock.list_sampled_peers()
+        peers = self._rng.sample(
+            range(member_count), min(member_count, SAMPLE_COUNT_MAX + len(sampled_peers))
+        )
+        self._send_heartbeats(sorted(peers, key=sampled_peers.__contains__)[:SAMPLE_COUNT_MAX])
 
     def _renew_samples(self) -> None:
         """If all clocks have stepped, the old samples would keep this node on a time that no host has."""
+        self._recheck_timer.start(_RETRY_INTERVAL_S)
         if self._retry_budget.take_token(self._clock.monotonic):
             self._send_heartbeats(self._clock.list_sampled_peers())
             self._probe_timer.start()
         else:
             self._renewal_timer.start(_RETRY_INTERVAL_S)
+
+    def _recheck_correction(self) -> None:
+        """The peers that outvote a step of this host may make it too, a few seconds later."""
+        elapsed_s = self._clock.monotonic - self._clock.host_step_time
+        if elapsed_s < HEARTBEAT_INTERVAL_S:
+            self._recheck_timer.start(max(_RETRY_INTERVAL_S, _RECHECK_DELAY_SHARE * elapsed_s))
+            if self._clock.correction_s:
+                self._send_heartbeats(self._clock.list_sampled_peers())
+            elif self._clock.is_disputed():
+                self._probe_peers()
 
     def _send_heartbeats(self, peers: list[int]) -> None:
         for peer in peers:

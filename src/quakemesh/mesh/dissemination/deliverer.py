@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from cachetools import FIFOCache
 
+from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.dissemination.relay import Relay
 from quakemesh.mesh.dissemination.table_entry import TableEntry
@@ -86,7 +87,9 @@ class Deliverer:
         alert = entry.alert
         entry.is_delivery_pending = False
         is_expired = entry.is_expired or entry.predates_clock_step
-        warning_id = self._delivery_filter.admit(alert, math.inf if is_expired else self._clock.wall)
+        # The picks may be older than these clocks say.
+        latest_time = math.inf if is_expired else self._clock.wall + CLOCK_TOLERANCE_S
+        warning_id = self._delivery_filter.admit(alert, latest_time)
         if warning_id is None:
             self._effects.pending.undelivered_certificates.append(entry.certificate)
         else:

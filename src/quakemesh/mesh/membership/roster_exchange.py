@@ -44,6 +44,7 @@ _INSTALLATION_TIMEOUT_S = 30.0
 # A third of the slowest supported uplink, so that serving a roster leaves room for an alert.
 _FRAGMENT_RATE_PER_S = 40.0
 _FRAGMENT_BURST = 64.0
+_CANDIDATE_COUNT = 16
 
 
 class RosterExchange:
@@ -69,6 +70,7 @@ class RosterExchange:
             _OFFERED_PEER_COUNT_MAX, _OFFER_INTERVAL_S, lambda: table.clock.monotonic
         )
         self._fragment_budget = TokenBucket(_FRAGMENT_RATE_PER_S, _FRAGMENT_BURST)
+        self._candidate_budget = TokenBucket(_FRAGMENT_RATE_PER_S, _FRAGMENT_BURST)
         self._introduction_budget = TokenBucket(1 / _OFFER_INTERVAL_S, 1.0)
         self._download: RosterDownload | None = None
         self._sources: deque[Contact] = deque(maxlen=_SOURCE_COUNT_MAX)
@@ -152,14 +154,25 @@ class RosterExchange:
             raise VerificationError(f"the unknown member {contact.peer} requested the roster")
         if request.version != table.roster.version:
             return
+        # After a revocation of its signers, these must issue an alert again, and need the roster for that.
+        candidates = (
+            *self._chain.current.members,
+            *table.roster.topology.committee_ranking[:_CANDIDATE_COUNT],
+        )
+        budgets = [self._fragment_budget]
+        if contact.peer in candidates:
+            # The common budget is charged too, so the total rate stays the same, but cannot refuse them.
+            budgets.append(self._candidate_budget)
         for block_index in request.block_indexes:
-            if block_index >= len(own.blocks) or not self._fragment_budget.has_token(table.clock.monotonic):
+            has_tokens = [budget.has_token(table.clock.monotonic) for budget in budgets]
+            if block_index >= len(own.blocks) or not has_tokens[-1]:
                 return
             data = zlib.compress(
                 b"".join(own.hashes) if block_index == MANIFEST_INDEX else own.blocks[block_index]
             )
             parts = [data[start : start + FRAGMENT_BYTES] for start in range(0, len(data), FRAGMENT_BYTES)]
-            self._fragment_budget.tokens -= len(parts)
+            for budget in budgets:
+                budget.tokens -= len(parts)
             for index, part in enumerate(parts):
                 self._channel.send_reply(
                     contact, BlockFragment(request.version, block_index, index, len(parts), part)
