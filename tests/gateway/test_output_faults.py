@@ -562,6 +562,16 @@ async def test_restart_during_a_quake_repeats_no_alarm_that_the_broker_has_not_r
     assert await list_alarms_before_drills(network, server, [gateway]) == ["quake"]
 
 
+@pytest.mark.parametrize("server", [Mosquitto], indirect=True)
+async def test_gateway_retains_the_record_of_an_alarm_whose_sender_died(network, server, start_gateways):
+    (gateway,) = await start_gateways(server.build_config())
+    async with aiomqtt.Client("127.0.0.1", server.port) as client:
+        await client.publish("quakemesh/alarm", json.dumps({"event_id": "a", "event_type": "earthquake"}), 1)
+    gateway.publish(network.issue_alert())
+    assert await list_alarms_before_drills(network, server, [gateway]) == ["a"]
+    assert await server.read_payloads("quakemesh/sent/a/#")
+
+
 async def test_connection_that_the_broker_never_acknowledges_is_closed(start_gateway, monkeypatch):
     async def read_until_closed(reader, writer):
         with contextlib.suppress(ConnectionError), contextlib.closing(writer):

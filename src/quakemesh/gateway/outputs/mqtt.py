@@ -188,6 +188,8 @@ class MqttOutput(Output):
                 await self._publish_alert(client, message)
             elif not self._is_sent(message):
                 return  # It has expired or been cancelled.
+            elif self._standby.has_message(_get_alarm_key(message)):
+                await self._retain_alarm(client, message)  # Its sender may have died before doing so.
         except RefusedMessageError as error:
             _logger.error("%s: %s", self._name, error)
         else:
@@ -251,16 +253,23 @@ class MqttOutput(Output):
         topic = self._alarm_topic if message.action else f"{config.topic}/alerts"
         await client.publish_payload(topic, json.dumps(record), qos=1, properties=properties)
         if message.action is not None:
-            onset = get_public_onset(message.delivery)
-            await self._retain_record(client, _AlarmRecord(alert.event_id, _get_event_type(message), onset))
+            await self._retain_alarm(client, message)
             if not self._standby.is_primary:
                 await client.publish_payload(self._gateway_topic, self._standby.gateway_id)
+
+    async def _retain_alarm(self, client: MqttClient, message: Message) -> None:
+        record = _AlarmRecord(*_get_alarm_key(message), get_public_onset(message.delivery))
+        await self._retain_record(client, record)
 
     async def _retain_record(self, client: MqttClient, record: _AlarmRecord) -> None:
         """The alarm itself is not retained, because it would sound at every client that connects."""
         topic = f"{self._sent_topic}/{record.event_id}/{record.event_type}"
         payload, properties = msgspec.json.encode(record).decode(), _build_properties(REPLAY_DURATION_S)
         await client.publish_payload(topic, payload, retain=self._may_retain, properties=properties)
+
+
+def _get_alarm_key(message: Message) -> tuple[str, str]:
+    return message.delivery.certificate.alert.event_id, _get_event_type(message)
 
 
 def _get_event_type(message: Message) -> str:
