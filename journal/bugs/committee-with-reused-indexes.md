@@ -18,3 +18,9 @@ a working committee with one that has no majority.
 the symptom remains. Before `finish-upgrade` the reset waits for it.
 
 **Test:** `test_committee_is_reset_once_after_a_member_changes_its_index`
+
+**After review:** The tester of this fix (a model) found that the reset replaced a working committee with the
+best-ranked nodes although three of them were dead, even for a gateway's index, so drills failed for good. Every reset
+now asks the 30 best candidates, for up to 2 s, and prefers those that answer. Nodes of release 0.2 and those behind a
+router do not answer, and follow by rank. A gateway's index causes no reset. Test:
+`test_reset_prefers_the_members_that_answer`.

@@ -43,3 +43,8 @@ and `test_late_changes_that_would_stop_all_warnings_are_only_listed`, each seen 
 An offer was also lost if the node restarted between replacing its roster and reaching the registrar. The replaced file now keeps a hard link,
 `roster.bin.VERSION.offer`, until the answer. With a single link, an earlier unanswered offer displaced the lost roster, as a tester (a model) showed, so the latest four
 are kept. Test: `test_offer_survives_a_restart_before_the_registrar_answers`.
+
+**Several lost rosters:** The tester of that change (a model) lost a switch to live mode and one back to shadow mode.
+The first was recovered, and the second then refused as silencing a live network. Shadow mode is now omitted only if the
+restored server itself published live mode. Between the two offers, the network is live. Test:
+`test_last_lost_mode_prevails_after_an_earlier_one_was_recovered`.

@@ -205,6 +205,37 @@ async def test_committee_is_reset_once_after_a_member_changes_its_index(organize
     assert organizer.publish_roster().initial_epoch == new_epoch
 
 
+async def test_reset_prefers_the_members_that_answer(organizer):
+    organizer.register_members(*NODE_IDS)
+    for node_id in NODE_IDS:
+        organizer.run_command("set-address", node_id, f"127.0.0.1:{find_free_port()}")
+    roster = organizer.publish_roster()
+    running_indexes = roster.topology.committee_ranking[3:]
+    async with contextlib.AsyncExitStack() as stack:
+        for node_id in map(roster.get_node_id, running_indexes):
+            shutil.copy(organizer.network.roster_file, organizer.root / node_id)
+            config = read_toml(organizer.root / node_id / "node.toml", NodeConfig).mesh
+            config = replace(config, port=None, registrar_url=None)
+            await stack.enter_async_context(open_endpoint(config, Environment(), lambda _effects: None))
+        roster = await asyncio.to_thread(organizer.publish_roster, "--reset-committee")
+    assert roster.initial_epoch.members == tuple(running_indexes)
+
+
+async def test_last_lost_mode_prevails_after_an_earlier_one_was_recovered(organizer, restore_server):
+    organizer.run_command("mode", "shadow", "--yes")
+    (organizer.root / "old-roster.bin").write_bytes(organizer.publish_roster().data)
+    organizer.run_command("mode", "live", "--yes")
+    (organizer.root / "home-1/roster.bin").write_bytes(organizer.publish_roster().data)
+    organizer.run_command("mode", "shadow", "--yes")
+    organizer.run_command("revoke", "home-5")
+    restore_server("home-0")
+    organizer.publish_roster("--reset-committee")
+    async with run_services(organizer), run_member(organizer, "home-1"):
+        await wait_until(lambda: not organizer.read_roster().is_shadow_mode)
+    assert (await publish_and_recover(organizer)).is_shadow_mode
+    assert "changed members: home-5; switch to shadow mode" in organizer.run_command("history")
+
+
 async def test_gateway_offers_its_roster(organizer, restore_server):
     organizer.run_command("add-gateway", "gateway-1", f"127.0.0.1:{find_free_port()}")
     organizer.register_members("gateway-1")

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from quakemesh.administration.network import Network
 from quakemesh.administration.registry import Registry
-from quakemesh.administration.roster_query import extend_chain_from_members
+from quakemesh.administration.roster_query import extend_chain_from_members, find_running_witnesses
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway.api import EPOCHS_PATH
 from quakemesh.http.client import send_request
@@ -34,7 +34,10 @@ def select_epochs(
         epoch.number % EPOCHS_PER_ROOT == 0 for epoch in root_epochs.keys() - previous.root_epochs
     )
     if is_reset or ((has_lost_reset or registry.is_reset_pending()) and candidate.is_upgrade_finished):
-        epoch = select_new_committee(max(predecessors, key=lambda item: item.initial_epoch.number), candidate)
+        latest = max(predecessors, key=lambda item: item.initial_epoch.number)
+        epoch = select_new_committee(
+            latest, candidate, _list_running_candidates(network, previous, candidate)
+        )
         registry.save_reset_pending(False)
     else:
         epoch = select_initial_epoch(network, previous, candidate)
@@ -67,9 +70,12 @@ def select_initial_epoch(network: Network, previous: Roster, candidate: Roster) 
     kept_members = [member for member in chain.current.members if member not in revoked_indexes]
     if chain.is_forked and previous.is_upgrade_finished:
         # Only the members know which branch they follow.
-        return select_new_committee(previous, candidate)
+        return select_new_committee(
+            previous, candidate, _list_running_candidates(network, previous, candidate)
+        )
     if len(chain.current.members) - len(kept_members) >= 2 and previous.is_upgrade_finished:
-        return select_new_committee(previous, candidate, kept_members)
+        running_members = _list_running_candidates(network, previous, candidate)
+        return select_new_committee(previous, candidate, kept_members + running_members)
     for change in reversed(chain.changes):
         if any(vote.node_index in revoked_indexes for vote in change.votes):
             return change.successor
@@ -81,6 +87,12 @@ def select_new_committee(previous: Roster, candidate: Roster, kept_members: Sequ
     number = (previous.initial_epoch.number // EPOCHS_PER_ROOT + 1) * EPOCHS_PER_ROOT
     ranking = tuple(dict.fromkeys((*kept_members, *candidate.topology.committee_ranking)))
     return Epoch(number, ranking[:COMMITTEE_SIZE])
+
+
+def _list_running_candidates(network: Network, previous: Roster, candidate: Roster) -> list[int]:
+    """Return those that answer, best first. Only a running majority can replace failed members."""
+    running_indexes = find_running_witnesses(previous, network.read_signing_key())
+    return [index for index in candidate.topology.committee_ranking if index in running_indexes]
 
 
 def fetch_epoch_chain(catalog_url: str, roster: Roster) -> EpochChain:

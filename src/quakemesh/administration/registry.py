@@ -98,6 +98,8 @@ class RestoredState(msgspec.Struct, frozen=True):
     entries: dict[str, Entry]
     quarantined_site_ids: set[str]
     detector_settings: DetectorSettings
+    was_published_live: bool = False
+    """The mode of the restored server's first roster, unless the organizer has selected one."""
 
 
 _decode_entry = msgspec.json.Decoder(Entry).decode

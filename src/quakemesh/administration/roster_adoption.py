@@ -20,6 +20,7 @@ def record_restored_state(registry: Registry, roster: Roster) -> None:
         {entry.node_id: entry for entry in registry.list_entries()},
         registry.get_quarantined_sites(),
         registry.get_detector_settings(),
+        was_published_live=not registry.is_shadow_mode(),
     )
     registry.save_mode_selected(False)
     registry.save_restored_state(state, roster.version)
@@ -32,7 +33,7 @@ def adopt_roster(registry: Registry, roster: Roster) -> None:
     _adopt_members(registry, entries, base)
     state = _build_state(roster, entries, base)
     _adopt_detection_state(registry, roster, base, state)
-    registry.save_restored_state(state, roster.version)
+    registry.save_restored_state(replace(state, was_published_live=not roster.is_shadow_mode), roster.version)
 
 
 def adopt_superseded_roster(registry: Registry, roster: Roster) -> str:
@@ -54,26 +55,31 @@ def adopt_superseded_roster(registry: Registry, roster: Roster) -> str:
         else:
             node_index = registry.get_next_index() if known.node_index is None else known.node_index
             merged = _merge_entry(base, known, replace(entry, node_index=node_index))
-        if merged != known:
+        if known is None or replace(merged, invitation=known.invitation) != known:
             registry.save_entry(merged)
             changed_ids.append(merged.node_id)
+    notes = [f"changed members: {', '.join(changed_ids) or 'none'}"]
     owners = {(entry.node_index, entry.public_key) for entry in registry.list_entries()}
-    if any((entry.node_index, entry.public_key) not in owners for entry in entries):
+    if any((entry.node_index, entry.public_key) not in owners for entry in entries if not entry.is_gateway):
         # The members' epochs may name indexes that have other keys now.
         registry.save_reset_pending(True)
-    site_ids, was_live = registry.get_quarantined_sites(), not registry.is_shadow_mode()
+        notes.append("reset the committee")
+    site_ids, was_shadow_mode = registry.get_quarantined_sites(), registry.is_shadow_mode()
     state = _build_state(roster, entries, base)
     _adopt_detection_state(registry, roster, base, state)
     omissions = []
     if (added_ids := registry.get_quarantined_sites() - site_ids) and not can_form_quorum(registry):
         registry.save_quarantined_sites(registry.get_quarantined_sites() - added_ids)
         omissions.append(f"quarantine {', '.join(sorted(added_ids))}")
-    if was_live and registry.is_shadow_mode():
+    if base.was_published_live and roster.is_shadow_mode and not registry.is_mode_selected():
         registry.save_shadow_mode(False)
         omissions.append("shadow mode")
+    if registry.is_shadow_mode() != was_shadow_mode:
+        notes.append(f"switch to {'live' if was_shadow_mode else 'shadow'} mode")
+    if omissions:
+        notes.append(f"not repeated: {'; '.join(omissions)}")
     registry.save_restored_state(state, roster.version, skips_versions=False)
-    description = f"changed members: {', '.join(changed_ids) or 'none'}"
-    return description + (f"; not repeated: {'; '.join(omissions)}" if omissions else "")
+    return "; ".join(notes)
 
 
 def _build_state(roster: Roster, entries: list[Entry], base: RestoredState) -> RestoredState:
@@ -86,6 +92,7 @@ def _build_state(roster: Roster, entries: list[Entry], base: RestoredState) -> R
         base.entries | {entry.node_id: entry for entry in entries},
         site_ids,
         roster.detector_settings,
+        base.was_published_live,
     )
 
 

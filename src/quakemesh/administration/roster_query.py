@@ -69,6 +69,11 @@ def extend_chain_from_members(chain: EpochChain, roster: Roster, key: SigningKey
         _MemberQuery(roster, [key], udp_socket).extend_chain(chain)
 
 
+def find_running_witnesses(roster: Roster, key: SigningKey) -> set[int]:
+    with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
+        return _MemberQuery(roster, [key], udp_socket).find_running_witnesses()
+
+
 class _MemberQuery:
     def __init__(self, roster: Roster, keys: Sequence[SigningKey], udp_socket: socket.socket) -> None:
         self._roster = roster
@@ -93,8 +98,7 @@ class _MemberQuery:
 
     def extend_chain(self, chain: EpochChain) -> None:
         roster, attempt_count = self._roster, 0
-        witnesses = (witness for witness in roster.topology.witnesses if roster.is_reachable[witness])
-        pending = set(filter(roster.get_address, (*roster.gateway_indexes, *witnesses)))
+        pending = {*filter(roster.get_address, roster.gateway_indexes), *self._list_reachable_witnesses()}
         while pending and attempt_count < _QUERY_ATTEMPT_COUNT:
             number = chain.current.number
             for node_index in pending:
@@ -109,6 +113,25 @@ class _MemberQuery:
                 if not pending or chain.current.number > number:
                     break
             attempt_count = 0 if chain.current.number > number else attempt_count + 1
+
+    def find_running_witnesses(self) -> set[int]:
+        witnesses = set(self._list_reachable_witnesses())
+        pending = witnesses.copy()
+        for _ in range(_QUERY_ATTEMPT_COUNT):
+            for node_index in pending:
+                self._send_message(node_index, EpochRequest(self._roster.initial_epoch.number))
+            messages = self._receive_messages()
+            while pending and (received := next(messages, None)):
+                pending.discard(received[0])
+        return witnesses - pending
+
+    def _list_reachable_witnesses(self) -> list[int]:
+        roster = self._roster
+        return [
+            index
+            for index in roster.topology.witnesses
+            if roster.is_reachable[index] and roster.get_address(index)
+        ]
 
     def _collect_later_offers(self) -> dict[int, RosterOffer]:
         roster, offers = self._roster, {}
