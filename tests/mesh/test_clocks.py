@@ -4,7 +4,7 @@ import pytest
 
 from quakemesh.mesh.clock import Clock, Instant
 from quakemesh.protocol.messages import Announcement, Role
-from quakemesh.simulation.scenario import ClockFault, OfflineFault, QuakeSpec
+from quakemesh.simulation.scenario import ClockFault, OfflineFault, PauseFault, QuakeSpec
 from support.mesh.harness import FIRST_P_S, ScriptedCluster
 from support.mesh.impostor import Impostor, Signers
 from support.protocol.signing import sign_certificate
@@ -192,3 +192,18 @@ def test_all_members_follow_a_step_that_their_hosts_make_seconds_apart(seed):
         cluster.add_fault(ClockFault(at_s=cluster.network.rng.uniform(3, 11), offset_s=3600), [member])
     cluster.run_until(14)
     assert {cluster.get_node(member)._clock.correction_s for member in cluster.members} == {0}
+
+
+def test_answers_that_waited_during_a_pause_do_not_set_the_clock():
+    """They would make it slow by half of the pause, so that the queued alert looks live."""
+    cluster = ScriptedCluster(60, node_count=20)
+    node = cluster.ordinary_nodes[0]
+    cluster.add_fault(ClockFault(at_s=0, offset_s=-86400), [node])
+    datagrams = cluster.record_datagrams(node)
+    while not any(datagram.message_type == "Heartbeat" for datagram in datagrams):
+        cluster.run_for(0.001)
+    cluster.add_fault(PauseFault(at_s=cluster.network.now, duration_s=50), [node])
+    cluster.start_sensors(set(cluster.nodes) - {node})
+    cluster.run_until(59)
+    assert cluster.get_warning_counts([node]) == {0}
+    assert cluster.get_node(node).clock_offset_s == pytest.approx(86400, abs=0.25)

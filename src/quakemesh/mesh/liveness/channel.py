@@ -212,7 +212,8 @@ class Channel:
             path.relay = None
             self._links.confirm_address(peer, source)
             self._detector.record_round_trip(peer, sent_time, ack)
-            if isinstance(message, Heartbeat):
+            # An answer that has waited through a pause would make the clock slow by half of it.
+            if isinstance(message, Heartbeat) and not self._detector.health.has_paused_since(sent_time):
                 # This node chooses who gets heartbeats, so no group of peers can volunteer to set its clock.
                 self._clock.add_sample(peer, ack.wall_time_ms / 1000, self._clock.monotonic - sent_time)
         elif not self._detector.has_answered_since(peer, sent_time):

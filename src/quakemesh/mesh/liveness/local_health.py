@@ -165,6 +165,9 @@ class LocalHealth:
         """True while the datagrams being read may have arrived during a pause of this process."""
         return self._clock.monotonic - self._resume_time < _RESUMPTION_S
 
+    def has_paused_since(self, start_time: float) -> bool:
+        return start_time < self._resume_time
+
     def compute_peer_penalty_s(self, round_trip_s: float) -> float:
         """Like `penalty_s`, for a peer that has just answered after `round_trip_s`."""
         base_s = self._base_round_trip.value_s
