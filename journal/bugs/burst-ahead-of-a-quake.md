@@ -1,11 +1,34 @@
-# Open: a burst just ahead of a quake passes as that quake, or supplies its evidence
+# A burst just ahead of a quake passes as that quake, or supplies its evidence (partly open)
 
 - **Found by:** the random fault campaign.
-- **Symptom:** in seeds 20956 and 25939 the alert follows the true P wave by about 0.6 s, but cites only two of its picks beside those of bursts. In
-  87911, a bus that shakes 30 nodes over 5 km is confirmed in a fragment, 0.2 s after the P wave has reached the network.
-- **Cause:** a sparse fragment must decide on 4 to 8 sites by the deadline. The three candidates pass their thresholds by under 0.3 in log odds.
-- **Tried:** continuing the fit with about 8,000 such cases from summed waveforms. On 3,265 others, alerts on under three true picks went from 11 to
-  10, and all three seeds still failed. With a weaker penalty on changed outputs they went to 7 and one seed passed, but the live false alerts rose
-  from 27 to 38 of 10,990. [A higher threshold](../decision-refit.md#fitting-the-thresholds) costs about one late alert for each false one that it
-  avoids.
-- **Test:** `tests/mesh/test_failing_seeds.py`, as expected failures.
+- **Symptom:** in seeds 20956 and 25939 the alert followed the true P wave by about 0.6 s, but cited only two of its picks beside those of bursts. In
+  87911, a bus that shakes 30 nodes over 12 km is confirmed in a fragment, 0.3 s after the P wave has reached the network.
+- **Causes:** in 20956, a burst within one footprint and the first two true picks made a quorum, which was cited at once. In 25939 the detection had
+  three true picks, but one was over 15 km from the quorum, and so was left out. In 87911 the model accepts the bus with one or two true picks, once the
+  threshold has fallen with the age of the bus.
+- **Fix:** if all picks but the last two can be one burst, the associator waits for a further pick, until the first quorum is 0.9 s old. That cannot make
+  an alert late. A distant pick corroborates if no nearer one is left, and [low frequencies are preferred](burst-during-the-wave-supplies-evidence.md).
+- **Cost:** 2 ms of mean latency without a burst. In a sparse network, single alerts wait up to about 0.6 s longer.
+- **Test:** `tests/seismology/test_evidence.py`, and both seeds in `tests/mesh/regression_seeds.txt`. 87911 is an expected failure in
+  `tests/mesh/test_failing_seeds.py`.
+
+The class is that of `benchmarks.detection.evidence`, with one or two bursts from 2 s before to 0.3 s after the P wave. Each rule ran on the same recorded
+detections: 24,783 with a burst, and 10,276 without, 3,778 of them from real records and ruptures.
+
+| Rule | Under three true picks | Under three in the quorum | Late or missed, with and without a burst |
+|---|--:|--:|---|
+| Before | 177 | 594 | 63, 9 |
+| **Kept** | 116 | 453 | 63, 9 |
+| Wait if just one of the two picks is beyond the footprint | 115 | 452 | 64, 9 |
+| And after a pause that is long for the rate of the earlier picks, as in 87911 | 115 | 452 | 67, 9 |
+| The same, whatever the age of the quorum | 115 | 451 | 68, 12 |
+
+Two further attempts at 87911 changed the decision, on the 2,328 of 12,436 cases with a burst that have a pause. Before them, 34 cited under three true picks
+and 33 were late.
+
+- Restarting the threshold's age after a pause of 0.4, 0.3 or 0.2 s instead of 0.5 s gave 34, 33 and 32, with 35, 36 and 38 late.
+- Refusing one neighborhood, a pause and under three further picks left 36 late, gained nothing in five variants, and did not repair the seed.
+
+Earlier, the fit was continued with about 8,000 such cases from summed waveforms. On 3,265 others, alerts on under three true picks went from 11 to
+10. With a weaker penalty on changed outputs they went to 7, but the live false alerts rose from 27 to 38 of 10,990.
+[A higher threshold](../decision-refit.md#fitting-the-thresholds) costs about one late alert for each false one that it avoids.

@@ -3,8 +3,10 @@
 The quorum is a necessary condition that any receiver can check. It is not a noise test.
 """
 
-from collections.abc import Iterator, Sequence
+import math
+from collections.abc import Callable, Iterator, Sequence
 from itertools import islice
+from statistics import fmean
 
 import numpy as np
 
@@ -39,6 +41,9 @@ _CORROBORATION_AGE_S_MAX = PICK_AGE_S_MAX / 2
 _OVERDUE_AGE_S = 1.4
 _BURST_GAP_S_MIN = 0.5
 _LATER_QUORUM_TIMEOUT_S = 0.9
+_TYPICAL_FREQUENCY_HZ = 12.0
+# Among the picks of one wave, a high frequency is as much a sign of noise as an arrival this much earlier.
+_LEAD_S_PER_LOG_FREQUENCY = 0.5
 _EXHAUSTIVE_COUNT_MAX = 10
 _CANDIDATE_COUNT_MAX = 64
 _SEARCH_STEP_COUNT_MAX = 2000
@@ -65,40 +70,63 @@ def select_evidence(
 
     A wave can include the picks of a burst, and in a sparse network every quorum may need them. The picks
     that are furthest from the others, and latest, are not of the same local source. They may be beyond the
-    distance of a quorum only if one burst could explain two of its picks.
+    distance of a quorum only if one burst could explain two of its picks, or if no nearer ones are left.
     """
-    evidence = select_quorum(stations, observations)
-    if evidence is None or _is_later_quorum_due(stations, evidence, observations, now):
+    evidence = _select_ranked_quorum(stations, observations, _rank_observation)
+    if (
+        evidence is None
+        or _is_later_quorum_due(stations, observations, now)
+        or _is_corroboration_due(stations, observations, now)
+    ):
         return None
     others = [item for item in observations if now - item.arrival_time < _CORROBORATION_AGE_S_MAX]
     distance_km = _compute_distances_km(stations, evidence, evidence)
     is_dispersed = distance_km[np.triu_indices(QUORUM_NODE_COUNT, 1)].min() > _PREFERRED_SPACING_KM
     while len(evidence) < EVIDENCE_COUNT_MAX:
         cited_nodes = {item.node_index for item in evidence}
-        others = [item for item in others if item.node_index not in cited_nodes]
-        distance_km = _compute_distances_km(stations, evidence, others)
-        indexes = np.flatnonzero((distance_km.max(axis=0) <= _SELECTION_DISTANCE_KM_MAX) | (not is_dispersed))
-        if not len(indexes):
+        if not (others := [item for item in others if item.node_index not in cited_nodes]):
             break
-        ages_s = now - np.array([item.arrival_time for item in others])
+        distance_km = _compute_distances_km(stations, evidence, others)
+        is_near = distance_km.max(axis=0) <= _SELECTION_DISTANCE_KM_MAX
+        indexes = np.flatnonzero(is_near | (not (is_dispersed and is_near.any())))
+        ages_s = now - np.array([_rank_observation(item)[0] for item in others])
         scores_km = distance_km.min(axis=0) - P_VELOCITY_KM_S * ages_s
         evidence.append(others[indexes[scores_km[indexes].argmax()]])
     return evidence
 
 
-def _is_later_quorum_due(
-    stations: StationTable, quorum: Sequence[Observation], observations: Sequence[Observation], now: float
-) -> bool:
-    """Return whether picks have just resumed after a probable burst, from which `quorum` needs several."""
+def _is_later_quorum_due(stations: StationTable, observations: Sequence[Observation], now: float) -> bool:
+    """Return whether picks have just resumed after a probable burst, from which a quorum needs several."""
     times = np.sort([item.arrival_time for item in observations])
     gaps_s = np.diff(times)
     resumed_time = times.item(gaps_s.argmax() + 1)
-    if gaps_s.max() < _BURST_GAP_S_MIN or resumed_time <= max(
-        quorum[1].arrival_time, now - _LATER_QUORUM_TIMEOUT_S
-    ):
+    if gaps_s.max() < _BURST_GAP_S_MIN or resumed_time <= now - _LATER_QUORUM_TIMEOUT_S:
         return False
-    overdue = [item for item in observations if now - item.arrival_time > _OVERDUE_AGE_S]
-    return select_quorum(stations, overdue) is not None
+    quorum = select_quorum(stations, observations)
+    if quorum is None or resumed_time <= quorum[1].arrival_time:
+        return False
+    return _has_older_quorum(stations, observations, now - _OVERDUE_AGE_S)
+
+
+def _is_corroboration_due(stations: StationTable, observations: Sequence[Observation], now: float) -> bool:
+    """Return whether a burst explains all but the last two picks, and the alert can still wait for a third.
+
+    Such a burst fits one footprint, cannot reach those two picks, and has a higher frequency.
+    """
+    *burst, second_last, last = sorted(observations, key=_get_arrival_order)
+    later = [second_last, last]
+    return (
+        fmean(map(_compute_log_frequency, burst)) > fmean(map(_compute_log_frequency, later))
+        and _compute_distances_km(stations, burst, later).min() > 2 * FOOTPRINT_RADIUS_KM
+        and _compute_distances_km(stations, burst, burst).max() < 2 * FOOTPRINT_RADIUS_KM
+        and not _has_older_quorum(stations, observations, now - _LATER_QUORUM_TIMEOUT_S)
+    )
+
+
+def _has_older_quorum(stations: StationTable, observations: Sequence[Observation], end_time: float) -> bool:
+    return (
+        select_quorum(stations, [item for item in observations if item.arrival_time < end_time]) is not None
+    )
 
 
 def select_quorum(stations: StationTable, observations: Sequence[Observation]) -> list[Observation] | None:
@@ -107,7 +135,15 @@ def select_quorum(stations: StationTable, observations: Sequence[Observation]) -
     It prefers the latest picks, since a false trigger that was taken for the wave is early, and among them
     those that are too far apart for one burst.
     """
-    ordered = sorted(observations, key=_get_arrival_order)
+    return _select_ranked_quorum(stations, observations, _get_arrival_order)
+
+
+def _select_ranked_quorum(
+    stations: StationTable,
+    observations: Sequence[Observation],
+    get_rank: Callable[[Observation], tuple[float, int]],
+) -> list[Observation] | None:
+    ordered = sorted(observations, key=get_rank)
     later_half = ordered[len(ordered) // 2 :][::-1]
     quorum = _search_quorum(stations, later_half) or _search_quorum(stations, ordered[::-1])
     if quorum is None and len(ordered) > _EXHAUSTIVE_COUNT_MAX:
@@ -117,6 +153,17 @@ def select_quorum(stations: StationTable, observations: Sequence[Observation]) -
 
 def _get_arrival_order(observation: Observation) -> tuple[float, int]:
     return observation.arrival_time, observation.node_index
+
+
+def _rank_observation(observation: Observation) -> tuple[float, int]:
+    """Like `_get_arrival_order`, but a pick with a high frequency counts as earlier."""
+    lead_s = _LEAD_S_PER_LOG_FREQUENCY * _compute_log_frequency(observation)
+    return observation.arrival_time - lead_s, observation.node_index
+
+
+def _compute_log_frequency(observation: Observation) -> float:
+    """Return the log ratio of `frequency_hz` to that of a typical pick, or 0 if it is unknown."""
+    return math.log(observation.frequency_hz / _TYPICAL_FREQUENCY_HZ) if observation.frequency_hz > 0 else 0.0
 
 
 def _search_quorum(stations: StationTable, observations: Sequence[Observation]) -> list[Observation] | None:
