@@ -9,6 +9,7 @@ from quakemesh.seismology.association.pick_buffer import UNCLAIMED, PickBuffer
 from quakemesh.seismology.association.site_map import SiteMap
 from quakemesh.seismology.association.trigger_counts import NODE_NOISE_RATE_HZ
 from quakemesh.seismology.association.wave import Wave
+from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
 from quakemesh.seismology.types import FloatArray, IndexArray
 
@@ -23,6 +24,7 @@ _CODA_PRIOR_COUNT = 0.5
 _S_WAVE_DECAY_S = 1.5
 _P_MARGIN_S = 1.0
 _S_MARGIN_S = 1.5
+_AMPLITUDE_DECAY_S = 3.0
 
 
 class Coda(NamedTuple):
@@ -94,3 +96,22 @@ def _estimate_coda_share(coda: Coda, sites: SiteMap, picks: PickBuffer, end_time
     noise_count = NODE_NOISE_RATE_HZ * float((end_time - start_times) @ sites.is_live)
     count = max(int(np.count_nonzero(is_counted)) - noise_count, 0)
     return min((count + _CODA_PRIOR_COUNT) / (expected_count + _CODA_PRIOR_COUNT), 1.0)
+
+
+def find_masked_sites(picks: PickBuffer, rows: IndexArray) -> IndexArray:
+    """Return the sites that an earlier quake still shakes more than the median peak of `rows`.
+
+    Their pickers cannot trigger on such a wave, so their silence is no evidence against it.
+    """
+    claimed_rows = np.flatnonzero(picks.claims != UNCLAIMED)
+    if not (len(claimed_rows) and picks.has_amplitude_updates):
+        return claimed_rows[:0]
+    end_times, amplitudes = np.array(
+        [
+            (item.arrival_time + item.duration_s, item.recent_amplitude or item.peak_amplitude)
+            for item in picks.get_first_observations(claimed_rows)
+        ]
+    ).T
+    lapses_s = np.maximum(compute_median(picks.times[rows]) - end_times, 0)
+    peak = compute_median(np.array([item.peak_amplitude for item in picks.get_first_observations(rows)]))
+    return picks.sites[claimed_rows[amplitudes * np.exp(-lapses_s / _AMPLITUDE_DECAY_S) > peak]]

@@ -7,9 +7,13 @@ from typing import NamedTuple
 import numpy as np
 
 from quakemesh.seismology.association.candidate import associate_picks, build_window
-from quakemesh.seismology.association.noise_rates import compute_coda_rates, compute_precursor_rates
+from quakemesh.seismology.association.noise_rates import (
+    compute_coda_rates,
+    compute_precursor_rates,
+    find_masked_sites,
+)
 from quakemesh.seismology.association.pick_buffer import UNCLAIMED, PickBuffer
-from quakemesh.seismology.association.site_map import SiteMap
+from quakemesh.seismology.association.site_map import LARGE_SITE_COUNT, SiteMap
 from quakemesh.seismology.association.trigger_counts import NODE_NOISE_RATE_HZ
 from quakemesh.seismology.association.wave_search import WaveCache
 from quakemesh.seismology.classification.decision_rule import Verdict, judge_candidate
@@ -137,12 +141,27 @@ class QuakeSearch:
         rows, excluded_sites = picks.drop_repeats(rows[~is_excluded]), picks.sites[rows[is_excluded]]
         coda_rates_hz = compute_coda_rates(self.tracker.list_codas(now), sites, picks, rows)
         rates_hz = picks.noise_rates_hz[rows] + compute_precursor_rates(sites, picks, rows) + coda_rates_hz
-        window = build_window(sites, picks, rows, rates_hz, now, end_time, excluded_sites)
-        candidate = associate_picks(sites, window, self.waves.search_wave(window.data, window.horizon_time))
         coda_rate_hz = np.sort(coda_rates_hz).item((len(rows) - 1) // 2)
-        context = CandidateContext(self.stations, sites, picks, self.settings, candidate, now, coda_rate_hz)
-        verdict = judge_candidate(context)
-        if verdict is not Verdict.QUAKE and not self.tracker.is_certified_backlog(candidate, now):
-            return Refusal(verdict, candidate.rows)
-        self.tracker.start_track(candidate, now)
-        return None
+
+        def test_wave(ignored_sites: IndexArray) -> Refusal | None:
+            window = build_window(sites, picks, rows, rates_hz, now, end_time, ignored_sites)
+            candidate = associate_picks(
+                sites, window, self.waves.search_wave(window.data, window.horizon_time)
+            )
+            context = CandidateContext(
+                self.stations, sites, picks, self.settings, candidate, now, coda_rate_hz
+            )
+            verdict = judge_candidate(context)
+            if verdict is not Verdict.QUAKE and not self.tracker.is_certified_backlog(candidate, now):
+                return Refusal(verdict, candidate.rows)
+            self.tracker.start_track(candidate, now)
+            return None
+
+        refusal = test_wave(excluded_sites)
+        if refusal is None or sites.site_count > LARGE_SITE_COUNT:
+            # In a large district, enough unmasked sites pick, and the coda alone can line up.
+            return refusal
+        # The model was fitted with the silence of masked sites, so that is ignored only after a refusal.
+        masked_sites = find_masked_sites(picks, rows)
+        is_confirmed = len(masked_sites) and test_wave(np.concatenate([excluded_sites, masked_sites])) is None
+        return None if is_confirmed else refusal

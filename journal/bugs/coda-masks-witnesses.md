@@ -1,0 +1,16 @@
+# Sites that a coda kept from picking counted against the next quake (partly open)
+
+- **Found by:** the operations campaign: alerts after 1.6 and 1.7 s for an M4.1 in the coda of an M4.25.
+- **Cause:** a picker cannot trigger on a wave that is weaker than the shaking at its site, but the search took that silence as evidence.
+- **Fix:** among up to 500 sites, a refused wave is tested again without the silent sites whose latest amplitude, decayed to the present, exceeds its median peak.
+- **Cost:** a second fit for each refusal in a coda, and slightly more noise passes.
+- **Tried:** the table has the variants. Without the limit of 500 sites, a pair of quakes under 6,000 nodes got a third ID. A quarter of the coda rate for
+  vertical picks made 14 second quakes worse and 9 better.
+- **Open:** the weights were fitted with that silence, and were not fitted again.
+- **Test:** `tests/seismology/test_coda.py`.
+
+| 230 seeds each of `overlaps` and `coda-noise`, from 1010000 | Missed of 1,716 | Late | Buses of 2,678 | Other noise of 1,619 |
+|---|--:|--:|--:|--:|
+| Before | 357 | 135 | 0 | 11 |
+| Always ignoring the masked sites | 353 | 138 | 1 | 12 |
+| Only after a refusal, in any district | 341 | 134 | 1 | 13 |
