@@ -70,9 +70,9 @@ def test_last_magnitude_of_a_large_quake_is_within_0_4():
     assert case.versions[-1][1].magnitude == pytest.approx(case.magnitude, abs=0.4)
 
 
-@mark_open_fault("noise that keeps triggering new sites is not refuted, since a quake may be among its picks")
-def test_false_alert_from_thunder_is_cancelled():
-    assert None not in cancellation.run_case("thunder", 1000, "citywide", True, 1)
+@mark_open_fault("thunder that triggers only a few further sites resembles a small quake")
+def test_false_alert_from_short_thunder_is_cancelled():
+    assert None not in cancellation.run_case("thunder", 1000, "citywide", True, 4)
 
 
 @mark_open_fault("in a small network, a few picks of noise can fit a wave by the deadline")
@@ -151,3 +151,20 @@ def test_rupture_with_a_weak_start_under_a_city_gets_one_id():
 @mark_open_fault("a wave that crosses that of a quake 3 s earlier is not always separated from it")
 def test_second_of_two_crossing_quakes_in_a_city_gets_its_own_id_in_time():
     assert pairs.run_seed(6000, "citywide", 3.0, 15.0, True, 1_300_021)[0] <= 1.5
+
+
+@mark_open_fault(
+    "the weights for a coda take a weak or scattered P wave for noise, or the first quake absorbs it"
+)
+@pytest.mark.parametrize(
+    ("family", "node_counts", "seed"),
+    [
+        ("aftershock", (8, 40), 8_200_012),
+        ("pair", (8, 40), 8_200_014),
+        ("aftershock", (8, 80), 7_700_012),
+        ("sequence", (8, 80), 7_700_106),
+        ("pair", (300, 3000), 7_800_008),
+    ],
+)
+def test_second_quake_in_a_coda_gets_its_own_id_in_time(family, node_counts, seed):
+    assert identity.run_seed(family, node_counts, seed)[1] == [(0, "due"), (1, "due")]

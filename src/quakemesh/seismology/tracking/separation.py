@@ -17,10 +17,16 @@ from quakemesh.seismology.tracking.events import (
     is_same_quake,
 )
 from quakemesh.seismology.tracking.solutions import get_onset, mark_separation
+from quakemesh.seismology.tracking.source import (
+    MISFIT_FLOOR_S,
+    MISFIT_RATIO_MAX,
+    VP_VS_RATIOS,
+    fit_phase_lines,
+    repeats_moveout,
+)
 from quakemesh.seismology.tracking.track import ShakingState, Track
 from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, PhaseHint, Solution
 
-_VP_VS_RATIOS = (1.6, 1.73, 1.88)
 _MODEL_ERROR_S = 0.15
 # The median misfit of one phase is 0.7 sigma. This allows for the error of that median among few picks.
 _SAMPLING_SIGMA_COUNT = 3.0
@@ -43,6 +49,9 @@ _S_DELAY_MARGIN_S = 1.0
 _S_DELAY_RATIO_MAX = 1.3
 _REGIONAL_S_DELAY_S_MAX = 36.0  # About 300 km.
 _SHARED_WARNING_S_MAX = PICK_AGE_S_MAX / 2
+_REPEAT_SITE_COUNT_MIN = 5
+_REPEAT_SITE_SHARE_MIN = 0.6
+_S_TO_OWN_MISFIT_RATIO_MAX = 1.4
 # An S wave is usually two to five times as strong as its P wave.
 _PHASE_PEAK_RATIO_MAX = 8.0
 # The median deviation that clock errors and the search for the onset give to simultaneous picks.
@@ -91,6 +100,8 @@ def is_horizontal_shaking(quake: KnownQuake, track: Track) -> bool:
 
     The P wave of a shallow quake is horizontal too, so afterwards the moveout must be that of its S wave.
     """
+    if _repeats_p_wave(quake, track):
+        return False
     if track.phase_hint is not PhaseHint.S:
         # The first few picks of an S wave can be too evenly divided for a hint.
         was_horizontal = quake.track.site_is_horizontal if quake.track else np.False_
@@ -103,12 +114,38 @@ def is_horizontal_shaking(quake: KnownQuake, track: Track) -> bool:
     if track.wave.is_s_wave:
         return True
     duration_s = _compute_rupture_s_max(quake, track) + _CODA_S
-    delay_s = compute_median(_compute_line_delays_s(quake, track, np.array(_VP_VS_RATIOS))).min()
+    delay_s = compute_median(_compute_line_delays_s(quake, track, np.array(VP_VS_RATIOS))).min()
     if delay_s > _measure_s_delay_s_max(quake, track) + duration_s or _has_ended_before(quake, track):
         return False
     solutions = filter(None, (quake.solution, quake.certified_solution))
     is_shaking = any(is_in_shaking(item, track.solution, duration_s) for item in solutions)
     return is_shaking or _fits_regional_s_wave(quake, track)
+
+
+def has_s_moveout(quake: KnownQuake, track: Track) -> bool:
+    """Return whether `track` crosses the sites along the P wave of `quake`, but clearly at the speed of S.
+
+    That needs neither a distance, which a small network underestimates, nor a polarization: the S wave of a
+    real record can begin vertically.
+    """
+    onset_time, has_pick = get_onset(quake.solution).time, track.site_has_pick
+    times = track.site_times[has_pick]
+    delays_s, misfits_s = fit_phase_lines(quake.site_arrivals[has_pick] - onset_time, times - onset_time)
+    own_misfit_s = np.abs(times - track.site_arrivals[has_pick]).mean() + MISFIT_FLOOR_S
+    limit_s = min(MISFIT_RATIO_MAX * misfits_s[0], _S_TO_OWN_MISFIT_RATIO_MAX * own_misfit_s)
+    return bool(misfits_s[1:].min() < limit_s and 0 < delays_s[1:].mean() < _REGIONAL_S_DELAY_S_MAX)
+
+
+def _repeats_p_wave(quake: KnownQuake, track: Track) -> bool:
+    """Return whether most sites of `quake` have picked `track` with the same moveout and polarization."""
+    if (known := quake.track) is None or known.wave.is_s_wave:
+        return False
+    is_shared = known.site_has_pick & track.site_has_pick
+    return bool(
+        is_shared.sum() >= max(_REPEAT_SITE_COUNT_MIN, _REPEAT_SITE_SHARE_MIN * quake.solution.site_count)
+        and (known.site_is_horizontal == track.site_is_horizontal)[is_shared].mean() > 0.5
+        and repeats_moveout(known.site_times[is_shared], track.site_times[is_shared])
+    )
 
 
 def _fits_regional_s_wave(quake: KnownQuake, track: Track) -> bool:
@@ -118,7 +155,7 @@ def _fits_regional_s_wave(quake: KnownQuake, track: Track) -> bool:
     limit_s = min(
         _REGIONAL_DISTANCE_RATIO * _compute_earlier_s_delay_s_max(quake, track), _REGIONAL_S_DELAY_S_MAX
     )
-    return _has_constant_delay(track, _compute_line_delays_s(quake, track, np.array(_VP_VS_RATIOS)), limit_s)
+    return _has_constant_delay(track, _compute_line_delays_s(quake, track, np.array(VP_VS_RATIOS)), limit_s)
 
 
 def _measure_s_delay_s_max(quake: KnownQuake, track: Track) -> float:
@@ -258,8 +295,13 @@ def _fits_phase(quake: KnownQuake, rupture_s: float, track: Track, clock_error_s
     wave of any part of the rupture, and the velocity ratio for an S wave.
     """
     solution, is_p_wave = quake.solution, track.phase_hint is PhaseHint.P or _exceeds_s_wave(quake, track)
-    is_p_wave = is_p_wave or _has_ended_before(quake, track) or track.has_own_s_wave()
-    slopes = np.array([1.0] if is_p_wave else [1.0, *_VP_VS_RATIOS])
+    is_p_wave = (
+        is_p_wave
+        or _has_ended_before(quake, track)
+        or track.has_own_s_wave()
+        or _repeats_p_wave(quake, track)
+    )
+    slopes = np.array([1.0] if is_p_wave else [1.0, *VP_VS_RATIOS])
     s_delay_s_max = min(compute_s_delay_s_max(solution), _measure_s_delay_s_max(quake, track))
     s_delay_s_max += compute_rupture_s(solution.magnitude)
     delay_limits_s = np.where(slopes > 1, s_delay_s_max, rupture_s)

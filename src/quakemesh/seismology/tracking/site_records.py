@@ -9,6 +9,7 @@ import numpy as np
 from quakemesh.seismology.association.pick_buffer import PickBuffer
 from quakemesh.seismology.association.wave_search import select_evenly
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
+from quakemesh.seismology.tracking.source import repeats_moveout
 from quakemesh.seismology.types import FloatArray, IndexArray, Observation, PhaseHint
 
 RECORD_COUNT_MAX = 96
@@ -86,7 +87,8 @@ class SiteRecords:
     def find_s_picks(self, picks: PickBuffer) -> FloatArray:
         """Return the rows P time and S time. S is presumed to be the last trigger before a record's peak.
 
-        Without amplitude updates the peak is unknown, and S is the first trigger after P.
+        Without amplitude updates the peak is unknown, and S is the first trigger after P, unless those
+        triggers have the moveout of P.
         """
         indexes = {site: index for index, site in enumerate(self.sites.tolist())}
         rows = np.flatnonzero(np.isin(picks.sites, self.sites, kind="table"))
@@ -101,4 +103,6 @@ class SiteRecords:
                 and (picks.has_amplitude_updates or site not in pairs)
             ):
                 pairs[site] = record.arrival_time, item.arrival_time
-        return np.reshape(list(pairs.values()), (-1, 2)).T
+        times: FloatArray = np.reshape(list(pairs.values()), (-1, 2)).T
+        is_next_quake = not picks.has_amplitude_updates and len(pairs) > 0 and repeats_moveout(*times)
+        return times[:, :0] if is_next_quake else times

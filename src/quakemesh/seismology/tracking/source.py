@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.ground_motion import (
     P_VELOCITY_KM_S,
     P_VERTICAL_SOIL,
@@ -27,6 +28,13 @@ _PRIOR_CORNER_MAGNITUDE = 4.5
 # The prior stands for the part of the rupture that is still to come, so it fades as the records lengthen.
 _PRIOR_HALVING_DURATION_S = 5.0
 _LOG_PRIORS = -np.log(10) * _PRIOR_B_VALUE * np.maximum(MAGNITUDES, _PRIOR_CORNER_MAGNITUDE)
+
+VP_VS_RATIOS = (1.6, 1.73, 1.88)
+MISFIT_FLOOR_S = 0.05
+MISFIT_RATIO_MAX = 0.7
+"""The moveout shows the phase if the line of one has less than this share of the other's misfit."""
+
+_REPEAT_MISFIT_S_MAX = 0.16
 
 # Sediments delay S more than P, and the S wave triggers only once it has outgrown the P coda.
 _S_PICK_DELAY_S = 0.5
@@ -69,6 +77,25 @@ class OriginEstimate(NamedTuple):
 
     time: float
     sigma_s: float = 0.0
+
+
+def repeats_moveout(p_times: FloatArray, later_times: FloatArray) -> bool:
+    """Return whether `later_times` follow `p_times` by a constant, which fits clearly better than an S wave.
+
+    They are then the P wave of another quake at the same hypocenter. Site delays cancel in that comparison.
+    """
+    _, (p_misfit_s, *s_misfits_s) = fit_phase_lines(p_times - p_times.min(), later_times)
+    return bool(p_misfit_s < min(_REPEAT_MISFIT_S_MAX, MISFIT_RATIO_MAX * min(s_misfits_s)))
+
+
+def fit_phase_lines(p_times: FloatArray, times: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Fit `times` as a line of `p_times`, with the slope of P and then with each of `VP_VS_RATIOS`.
+
+    Return the intercepts, and the mean absolute residuals plus `MISFIT_FLOOR_S`.
+    """
+    delays_s = times - np.outer([1.0, *VP_VS_RATIOS], p_times)
+    intercepts_s = compute_median(delays_s)
+    return intercepts_s, np.abs(delays_s - intercepts_s[:, None]).mean(axis=1) + MISFIT_FLOOR_S
 
 
 def estimate_origin(p_times: FloatArray, s_times: FloatArray) -> OriginEstimate | None:

@@ -211,7 +211,7 @@ class Track:
     def has_own_s_wave(self) -> bool:
         """Return whether a stronger wave has followed at the time of S, which shows that this one is P."""
         rows = select_evenly(self._find_s_wave_rows(self._windows.s_end), RECORD_COUNT_MAX)
-        if not len(rows):
+        if self.wave.is_s_wave or not len(rows):
             return False
         amplitude_min = _S_TRIGGER_RATIO_MIN * compute_median(self.onset_shaking.trigger_amplitudes).item()
         return 0 < amplitude_min < statistics.median(self._picks.get_trigger_amplitudes(rows))

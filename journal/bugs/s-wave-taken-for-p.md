@@ -1,0 +1,25 @@
+# An S wave with a vertical onset got a second ID, and a P wave without one got none (partly open)
+
+- **Found by:** two reviewing testers (models), who compared the detector with that of 934d247, and the history tester (a model).
+- **Symptom:** the S wave of a real record warned again. At sideways sensors, a main shock got no ID. In the catalog's review, an alerted quake moved by 75 to
+  120 km when another followed 13 to 18 s later.
+- **Cause:** the phase of a later wave was decided by polarization and by the delay that an uncertain distance allows. The slope of its times against the first
+  P wave, which is 1 for P and 1.73 for S, only had to be within a tolerance that both often meet. A wave fitted as S could also count as having its own S wave.
+- **Fix:** the two slopes are compared. One decides if its misfit is under 0.7 of the other's. A repeated P wave must also have most of the first one's sites
+  and polarizations, and a residual under 0.11 s. In a picks file, such picks are no S picks for the distance.
+- **Cost:** in a picks file, a later part of a long rupture can pass as a repeated P wave: 3 more second IDs in 800 single quakes on the tuning seeds,
+  and none on the others.
+- **Tried:** without the limits on the residual and the sites, 15 of 550 single quakes in files got a second ID, against 4. Applying the rule for the distance to
+  live picks hid a quake of a swarm, whose predecessor lost its S picks.
+- **Open:** where the P wave crosses the network too quickly for the slopes to differ: `outside` 8100037 and `real` 8100039 as picks files, and `real` 7700047.
+- **Test:** `tests/seismology/test_moveout.py`, with expected failures there and in `test_open_faults.py`.
+
+| Seeds that were not used for tuning | Before | Now |
+|---|--:|--:|
+| Second IDs: 150 `real` quakes | 9 | 6 |
+| Second IDs: 200 regional quakes, 40 to 220 km from 6 to 16 nodes | 6 | 1 |
+| Late or missed: 150 main shocks after a foreshock, with 40 to 90% of the sensors on their side | 27 | 15 |
+| Picks files, missed: 150 second quakes at the same hypocenter, 8 to 20 s later, with weak S waves | 114 | 21 |
+| Their magnitudes over 1 too high | 17 | 1 |
+| Picks files, missed and late: 485 quakes of `swarm` | 38, 48 | 35, 43 |
+| Picks files, second IDs: 450 single quakes | 11 | 11 |
