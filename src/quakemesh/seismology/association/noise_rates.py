@@ -11,7 +11,7 @@ from quakemesh.seismology.association.trigger_counts import NODE_NOISE_RATE_HZ
 from quakemesh.seismology.association.wave import Wave
 from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
-from quakemesh.seismology.types import FloatArray, IndexArray
+from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray
 
 _BIN_S = 0.25
 _PRECURSOR_GAP_S = 0.8
@@ -114,4 +114,5 @@ def find_masked_sites(picks: PickBuffer, rows: IndexArray) -> IndexArray:
     ).T
     lapses_s = np.maximum(compute_median(picks.times[rows]) - end_times, 0)
     peak = compute_median(np.array([item.peak_amplitude for item in picks.get_first_observations(rows)]))
-    return picks.sites[claimed_rows[amplitudes * np.exp(-lapses_s / _AMPLITUDE_DECAY_S) > peak]]
+    is_masked: BoolArray = amplitudes * np.exp(-lapses_s / _AMPLITUDE_DECAY_S) > peak
+    return picks.sites[claimed_rows[is_masked]]
