@@ -312,8 +312,8 @@ class TestNtfy:
         (gateway,) = await start_gateways(server.build_config(topics))
         gateway.publish(network.issue_alert())
         await wait_for_ids(server, 12, topics=topics)
-        async with asyncio.timeout(20):  # A limited gateway would schedule the first after 80 s.
-            assert len(await wait_for_ids(server, 12, priority=2, topics=topics)) == 12
+        await asyncio.sleep(2)
+        assert len(await server.list_ids(priority=2, topics=topics)) == 12
 
     @pytest.mark.parametrize("has_disk", [True, pytest.param(False, marks=SENT_LOG_IS_LOST)])
     async def test_restart_repeats_no_cancellation_that_the_cache_has_lost(
@@ -407,7 +407,7 @@ EXCEEDS_BURST = pytest.mark.xfail(
 
 @pytest.mark.parametrize("topic_count", [56, pytest.param(80, marks=EXCEEDS_BURST)])
 async def test_default_limit_of_ntfy_lasts_for_a_quake_just_after_a_start(
-    network, start_program, start_gateway, tmp_path, caplog, topic_count
+    network, start_program, start_gateway, tmp_path, caplog, monkeypatch, topic_count
 ):
     """The alert has 3 s left, which is less than the server takes to allow one more request."""
 
@@ -416,8 +416,15 @@ async def test_default_limit_of_ntfy_lasts_for_a_quake_just_after_a_start(
 
     await (server := Ntfy(start_program, tmp_path)).start(exempts_gateways=False)
     topics = [f"area{index}" for index in range(topic_count)]
-    gateway = await start_gateway(**server.build_config(topics))
-    await asyncio.sleep(1.5)
+    outputs = ntfy.create_ntfy_outputs((config := server.build_config(topics))["ntfy"])
+    monkeypatch.setattr("quakemesh.gateway.server.create_ntfy_outputs", lambda _configs: outputs)
+    gateway = await start_gateway(**config)
+    await wait_until(lambda: all(item._standby.has_history.is_set() for item in outputs))
+    await asyncio.sleep(0.5)
+    # The start has ended once it has spent every request that it may on announcements.
+    await wait_until(
+        lambda: all(item._standby.is_primary or not item._server.budget.has_surplus for item in outputs)
+    )
     gateway.publish(network.issue_alert(age_s=27))
     await wait_until(has_ended)
     assert len(await server.list_ids(topics=topics)) == topic_count
