@@ -17,21 +17,21 @@ The reviewer confirmed none of these.
 
 | Excuse | Now |
 |---|---|
-| Virtual runs hid each version that only revoked nodes received from every verdict. | Only linking ignores it, which the reviewer confirmed. |
+| Virtual runs hid each version that only revoked nodes received from every verdict. | Only linking ignores it, which the reviewer confirmed. A revoked node's receipt also is no departure of an alert, and postpones no merge. |
 | The go-live report excused a missed quake by any depth over 15 km. | Only depth over 70 km does, as [the wrong report](go-live-confirms-false-alerts.md) needs. |
 | A virtual node's picks were dropped for 5 s after its start. | For 0.5 s. New nodes of `--operations` start up to 1 s before a quake, not 5.5 s. |
 | A pick on a lost disk could be missing after its upload. | It must be catalogued if a receipt for the whole log followed it. |
 | The catalog could have one extra event for each quake without an alert, by count. | Each must match its own such quake within 3 s of origin time. |
 | Version order began anew after a kill. | A restarted receiver may get its last version again. Only a lost disk excuses an older one. |
 | A kill within 0.5 s excused a silent siren. | Only if it follows every receipt, and the node cannot catch up before the expiry. |
-| A siren had no deadline and no age limit. | It is due 1 s after the receipt, and may not start after the alert has expired. |
+| A siren had no deadline and no age limit. | It is due 1 s after the receipt, and at most 0.5 s after the alert's expiry. |
 | Only four families of the real-process campaign had sirens. | All have. |
 | A brief fault restarted the 60 s for linking. | It only suspends them. |
 | Separate losses of the committee's majority were added up to the 0.2 s that excuse a second ID. | One loss must last that long. |
 | A connected receiver had 5 s after the first. | 2 s. |
 | A returning node had 10 s. | 4 s. Seed 2018 then failed, with a node that waited 9.2 s after a partition healed, and the mesh was repaired. |
 | A returning node was excused if the first receiver had been killed, or if it was quarantined or moving. | Any member that has the alert and no outage counts as its source. Only enrolling nodes are excused. |
-| A cancellation at any time excused a returning node. | Only one before its deadline does. That now also excuses a connected receiver: two nodes failed wrongly because a cancellation overtook the alert by 0.1 s. |
+| A cancellation at any time excused a returning node. | Only one on its side before its deadline does, and only for a warning that never starts. That now also excuses a connected receiver: two nodes failed wrongly because a cancellation overtook the alert by 0.1 s. |
 | A seed had at most two kinds of fault, few wrong clocks and only late aftershocks. | From seed 3,000,000,000 on, it has three or four faults, up to 40% wrong clocks, and aftershocks from 10 s. |
 | A subscriber was excused by any fault of its gateways, and had no deadline after its own. | It is due once its gateway has caught up and it has had the time to reconnect. |
 | Gateways had to be warned only in virtual time. | Also on real processes. The operations campaign observes each through its own subscriber. |
@@ -56,7 +56,7 @@ The reviewer confirmed none of these.
 | Promise 5 counts dead nodes and only lasting partitions. | Confirmed | Picks can cross a shorter partition. Promise 2 checks all evidence. |
 | A member that cannot receive counts as offline. Gateways have no P arrival. | Confirmed | It completes no round trip, and they have no sensor. |
 | A second ID passes after the committee's majority was out of reach for 0.2 s, also through crashes or pauses. | Not confirmed | The others cannot tell this from a partition in which the majority has issued an ID, and promise 3 makes them alert ([proof](../../docs/consensus.md#when-a-second-id-is-unavoidable)). Nobody may be warned twice, and the IDs must be linked. |
-| A version that arrives in its last 0.5 s need not sound. | New | The command cannot start at once, and must not start after the expiry. A node that had 22 ms failed wrongly. |
+| A version that arrives in its last 0.5 s need not sound, and a siren may start up to 0.5 s after the expiry. | Confirmed later; the second half was not reviewed | The node checks the expiry before it starts the command, which then needs time to run. A node that had 22 ms failed wrongly. |
 | A restarted receiver may name its warning after another ID of the quake. | Not confirmed | The name is local to a process. The siren verdict spans restarts. Virtual runs do not check this. |
 | A node or gateway with an outage is due after 4 s of contact, so one that returns in the last 4 s of an alert is excused. A subscriber gets 4 s more. | Not confirmed at 10 s | A node cannot notice the end of a dropout. It gets a digest every 2 s, and must then fetch and check the certificate. |
 | A member that cannot send need not act on an emergency alert. | Not confirmed | It cannot check that the majority is away. If it acted, four stolen keys would sound it. This is a tradeoff, not a proof. |
@@ -70,5 +70,7 @@ The reviewer confirmed none of these.
 
 ## Tried
 
+- **One cancellation time for all receivers, and revoked nodes' receipts in every verdict.** A second reviewer (a model) showed with doctored histories that
+  these passed a warning 23 s after a cancellation, an unwarned node beyond a partition, an alert after 2.6 s and a merge after 77 s. All four fail now.
 - **Failing a true alert with two noise picks among its first four.** Of the first 133 recorded seeds, six have one (21640, 22994, 28039, 28377, 51132
   and 1004751). Each such quorum fits one source, so it keeps promise 2. The virtual campaign counts them.

@@ -45,9 +45,21 @@ class TestRevokedReceiver:
             "no_false_alert: false_alert",
         }
 
+    def test_its_receipt_is_not_the_departure_of_an_alert(self):
+        history = self.revoke_node(build_silent_history(), "n11")
+        deliver_alert(history, build_alert(history), 101.0, "n11")
+        assert list_violations(history) == {"timely: no_alert", "no_missed_quake: missed_quake"}
+        deliver_alert(history, build_alert(history), 102.0)
+        assert list_violations(history) == {"timely: late_alert"}
+
+    def test_its_own_id_does_not_postpone_the_merge_of_others(self):
+        history = self.revoke_node(build_partitioned_history(merge_time=181.0), "n10")
+        deliver_alert(history, build_alert(history, "c", committee=("n10",)), 125.0, "n10", "c")
+        assert "one_event: late_merge" in list_violations(history)
+
     def test_only_its_own_ids_need_no_link(self):
         history = self.revoke_node(build_partitioned_history(), "n11")
-        assert list_violations(history) == set()
+        assert list_violations(history) == {"timely: no_alert"}  # No member on its side was warned.
         deliver_alert(history, history.receipts[-1].alert, 101.6, "n10", "b")
         assert list_violations(history) == {"one_event: unmerged_id"}
 
@@ -153,6 +165,22 @@ def test_cancellation_excuses_only_a_warning_that_was_not_yet_due(outages, cance
     assert list_violations(history, ignored_kinds=()) == (
         set() if is_excused else {"no_missed_quake: unwarned_node"}
     )
+
+
+def test_cancellation_excuses_no_late_warning():
+    history = replace(build_alerted_history(), cancelled_event_ids=["a"])
+    deliver_alert(history, build_alert(history, "a", 2, "cancelled"), 102.0)
+    deliver_alert(history, build_alert(history), 125.0, "n11")
+    assert list_violations(history) == {"no_missed_quake: late_warning"}
+
+
+def test_cancellation_excuses_no_node_beyond_a_partition():
+    history = replace(
+        build_silent_history(), cancelled_event_ids=["a"], partitions=[Partition([EAST], 100.9, 200.0)]
+    )
+    warn_nodes(history, excluded_ids=["n11"])
+    deliver_alert(history, build_alert(history, "a", 2, "cancelled"), 102.0)
+    assert list_violations(history, ignored_kinds=()) == {"no_missed_quake: unwarned_node"}
 
 
 class TestSiren:

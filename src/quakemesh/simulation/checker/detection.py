@@ -31,7 +31,7 @@ def _find_deadline(truth: GroundTruth, quake: QuakeTruth, member_id: str) -> flo
             kinds = ANY_OUTAGE if first.alert.is_emergency else INBOUND_OUTAGE
             if reachability.is_reachable(member_id, first.receiver_id, quake.first_p_time, end_time, kinds):
                 deadline = min(deadline, end_time)
-    return deadline if deadline < quake.cancellation_time else math.inf
+    return deadline
 
 
 def list_alert_holders(truth: GroundTruth, quake: QuakeTruth) -> list[Receipt]:
@@ -79,14 +79,14 @@ def find_catch_up_deadline(
         ),
         default=math.inf,
     )
-    return deadline if deadline < quake.cancellation_time else math.inf
+    return deadline
 
 
 def _find_reconnection_deadline(
     truth: GroundTruth, quake: QuakeTruth, holders: list[Receipt], subscriber_id: str
 ) -> float:
     """Return when a warning is due at `subscriber_id` despite its and its gateways' faults, or infinity."""
-    end_time = min(quake.first_p_time + PICK_AGE_S_MAX, truth.history.end_time, quake.cancellation_time)
+    end_time = min(quake.first_p_time + PICK_AGE_S_MAX, truth.history.end_time)
     return min(
         (
             truth.reachability.find_contact_time(
@@ -122,6 +122,17 @@ def _check_deadlines(
                 verdict.add_violation("slow_warning", message)
 
 
+def is_warning_due(truth: GroundTruth, quake: QuakeTruth, member_id: str, deadline: float) -> bool:
+    """Return whether `deadline` is finite, and no cancellation was on the side of `member_id` by then."""
+    reachability = truth.reachability
+    return deadline < math.inf and not any(
+        reachability.is_on_side(member_id, reachability.get_side(receipt.receiver_id, time, time))
+        for receipt in quake.cancellations
+        if receipt.received_time <= deadline
+        for time in (receipt.received_time, deadline)
+    )
+
+
 def _was_down_until_expiry(truth: GroundTruth, quake: QuakeTruth, member_id: str) -> bool:
     """Return whether one outage lasted from the first P until promise 3 forbids a first warning."""
     outages = truth.reachability.get_outages(member_id, quake.first_p_time, quake.first_p_time)
@@ -135,23 +146,29 @@ def check_missed_quakes(truth: GroundTruth) -> Verdict:
             continue
         verdict.checked_count += 1
         name = f"the M{quake.quake.magnitude:.1f} quake at {format_time(quake.quake.origin_time)}"
-        warned_ids = {receipt.receiver_id for receipt in quake.receipts if receipt.alert.status == "active"}
+        warned_ids = {
+            receipt.receiver_id for receipt in quake.network_receipts if receipt.alert.status == "active"
+        }
         holders = list_alert_holders(truth, quake)
         if not warned_ids:
             verdict.add_violation("missed_quake", f"no alert was received for {name}")
         for subscriber_id, gateway_ids in truth.history.subscriber_gateways.items():
             if subscriber_id in warned_ids or _was_down_until_expiry(truth, quake, subscriber_id):
                 continue
-            if any(could_receive_alert(truth, quake, gateway_id) for gateway_id in gateway_ids) or (
-                _find_reconnection_deadline(truth, quake, holders, subscriber_id) < math.inf
-            ):
+            deadline = _find_reconnection_deadline(truth, quake, holders, subscriber_id)
+            if any(
+                is_warning_due(truth, quake, gateway_id, _find_deadline(truth, quake, gateway_id))
+                for gateway_id in gateway_ids
+            ) or all(is_warning_due(truth, quake, item, deadline) for item in (subscriber_id, *gateway_ids)):
                 verdict.add_violation("unwarned_subscriber", f"{subscriber_id} received no alert for {name}")
         if warned_ids and quake.receipts[0].received_time + _DELIVERY_WINDOW_S <= truth.history.end_time:
             for node_id in dict.fromkeys((*truth.geometry.node_ids, *truth.history.gateway_ids)):
                 station_ids = (node_id, *truth.history.former_station_ids.get(node_id, ()))
-                if warned_ids.isdisjoint(station_ids) and (
-                    could_receive_alert(truth, quake, node_id)
-                    or find_catch_up_deadline(truth, quake, holders, node_id) < math.inf
+                if not warned_ids.isdisjoint(station_ids):
+                    continue
+                deadline = find_catch_up_deadline(truth, quake, holders, node_id)
+                if is_warning_due(
+                    truth, quake, node_id, min(deadline, _find_deadline(truth, quake, node_id))
                 ):
                     verdict.add_violation("unwarned_node", f"{node_id} received no alert for {name}")
         _check_deadlines(truth, quake, holders, name, verdict)

@@ -56,8 +56,10 @@ class QuakeTruth:
     qualifications: list[Qualification]
     event_ids: list[str] = field(default_factory=list)
     receipts: list[Receipt] = field(default_factory=list)
-    cancellation_time: float = math.inf
-    """When the first receiver had a cancellation, after which no warning should start."""
+    network_receipts: list[Receipt] = field(default_factory=list)
+    """Those outside revoked nodes. What only a revoked node holds has not reached the network."""
+    network_event_ids: set[str] = field(default_factory=set)
+    cancellations: list[Receipt] = field(default_factory=list)
 
     def get_warning_times(self, receiver_kind: ReceiverKind) -> dict[str, float]:
         """Return the time of each receiver's first active alert."""
@@ -123,7 +125,7 @@ class GroundTruth:
             return local
         first = next(
             receipt
-            for receipt in truth.receipts
+            for receipt in truth.network_receipts
             if receipt.alert.event_id == local.alert.event_id
             and receipt.receiver_kind != "subscriber"
             and receipt.receiver_id not in receipt.alert.committee
@@ -134,7 +136,7 @@ class GroundTruth:
     def _find_side_receipt(self, truth: QuakeTruth, side: Side) -> Receipt | None:
         """Return the first receipt on `side` outside the committee, or inside if it reaches no other node."""
         is_on_side = partial(self.reachability.is_on_side, side=side)
-        receipts = (receipt for receipt in truth.receipts if receipt.receiver_kind != "subscriber")
+        receipts = (receipt for receipt in truth.network_receipts if receipt.receiver_kind != "subscriber")
         first = next((receipt for receipt in receipts if is_on_side(receipt.receiver_id)), None)
         if first is None or first.receiver_id not in first.alert.committee:
             return first
@@ -258,8 +260,11 @@ class GroundTruth:
                 cause.event_ids.append(event_id)
         if truth := self.event_quakes.get(event_id):
             truth.receipts.append(receipt)
-            if receipt.alert.status == "cancelled":
-                truth.cancellation_time = min(truth.cancellation_time, receipt.received_time)
+            if receipt.received_time < self.history.revocation_times.get(receipt.receiver_id, math.inf):
+                truth.network_receipts.append(receipt)
+                truth.network_event_ids.add(event_id)
+                if receipt.alert.status == "cancelled":
+                    truth.cancellations.append(receipt)
 
     def find_cause(self, evidence: Sequence[PickRecord]) -> QuakeTruth | None:
         """Return the quake that was shaking the nodes of `evidence` when they picked."""

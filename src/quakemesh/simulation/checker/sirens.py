@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from itertools import pairwise
 
-from quakemesh.simulation.checker.detection import find_catch_up_deadline, list_alert_holders
+from quakemesh.simulation.checker.detection import find_catch_up_deadline, is_warning_due, list_alert_holders
 from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
 from quakemesh.simulation.checker.history import AlertRecord, Receipt, Sounding
 from quakemesh.simulation.checker.timeliness import PICK_AGE_S_MAX
@@ -65,9 +65,8 @@ def _must_sound(truth: GroundTruth, quake: QuakeTruth, receipts: list[Receipt]) 
     if not all(_was_killed_after(truth, node_id, receipt.received_time) for receipt in receipts):
         return True
     start_time = receipts[-1].received_time + _ACTION_DELAY_S_MAX
-    return (
-        find_catch_up_deadline(truth, quake, list_alert_holders(truth, quake), node_id, start_time) < math.inf
-    )
+    deadline = find_catch_up_deadline(truth, quake, list_alert_holders(truth, quake), node_id, start_time)
+    return is_warning_due(truth, quake, node_id, deadline)
 
 
 def _find_siren_deadline(truth: GroundTruth, receipts: list[Receipt]) -> float:

@@ -35,7 +35,7 @@ def check_uniqueness(truth: GroundTruth) -> Verdict:
 
 def measure_merge_delays(truth: GroundTruth, quake: QuakeTruth) -> dict[str, float]:
     """Return the seconds without a fault until each receiver of a duplicate ID saw it merged, or infinity."""
-    if not (duplicate_ids := _find_duplicate_ids(truth, quake)):
+    if not (duplicate_ids := _find_duplicate_ids(quake)):
         return {}
     active_times: dict[tuple[str, str], float] = {}
     merged_times: dict[tuple[str, str], float] = {}
@@ -61,7 +61,7 @@ def measure_merge_delays(truth: GroundTruth, quake: QuakeTruth) -> dict[str, flo
 def measure_catalog_merge_delay(truth: GroundTruth, quake: QuakeTruth) -> float | None:
     """Return the seconds without a fault until the catalog's last merge of a duplicate ID, if it had any."""
     merge_times = truth.history.catalog_merge_times
-    if not (merged_ids := _find_duplicate_ids(truth, quake) & merge_times.keys()):
+    if not (merged_ids := _find_duplicate_ids(quake) & merge_times.keys()):
         return None
     last_merge_time = max(merge_times[event_id] for event_id in merged_ids)
     return _measure_overlap_s(_list_healed_intervals(truth, quake, CATALOG_ID), last_merge_time)
@@ -71,18 +71,8 @@ def _measure_overlap_s(intervals: list[tuple[float, float]], end_time: float) ->
     return sum((min(last, end_time) - first for first, last in intervals if first < end_time), 0.0)
 
 
-def _get_linkable_versions(truth: GroundTruth, quake: QuakeTruth) -> dict[str, AlertRecord]:
-    """Return each ID's latest version that reached the network. What only revoked nodes hold has not."""
-    revocation_times = truth.history.revocation_times
-    return get_latest_versions(
-        receipt
-        for receipt in quake.receipts
-        if receipt.received_time < revocation_times.get(receipt.receiver_id, math.inf)
-    )
-
-
-def _find_duplicate_ids(truth: GroundTruth, quake: QuakeTruth) -> set[str]:
-    latest = _get_linkable_versions(truth, quake)
+def _find_duplicate_ids(quake: QuakeTruth) -> set[str]:
+    latest = get_latest_versions(quake.network_receipts)
     return set(latest) - set([event_id for event_id, alert in latest.items() if alert.status != "merged"][:1])
 
 
@@ -90,8 +80,9 @@ def _list_healed_intervals(
     truth: GroundTruth, quake: QuakeTruth, receiver_id: str
 ) -> list[tuple[float, float]]:
     """A further fault suspends the time for a merge, and does not restart it."""
-    last_issue_time = truth.first_receipts[quake.event_ids[-1]].received_time
-    issuer_ids = {member for item in quake.event_ids for member in truth.first_receipts[item].alert.committee}
+    firsts = [truth.first_receipts[event_id] for event_id in quake.network_event_ids]
+    last_issue_time = max(first.received_time for first in firsts)
+    issuer_ids = {member for first in firsts for member in first.alert.committee}
     # An issuer postpones the deadline only if its outage can have caused the second ID, and it returns.
     failed_ids = {
         member
@@ -185,7 +176,7 @@ def _check_merges(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict) -> No
     for alert in get_latest_versions(quake.receipts).values():
         if truth.event_quakes.get(alert.merged_into or alert.event_id, quake) is not quake:
             verdict.add_violation("wrong_merge", f"event {alert.event_id} was merged into a different quake")
-    latest = _get_linkable_versions(truth, quake)
+    latest = get_latest_versions(quake.network_receipts)
     if latest and all(alert.merged_into in latest for alert in latest.values()):
         verdict.add_violation("merge_cycle", f"the events {quake.event_ids} are all merged into each other")
     for alert in latest.values():

@@ -1,4 +1,4 @@
-"""Draws failures of single links. The network stays connected, so the checker excuses nothing."""
+"""Draws failures of single links. They alone leave the network connected."""
 
 import random
 from collections.abc import Iterable
