@@ -14,7 +14,8 @@ showed otherwise repeated no review.
 A tester of the fix (a model) found that a node's first report made it off until its latest boot. Its earlier runs now count too.
 
 A catalog that started empty still listed such an event. It now counts the roster's nodes as silent witnesses until all have reported or 300 s have
-passed, and then repeats its reviews. Waiting instead would delay every review of a new network that has one node off.
+passed, and then repeats its reviews. Waiting instead would delay every review of a new network that has one node off. `archive` ends that wait first, because it
+would otherwise take the picks of a quake whose review was still to be repeated.
 
 **Cost:** Those 300 s. After an empty start, only a quake that too few of all members picked waits for them.
 

@@ -25,6 +25,7 @@ from quakemesh.catalog.pick_store import (
     select_last_pick_id,
     select_picks,
 )
+from quakemesh.catalog.review.overdue_reports import end_first_wait
 from quakemesh.catalog.review.reviewer import Reviewer
 from quakemesh.catalog.review.windows import DEBOUNCE_S
 from quakemesh.errors import report_file_errors
@@ -90,6 +91,7 @@ def _complete_reviews(database: Database, roster: Roster) -> None:
     # A window is not settled by time in which the catalog received nothing: its certificates may be due.
     now = min(time.time(), database.read(lambda connection: connection.scalar(statement)) or math.inf)
     with contextlib.suppress(*DATABASE_ERRORS):
+        database.write(end_first_wait, now)  # It repeats all reviews, which need their picks.
         while reviewer.review_due_windows(roster, now + 2 * DEBOUNCE_S):
             pass
 

@@ -282,6 +282,7 @@ def district(tmp_path, database_url, monkeypatch):
                 for index in node_indexes
             }
             ingest.ingest_uploads(database, network.roster, uploads, ORIGIN_TIME + reachable_delay_s)
+        return network
 
     def review_statuses(delay_s):
         return [status for status, _ in review_events(network, ORIGIN_TIME + delay_s)]
@@ -301,6 +302,17 @@ def test_node_that_does_not_return_is_no_witness_after_its_last_report(district,
     assert review_statuses(200) == []
     report_nodes([0], 700, -5000 if was_catalog_reachable else 350)
     assert review_statuses(710) == ["active"] * was_catalog_reachable
+
+
+def test_archive_completes_the_reviews_that_await_first_reports(district, tmp_path):
+    report_nodes, review_statuses = district
+    report_nodes(range(0, 300, 20), 1000, 1000)
+    assert review_statuses(1020) == []
+    network = report_nodes([0], 1030, 1000)
+    network.ingest_records([network.build_pick(0, ORIGIN_TIME + 1000)])
+    with open_database(network.config) as database:
+        list(archive_picks(database, network.roster, tmp_path / "archive", ORIGIN_TIME + 2 * 86_400))
+    assert review_statuses(2000) == ["active"]
 
 
 def test_overdue_node_that_was_running_counts_again_when_it_returns(district):
