@@ -13,4 +13,6 @@
   the time until the alert, so shorter timeouts would only add work. [failover-under-load](../failover-under-load.md) has earlier attempts.
 - **Marginal without load:** Two partitions within a second need two failovers. With other link delays, seed 4003823 took 1.09 to 1.52 s (4 runs), 73017025 up to 1.34 s (4),
   and 80761 up to 1.26 s (6). A single partition that heals in the second before the alert gave no late one in 200 runs of 30 nodes.
+  Later, six sets of link delays for 4003823 gave no late alert, and at most 1.33 s. In the one traced, the emergency leader was elected before the
+  proposals came, so nothing was changed for it.
 - **Test:** `tests/mesh/test_slow_failover.py`, whose slow cases are expected to fail.

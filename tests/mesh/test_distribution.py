@@ -163,3 +163,18 @@ def test_returning_nodes_are_warned_soon_although_most_of_their_cell_is_absent()
     assert cluster.get_warning_counts(cluster.gateways) == {1}
     cluster.run_for(2.2)
     assert cluster.get_warning_counts(absent_nodes[::6]) == {1}
+
+
+def test_restarted_node_catches_up_before_it_delivers_a_delayed_version():
+    cluster = ScriptedCluster(links=LOSSLESS_LINKS)
+    node, aggregator = cluster.ordinary_nodes[0], cluster.list_holders("aggregator")[0]
+    datagrams = cluster.record_datagrams(aggregator)
+    cluster.start_sensors(set(cluster.nodes) - {node})
+    cluster.run_until(FIRST_P_S + 4)
+    first = next(item for item in datagrams if (item.peer, item.message_type) == (node, "Announcement"))
+    *earlier_versions, last_version = (receipt.alert.version for receipt in cluster.list_receipts(node))
+    assert earlier_versions
+    cluster.restart_member(node)
+    cluster.hosts[node].receive_datagram(first.payload, cluster.roster.get_address(aggregator))
+    cluster.run_for(0.3)
+    assert cluster.list_receipts(node)[len(earlier_versions) + 1].alert.version >= last_version

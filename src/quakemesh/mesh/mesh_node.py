@@ -187,6 +187,7 @@ class MeshNode:
 
     def start(self, now: Instant) -> Effects:
         self._begin_input(now)
+        self._gossip.start()
         self._path_timer.start()
         is_gateway = self._member.cell is None
         self._heartbeat_timer.start(0 if is_gateway else self._rng.uniform(0, _FIRST_HEARTBEAT_DELAY_S_MAX))

@@ -11,6 +11,7 @@ from quakemesh.mesh.dissemination.relay import Relay
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.effects import Delivery, EffectQueue
 from quakemesh.mesh.liveness.channel import Channel
+from quakemesh.mesh.liveness.local_health import TIMEOUT_S_MIN
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.timers import Scheduler
@@ -45,6 +46,7 @@ class Deliverer:
         self._warning_offsets_s: FIFOCache[str, float] = FIFOCache(_WARNING_COUNT_MAX)
         """The wall clock minus the monotonic one, at the start of each warning."""
         self._delivery_timer = scheduler.create_timer(self._emit_pending_deliveries)
+        self._catch_up_timer = scheduler.create_timer(self._finish_catch_up)
         channel.on_announced = self._handle_acknowledgement
 
     def has_delivered(self, event_id: str) -> bool:
@@ -75,7 +77,10 @@ class Deliverer:
         is_signer = self._member.node_index in entry.certificate.epoch.members
         if is_signer:
             entry.requested_roles.add(Role.COMMITTEE)
-        if is_signer and entry.is_first_delivery and entry.can_start_warning(self._clock.wall):
+        if entry.awaits_catch_up:
+            entry.is_delivery_pending = True
+            self._catch_up_timer.start(TIMEOUT_S_MIN)
+        elif is_signer and entry.is_first_delivery and entry.can_start_warning(self._clock.wall):
             # If the committee crashed now, only a siren or a log would have seen this ID.
             entry.is_delivery_pending = True
             self._delivery_timer.start(_SIGNER_DELIVERY_DELAY_S_MAX)
@@ -85,7 +90,7 @@ class Deliverer:
 
     def emit_delivery(self, entry: TableEntry) -> None:
         alert = entry.alert
-        entry.is_delivery_pending = False
+        entry.is_delivery_pending = entry.awaits_catch_up = False
         is_expired = entry.is_expired or entry.predates_clock_step
         # The picks may be older than these clocks say.
         latest_time = math.inf if is_expired else self._clock.wall + CLOCK_TOLERANCE_S
@@ -125,6 +130,12 @@ class Deliverer:
 
     def _emit_pending_deliveries(self) -> None:
         for entry in self._events:
-            if entry.is_delivery_pending:
+            if entry.is_delivery_pending and not entry.awaits_catch_up:
+                self.emit_delivery(entry)
+        self._on_events_changed()
+
+    def _finish_catch_up(self) -> None:
+        for entry in sorted(self._events, key=lambda entry: -entry.alert.version):
+            if entry.awaits_catch_up:
                 self.emit_delivery(entry)
         self._on_events_changed()

@@ -1,6 +1,7 @@
 """Receives, verifies and stores certificates."""
 
 import contextlib
+import math
 import random
 from collections.abc import Callable, Iterator, Sequence
 
@@ -99,8 +100,12 @@ class Gossip:
         )
         channel.on_peer_epoch = self._fork_resolver.handle_peer_epoch
         self._gateway_tally = Tally(member, scheduler.clock, channel, detector, events)
+        self._start_time = -math.inf
         self._on_events_changed = on_events_changed
         self._on_epoch_changed = on_epoch_changed
+
+    def start(self) -> None:
+        self._start_time = self._clock.monotonic
 
     def handle_message(self, sender: int, message: GossipMessage) -> None:
         match message:
@@ -270,8 +275,10 @@ class Gossip:
 
     def _add_recent_certificate(self, sender: int, announcement: Announcement, is_trusted: bool) -> None:
         certificate = announcement.certificate
+        can_replace = is_trusted and certificate.alert.status == "active"
         for other in self._events:
-            if other.is_delivery_pending and other.alert.event_id == certificate.alert.event_id:
+            is_due = other.is_delivery_pending and not (other.awaits_catch_up and can_replace)
+            if is_due and other.alert.event_id == certificate.alert.event_id:
                 self._deliverer.emit_delivery(other)
         # A later version of an alert is as old as the evidence that they share.
         predates_clock_step = any(
@@ -286,6 +293,9 @@ class Gossip:
             # However it arrived, those who depend on this node's roles may not have it yet.
             entry.requested_roles |= self._member.active_roles - {Role.COMMITTEE}
         if is_trusted:
+            if self._may_be_outdated(entry):
+                entry.awaits_catch_up = True
+                self._repair.send_inventory(sender)
             self._deliverer.deliver_entry(entry)
         else:
             self._emergency_trust.review_entry(entry, sender)
@@ -294,6 +304,15 @@ class Gossip:
             # The table evicted `entry` at once, so its archived record lacks the trust that it has gained.
             self._events.archive.add_entry(entry)
         self._on_events_changed()
+
+    def _may_be_outdated(self, entry: TableEntry) -> bool:
+        """Return whether an earlier process of this member can have delivered a later version of `entry`."""
+        age_s = self._clock.wall - entry.alert.issued_time
+        return (
+            self._clock.monotonic - self._start_time < age_s
+            and entry.can_start_warning(self._clock.wall)
+            and not self._deliverer.has_delivered(entry.alert.event_id)
+        )
 
     def _handle_duplicate(self, entry: TableEntry, sender: int, announcement: Announcement) -> None:
         entry.announced_time = self._clock.monotonic

@@ -21,6 +21,8 @@ class TableEntry:
     is_expired: bool = False
     is_first_delivery: bool = False
     is_delivery_pending: bool = False
+    awaits_catch_up: bool = False
+    """The delivery is pending because an earlier process may have delivered a higher version."""
     requested_roles: set[Role] = field(default_factory=set)
     relayed_roles: set[Role] = field(default_factory=set)
 
