@@ -5,7 +5,7 @@
 - **Cause:** Only a cell's own aggregators report its offline members, so an associator took a cell without any running member for live. It polled only
   when the detector asked, and ten picks among 1,500 supposedly live nodes look like background noise, for which the detector does not ask.
 - **Fix:** Every 20 s, an associator searches each cell from which it has heard nothing for 40 s. In 24 virtual runs of that network, half with an
-  outage, 3 quakes were missed and 2 late before. Afterwards the slowest took 0.49 s.
+  outage, 3 quakes were missed and 2 late before. Afterwards the slowest took 0.49 s. The tester's real-process run passed, once with and once without the outage.
 - **Tried:** An isolated node probes its last peers in turn with random ones. By itself it still missed 4 of 24, and with the fix it gained nothing.
 - **Still open:** If nearly all cells fail within a minute before a quake, and the associators survive, these do not know it yet.
 - **Cost:** One search for each failed cell and associator. A standby associator probes the aggregators that do not address it once a minute.

@@ -6,11 +6,13 @@
 - **Cause:** A home knew the current addresses only of the peers that it talks to in quiet time.
 - **Fix, for cone routers:** Each node exchanges addresses with the members of its cell at its start, and every two hours. It keeps no path open.
   In a quake both ends send, which opens one. With all three aggregators on the other side, some homes were unwarned after 6 s in 12 of 12 runs
-  before, and in 1 of 12 after.
+  before, and in 1 of 12 after. That run is not due to the routers: its side has no quorum, and raises no alert with forwarded ports either. In 16 runs
+  under the checker, no alert was late or missed, and in one a home was warned over 2 s after the first, when it had made its own pick.
 - **Rejected:** Aggregators as further relays, since no failing side had one.
 - **Still open:** A symmetric router uses a new, unknown port for each destination, and drops what comes from any other. Two such homes can
   exchange no datagram without a third party, so no fix exists. Behind cone routers, a home that makes no pick sends nothing until its next
   heartbeat, and one whose address has changed since the last exchange cannot be found.
 - **Cost:** About ten datagrams for each pair of a cell every two hours, only in a network that has relays.
 - **Test:** `test_homes_behind_cone_routers_alert_without_a_relay_or_aggregator`, and for symmetric routers
-  `test_side_of_a_partition_without_a_relay_alerts`, which is expected to fail.
+  `test_side_of_a_partition_without_a_relay_alerts`, which is expected to fail, as is
+  `test_home_that_is_cut_off_from_its_relays_is_warned_before_its_own_pick`.
