@@ -27,7 +27,7 @@ The reviewer confirmed none of these.
 | A siren had no deadline and no age limit. | It is due 1 s after the receipt, and at most 0.5 s after the alert's expiry. |
 | Only four families of the real-process campaign had sirens. | All have. |
 | A brief fault restarted the 60 s for linking. | It only suspends them. |
-| Separate losses of the committee's majority were added up to the 0.2 s that excuse a second ID. | One loss must last that long. |
+| Separate losses of the committee's majority were added up to the 0.2 s that excuse a second ID. | One loss must last that long. It never excuses two IDs from one regular committee whose majority was not restarted. |
 | A connected receiver had 5 s after the first. | 2 s. |
 | A returning node had 10 s. | 4 s. Seed 2018 then failed, with a node that waited 9.2 s after a partition healed, and the mesh was repaired. |
 | A returning node was excused if the first receiver had been killed, or if it was quarantined or moving. | Any member that has the alert and no outage counts as its source. Only enrolling nodes are excused. |
@@ -55,7 +55,7 @@ The reviewer confirmed none of these.
 | A pick on a lost disk may be missing before its upload. One just before a kill may be unknown or unsaved. | Confirmed | There is no other copy, and promise 1 covers saved picks. |
 | Promise 5 counts dead nodes and only lasting partitions. | Confirmed | Picks can cross a shorter partition. Promise 2 checks all evidence. |
 | A member that cannot receive counts as offline. Gateways have no P arrival. | Confirmed | It completes no round trip, and they have no sensor. |
-| A second ID passes after the committee's majority was out of reach for 0.2 s, also through crashes or pauses. | Not confirmed | The others cannot tell this from a partition in which the majority has issued an ID, and promise 3 makes them alert ([proof](../../docs/consensus.md#when-a-second-id-is-unavoidable)). Nobody may be warned twice, and the IDs must be linked. |
+| A second ID passes after the committee's majority was out of reach for 0.2 s, also through crashes or pauses. | Not confirmed | The others cannot tell this from a partition in which the majority has issued an ID, and promise 3 makes them alert ([proof](../../docs/consensus.md#when-a-second-id-is-unavoidable)). Nobody may be warned twice, and the IDs must be linked. **The excuse is wider than the proof:** it also passes an emergency ID that comes long after that loss. |
 | A version that arrives in its last 0.5 s need not sound, and a siren may start up to 0.5 s after the expiry. | Confirmed later; the second half was not reviewed | The node checks the expiry before it starts the command, which then needs time to run. A node that had 22 ms failed wrongly. |
 | A restarted receiver may name its warning after another ID of the quake. | Not confirmed | The name is local to a process. The siren verdict spans restarts. Virtual runs do not check this. |
 | A node or gateway with an outage is due after 4 s of contact, so one that returns in the last 4 s of an alert is excused. A subscriber gets 4 s more. | Not confirmed at 10 s | A node cannot notice the end of a dropout. It gets a digest every 2 s, and must then fetch and check the certificate. |
@@ -70,6 +70,8 @@ The reviewer confirmed none of these.
 
 ## Tried
 
+- **Recording uploads in a subclass of the pick log.** The node called the base class's method, so the rule on lost disks never applied on real processes, as
+  the second reviewer found. The call now goes through the instance, and `test_history_records_which_picks_of_a_lost_disk_were_uploaded` covers it.
 - **One cancellation time for all receivers, and revoked nodes' receipts in every verdict.** A second reviewer (a model) showed with doctored histories that
   these passed a warning 23 s after a cancellation, an unwarned node beyond a partition, an alert after 2.6 s and a merge after 77 s. All four fail now.
 - **Failing a true alert with two noise picks among its first four.** Of the first 133 recorded seeds, six have one (21640, 22994, 28039, 28377, 51132

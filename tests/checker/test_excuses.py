@@ -110,6 +110,17 @@ def test_brief_losses_of_the_majority_are_not_added_up():
     assert list_violations(history) == {"one_event: duplicate_id"}
 
 
+@pytest.mark.parametrize(("kind", "expected"), [("pause", {"one_event: duplicate_id"}), ("kill", set())])
+def test_one_regular_committee_issues_a_second_id_only_after_it_lost_its_state(kind, expected):
+    history = replace(
+        build_alerted_history(), outages=[Outage(item, kind, 105.0, 106.0) for item in ("n0", "n1")]
+    )
+    deliver_alert(history, build_alert(history, "b"), 120.0)
+    deliver_alert(history, build_alert(history, "a", 2, linked_event_ids=("b",)), 125.0)
+    deliver_alert(history, build_alert(history, "b", 2, "merged", merged_into="a"), 125.0)
+    assert list_violations(history) == expected
+
+
 class TestReturningNode:
     def test_it_is_warned_although_the_first_receiver_was_killed(self):
         history = build_silent_history()
@@ -206,9 +217,10 @@ class TestSiren:
         deliver_alert(history, build_alert(history), time, "n9")
         assert list_violations(history) == expected
 
-    def test_late_siren(self):
-        history = replace(build_alerted_history(), soundings=[Sounding("n5", 102.0, "a")])
-        assert list_violations(history) == {"one_siren: late_siren"}
+    @pytest.mark.parametrize(("time", "kind"), [(102.0, "slow_siren"), (105.0, "late_siren")])
+    def test_siren_has_a_deadline(self, time, kind):
+        history = replace(build_alerted_history(), soundings=[Sounding("n5", time, "a")])
+        assert list_violations(history) == {f"one_siren: {kind}"}
 
     def test_pause_excuses_a_late_siren_but_no_stale_one(self):
         history = replace(build_alerted_history(), outages=[Outage("n5", "pause", 100.9, 120.0)])

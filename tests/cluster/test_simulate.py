@@ -117,6 +117,15 @@ def test_partition_across_two_hosts_with_packed_nodes(tmp_path):
     assert "First P to first subscriber" in output
 
 
+def test_history_records_which_picks_of_a_lost_disk_were_uploaded(tmp_path):
+    fault = '{action = "kill", role = "ordinary", at_s = 25, duration_s = 1, disk = "wiped"}'
+    scenario_file = write_scenario(tmp_path, [fault])
+    scenario_file.write_text(scenario_file.read_text().replace("duration_s = 18", "duration_s = 28"))
+    run_command("simulate", scenario_file, *SMALL_CLUSTER, "--output", tmp_path)
+    read_checked_report(tmp_path)
+    assert any(math.isfinite(loss.upload_time) for loss in load_run([tmp_path]).history.disk_losses)
+
+
 def test_latency_benchmark_traces_every_stage(tmp_path):
     run_command(
         "simulate",

@@ -120,7 +120,8 @@ class Recorder:
 
     async def save_receipt(self, receipt: Receipt) -> None:
         with contextlib.suppress(*LOG_ERRORS):
-            await self._call_log(PickLog.save_receipt, receipt, round(time.time() * 1000))
+            time_ms = round(time.time() * 1000)
+            await self._call_log(lambda log: log.save_receipt(receipt, time_ms))
             if not self._unsaved and self._get_write_error() is None:
                 self._has_failed = False
         if not receipt.is_stale:

@@ -22,7 +22,7 @@ _CHECKS = {
     "no_false_alert": check_false_alerts,
     "one_siren": check_sirens,
 }
-LOAD_DEPENDENT_KINDS = frozenset({"late_alert", "slow_warning", "late_siren"})
+LOAD_DEPENDENT_KINDS = frozenset({"late_alert", "slow_warning", "slow_siren"})
 """The violations that a busy machine can cause in a run in real time."""
 _TRANSIENT_KINDS = frozenset(
     {

@@ -12,7 +12,7 @@ from quakemesh.simulation.checker.verdict import Verdict
 _DELIVERY_WINDOW_S = 2.0
 _CATCH_UP_WINDOW_S = 4.0
 # A warning that is overdue by more than this has another kind, which no load of a test machine explains.
-_SLOW_WARNING_DELAY_S_MAX = 3.0
+SLOW_WARNING_DELAY_S_MAX = 3.0
 
 
 def could_receive_alert(truth: GroundTruth, quake: QuakeTruth, member_id: str) -> bool:
@@ -116,7 +116,7 @@ def _check_deadlines(
             else:
                 catch_up_deadline = find_catch_up_deadline(truth, quake, holders, receiver_id)
             message = f"{receiver_id} was warned of {name} {delay_s:.1f} s after its first alert"
-            if time > (deadline := min(deadline, catch_up_deadline)) + _SLOW_WARNING_DELAY_S_MAX:
+            if time > (deadline := min(deadline, catch_up_deadline)) + SLOW_WARNING_DELAY_S_MAX:
                 verdict.add_violation("late_warning", message)
             elif time > deadline:
                 verdict.add_violation("slow_warning", message)

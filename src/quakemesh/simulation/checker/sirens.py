@@ -4,7 +4,12 @@ import math
 from collections import defaultdict
 from itertools import pairwise
 
-from quakemesh.simulation.checker.detection import find_catch_up_deadline, is_warning_due, list_alert_holders
+from quakemesh.simulation.checker.detection import (
+    SLOW_WARNING_DELAY_S_MAX,
+    find_catch_up_deadline,
+    is_warning_due,
+    list_alert_holders,
+)
 from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
 from quakemesh.simulation.checker.history import AlertRecord, Receipt, Sounding
 from quakemesh.simulation.checker.timeliness import PICK_AGE_S_MAX
@@ -39,10 +44,11 @@ def _check_quake(truth: GroundTruth, quake: QuakeTruth, soundings: list[Sounding
         times, receipts = sorted(sound_times[node_id]), warnings[node_id]
         if not times and _must_sound(truth, quake, receipts):
             verdict.add_violation("silent_siren", f"{node_id} did not sound for {quake.event_ids}")
-        if times and times[0] > _find_siren_deadline(truth, receipts):
+        if times and times[0] > (deadline := _find_siren_deadline(truth, receipts)):
             delay_s = times[0] - receipts[0].received_time
             message = f"{node_id} sounded for {quake.event_ids} {delay_s:.1f} s after its warning"
-            verdict.add_violation("late_siren", message)
+            is_slow = times[0] <= deadline + SLOW_WARNING_DELAY_S_MAX
+            verdict.add_violation("slow_siren" if is_slow else "late_siren", message)
         if times and times[-1] > expiry_time + _ACTION_DELAY_S_MAX:
             message = f"{node_id} sounded for {quake.event_ids} on picks over {PICK_AGE_S_MAX:g} s old"
             verdict.add_violation("stale_siren", message)

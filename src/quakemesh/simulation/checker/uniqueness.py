@@ -14,6 +14,7 @@ from quakemesh.simulation.checker.verdict import Verdict
 MERGE_DELAY_S_MAX = 60.0
 
 _TIMEOUT_S_MIN = 0.2
+_RECOVERY_S_MAX = 120.0
 
 
 def check_uniqueness(truth: GroundTruth) -> Verdict:
@@ -25,9 +26,13 @@ def check_uniqueness(truth: GroundTruth) -> Verdict:
         for first, second in combinations(
             (truth.first_receipts[event_id] for event_id in quake.event_ids), 2
         ):
-            if _were_issuers_connected(truth, quake, first, second):
+            if _were_issuers_connected(truth, quake, first, second) or _have_one_issuer(
+                truth, quake, first, second
+            ):
                 event_ids = f"{first.alert.event_id} and {second.alert.event_id}"
-                verdict.add_violation("duplicate_id", f"one connected partition issued both {event_ids}")
+                verdict.add_violation(
+                    "duplicate_id", f"one committee or connected partition issued both {event_ids}"
+                )
         _check_merges(truth, quake, verdict)
         _check_cancellation(truth, quake, verdict)
     return verdict
@@ -169,6 +174,18 @@ def _were_issuers_connected(truth: GroundTruth, quake: QuakeTruth, first: Receip
 
     return reaches_majority(first.receiver_id, second.alert.committee) and reaches_majority(
         second.receiver_id, first.alert.committee
+    )
+
+
+def _have_one_issuer(truth: GroundTruth, quake: QuakeTruth, first: Receipt, second: Receipt) -> bool:
+    """Return whether one regular committee, whose majority kept its state, issued both IDs as new."""
+    committee, interval = first.alert.committee, (quake.first_p_time - _RECOVERY_S_MAX, second.received_time)
+    killed_count = sum(bool(truth.reachability.get_outages(item, *interval, ("kill",))) for item in committee)
+    return 2 * killed_count < len(committee) and all(
+        alert.committee == committee
+        and alert.status == "active"
+        and not (alert.is_emergency or alert.linked_event_ids)
+        for alert in (first.alert, second.alert)
     )
 
 
