@@ -8,7 +8,8 @@ returned while the alert was live, and stayed silent.
 **Cause:** The history counted an alarm as sounded once its process had started.
 
 **Fix:** The record also names the process, until that has exited by itself or has run for 3 s. If the next boot finds such a record and the
-process is gone, the alarm counts as unrecorded: it sounds if it is live, and is still cancelled.
+process is gone, the alarm sounds again if it is live. For cancellations it counts as sounded: discarding its record let a drill's cancellation stop it,
+as a tester (a model) showed.
 
 **Rejected:** Recording only after the 3 s. A command outlives a SIGKILL of the node alone, and would get a second player.
 Repeating every command that did not exit by itself would sound a 30 s siren again at any restart.

@@ -14,7 +14,10 @@
   end without a sound are recorded, and are not run later.
 - **Regressions of that,** found by a tester (a model): the cancellation of a weak alert that the node had missed stopped a real alarm after 94 s,
   and a missed quake deferred a later drill's cancellation. An alert that began in this boot is now known not to have sounded. One that only may have
-  sounded takes the siren over from no recorded alarm, and defers no recorded alarm's cancellation.
+  sounded takes the siren over from no recorded alarm. Letting the drill's cancellation pass was undone: it stopped a real alarm that a read-only disk had
+  not recorded, as another tester (a model) showed. The node cannot tell that from a missed quake, so it waits as long as its neighbors that sounded.
+- **Open:** A false alarm that a failed disk did not record stays on for the whole `timeout_s` of an earlier real alarm, not for 30 s. The node's files are those of
+  a missed alert, whose cancellation must not stop the real alarm. That test is expected to fail.
 - **Rejected:** A mark for a clean stop. A read-only disk keeps an old mark through a boot that sounds.
 - **Cost:** A larger history file. A node that was off or restarted during an alert runs `cancel_command` once if that is cancelled, even
   if it never sounded.

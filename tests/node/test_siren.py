@@ -146,7 +146,7 @@ async def test_siren_follows_a_move_and_does_not_repeat_a_warning(tmp_path):
 async def sound_and_stop(directory, *deliveries):
     async def is_history_saved():
         await (history := SirenHistory(directory)).load_deliveries()
-        return len(history.deliveries) == len(deliveries)
+        return len(history.deliveries) == len(deliveries) and not any(map(history.is_interrupted, deliveries))
 
     async with open_siren(directory) as siren:
         for delivery in deliveries:
@@ -315,10 +315,16 @@ async def test_command_that_outlived_one_restart_is_not_repeated_at_the_next(tmp
     process.kill()
     await process.wait()
     await (history := SirenHistory(tmp_path)).load_deliveries()
-    assert len(history.deliveries) == 1
+    assert not history.is_interrupted(history.deliveries[0])
 
 
-async def test_alert_that_may_not_have_sounded_does_not_take_the_siren_from_a_real_alarm(tmp_path):
+LOOKS_LIKE_A_MISSED_ALERT = pytest.mark.xfail(
+    reason="no record tells them apart", strict=True, raises=AssertionError
+)
+
+
+@pytest.mark.parametrize("has_sounded", [False, pytest.param(True, marks=LOOKS_LIKE_A_MISSED_ALERT)])
+async def test_unrecorded_alert_takes_the_siren_from_a_real_alarm_only_if_it_sounded(tmp_path, has_sounded):
     network = Network()
     network.clock_offset_s = -90
     await sound_and_stop(tmp_path, replace(network.issue_alert("real"), deadline=math.inf))
@@ -326,16 +332,30 @@ async def test_alert_that_may_not_have_sounded_does_not_take_the_siren_from_a_re
     async with open_siren(tmp_path) as siren:
         siren.handle_undelivered_certificate(network.issue_alert(status="cancelled").certificate)
         await wait_until(lambda: siren._pending_cancellations or siren._cancellation_count)
-        assert not siren._cancellation_count
+        assert siren._cancellation_count == has_sounded
 
 
-async def test_quake_that_the_node_has_missed_does_not_defer_the_cancellation_of_a_drill(tmp_path):
+async def test_real_alarm_that_may_have_sounded_defers_the_cancellation_of_a_drill(tmp_path):
     network = Network()
     async with open_siren(tmp_path, timeout_s=3600) as siren:
-        siren.handle_undelivered_certificate(network.issue_alert("missed", age_s=50).certificate)
+        siren.handle_undelivered_certificate(network.issue_alert("real", age_s=50).certificate)
         siren.handle_delivery(network.issue_alert(drill=True))
         await wait_until(lambda: not siren._tasks)
         siren.handle_delivery(network.issue_alert(drill=True, status="cancelled"))
+        assert not siren._cancellation_count
+
+
+async def test_interrupted_false_alarm_has_taken_the_siren_over_from_a_real_one(tmp_path):
+    network, history = Network(), SirenHistory(tmp_path)
+    network.clock_offset_s = -90
+    history.add_delivery(network.issue_alert("real"))
+    network.clock_offset_s = 0
+    history.add_starting_alarm(network.issue_alert(), 0)
+    writer = asyncio.create_task(history.run_writer())
+    await wait_until(history.path.exists)
+    await cancel_task(writer)
+    async with open_siren(tmp_path) as siren:
+        siren.handle_undelivered_certificate(network.issue_alert(status="cancelled").certificate)
         assert siren._cancellation_count == 1
         await wait_until(lambda: not siren._tasks)
 
@@ -349,7 +369,7 @@ async def test_command_that_finished_after_a_kill_of_its_node_counts_as_sounded(
     await cancel_task(writer)
     await process.wait()
     await (history := SirenHistory(tmp_path)).load_deliveries()
-    assert history.deliveries
+    assert not history.is_interrupted(history.deliveries[0])
 
 
 async def test_cancellation_that_overtakes_a_slow_read_of_the_history_is_run(tmp_path):

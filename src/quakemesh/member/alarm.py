@@ -59,6 +59,10 @@ class Alarm:
         else:
             self._sounded_ids.update(dict.fromkeys(delivery.event_ids))
 
+    def record_possible_alarm(self, delivery: Delivery) -> None:
+        """Its warning is then cancelled as if it had sounded, but can still sound."""
+        self._possibly_sounded_ids.update(dict.fromkeys(delivery.event_ids))
+
     def select_action(self, delivery: Delivery) -> AlarmAction | None:
         alert, event_ids = delivery.certificate.alert, delivery.event_ids
         # A merge can join two warnings, of which only one has sounded.

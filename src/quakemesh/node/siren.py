@@ -167,9 +167,12 @@ class Siren:
         for stored in deliveries:
             self._restored_warnings.admit(stored.certificate.alert, now=-math.inf)
             delivery = self._assign_warning_id(stored)
-            self._alarm.record_action(stored)
-            self._alarm.record_action(delivery)
-            if delivery.certificate.alert.status == "cancelled":
+            is_cancellation = delivery.certificate.alert.status == "cancelled"
+            is_interrupted = self._history.is_interrupted(stored) and not is_cancellation
+            record = self._alarm.record_possible_alarm if is_interrupted else self._alarm.record_action
+            record(stored)
+            record(delivery)
+            if is_cancellation:
                 self._mark_cancelled(delivery)
             else:
                 self._activations.append(_Activation(stored, time.monotonic(), is_restored=True))
@@ -342,9 +345,8 @@ class Siren:
             self._history.add_delivery(delivery)
 
     def _is_siren_needed(self, cancellation: Delivery, received_time: float) -> bool:
-        """An alarm that may never have sounded defers only the cancellation of another such alarm."""
         has_sounded = any(map(self._alarm.has_sounded, cancellation.event_ids))
-        activations = (*self._activations, *(() if has_sounded else self._unrecorded_activations))
+        activations = (*self._activations, *self._unrecorded_activations)
         return any(self._needs_siren(item, cancellation, received_time, has_sounded) for item in activations)
 
     def _needs_siren(

@@ -69,9 +69,12 @@ class SirenHistory:
             stored = _Content(stored)
         if not self._has_command_run:
             self.failure = stored.failure
-        deliveries = _omit_interrupted_alarms(stored)
-        if stored.starting_processes:
-            self._has_changed.set()  # The next boot must not mistake a later exit for an interruption.
+        deliveries = stored.deliveries
+        for warning_id, (process_id, identity) in stored.starting_processes.items():
+            if identity is None or identity != _read_process_identity(process_id):
+                self._starting_processes.setdefault(warning_id, (process_id, None))
+            else:
+                self._has_changed.set()  # The next boot must not mistake a later exit for an interruption.
         self.deliveries = deque([*deliveries, *self.deliveries], _DELIVERY_COUNT_MAX)
         self._silent_event_ids = deque(
             [*stored.silent_event_ids, *self._silent_event_ids], _DELIVERY_COUNT_MAX
@@ -80,6 +83,10 @@ class SirenHistory:
             if (alert := delivery.certificate.alert).status != "cancelled":
                 self._last_alarm_time = alert.expiry_time - PICK_AGE_S_MAX
         self.on_loaded(deliveries)
+
+    def is_interrupted(self, delivery: Delivery) -> bool:
+        """Return whether the command of the stored `delivery` may have been killed before it sounded."""
+        return self._starting_processes.get(delivery.warning_id, (0, ""))[1] is None
 
     def may_omit_alarm(self, alert: Alert) -> bool:
         """Return whether an earlier boot may have sounded `alert` and left no record of that."""
@@ -117,6 +124,8 @@ class SirenHistory:
             await self._load_task
         while await self._has_changed.wait():
             self._has_changed.clear()
+            for warning_id in self._starting_processes.keys() - {item.warning_id for item in self.deliveries}:
+                del self._starting_processes[warning_id]
             silent_ids = list(self._silent_event_ids)
             content = msgspec.msgpack.encode(
                 _Content(list(self.deliveries), self.failure, silent_ids, self._starting_processes)
@@ -125,19 +134,6 @@ class SirenHistory:
                 await run_in_daemon_thread(partial(replace_file, self.path, content, mode=0o600))
             except OSError as error:
                 _logger.warning("cannot write %s: %s", self.path, error)
-
-
-def _omit_interrupted_alarms(stored: _Content) -> list[Delivery]:
-    interrupted_ids = {
-        warning_id
-        for warning_id, (process_id, identity) in stored.starting_processes.items()
-        if identity is None or identity != _read_process_identity(process_id)
-    }
-    return [
-        delivery
-        for delivery in stored.deliveries
-        if delivery.warning_id not in interrupted_ids or delivery.certificate.alert.status == "cancelled"
-    ]
 
 
 def _read_process_identity(process_id: int) -> str | None:
