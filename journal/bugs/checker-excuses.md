@@ -2,6 +2,7 @@
 
 **Found by:** an audit of the checks, and an independent review of the first repair (both by models). The reviewer read the source at
 f0a7e1c, and confirmed 18 of the 47 excuses of this file and [the operations campaign](operations-campaign-excuses.md).
+A second reviewer judged what remained at 6f48007, partly with doctored histories, and confirmed 24 of 39. The column "Review" has the latest verdict.
 
 **Symptom:** A lost pick, a false catalog event, a silent siren or an unwarned node could pass. The first repair also made two checks kinder.
 
@@ -18,7 +19,7 @@ The reviewer confirmed none of these.
 | Excuse | Now |
 |---|---|
 | Virtual runs hid each version that only revoked nodes received from every verdict. | Only linking ignores it, which the reviewer confirmed. A revoked node's receipt also is no departure of an alert, and postpones no merge. |
-| The go-live report excused a missed quake by any depth over 15 km. | Only depth over 70 km does, as [the wrong report](go-live-confirms-false-alerts.md) needs. |
+| The go-live report excused a missed quake by any depth over 15 km. | No depth does, so [a small deep quake counts as missed](go-live-confirms-false-alerts.md). |
 | A virtual node's picks were dropped for 5 s after its start. | For 0.5 s. New nodes of `--operations` start up to 1 s before a quake, not 5.5 s. |
 | A pick on a lost disk could be missing after its upload. | It must be catalogued if a receipt for the whole log followed it. |
 | The catalog could have one extra event for each quake without an alert, by count. | Each must match its own such quake within 3 s of origin time. |
@@ -56,17 +57,22 @@ The reviewer confirmed none of these.
 | Promise 5 counts dead nodes and only lasting partitions. | Confirmed | Picks can cross a shorter partition. Promise 2 checks all evidence. |
 | A member that cannot receive counts as offline. Gateways have no P arrival. | Confirmed | It completes no round trip, and they have no sensor. |
 | A second ID passes after the committee's majority was out of reach for 0.2 s, also through crashes or pauses. | Not confirmed | The others cannot tell this from a partition in which the majority has issued an ID, and promise 3 makes them alert ([proof](../../docs/consensus.md#when-a-second-id-is-unavoidable)). Nobody may be warned twice, and the IDs must be linked. **The excuse is wider than the proof:** it also passes an emergency ID that comes long after that loss. |
-| A version that arrives in its last 0.5 s need not sound, and a siren may start up to 0.5 s after the expiry. | Confirmed later; the second half was not reviewed | The node checks the expiry before it starts the command, which then needs time to run. A node that had 22 ms failed wrongly. |
-| A restarted receiver may name its warning after another ID of the quake. | Not confirmed | The name is local to a process. The siren verdict spans restarts. Virtual runs do not check this. |
-| A node or gateway with an outage is due after 4 s of contact, so one that returns in the last 4 s of an alert is excused. A subscriber gets 4 s more. | Not confirmed at 10 s | A node cannot notice the end of a dropout. It gets a digest every 2 s, and must then fetch and check the certificate. |
+| A version that arrives in its last 0.5 s need not sound, and a siren may start up to 0.5 s after the expiry. | The first is confirmed, the second not | The node checks the expiry before it starts the command, which then needs time to run. A node that had 22 ms failed wrongly. |
+| A restarted receiver may name its warning after another ID of the quake. | Not confirmed | The name is local to a process. The siren verdict spans restarts. **Gateways, subscribers and virtual runs are not checked for this.** |
+| A node or gateway with an outage is due after 4 s of contact, so one that returns in the last 4 s of an alert is excused. A subscriber gets 4 s more. | Confirmed | A node cannot notice the end of a dropout. It gets a digest every 2 s, and must then fetch and check the certificate. |
 | A member that cannot send need not act on an emergency alert. | Not confirmed | It cannot check that the majority is away. If it acted, four stolen keys would sound it. This is a tradeoff, not a proof. |
-| Only picks from 0.1 s before to 1 s after the true P wave qualify. | Not confirmed | A later one is not that wave's arrival within the tolerance of promise 2. An M4 must alert whatever was picked. |
-| Noise may be among the four picks, if three of the six are a quake's. | Not confirmed | Promise 2 asks for arrivals that are consistent with one wave, which is now checked with a common source. No node can know the cause of its pick. See below. |
+| Only picks from 0.1 s before to 1 s after the true P wave qualify. | Not confirmed | A later one is not that wave's arrival within the tolerance of promise 2. An M4 must alert whatever was picked, but **a quorum of only late picks is not timed.** |
+| Noise may be among the four picks, if three of the six are a quake's. | Confirmed | Promise 2 asks for arrivals that are consistent with one wave, which is now checked with a common source. No node can know the cause of its pick. The common source adds little: it rejected 9 of 150 random quorums in a square of 10 km, and none in one of 2 km. |
+| Nodes within a radius of 1 km are never timed, and need not alert under M5 or beyond 20 km. | Not confirmed | A bus triggers such a group too, and the brief forbids an alert for that. This is a tradeoff between two promises, which the guarantees list. |
+| The tests on real processes ignore `late_alert`, and a warning or siren that is overdue by up to 3 s. | Not confirmed | They share a loaded machine. `simulate`, the campaigns and all virtual runs fail these. A later siren fails the tests too, since the review. |
+| An ID that only revoked nodes received needs no link. | Confirmed | The network cannot link what it never saw. |
+| A cancellation on a receiver's side before its deadline excuses a warning that never starts. | Confirmed | A node that has the cancellation first must not sound. |
+| [Failed links and a partition together](history-omitted-a-split.md) count as a further partition. | Confirmed | No path is left. |
 | No verdict covers the S wave, or whether a version alarms. | Not confirmed | No network can beat the S wave above a shallow quake. **Both are only measured**, in `alarms.csv`. |
 | With `--lost-host`, that host's members are unchecked. | Not confirmed | Their records do not exist. The command warns, and no reported campaign uses it. |
 | Virtual runs have no log, catalog, subscriber or siren. | Not confirmed | **A gap in coverage.** Only the campaigns on real processes check those. |
-| The consensus invariants use the product's `is_same_quake`, and excuse killed members and resets. | Not confirmed | They only add to the history checker, which judges every delivered ID against the true quakes. |
-| Percentiles omit absent alerts, and a virtual seed without a qualifying pick passes. | Not confirmed | An absent alert fails its seed, and a side without a quorum is a valid test of promise 5. Each percentile states its count. |
+| The consensus invariants use the product's `is_same_quake`, and excuse killed members and resets. | Confirmed | They only add to the history checker, which judges every delivered ID against the true quakes. |
+| Percentiles omit absent alerts, and a virtual seed without a qualifying pick passes. | Confirmed | An absent alert fails its seed, and a side without a quorum is a valid test of promise 5. Each percentile states its count. |
 
 ## Tried
 

@@ -7,8 +7,10 @@ counted as missed.
 
 **Cause:** The type and the depth of a reference event were ignored.
 
-**Fix:** Only types of earthquake are read, and depth below the crust adds to the distance. For a missed quake, only depth beyond
-70 km does: the first fix also excused a felt quake at 65 km.
+**Fix:** Only types of earthquake are read, and depth below the crust adds to the distance of a quake that confirms an alert.
+
+**Open:** A small deep quake still counts as missed (`test_small_deep_quake_is_not_missed`, expected to fail). Adding the depth beyond 15 km, and then
+beyond 70 km, removed that, but the second also excused an M5.0 at 150 km. No data supports either limit, so the report errs toward a miss.
 
 **Cost:** None known.
 

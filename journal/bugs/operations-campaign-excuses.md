@@ -1,6 +1,6 @@
 # The operations campaign excused failures
 
-**Found by:** two reviewers of the checkers (models). The second read the source at f0a7e1c.
+**Found by:** three reviewers of the checkers (models). The verdicts are those of the last, at 6f48007.
 
 | Excuse | Now |
 |---|---|
@@ -24,8 +24,8 @@ These remain:
 | A moved node is two stations. | Confirmed | The checker has fixed positions. Its sirens are checked across the move. |
 | Quakes within 5 s of shadow mode are left out. | Confirmed | None is played then, so a change of mode during a quake is untested here. |
 | The picks of new, moved and released nodes need not count for 12.5 s. | Confirmed | A roster needs time to spread. |
-| A partition, or a catalog that no member reaches, restarts those 12.5 s, even for a node that has the roster. | Not confirmed | Its pick counts only if the holders of the roles have that roster too, and any node can become one. Of these nodes, only a new one is also excused from being warned. |
-| The last picks of a boot cannot show as unwritten unless an alert cites them. | Not confirmed | The unchanged node has no outside acknowledgement. `quakemesh simulate` checks that with a hook. |
+| A partition, or a catalog that no member reaches, restarts those 12.5 s, even for a node that has the roster. | Not confirmed | Its pick counts only if the holders of the roles have that roster too, and any node can become one. The checker does not observe who has it. Of these nodes, only a new one is also excused from being warned. |
+| The first and last picks of a boot cannot show as unwritten unless an alert cites them. | Not confirmed | The unchanged node has no outside acknowledgement. `quakemesh simulate` checks that with a hook. |
 | The roster poll is 5 s, links have no delay, and quakes are M4.1 to M4.4. | Not confirmed | **A gap in coverage.** The test machine's kernel lacks `netem`. The other campaigns have delay and other magnitudes, but not these commands. |
 
 **Test:** `tests/checker/test_operations_promises.py`, and `python -m benchmarks.operations`.

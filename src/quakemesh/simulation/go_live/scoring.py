@@ -19,10 +19,8 @@ FELT_ACCELERATION_M_S2 = 0.06
 _DETECTABLE_ACCELERATION_M_S2 = 0.001
 _VELOCITY_KM_S_MAX, _VELOCITY_KM_S_MIN = 8.0, 3.0
 _TIME_TOLERANCE_S = 3.0
-# The attenuation relation describes crustal quakes, so only the depth beyond a limit adds distance. A quake
-# below the crust can shake harder than that predicts, so only intermediate depths excuse a missing alert.
+# The attenuation relation describes crustal quakes, so only a greater depth adds distance.
 _CRUSTAL_DEPTH_KM_MAX = 15.0
-_SHALLOW_DEPTH_KM_MAX = 70.0
 
 
 class Comparison(NamedTuple):
@@ -59,7 +57,8 @@ def compare_events(record: NetworkRecord, quakes: Sequence[ReferenceQuake]) -> l
         Comparison(None, quake)
         for quake in remaining
         if record.start_time <= quake.origin_time <= record.end_time
-        and _predict_acceleration(stations, quake, _SHALLOW_DEPTH_KM_MAX) >= FELT_ACCELERATION_M_S2
+        # A deep quake can shake harder than that relation predicts, so depth excuses no missing alert.
+        and _predict_acceleration(stations, quake, ignored_depth_km=math.inf) >= FELT_ACCELERATION_M_S2
     )
     return sorted(comparisons, key=lambda comparison: comparison.origin_time)
 
