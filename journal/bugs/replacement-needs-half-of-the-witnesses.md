@@ -8,8 +8,8 @@ but cancellations failed.
 **Cause:** The rule that prevents a forked chain counts an offline witness against a replacement.
 
 **Fix:** Half of the witnesses now suffice, which covers that case. One failed member is also replaced without witnesses if the
-other four confirm the epoch. Every majority of the old epoch then has two members that learn of the successor, so one lost disk
-forks nothing. With 22 of 30 nodes off, three members that fail 70 s apart are all replaced.
+other four confirm the epoch. Every majority of the old epoch then has two members that are sent the successor, so one lost disk
+alone forks nothing. A confirmation can be 6 s old, so a member that fails in that time, or before it has stored the change, counts like a lost disk. With 22 of 30 nodes off, three members that fail 70 s apart are all replaced.
 
 **Cost:** If two of those four lose their disks, the other two and the new member are off, and over two thirds of the witnesses return
 without them, the chain forks. It converged within 10 s of their return in the test.
