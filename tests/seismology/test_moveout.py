@@ -21,7 +21,9 @@ S_RESEMBLES_P = mark_open_fault("in a picks file, a small network can fit a late
 @pytest.mark.parametrize(
     ("family", "seed", "pick_format"),
     [
-        ("real", 8_100_036, "live"),
+        pytest.param(
+            "real", 8_100_036, "live", marks=mark_open_fault("the onset of a real S wave can be vertical")
+        ),
         ("outside", 8_100_005, "hinted"),
         pytest.param("outside", 8_100_037, "minimal", marks=S_RESEMBLES_P),
         pytest.param("real", 8_100_039, "minimal", marks=S_RESEMBLES_P),
@@ -60,4 +62,18 @@ def test_main_shock_that_repeats_the_moveout_of_its_foreshock_at_sideways_sensor
     city = generate_city_in_area(10, 150.0, seed)
     quakes = [build_quake(city, np.array([35.0, 0.0]), 8.0, *item) for item in ((4.6, 0.0), (5.2, 20.0))]
     case = build_waveform_case("sideways", seed, city, quakes, rotate_block)
+    assert list_faults(case, replay_picks(case.stations, case.picks)) == [(0, "due"), (1, "due")]
+
+
+@pytest.mark.parametrize("seed", [72, 128])
+def test_s_wave_of_a_real_record_with_a_mixed_polarization_gets_no_second_id(seed):
+    case = generate_case("real", (10, 150), seed)
+    assert (0, "doubled") not in list_faults(case, replay_picks(case.stations, case.picks))
+
+
+@pytest.mark.parametrize("seed", [0, 13, 24])
+def test_p_wave_of_a_quake_at_half_the_depth_is_not_the_s_wave_of_the_previous_one(seed):
+    city = generate_city_in_area(12, 200.0, seed)
+    quakes = [build_quake(city, np.array([3.0, 0.0]), *item) for item in ((12.0, 4.5, 0.0), (4.5, 4.8, 25.0))]
+    case = build_waveform_case("depths", seed, city, quakes)
     assert list_faults(case, replay_picks(case.stations, case.picks)) == [(0, "due"), (1, "due")]

@@ -91,6 +91,7 @@ def explains_track(quake: KnownQuake, track: Track, live_site_count: int) -> boo
         or _may_be_coda(quake.wider_solution or solution, rupture_s, track, live_site_count)
         or any(_fits_phase(quake, rupture_s, track, error_s) for error_s in {0.0, track.clock_error_s})
         or _fits_certified_s_wave(quake, track)
+        or _has_s_moveout(quake, track)
         or _may_be_sensor_failure(solution, rupture_s, track)
     )
 
@@ -122,12 +123,14 @@ def is_horizontal_shaking(quake: KnownQuake, track: Track) -> bool:
     return is_shaking or _fits_regional_s_wave(quake, track)
 
 
-def has_s_moveout(quake: KnownQuake, track: Track) -> bool:
+def _has_s_moveout(quake: KnownQuake, track: Track) -> bool:
     """Return whether `track` crosses the sites along the P wave of `quake`, but clearly at the speed of S.
 
-    That needs neither a distance, which a small network underestimates, nor a polarization: the S wave of a
-    real record can begin vertically.
+    The S wave of a real record can have a mixed polarization. But the P wave of a quake at half the depth has
+    that moveout too, so no P wave from any source may fit `track` as well.
     """
+    if not track.wave.is_s_wave:
+        return False
     onset_time, has_pick = get_onset(quake.solution).time, track.site_has_pick
     times = track.site_times[has_pick]
     delays_s, misfits_s = fit_phase_lines(quake.site_arrivals[has_pick] - onset_time, times - onset_time)

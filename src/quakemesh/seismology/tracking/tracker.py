@@ -25,7 +25,6 @@ from quakemesh.seismology.tracking.refutation import Refutation
 from quakemesh.seismology.tracking.separation import (
     KnownQuake,
     explains_track,
-    has_s_moveout,
     is_horizontal_shaking,
     is_phase_or_coda,
     needs_own_warning,
@@ -203,7 +202,7 @@ class Tracker:
     def _absorbs_track(self, quake: KnownQuake, track: Track) -> bool:
         if needs_own_warning(quake, track):
             return False
-        if is_horizontal_shaking(quake, track) or has_s_moveout(quake, track):
+        if is_horizontal_shaking(quake, track):
             return True
         is_cancelled = any(
             event in self.cancelled_events
