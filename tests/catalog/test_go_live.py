@@ -111,7 +111,8 @@ async def test_alerts_are_scored_against_the_reference(sqlite_network, tmp_path)
 async def test_small_deep_quake_is_not_missed(sqlite_network, tmp_path):
     network, start_time = sqlite_network, time.time() - 9000
     picks = tuple(network.build_pick(0, start_time + delay_s) for delay_s in (2, 6000))
-    await network.upload_records(0, picks=picks)
+    certificate = network.build_certificate("quake", solution=replace(SOLUTION, origin_time=start_time))
+    await network.upload_records(0, certificates=(certificate,), picks=picks)
     quake = ReferenceQuake(start_time + 4000, SOLUTION.latitude + 0.018, SOLUTION.longitude, 150.0, 3.5)
     write_geojson(tmp_path / "usgs.json", [quake])
     _, rows = await run_report(network, range(12), "--reference", tmp_path / "usgs.json")
