@@ -70,9 +70,9 @@ def test_last_magnitude_of_a_large_quake_is_within_0_4():
     assert case.versions[-1][1].magnitude == pytest.approx(case.magnitude, abs=0.4)
 
 
-@mark_open_fault("thunder that triggers only a few further sites resembles a small quake")
-def test_false_alert_from_short_thunder_is_cancelled():
-    assert None not in cancellation.run_case("thunder", 1000, "citywide", True, 4)
+@mark_open_fault("noise that keeps triggering new sites is not refuted, since a quake may be among its picks")
+def test_false_alert_from_thunder_is_cancelled():
+    assert None not in cancellation.run_case("thunder", 1000, "citywide", True, 1)
 
 
 @mark_open_fault("in a small network, a few picks of noise can fit a wave by the deadline")

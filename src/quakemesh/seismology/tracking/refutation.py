@@ -14,7 +14,6 @@ from quakemesh.seismology.association.site_map import SiteMap
 from quakemesh.seismology.association.trigger_counts import NODE_NOISE_RATE_HZ
 from quakemesh.seismology.association.wave import compute_logistic
 from quakemesh.seismology.association.wave_search import select_evenly
-from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.tracking.track import Track
 from quakemesh.seismology.types import BoolArray
 
@@ -46,14 +45,6 @@ _LOG_ODDS_DECAY = 3.3
 _DECAY_DISTANCE_KM = 6.0
 _PICKING_RATIO_MAX = 0.35
 _MISSING_SITE_COUNT_MIN = 20
-
-# Along the ground, the sound of a high source is faster than in air.
-_SOUND_SPEED_KM_S_MAX = 0.6
-_SOUND_MARGIN_KM = 1.5
-_SOUND_SITE_COUNT_MIN = 10
-_SOUND_SITE_RATIO_MIN = 0.5
-_SOUND_SPREAD_S_MIN = 0.7
-_NOISE_SIGMA_COUNT = 3.0
 
 
 class Refutation:
@@ -117,32 +108,7 @@ class Refutation:
             and not self._has_second_arrival()
         ):
             return True
-        if self._has_spread_like_sound(now):
-            return True
         return bool(statistics.median(peaks) < _STRONG_PEAK_M_S2) and self._has_stopped(now)
-
-    def _has_spread_like_sound(self, now: float) -> bool:
-        """Return whether nearby sites keep triggering after the S wave, and distant ones only by chance.
-
-        A quake among those picks would also trigger the sites that sound cannot have reached.
-        """
-        sites, picks, track = self._sites, self._picks, self._track
-        start_time, times = track.onset.time - _PICK_DELAY_S_MAX, np.full(sites.site_count, np.inf)
-        np.minimum.at(times, picks.sites, np.where(picks.times > start_time, picks.times, np.inf))
-        center = compute_median(sites.positions[:2, track.site_has_pick])
-        distances_km = np.hypot(*(sites.positions[:2] - center[:, None]))
-        radius_km = 2 * compute_median(distances_km[track.site_has_pick]).item() + _SOUND_MARGIN_KM
-        is_distant = distances_km > radius_km + _SOUND_SPEED_KM_S_MAX * (np.minimum(times, now) - start_time)
-        has_pick, s_times = np.isfinite(times), track.wave.predict_phases(sites.positions)[1]
-        later_times = times[has_pick & ~is_distant & (times > s_times + _PICK_DELAY_S_MAX)]
-        is_witness = is_distant & self._has_stayed_live & (s_times + _PICK_DELAY_S_MAX < now)
-        noise_count = NODE_NOISE_RATE_HZ * (now - start_time) * sites.node_counts[sites.is_live].sum()
-        return bool(
-            len(later_times) >= max(_SOUND_SITE_COUNT_MIN, _SOUND_SITE_RATIO_MIN * track.solution.site_count)
-            and later_times.std() > _SOUND_SPREAD_S_MIN
-            and (is_witness & ~has_pick).sum() >= max(_MISSING_SITE_COUNT_MIN, has_pick.sum())
-            and (is_distant & has_pick).sum() < noise_count + _NOISE_SIGMA_COUNT * math.sqrt(noise_count)
-        )
 
     def _has_second_arrival(self) -> bool:
         picks, track = self._picks, self._track
