@@ -6,9 +6,10 @@
 - **Causes:** in 20956, a burst within one footprint and the first two true picks made a quorum, which was cited at once. In 25939 the detection had
   three true picks, but one was over 15 km from the quorum, and so was left out. In 87911 the model accepts the bus with one or two true picks, once the
   threshold has fallen with the age of the bus.
-- **Fix:** if all picks but the last two can be one burst, the associator waits for a further pick, until the first quorum is 0.9 s old. That cannot make
-  an alert late. A distant pick corroborates if no nearer one is left, and [low frequencies are preferred](burst-during-the-wave-supplies-evidence.md).
-- **Cost:** 2 ms of mean latency without a burst. In a sparse network, single alerts wait up to about 0.6 s longer.
+- **Fix:** if all picks but the last two can be one burst, the associator waits for a further pick, until the first quorum is 0.9 s old. That leaves
+  0.6 s for the committee. A distant pick corroborates if no nearer one is left, and [low frequencies are preferred](burst-during-the-wave-supplies-evidence.md).
+- **Cost:** 2 ms of mean latency without a burst. A reviewing tester (a model) measured a cut-off group of four nodes, for which no further pick
+  comes: its alerts took 0.63 to 1.18 s instead of 0.56 to 0.81 s.
 - **Test:** `tests/seismology/test_evidence.py`, and both seeds in `tests/mesh/regression_seeds.txt`. 87911 is an expected failure in
   `tests/mesh/test_failing_seeds.py`.
 
@@ -22,6 +23,9 @@ detections: 24,783 with a burst, and 10,276 without, 3,778 of them from real rec
 | Wait if just one of the two picks is beyond the footprint | 115 | 452 | 64, 9 |
 | And after a pause that is long for the rate of the earlier picks, as in 87911 | 115 | 452 | 67, 9 |
 | The same, whatever the age of the quorum | 115 | 451 | 68, 12 |
+
+Half of the cases with a burst were drawn after a first version of the rule was fixed: there it gave 60 instead of 93, with one more quake late, which the kept rule repairs.
+On the unseen seeds of the benchmark itself, whose bursts begin 0.5 to 2.5 s ahead, **the gain is small: 32 instead of 34 of 9,170.**
 
 Two further attempts at 87911 changed the decision, on the 2,328 of 12,436 cases with a burst that have a pause. Before them, 34 cited under three true picks
 and 33 were late.

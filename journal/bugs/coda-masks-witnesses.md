@@ -14,3 +14,7 @@
 | Before | 357 | 135 | 0 | 11 |
 | Always ignoring the masked sites | 353 | 138 | 1 | 12 |
 | Only after a refusal, in any district | 341 | 134 | 1 | 13 |
+| **The same, among up to 500 sites** | 340 | 134 | 1 | 13 |
+
+These seeds were not used for tuning, but the second variant was chosen after the first had failed on them. The last two rows also have
+[the comparison of moveouts](s-wave-taken-for-p.md). In the last, two quakes that had been on time were late, and none was missed.

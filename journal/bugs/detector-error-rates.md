@@ -4,6 +4,45 @@
 - **Symptom:** noise or ten stolen keys can alert a small network, a P wave that triggers few sensors is late, and thunder is seldom cancelled. A
   rupture that starts weakly alarms late, a moderate one can alarm too widely, and the last magnitude of a large one is low.
   Ten keys that each send a random pick every 2 s alerted 40 nodes in 3 of 16 runs.
-- **Tried:** [three changes to the magnitude](late-and-needless-alarms.md), and no new repair of the rest. Earlier attempts are in [decision-refit](../decision-refit.md), [alarm-rule](../alarm-rule.md) and
+- **Tried:** [three changes to the magnitude](late-and-needless-alarms.md), [cancelling thunder](thunder-is-not-cancelled.md), and the changes below. Earlier attempts are in [decision-refit](../decision-refit.md), [alarm-rule](../alarm-rule.md) and
   [magnitude](../magnitude.md).
 - **Test:** `tests/seismology/test_open_faults.py`, as expected failures.
+
+## Ten keys that send random picks
+
+The forged records of the benchmark contradict themselves, so dropping such records looks like a repair. It is none, since a thief can choose the values.
+Each cell counts false alerts in 64 runs at 40 nodes, with 0.5 picks a second for each key. Neither change was adopted.
+
+| Change | The benchmark's values | Values of a quake |
+|---|--:|--:|
+| None | 10 | 37 |
+| Drop a record whose recent or first amplitude exceeds its peak, or that lasts over 30 s | 1 | 37 |
+| Wait beyond the deadline while any two nodes have repeated a pick | 1 | 25 |
+
+The second lets [two noisy nodes suspend alerts](noisy-nodes-suspend-alerts.md) again. And ten keys can always send the first picks of a real quake once. In a sparse
+network its alert is due before an eleventh node is reached, so no rule can refuse the one and keep the deadline for the other.
+
+## The last magnitude
+
+A linear correction of the last version was fitted to 617 cases of the training split, from the records' duration and frequency, the path length and the estimate
+itself. Each cell has the RMS error and the share within 0.4 on the test split. Every variant worsens one family, so none was adopted.
+
+| Correction | 189 `real` | 60 `inside` | 57 `outside` |
+|---|---|---|---|
+| None | 0.56, 41% | 0.55, 55% | 0.81, 52% |
+| Duration, path and estimate | 0.58, 43% | 0.35, 76% | 0.55, 64% |
+| With the frequency too | 0.65, 47% | 0.32, 76% | 0.48, 70% |
+| Duration and path, with nine times the weight on real records | 0.53, 39% | 0.45, 66% | 0.80, 31% |
+| The time until the decay, with that weight | 0.60, 49% | 0.51, 53% | 0.73, 54% |
+
+## Two quakes in a city
+
+Of 40 pairs 3 s and 15 km apart under 6,000 nodes, 27 second quakes were timely, 11 late and 2 missed. In 12 of those 13, the second wave was confirmed in time but taken
+for a part of the first quake: at M5.5 ± 0.7, that rupture can last 4 to 9 s and reach the second source. Allowing one standard deviation between the epicenters instead of three made
+30 timely and left both misses. It gave none of 440 single quakes a second ID, of which only 40 had over 300 nodes. It was not adopted, since it was tested neither on
+new seeds nor with long ruptures under a whole city, for which that tolerance exists.
+
+## A takeover during a swarm
+
+18 of 300 takeovers miss the second quake, with or without the changes for masked sites and moveouts. In 12 the first quake absorbs it as coda, and in 6 the model refuses its
+decayed records. No further repair was tried.

@@ -10,7 +10,7 @@
 - **Tried:** no ratio of distances alone fixes both this and [a regional quake](regional-s-wave-gets-a-second-id.md). The first fix took a late wave for P
   if it had 0.85 of the first P wave's frequency. A reviewing tester (a model) varied the frequencies, which the tests had fixed: it hid 17 of 150 local
   main shocks, and doubled 33 of 200 regional quakes. That tester's two cases now pass on real nodes, in 2 of 2 runs each.
-- **Open:** sensors on their side, as below. Within 15 s, a horizontal P wave shares the foreshock's ID and raises its alert.
+- **Open:** sensors on their side: 15 of 150 new pairs, after [a comparison of the moveouts](s-wave-taken-for-p.md) that the table below predates. Within 15 s, a horizontal P wave shares the foreshock's ID and raises its alert.
 - **Test:** `tests/seismology/test_regional_s_delay.py`. The sideways case is an expected failure in `test_open_faults.py`.
 
 | Main shocks 15 to 36 s after a foreshock, 150 new seeds each | Late or missed before | Now |

@@ -43,3 +43,28 @@ The test used 100 seeds of each case set from 1001000, and 130 from 1002000.
 | Of both, late | 1,738 | 105 | **130** |
 
 A second run on these seeds, after further changes to the tracker (5088aa0), differed only in having 334 missed and 134 late.
+
+## Each second quake
+
+The same 1,738 second quakes, by their result with 934d247 (rows). Each cell has the count with f0a7e1c, and then with the later changes for
+[masked sites](coda-masks-witnesses.md) and [moveouts](s-wave-taken-for-p.md) (295e778).
+
+| With 934d247 | On time | Late | Missed |
+|---|--:|--:|--:|
+| On time | | **13, 12** | **8, 9** |
+| Late | 16, 19 | | 2, 4 |
+| Missed | 68, 88 | 34, 31 | |
+
+The late ones rose mainly because missed quakes became late. In total, 320 are now missed and 125 late, against 426 and 105.
+**But 21 that were on time are late or missed, as before those changes.** With f0a7e1c, the coda weights refused 13 of the 21, and the first quake absorbed the other 8.
+
+Giving the quiet weights more say only trades those for noise. On 330 of these seeds and 270 of the `swarm`, `sequence` and `pair` families:
+
+| The quiet weights count | Second quakes better | Worse | More false events |
+|---|--:|--:|--:|
+| For 30% of the difference, if they are higher | 9 | 3 | 12 |
+| In full, if the earlier peak is under about twice the new one | 7 | 1 | 26 |
+| In full, if the new peak exceeds the coda by 0.2 m/s² | 5 | 1 | 10 |
+
+`test_open_faults.py` has five second quakes that 934d247 handled better: `aftershock` 8200012 and 7700012, `pair` 8200014 and 7800008, and `sequence` 7700106.
+The coda weights refuse or delay four, with log odds 6 to 10 below the quiet ones. They confirm the last one sooner, as a diffuse wave, which the first quake then absorbs.

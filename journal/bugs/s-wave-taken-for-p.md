@@ -11,7 +11,7 @@
   the slope counts as S only for a wave whose own best fit is an S wave. Of 600 such pairs (live, as files and with sideways sensors), none is missed because of
   this rule. Merely excluding vertical waves missed 5. That wider rule also spared 5 of 200 regional quakes a second ID, and `real` 8100036.
 - **Cost:** in a picks file, a later part of a long rupture can pass as a repeated P wave: 3 more second IDs in 800 single quakes on the tuning seeds,
-  and none on the others.
+  and 1 in 450 on the others.
 - **Tried:** without the limits on the residual and the sites, 15 of 550 single quakes in files got a second ID, against 4. Applying the rule for the distance to
   live picks hid a quake of a swarm, whose predecessor lost its S picks.
 - **Open:** where the P wave crosses the network too quickly for the slopes to differ: `outside` 8100037 and `real` 8100039 as picks files, and
@@ -25,4 +25,4 @@
 | Picks files, missed: 150 second quakes at the same hypocenter, 8 to 20 s later, with weak S waves | 114 | 21 |
 | Their magnitudes over 1 too high | 17 | 1 |
 | Picks files, missed and late: 485 quakes of `swarm` | 38, 48 | 35, 43 |
-| Picks files, second IDs: 450 single quakes | 11 | 11 |
+| Picks files, second IDs: 450 single quakes | 11 | 12 |
