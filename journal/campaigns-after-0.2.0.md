@@ -1,0 +1,59 @@
+# The campaigns with the stricter checker
+
+The real-process campaign had not run since release 0.2.0. These are all runs of both campaigns, with the [stricter checker](bugs/checker-excuses.md).
+They shared 5 cores of a 32-core AMD EPYC machine, whose load average was between 25 and 115. The code changed between the runs, so **no row is a whole
+campaign of the final commit.**
+
+## Real processes, `--seed 26001`
+
+| Code | Nodes | Beside it | Passed | Failures, by the number of cases |
+|---|--:|---|---|---|
+| f0a7e1c | 100 | A second job, two operations trials, virtual seeds | 2 of 2 | Stopped with those trials after 5 minutes, because members waited up to 3.7 s for a core |
+| c391c97, with a draft of the checker | 100 | A second job, an operations trial, tests | 23 of 46 | Late siren 22, late alert 5, late warning 5, unwarned node 1, expired siren 1 |
+| 22846d7 | 100 | The same | 9 of 27 | Late siren 16, slow or late warning 5, repeated siren 2; one case with expired receipts and silent sirens; unwarned node 1 |
+| 65d0321 | 90 | A second job, tests | 88 of 93 | Late alert 4 (1.6 to 1.9 s; one also had a slow warning), silent siren 1 |
+| 0d6b5fd | 90 | Nothing | 5 of 6 | `weak-boards/partition`: an alert after 1.71 s |
+
+The three middle rows cover all 149 cases. The fourth has the 76 that had not run, and repeats the 17 that had failed with more than a late siren. The last
+repeats the five failures of the fourth, and adds `disk/wiped`. No run lost or doubled a pick, had a false alert or left an ID unlinked. The check of
+uploaded picks on a lost disk worked only in the last run.
+
+From 20 members a core, the simulator runs ordinary nodes at the lowest priority. With 100 nodes on 5 shared cores they starved, which is why the later rows have 90.
+
+| Failure | Cause |
+|---|---|
+| `weak-boards/partition`, 1.83 s and then 1.71 s on free cores | **Open, and not traced.** Role holders have a tenth of a core in a fresh partition. It has no test, because it runs in real time. |
+| `committee-3/pause-45s-before`: 73 nodes were warned after 6 to 20 s, and one never | Starved nodes waited long before they acted on an emergency certificate. The mesh has shortened that wait. The case passed with 90 nodes, before that change. |
+| `aggregator-3/pause-45s-after`: a siren started after 46 s | The node was paused 0.18 s after its receipt, apparently between its check of the expiry and the start of the command. It cannot exclude that. |
+| `disk/old`, `disk/killed-while-writing`: five nodes sounded twice | In the four that were examined, the disk was copied or the node killed 0.54 to 0.6 s after the siren, evidently before its record was complete. |
+| `pick-age/heal-31s`: three receipts at 30.6 s, and four silent sirens | Probably starved nodes. None of them sounded after the expiry. |
+| `cancellation/during-updates`: two unwarned nodes. `pick-age/resume-29s`: a silent siren | The checker was wrong: a cancellation overtook the alert, and a version had 22 ms left. |
+
+## Operations
+
+| Code | Trial | Result |
+|---|---|---|
+| c391c97, one trial at a time beside two jobs of the above | `upgrade` from 0.1.0, seed 8406 | **3 of 34 quakes missed**, and an alert after 1.60 s |
+| | `upgrade` from 0.2.0, seed 8406 | Passed |
+| | `long-partition`, seed 8406 | **One side gave no alert for 1 of 42 quakes**, and one after 4.5 s |
+| | `mixed` and `move-witness`, seed 8406 | Failed wrongly: a warning from before a move did not count |
+| | The seven other named cases | Passed |
+| 3b62398, three trials at a time, and tests for the first 8 minutes | `mixed`, seed 8406 | Four alerts after 1.5 to 2.2 s |
+| | `mixed`, seed 8408 | An alert after 1.62 s, three slow warnings and a siren after 1.1 s |
+| | `upgrade` from 0.1.0, seed 8408 | An alert after 1.56 s; no missed quake |
+| | `mixed` 8407, `upgrade` from 0.2.0 8407, `long-partition` 8408, `move-witness` 8406 | Passed |
+
+- The three missed quakes came while all three associators still ran 0.1.0, the first before any node was upgraded. So that release's detector missed them.
+- The side without an alert had 11 nodes, of which exactly four picked the M4.15 in the coda of the previous quake. This is open.
+- Around the late alerts of the second group, a member waited 1.2 to 3.1 s for a core within 4 s. They were not repeated on free cores.
+- An earlier run of `mixed` with seed 8406 had missed a quake. Neither run here did, and the cause is unknown: the seed does not fix the keys, and so the roles.
+
+## Virtual time
+
+Of the first 100 seeds from 3,000,000,000 with 30 or 80 nodes, five failed when that range was added: 3000000019, 3000000105, 3000000106, 3000000113 and 3000000125.
+All five have wrong clocks, and in the last four, 25 or 40% of the nodes are off by an hour or a day. `tests/mesh/failing_seeds.txt` lists those that still fail.
+
+## A storm
+
+`examples/city-storm.toml` with `share = 0.21` in place of `count = 8000`, at 3b62398 with `--nodes 500 --nodes-per-process 50 --site-delay 0.2 --seed 26002`, passed in 85 s.
+The alert left after 0.33 s, and all 2,243 picks were catalogued.
