@@ -18,6 +18,8 @@
   not recorded, as another tester (a model) showed. The node cannot tell that from a missed quake, so it waits as long as its neighbors that sounded.
 - **Open:** A false alarm that a failed disk did not record stays on for the whole `timeout_s` of an earlier real alarm, not for 30 s. The node's files are those of
   a missed alert, whose cancellation must not stop the real alarm. That test is expected to fail.
+- **Also open,** found by a tester (a model): at boot, a recorded drill's cancellation can arrive before a real alarm that a failed disk did not record, and
+  stops it. Not yet tried: giving it the same 2 s wait. Its test is expected to fail.
 - **Rejected:** A mark for a clean stop. A read-only disk keeps an old mark through a boot that sounds.
 - **Cost:** A larger history file. A node that was off or restarted during an alert runs `cancel_command` once if that is cancelled, even
   if it never sounded.

@@ -345,6 +345,16 @@ async def test_real_alarm_that_may_have_sounded_defers_the_cancellation_of_a_dri
         assert not siren._cancellation_count
 
 
+@pytest.mark.xfail(reason="it does not wait for the other past alerts", strict=True, raises=AssertionError)
+async def test_recorded_drills_cancellation_at_boot_does_not_stop_an_unrecorded_real_alarm(tmp_path):
+    network = Network()
+    await sound_and_stop(tmp_path, network.issue_alert(drill=True))
+    async with open_siren(tmp_path) as siren:
+        for fields in ({"drill": True, "status": "cancelled"}, {"event_id": "real"}):
+            siren.handle_undelivered_certificate(network.issue_alert(**fields).certificate)
+        assert not siren._cancellation_count
+
+
 async def test_interrupted_false_alarm_has_taken_the_siren_over_from_a_real_one(tmp_path):
     network, history = Network(), SirenHistory(tmp_path)
     network.clock_offset_s = -90
