@@ -12,6 +12,6 @@
   82 to 29 of 462. Many of those IDs come only with the S wave, so late ones rose from 13 to 45. Three magnitudes are over 1 too high, as before.
 - **Cost:** of 1,150 single quakes in picks files, 27 have a second ID, against 24 if picks without polarization never count as S.
 - **Tried:** letting any rupture that has not decayed in 6 s last indefinitely raised the misses from 28 to 73. Untried: storing the polarization.
-- **Open:** a quake within about 5 s of a nearby one, or after one whose S wave few nodes picked. Sites that a coda keeps from picking count as silent,
-  which can delay a weak quake.
+- **Open:** a quake within about 5 s of a nearby one, or after one whose S wave few nodes picked. A shared ID can overstate the magnitude: a reviewing
+  tester (a model) saw an M3.4 that followed an M2.6 by 4 s published as M5.3 to M5.7 for 6 s. [Masked sites](coda-masks-witnesses.md) can still delay a weak quake.
 - **Test:** `tests/seismology/test_identity.py`, with expected failures there and in `test_open_faults.py`.

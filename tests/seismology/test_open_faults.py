@@ -168,3 +168,9 @@ def test_second_of_two_crossing_quakes_in_a_city_gets_its_own_id_in_time():
 )
 def test_second_quake_in_a_coda_gets_its_own_id_in_time(family, node_counts, seed):
     assert identity.run_seed(family, node_counts, seed)[1] == [(0, "due"), (1, "due")]
+
+
+@mark_open_fault("without the sites that a coda masks, too few witnesses are left to refute a burst")
+def test_burst_in_a_coda_that_masks_its_witnesses_is_no_second_quake():
+    outcomes = run_seed(DEFAULT_SETTINGS, "overlaps", 1010163)
+    assert all(item.latency_s is None for item in outcomes if item.is_noise)
