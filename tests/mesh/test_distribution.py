@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from quakemesh.protocol.messages import Announcement, Role
+from quakemesh.protocol.messages import Announcement, Ping, Role
 from quakemesh.simulation.scenario import KillFault, OfflineFault
 from support.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
 from support.mesh.impostor import Impostor, Signers, StolenKeys
@@ -178,3 +178,23 @@ def test_restarted_node_catches_up_before_it_delivers_a_delayed_version():
     cluster.hosts[node].receive_datagram(first.payload, cluster.roster.get_address(aggregator))
     cluster.run_for(0.3)
     assert cluster.list_receipts(node)[len(earlier_versions) + 1].alert.version >= last_version
+
+
+def test_announcement_for_a_returning_suspect_outlives_the_timeout_of_its_predecessor():
+    cluster = ScriptedCluster(quakes=(), links=LOSSLESS_LINKS)
+    sender, peer = cluster.ordinary_nodes[0], Impostor(cluster, cluster.ordinary_nodes[1])
+    peer.unacknowledged_types = (object,)
+    cluster.run_until(5)
+    announcements = [
+        Announcement(Role.MEMBER, sign_as_committee(cluster, Signers(cluster).forge_alert(revision=revision)))
+        for revision in (1, 2, 3)
+    ]
+    # The first makes `peer` a suspect. The third waits behind the second, which is no longer retransmitted.
+    for announcement, delay_s in zip(announcements, (1.0, 0.15, 0.5), strict=True):
+        cluster.get_node(sender)._channel.send_reliably(peer.member, "key", announcement)
+        cluster.hosts[sender].apply_input(lambda node, now: node.run_timers(now))
+        peer.send_message([sender], Ping())
+        for _ in range(round(delay_s / 0.01)):
+            cluster.run_for(0.01)
+            cluster.hosts[sender].apply_input(lambda node, now: node.run_timers(now))
+    assert announcements[-1] in peer.received_messages

@@ -264,12 +264,20 @@ class Channel:
             return
         miss_count = self._detector.record_miss(peer, sent_time, Ping in self._pending[peer])
         if miss_count == ATTEMPT_COUNT:
-            del self._pending[peer]
+            self._discard_pending(peer)
         else:
             for transmission in missed:
                 self._retransmit(peer, transmission)
         if miss_count:
             self.on_missed(peer, miss_count)
+
+    def _discard_pending(self, peer: int) -> None:
+        """A peer that has just returned may have asked for a certificate that has not been sent even once."""
+        transmissions = self._pending.pop(peer).values()
+        if self._detector.get_silence_s(peer) < self._detector.get_timeout_s(peer):
+            for transmission in transmissions:
+                if isinstance(transmission.successor, Announcement):
+                    self.send_reliably(peer, transmission.key, transmission.successor)
 
     def _is_one_of_many(self, peer: int) -> bool:
         """Return whether a wrong suspicion of `peer` would cost less than the retransmissions to all such."""
