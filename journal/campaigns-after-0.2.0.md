@@ -42,11 +42,12 @@ From 20 members a core, the simulator runs ordinary nodes at the lowest priority
 | | `mixed`, seed 8408 | An alert after 1.62 s, three slow warnings and a siren after 1.1 s |
 | | `upgrade` from 0.1.0, seed 8408 | An alert after 1.56 s; no missed quake |
 | | `mixed` 8407, `upgrade` from 0.2.0 8407, `long-partition` 8408, `move-witness` 8406 | Passed |
+| 0d6b5fd, alone | `mixed`, seed 8406 | Passed: 51 quakes, and the slowest alert after 1.33 s. The totals in the docs omit this trial. |
 
 - The three missed quakes came while all three associators still ran 0.1.0, the first before any node was upgraded. So that release's detector missed them.
 - The side without an alert had 11 nodes, of which exactly four picked the M4.15 in the coda of the previous quake. This is open.
-- Around the late alerts of the second group, a member waited 1.2 to 3.1 s for a core within 4 s. They were not repeated on free cores.
-- An earlier run of `mixed` with seed 8406 had missed a quake. Neither run here did, and the cause is unknown: the seed does not fix the keys, and so the roles.
+- Around the late alerts of the second group, a member waited 1.2 to 3.1 s for a core within 4 s. Only `mixed` 8406 was repeated on free cores.
+- An earlier run of `mixed` with seed 8406 had missed a quake. None of the three runs here did, and the cause is unknown: the seed does not fix the keys, and so the roles.
 
 ## Virtual time
 
