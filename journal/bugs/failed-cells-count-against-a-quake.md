@@ -7,6 +7,7 @@
 - **Fix:** Every 20 s, an associator searches each cell from which it has heard nothing for 40 s. In 24 virtual runs of that network, half with an
   outage, 3 quakes were missed and 2 late before. Afterwards the slowest took 0.49 s. The tester's real-process run passed, once with and once without the outage.
 - **Tried:** An isolated node probes its last peers in turn with random ones. By itself it still missed 4 of 24, and with the fix it gained nothing.
-- **Still open:** If nearly all cells fail within a minute before a quake, and the associators survive, these do not know it yet.
+- **Not reproduced:** Associators do not yet know of cells that failed within the last minute. With the 1,700 nodes killed 3 s before the quake, all 6 runs
+  still alerted within 1.13 s of the first P wave. Before the fix, about 1 quake in 8 was missed, so 6 runs do not rule that out.
 - **Cost:** One search for each failed cell and associator. A standby associator probes the aggregators that do not address it once a minute.
 - **Test:** `tests/mesh/test_mostly_offline.py`.
