@@ -13,7 +13,8 @@ than the alert's, which also covers a second quake without an alert.
 
 **Cost:** An alert whose uncertainty is too small keeps its hypocenter.
 
-**Open:** If neither quake alerted, nothing marks the second wave. In 8 generated pairs 8 to 24 s apart, 6 were listed as one quake, 2 of them about
-40 km off. An uncertified quake beside a certified one is usually missed too. The picks that a node saves would need its phase hint.
+**Without alerts:** If neither quake alerted, nothing marks the second wave. In 8 generated pairs 8 to 24 s apart, 6 were listed as one quake, 2 of them about
+40 km off. An uncertified quake beside a certified one was usually missed too. The detector's later test of a wave's moveout fixed the first case: 12 of 12 pairs
+(four networks; 8, 15 and 24 s apart) are now listed as two quakes, within 6 km.
 
-**Test:** `tests/catalog/review/test_quake_pairs.py`, whose last test is expected to fail.
+**Test:** `tests/catalog/review/test_quake_pairs.py`

@@ -419,6 +419,17 @@ async def test_deferred_cancellation_runs_after_the_timeout_of_the_real_alarm(tm
     assert time.monotonic() - start_time >= 2
 
 
+@pytest.mark.xfail(reason="a past cancellation counts as just issued", strict=True, raises=AssertionError)
+async def test_restart_does_not_extend_the_wait_for_an_earlier_alarm(tmp_path):
+    network = Network()
+    network.clock_offset_s = -90
+    await sound_and_stop(tmp_path, network.issue_alert("real"), network.issue_alert(drill=True))
+    async with open_siren(tmp_path, timeout_s=60) as siren:
+        cancellation = network.issue_alert(drill=True, status="cancelled")
+        siren.handle_undelivered_certificate(cancellation.certificate)
+        assert not siren._is_siren_needed(cancellation, time.monotonic())
+
+
 async def test_alert_that_expires_before_the_task_runs_does_not_sound(tmp_path):
     async with open_siren(tmp_path) as siren:
         siren.handle_delivery(Network().issue_alert(age_s=29.8))

@@ -52,6 +52,5 @@ def test_less_certain_review_does_not_replace_the_alerts_hypocenter(tmp_path):
     assert error_km < 15
 
 
-@pytest.mark.xfail(reason="a stored pick has no phase hint", strict=True, raises=AssertionError)
 def test_pair_without_any_alert_is_listed_and_located(tmp_path):
     assert [error_km < 15 for _, error_km in review_pair(tmp_path, 0, 15, ())] == [True, True]

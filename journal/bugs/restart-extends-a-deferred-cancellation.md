@@ -1,0 +1,13 @@
+# A restart began a cancellation's wait again (open)
+
+**Found by:** a tester of the siren's repairs (a model).
+
+**Symptom:** With `timeout_s = 90`, a drill was cancelled 20 s after a real alarm. Five nodes stopped their latched
+sirens at 90 s, and two that had restarted at 151 and 171 s (2 of 2 runs).
+
+**Cause:** A restored alarm is dated from the cancellation's receipt, as if that had just been issued.
+
+**Not yet tried:** Subtracting the cancellation's age once the peers have checked the clock. Before that, a board
+without a clock battery could stop a real alarm early.
+
+**Test:** `test_restart_does_not_extend_the_wait_for_an_earlier_alarm`, expected to fail
