@@ -7,3 +7,7 @@
 - **Fix:** At a timeout, a waiting announcement is still sent if the peer has been heard within that timeout.
 - **Cost:** One more transmission and its retries to such a peer.
 - **Test:** `test_announcement_for_a_returning_suspect_outlives_the_timeout_of_its_predecessor`, and that seed.
+
+**Cost:** A reviewer (a model) found that no probe is sent while a requeued announcement is awaited. In virtual time,
+with about 15 announcements a second on a path that dropped only those, a peer stayed suspected for 4.2 and 4.4 s
+instead of about 1 s, in 2 of 3 seeds. Realistic rates were not tested.
