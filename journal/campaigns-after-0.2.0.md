@@ -49,6 +49,19 @@ From 20 members a core, the simulator runs ordinary nodes at the lowest priority
 - Around the late alerts of the second group, a member waited 1.2 to 3.1 s for a core within 4 s. Only `mixed` 8406 was repeated on free cores.
 - An earlier run of `mixed` with seed 8406 had missed a quake. None of the three runs here did, and the cause is unknown: the seed does not fix the keys, and so the roles.
 
+### The whole campaign on one commit
+
+At 4009c3f, `--seed 9406 --jobs 18` with release 0.2.0 as the previous one, and the `upgrade` from 0.1.0 beside it, on 32 cores without other work
+(load about 24 to 30). 11 of 18 trials passed, and the upgrade from 0.1.0 failed. None of the failures is traced yet.
+
+| Trial | Failure |
+|---|---|
+| `reset-lost-committee`, `restart-before-switch`, `mixed` 9406 and 9410 | One alert each, after 1.56, 2.10, 1.85 and 1.64 s |
+| `long-partition` | Four late alerts, the slowest after 7.38 s |
+| `mixed` 9412 | An M4.3 had no alert. Eight `invented_evidence` violations; the first cites a pick that node-17 made 6 s after its revocation began, during a partition, so the history may lack it. |
+| `mixed` 9413 | One siren started 37.5 s after its node had received the alert, 0.1 s before that node logged the later versions together, as it would after a pause. |
+| `upgrade` from 0.1.0 | 2 of 34 quakes missed, and an alert after 1.52 s |
+
 ## Virtual time
 
 Of the first 100 seeds from 3,000,000,000 with 30 or 80 nodes, five failed when that range was added: 3000000019, 3000000105, 3000000106, 3000000113 and 3000000125.

@@ -1,0 +1,11 @@
+# Late alerts, a missed quake and a stale siren in the operations campaign (open)
+
+**Found by:** the operations campaign, `--seed 9406` at 4009c3f.
+
+**Symptom:** Eight alerts were late, one quake was missed, one siren started 37.5 s after its alert arrived, and one
+trial's certificates cite picks that the record lacks. [The campaign's journal](../campaigns-after-0.2.0.md) lists the
+trials.
+
+**Cause:** Not traced. The siren's node may have been paused between the check of the expiry and the command's start.
+
+**Test:** None yet besides the campaign, whose seed does not fix the keys or the timing.
