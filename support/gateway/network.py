@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import aiohttp
@@ -132,7 +133,7 @@ class Gateway(Source, Observer):
 
     async def wait_for_storage(self, text, sent_count):
         """Wait until `history_file` contains `text`, and its sent log has at least `sent_count` keys."""
-        sent_file = self.history_file.with_suffix(".sent")
+        sent_file = Path(f"{self.history_file}.sent")
         await wait_until(
             lambda: self.history_file.exists() and text.encode() in self.history_file.read_bytes()
         )

@@ -253,7 +253,7 @@ async def test_stop_writes_the_changes_that_followed_a_slow_write(
         replace_file(*arguments, **options)
 
     gateway = await start_gateway(history_file=tmp_path / "history")
-    await wait_until(gateway.history_file.with_suffix(".sent").exists)
+    await wait_until(Path(f"{gateway.history_file}.sent").exists)
     monkeypatch.setattr("quakemesh.gateway.history_file.replace_file", replace_slowly)
     monkeypatch.setattr("quakemesh.gateway.history_file._FINAL_WRITE_TIMEOUT_S", TIMEOUT_S)
     for event_id in ("first", "second"):
@@ -400,3 +400,16 @@ def test_second_id_joins_its_warning_although_the_source_has_not_seen_every_vers
         assert admit_version("a", "a") == admit_version("b", "a")
     assert admit_version("drill", "drill", drill=True) == "drill"
     assert admit_version("next", "next", origin_time=origin_time + 4, separation_ms=4000) == "next"
+
+
+async def test_history_files_with_one_stem_have_separate_sent_logs(tmp_path):
+    async def store_key(name):
+        history_file = HistoryFile(tmp_path / name, FeedState(), lambda _update: None)
+        task = asyncio.create_task(history_file.run())
+        history_file.sent_log.add_key(name.encode())
+        await wait_until(lambda: not history_file.sent_log.has_changed.is_set())
+        await cancel_task(task)
+        return list(history_file.sent_log.keys)
+
+    await store_key("history.a")
+    assert await store_key("history.b") == [b"history.b"]

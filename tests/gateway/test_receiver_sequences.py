@@ -13,6 +13,7 @@ import shutil
 import signal
 import time
 from collections import Counter, defaultdict
+from pathlib import Path
 from unittest import mock
 
 import aiohttp
@@ -240,7 +241,7 @@ class System:
 
     async def _start_and_restore(self, gateway):
         """The sent log is rewritten once the history has been read, which takes less than joining a mesh."""
-        sent_file = gateway.history_file.with_suffix(".sent")
+        sent_file = Path(f"{gateway.history_file}.sent")
         write_time = sent_file.stat().st_mtime_ns
         await gateway.start()
         await wait_until(lambda: sent_file.stat().st_mtime_ns != write_time)

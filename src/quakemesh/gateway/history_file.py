@@ -35,7 +35,7 @@ class HistoryFile:
     def __init__(self, path: Path, state: FeedState, publish: PublishUpdate) -> None:
         self.sent_log = SentLog()
         self._path = path
-        self._sent_path = path.with_suffix(".sent")
+        self._sent_path = path.with_name(f"{path.name}.sent")
         self._state = state
         self._publish = publish
         self._has_changed = asyncio.Event()
