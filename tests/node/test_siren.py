@@ -17,6 +17,8 @@ from support.gateway.network import LATITUDE, LONGITUDE, Network
 from support.waiting import cancel_task, wait_until
 
 SCHOOL = Station("school-1", "school", LATITUDE + 0.05, LONGITUDE, 0.0)
+CATCH_UP_WAIT_S = 2.5
+"""Longer than a cancellation from before a boot waits for other past alerts."""
 
 
 def select_actions(*versions):
@@ -69,14 +71,15 @@ def test_merge_of_a_sounded_and_a_silent_warning_sounds_once_and_is_cancelled():
 
 
 @contextlib.asynccontextmanager
-async def open_siren(directory, **config_fields):
+async def open_siren(directory, get_verified_time=lambda: None, **config_fields):
     """Yield a siren whose commands each append a line to a log in `directory`."""
     (log_file := directory / "siren.log").touch()
     command = ("sh", "-c", 'echo "$1 $QUAKEMESH_EVENT_ID $QUAKEMESH_DRILL" >> "$0"', str(log_file))
     history = SirenHistory(directory)
     await history.load_deliveries()
     writer = asyncio.create_task(history.run_writer())
-    yield Siren(SirenConfig((*command, "sound"), (*command, "cancel"), **config_fields), SCHOOL, history)
+    config = SirenConfig((*command, "sound"), (*command, "cancel"), **config_fields)
+    yield Siren(config, SCHOOL, history, get_verified_time)
     await cancel_task(writer)
 
 
@@ -335,24 +338,37 @@ async def test_unrecorded_alert_takes_the_siren_from_a_real_alarm_only_if_it_sou
         assert siren._cancellation_count == has_sounded
 
 
-async def test_real_alarm_that_may_have_sounded_defers_the_cancellation_of_a_drill(tmp_path):
+@pytest.mark.parametrize("has_sounded", [True, pytest.param(False, marks=LOOKS_LIKE_A_MISSED_ALERT)])
+async def test_unrecorded_real_alert_defers_a_drills_cancellation_only_if_it_sounded(tmp_path, has_sounded):
     network = Network()
-    async with open_siren(tmp_path, timeout_s=3600) as siren:
-        siren.handle_undelivered_certificate(network.issue_alert("real", age_s=50).certificate)
+    real = network.issue_alert("real", age_s=50)
+    if has_sounded:
+        await sound_and_stop(tmp_path, replace(real, deadline=math.inf))
+        SirenHistory(tmp_path).path.unlink()
+    async with open_siren(tmp_path, time.time, timeout_s=3600) as siren:
+        siren.handle_undelivered_certificate(real.certificate)
         siren.handle_delivery(network.issue_alert(drill=True))
         await wait_until(lambda: not siren._tasks)
         siren.handle_delivery(network.issue_alert(drill=True, status="cancelled"))
-        assert not siren._cancellation_count
+        await asyncio.sleep(1)
+        assert ("cancel a 1" not in await wait_for_commands(tmp_path, 0)) == has_sounded
 
 
-@pytest.mark.xfail(reason="it does not wait for the other past alerts", strict=True, raises=AssertionError)
-async def test_recorded_drills_cancellation_at_boot_does_not_stop_an_unrecorded_real_alarm(tmp_path):
+@pytest.mark.parametrize("is_drill", [False, True])
+async def test_recorded_alarms_cancellation_at_boot_does_not_stop_an_unrecorded_real_alarm(
+    tmp_path, is_drill
+):
     network = Network()
-    await sound_and_stop(tmp_path, network.issue_alert(drill=True))
-    async with open_siren(tmp_path) as siren:
-        for fields in ({"drill": True, "status": "cancelled"}, {"event_id": "real"}):
-            siren.handle_undelivered_certificate(network.issue_alert(**fields).certificate)
-        assert not siren._cancellation_count
+    await sound_and_stop(tmp_path, network.issue_alert(drill=is_drill))
+    cancellation = network.issue_alert(drill=is_drill, status="cancelled")
+    async with open_siren(tmp_path, time.time) as siren:
+        for delivery in (cancellation, network.issue_alert("real", age_s=-100)):
+            siren.handle_undelivered_certificate(delivery.certificate)
+        await asyncio.sleep(CATCH_UP_WAIT_S)
+        assert await wait_for_commands(tmp_path, 1) == [f"sound a {is_drill:d}"]
+        cancellation = network.issue_alert("real", age_s=-100, status="cancelled")
+        siren.handle_undelivered_certificate(cancellation.certificate)
+        assert (await wait_for_commands(tmp_path, 3))[:2] == [f"cancel a {is_drill:d}", "cancel real 0"]
 
 
 async def test_interrupted_false_alarm_has_taken_the_siren_over_from_a_real_one(tmp_path):
@@ -366,8 +382,7 @@ async def test_interrupted_false_alarm_has_taken_the_siren_over_from_a_real_one(
     await cancel_task(writer)
     async with open_siren(tmp_path) as siren:
         siren.handle_undelivered_certificate(network.issue_alert(status="cancelled").certificate)
-        assert siren._cancellation_count == 1
-        await wait_until(lambda: not siren._tasks)
+        assert await wait_for_commands(tmp_path, 1) == ["cancel a 0"]
 
 
 @pytest.mark.xfail(reason="only its parent learns how a process ended", strict=True, raises=AssertionError)
@@ -419,21 +434,69 @@ async def test_deferred_cancellation_runs_after_the_timeout_of_the_real_alarm(tm
     assert time.monotonic() - start_time >= 2
 
 
-@pytest.mark.xfail(reason="a past cancellation counts as just issued", strict=True, raises=AssertionError)
-async def test_restart_does_not_extend_the_wait_for_an_earlier_alarm(tmp_path):
-    network = Network()
-    network.clock_offset_s = -90
-    await sound_and_stop(tmp_path, network.issue_alert("real"), network.issue_alert(drill=True))
-    async with open_siren(tmp_path, timeout_s=60) as siren:
-        cancellation = network.issue_alert(drill=True, status="cancelled")
-        siren.handle_undelivered_certificate(cancellation.certificate)
-        assert not siren._is_siren_needed(cancellation, time.monotonic())
+@pytest.mark.parametrize("is_recorded", [False, True])
+async def test_restart_does_not_extend_the_wait_for_an_earlier_alarm(tmp_path, is_recorded):
+    network, is_clock_verified = Network(), asyncio.Event()
+    network.clock_offset_s = -500
+    drill, real = network.issue_alert(drill=True), network.issue_alert("real")
+    cancellation = network.issue_alert(drill=True, status="cancelled")
+    sounded = [replace(delivery, deadline=math.inf) for delivery in (drill, real)[: 1 + is_recorded]]
+    await sound_and_stop(tmp_path, *sounded)
+    async with open_siren(
+        tmp_path, lambda: time.time() + 100 if is_clock_verified.is_set() else None, timeout_s=600
+    ) as siren:
+        for delivery in (real, cancellation):
+            siren.handle_undelivered_certificate(delivery.certificate)
+        await asyncio.sleep(CATCH_UP_WAIT_S)
+        assert "cancel a 1" not in await wait_for_commands(tmp_path, 0)
+        is_clock_verified.set()
+        assert "cancel a 1" in await wait_for_commands(tmp_path, len(sounded) + 1)
 
 
 async def test_alert_that_expires_before_the_task_runs_does_not_sound(tmp_path):
     async with open_siren(tmp_path) as siren:
         siren.handle_delivery(Network().issue_alert(age_s=29.8))
         time.sleep(0.3)
+        await wait_until(lambda: not siren._tasks)
+        assert await wait_for_commands(tmp_path, 0) == []
+
+
+async def test_alert_that_may_have_expired_by_the_true_time_does_not_sound(tmp_path):
+    async with open_siren(tmp_path) as siren:
+        siren.handle_delivery(replace(Network().issue_alert(), deadline=time.monotonic() + 0.24))
+        await wait_until(lambda: not siren._tasks)
+        assert await wait_for_commands(tmp_path, 0) == []
+
+
+async def test_alert_that_expires_while_the_node_spawns_the_command_does_not_sound(
+    tmp_path, monkeypatch, caplog
+):
+    async def spawn_after_pause(*arguments, **options):
+        time.sleep(max(0, delivery.deadline - time.monotonic()) + 0.01)
+        return await spawn(*arguments, **options)
+
+    spawn = asyncio.create_subprocess_exec
+    monkeypatch.setattr("asyncio.create_subprocess_exec", spawn_after_pause)
+    async with open_siren(tmp_path) as siren:
+        siren.handle_delivery(delivery := Network().issue_alert(age_s=29))
+        await wait_until(lambda: not siren._tasks)
+        assert await wait_for_commands(tmp_path, 0) == []
+        assert "expired before the siren command could start" in caplog.text
+        assert siren.failure is None
+
+
+@pytest.mark.xfail(reason="no system call checks a clock and executes", strict=True, raises=AssertionError)
+async def test_alert_that_expires_while_the_child_process_is_paused_does_not_sound(tmp_path, monkeypatch):
+    def read_clock_and_pause_child():
+        now = read_clock()
+        if os.getpid() != node_process_id:
+            time.sleep(max(0, delivery.deadline - now) + 0.01)
+        return now
+
+    read_clock, node_process_id = time.monotonic, os.getpid()
+    monkeypatch.setattr("time.monotonic", read_clock_and_pause_child)
+    async with open_siren(tmp_path) as siren:
+        siren.handle_delivery(delivery := Network().issue_alert(age_s=27))
         await wait_until(lambda: not siren._tasks)
         assert await wait_for_commands(tmp_path, 0) == []
 
@@ -518,7 +581,7 @@ async def test_withheld_warning_sounds_once_released_unless_it_was_cancelled(tmp
 async def start_alarm_during_cancellation(tmp_path, monkeypatch):
     """Return the siren, the alarm's cancellation, and each command's name and exit event, in start order."""
 
-    async def run_command(command, _variables, _on_started):
+    async def run_command(command, *_arguments):
         runs.append((command[1], exit_event := asyncio.Event()))
         await exit_event.wait()
 

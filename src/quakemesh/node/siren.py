@@ -11,11 +11,13 @@ import math
 import os
 import shutil
 import signal
+import subprocess
 import time
 from asyncio.subprocess import Process
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass
+from functools import partial
 from typing import Annotated, Any, TypeVar
 
 import msgspec
@@ -29,6 +31,7 @@ from quakemesh.member.alarm import (
     Intensity,
     predict_upper_intensity,
 )
+from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.mesh.effects import Delivery
 from quakemesh.node.siren_history import SirenHistory
 from quakemesh.protocol.alerts import Certificate
@@ -75,22 +78,36 @@ class _Activation:
     process: Process | None = None
     is_cancelled: bool = False
 
+    @property
+    def deadline(self) -> float:
+        """The latest start of the command. The clock that dated the alert's expiry may have been slow."""
+        return self.delivery.deadline - CLOCK_TOLERANCE_S
+
 
 @dataclass(slots=True, eq=False)
 class _Cancellation:
-    """A run of `cancel_command` that has not started. `received_time` is monotonic."""
+    """A run of `cancel_command` that has not started. Both times are monotonic."""
 
     delivery: Delivery
     received_time: float
     repeat_count: int = 0
+    earliest_time: float = -math.inf
 
 
 class Siren:
-    def __init__(self, config: SirenConfig, station: Station, history: SirenHistory) -> None:
+    def __init__(
+        self,
+        config: SirenConfig,
+        station: Station,
+        history: SirenHistory,
+        get_verified_time: Callable[[], float | None] = lambda: None,
+    ) -> None:
+        """`get_verified_time` returns the peers' wall time, or None until they agree on one."""
         for command in filter(None, (config.command, config.cancel_command)):
             if shutil.which(command[0]) is None:
                 raise InputError(f"siren command {command[0]!r} is not an executable file or on PATH")
         self._config = config
+        self._get_verified_time = get_verified_time
         self._boot_time = time.monotonic()
         self._cancellation_count = 0
         self._pending_alarms: list[_Activation] = []
@@ -219,7 +236,13 @@ class Siren:
             if self._is_siren_needed(delivery, time.monotonic()):
                 _logger.info("the cancellation of warning %s waits for another alarm", delivery.warning_id)
             if self._config.cancel_command is not None:
-                self._queue_command(self._pending_cancellations, _Cancellation(delivery, time.monotonic()))
+                cancellation = _Cancellation(delivery, time.monotonic())
+                restored = (item.delivery for item in self._activations if item.is_restored)
+                is_undelivered = delivery.deadline == -math.inf
+                if is_undelivered and any(item.event_ids & delivery.event_ids for item in restored):
+                    # The alert of an alarm that the history omits can still arrive.
+                    cancellation.earliest_time = cancellation.received_time + _CATCH_UP_S
+                self._queue_command(self._pending_cancellations, cancellation)
 
     def _queue_command(self, queue: list[_ItemT], item: _ItemT) -> None:
         async def poll_queues() -> None:
@@ -251,7 +274,8 @@ class Siren:
         # A first run replaces any repeat, so it comes later in this loop.
         for item in sorted(self._pending_cancellations, key=lambda item: not item.repeat_count):
             is_backing_off = self._sound_tasks and now < item.received_time + (2**item.repeat_count - 1)
-            if is_backing_off or self._is_siren_needed(item.delivery, item.received_time):
+            is_due = now >= item.earliest_time and not is_backing_off
+            if not is_due or self._is_siren_needed(item.delivery, item.received_time):
                 continue
             if is_sound_starting:
                 is_cancellation_imminent = True
@@ -313,12 +337,12 @@ class Siren:
                 await _stop_group(activation.process)
             if activation.is_cancelled:
                 return
-        if delivery.is_expired:
-            activation.is_cancelled = True
-            _logger.error("warning %s expired before the siren command could start", delivery.warning_id)
-        else:
+        if time.monotonic() <= activation.deadline:
             self._discard_repeats()
-            await self._sound_siren(variables, record_start)
+            with contextlib.suppress(subprocess.SubprocessError):  # From `_prepare_child`.
+                return await self._sound_siren(variables, record_start, activation.deadline)
+        activation.is_cancelled = True
+        _logger.error("warning %s expired before the siren command could start", delivery.warning_id)
 
     async def _confirm_alarm(self, warning_id: str, process: Process) -> None:
         with contextlib.suppress(TimeoutError):
@@ -334,7 +358,7 @@ class Siren:
         await self._run_command(command, self._build_variables(delivery), lambda _process: None)
         later_alarms = [item for item in self._activations if item.task and item.task not in earlier_tasks]
         for activation in later_alarms:
-            if not activation.is_cancelled and not activation.delivery.is_expired:
+            if not activation.is_cancelled and time.monotonic() <= activation.deadline:
                 self._start_sound_command(activation)
         if needs_repeat and not later_alarms:
             self._discard_repeats()
@@ -369,25 +393,36 @@ class Siren:
             return True
         if activation.is_restored:
             start_time = min(start_time, received_time - (cancelled_alert.issued_time - alert.issued_time))
+            if (verified_time := self._get_verified_time()) is not None:
+                start_time = min(start_time, time.monotonic() - (verified_time - alert.issued_time))
         is_earlier = alert.solution.origin_time < cancelled_alert.solution.origin_time
         if has_sounded and is_earlier and not cancelled_alert.drill:
             duration_s = min(duration_s, PICK_AGE_S_MAX)
         return time.monotonic() < start_time + duration_s
 
-    async def _sound_siren(self, variables: dict[str, str], on_started: Callable[[Process], None]) -> None:
+    async def _sound_siren(
+        self, variables: dict[str, str], on_started: Callable[[Process], None], deadline: float = math.inf
+    ) -> None:
         cancellation_count = self._cancellation_count
-        failure = await self._run_command(self._config.command, variables, on_started)
+        failure = await self._run_command(self._config.command, variables, on_started, deadline)
         # The cancel command may have killed this one.
         if cancellation_count == self._cancellation_count:
             self._history.set_failure(failure)
 
     async def _run_command(
-        self, command: Command, variables: dict[str, str], on_started: Callable[[Process], None]
+        self,
+        command: Command,
+        variables: dict[str, str],
+        on_started: Callable[[Process], None],
+        deadline: float = math.inf,
     ) -> str | None:
-        """Return why `command` failed, or None."""
+        """Return why `command` failed, or None. Raise SubprocessError if it cannot start by `deadline`."""
         try:
             process = await asyncio.create_subprocess_exec(
-                *command, stdin=asyncio.subprocess.DEVNULL, env=os.environ | variables, start_new_session=True
+                *command,
+                stdin=subprocess.DEVNULL,
+                env=os.environ | variables,
+                preexec_fn=partial(_prepare_child, deadline),
             )
             on_started(process)
             failure = await _wait_for_exit(process, self._config.timeout_s)
@@ -396,6 +431,17 @@ class Siren:
         if failure is not None:
             _logger.error("siren command %r %s", command[0], failure)
         return failure
+
+
+def _prepare_child(deadline: float) -> None:
+    """Run between fork and exec, so it must take no lock. `deadline` is monotonic.
+
+    In its own session, the child is not paused with the node or its process group. Under uvloop,
+    `start_new_session` would take effect only after this function.
+    """
+    os.setsid()
+    if time.monotonic() > deadline:
+        raise TimeoutError(f"deadline={deadline} has passed")
 
 
 def _format_variables(event_id: str, is_drill: bool, magnitude: float, shaking: Shaking) -> dict[str, str]:
