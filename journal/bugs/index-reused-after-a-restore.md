@@ -22,9 +22,12 @@ a committee member's index, and a forged certificate would have cost hundreds of
 
 **Cost:** A few bytes in the roster for each recovered member. A moved pick's signature is valid only for the former index.
 
-**Open:** A change of the committee that needs the member's vote stays unverified, with the certificates of the later committees. Accepting it in the catalog
-alone was rejected: the catalog serves its changes to the registrar and to subscribers, whose key directory has one key for each index, and they would
-refuse the chain. It takes a member that enrolled after the backup, joined the committee, and was offline at the restore with every holder of its roster.
+**Third follow-up:** A change of the committee that needed the member's vote stayed unverified, with the certificates of the later committees. Accepting it
+had been rejected because the registrar, which has one key for each index, would refuse the chain. But the catalog serves only the changes after the roster's
+`initial_epoch`, and the recovery resets the committee. So the catalog now verifies earlier changes under the former indexes too. Nodes send them until they are
+stored. Before `finish-upgrade` the reset waits, and so do these records.
 
-**Test:** `test_records_of_an_index_do_not_pass_to_another_key`, and the tests of a recovered member beside it. The one of a committee that it
-appointed is expected to fail.
+**Remaining:** A subscriber, such as the one in `network drill`, logs "cannot verify an event" if a gateway replays a past alert of such a committee. Its key
+directory has no former indexes.
+
+**Test:** `test_records_of_an_index_do_not_pass_to_another_key`, and the tests of a recovered member beside it.

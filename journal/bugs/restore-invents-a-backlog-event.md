@@ -15,7 +15,9 @@ A tester of the fix (a model) found that a node's first report made it off until
 
 A catalog that started empty still listed such an event. It now counts the roster's nodes as silent witnesses until all have reported or 300 s have
 passed, and then repeats its reviews. Waiting instead would delay every review of a new network that has one node off. `archive` ends that wait first, because it
-would otherwise take the picks of a quake whose review was still to be repeated.
+would otherwise take the picks of a quake whose review was still to be repeated. It did so even if no pick was old enough, as a reader (a model) noticed,
+so a scheduled `archive` in those 300 s listed the noise. It now ends the wait only if it has picks to take
+(`test_archive_with_no_old_pick_does_not_end_the_wait_for_first_reports`).
 
 **Cost:** Those 300 s. After an empty start, only a quake that too few of all members picked waits for them.
 

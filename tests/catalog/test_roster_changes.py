@@ -1,5 +1,6 @@
 """No roster change, and no restore, makes the catalog lose a record that was valid when it was made."""
 
+import asyncio
 import contextlib
 import time
 from itertools import pairwise
@@ -11,6 +12,7 @@ import sqlalchemy as sa
 from msgspec.structs import replace
 from nacl.signing import SigningKey
 
+from quakemesh.administration.committee import fetch_epoch_chain
 from quakemesh.catalog import ingest, roster_history, schema
 from quakemesh.catalog.archive import archive_picks
 from quakemesh.catalog.database import open_database
@@ -24,10 +26,11 @@ from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT
 from quakemesh.protocol.health import Health
 from quakemesh.protocol.roster import Member
 from quakemesh.protocol.roster_header import RosterTimeline
-from quakemesh.protocol.upload import LivenessSnapshot
+from quakemesh.protocol.upload import EPOCH_CHANGE_COUNT_MAX, LivenessSnapshot
 from support.catalog.commands import replay_export, run_catalog_command
 from support.catalog.network import OPERATOR_TOKEN, ORIGIN_TIME, Network
 from support.waiting import wait_until
+from tests.catalog.nodes import start_node
 from tests.catalog.nodes import start_node
 
 EMERGENCY_EPOCH = Epoch(0, (8, 9, 10), emergency=True)
@@ -300,16 +303,41 @@ async def test_member_that_gets_another_index_keeps_each_pick_once(tmp_path, dat
         assert await fetch_unverified_records(network) == []
 
 
-@pytest.mark.xfail(reason="the epoch chain has one key for each index", strict=True, raises=AssertionError)
-async def test_alert_of_a_committee_that_a_recovered_member_appointed_is_stored(tmp_path):
+@pytest.mark.parametrize("change_count", [1, 2 * EPOCH_CHANGE_COUNT_MAX + 1])
+async def test_alert_of_a_committee_that_a_recovered_member_appointed_is_stored(tmp_path, change_count):
     network = Network(tmp_path)
-    network.write_roster(epoch := Epoch(EPOCHS_PER_ROOT, (11, 1, 2, 3, 4)), is_reset=True)
-    change = network.build_epoch_change(epoch, successor := Epoch(epoch.number + 1, (0, 1, 2, 3, 4)))
-    certificate = network.build_certificate("e1", epoch=successor)
+    network.write_roster(root := Epoch(EPOCHS_PER_ROOT, (11, 1, 2, 3, 4)), is_reset=True)
+    epochs = [root, *(Epoch(root.number + 1 + index, (0, 1, 2, 3, 4)) for index in range(change_count))]
+    changes = [network.build_epoch_change(*pair) for pair in pairwise(epochs)]
+    certificate = network.build_certificate("e1", epoch=epochs[-1])
     recover_last_member(network)
     async with network.serve_catalog():
-        await network.upload_records(0, epoch_changes=[change], certificates=[certificate])
-        assert await fetch_event_ids(network) == {"e1"}
+        await network.upload_records(1, epoch_changes=changes[:1], certificates=[certificate])
+        # The registrar has one key for each index, and would refuse the change.
+        assert (await asyncio.to_thread(fetch_epoch_chain, network.url, network.roster)).current == root
+        # It resets the committee with the recovery, or else after `finish-upgrade`.
+        reset = Epoch(2 * EPOCHS_PER_ROOT, (0, 1, 2, 3, 4))
+        await network.publish_roster(reset, is_reset=True, timeline=network.roster.timeline)
+        async with start_node(network.create_uploader(0), tmp_path / "node") as recorder:
+            for change in changes:
+                recorder.save_epoch_change(change)
+            recorder.save_certificate(certificate)
+            assert await wait_until(lambda: fetch_event_ids(network)) == {"e1"}
+        assert await fetch_unverified_records(network) == []
+        assert (await asyncio.to_thread(fetch_epoch_chain, network.url, network.roster)).current == reset
+
+
+async def test_recovered_member_does_not_vote_twice_for_a_committee(tmp_path):
+    network = Network(tmp_path)
+    network.write_roster(root := Epoch(EPOCHS_PER_ROOT, (11, 12, 2, 3, 4)), is_reset=True)
+    recover_last_member(network)
+    reset = Epoch(2 * EPOCHS_PER_ROOT, (0, 1, 2, 3, 4))
+    network.write_roster(reset, is_reset=True, timeline=network.roster.timeline)
+    network.keys[11] = network.keys[12]
+    change = network.build_epoch_change(root, Epoch(root.number + 1, (0, 1, 2, 3, 4)))
+    async with network.serve_catalog():
+        await network.upload_records(0, epoch_changes=[change])
+        assert len(await fetch_unverified_records(network)) == 1
 
 
 async def test_recovered_member_does_not_count_under_both_of_its_indexes(tmp_path):

@@ -25,7 +25,7 @@ from quakemesh.catalog.pick_store import (
     select_last_pick_id,
     select_picks,
 )
-from quakemesh.catalog.review.overdue_reports import end_first_wait
+from quakemesh.catalog.review.overdue_reports import end_first_wait, select_awaited_nodes
 from quakemesh.catalog.review.reviewer import Reviewer
 from quakemesh.catalog.review.windows import DEBOUNCE_S
 from quakemesh.errors import report_file_errors
@@ -53,7 +53,7 @@ def archive_picks(
     with lock_directory(output_directory):
         yield from _resolve_pending_files(database, output_directory)
         yield from _resolve_other_directories(database)
-        _complete_reviews(database, roster)
+        _complete_reviews(database, roster, int(before_day))
         after, last_pick_id = 0, database.read(select_last_pick_id)
         while after < last_pick_id:
             picks, next_after = database.read(_select_batch, after, int(before_day), pick_count_max)
@@ -85,13 +85,20 @@ def select_archived_period(connection: sa.Connection) -> tuple[float, float] | N
     )
 
 
-def _complete_reviews(database: Database, roster: Roster) -> None:
+def _would_take_awaited_picks(connection: sa.Connection, roster: Roster, before_day: int) -> bool:
+    """Return whether the catalog still waits for first reports, and has picks from before `before_day`."""
+    statement = sa.select(sa.exists().where(schema.picks.c.received_time_ms < before_day * _DAY_MS))
+    return bool(select_awaited_nodes(connection, roster) and connection.scalar(statement))
+
+
+def _complete_reviews(database: Database, roster: Roster, before_day: int) -> None:
     """The catalog may be stopped or behind. The picks of a window that stays queued are not archived."""
     reviewer, statement = Reviewer(database), sa.select(sa.func.max(schema.review_windows.c.changed_time))
     # A window is not settled by time in which the catalog received nothing: its certificates may be due.
     now = min(time.time(), database.read(lambda connection: connection.scalar(statement)) or math.inf)
     with contextlib.suppress(*DATABASE_ERRORS):
-        database.write(end_first_wait, now)  # It repeats all reviews, which need their picks.
+        if database.read(_would_take_awaited_picks, roster, before_day):
+            database.write(end_first_wait, now)  # It repeats all reviews, which need their picks.
         while reviewer.review_due_windows(roster, now + 2 * DEBOUNCE_S):
             pass
 

@@ -53,17 +53,17 @@ class CommitteeRecords:
         If it follows another branch, successive uploads lead back to the fork, and then to that branch's end.
         """
         epochs = [change.successor for change in upload.epoch_changes]
-        if epochs and epochs[0] not in self._chain:
+        if epochs and not self._is_known(epochs[0]):
             # The next upload ends with the same change, so one that never verifies is not requested again.
             return max(0, epochs[0].number - EPOCH_CHANGE_COUNT_MAX)
-        numbers = [epoch.number for epoch in epochs[-1:] if epoch in self._chain]
+        numbers = [epoch.number for epoch in epochs[-1:] if self._is_known(epoch)]
         for certificate in upload.certificates:
             if certificate.epoch in self._unknown_epochs:
                 numbers.append(max(0, certificate.epoch.number - 1))
         return min(numbers, default=None)
 
     def add_epoch_change(self, change: EpochChange, sender_index: int) -> bool:
-        if self._roster.is_revoked(sender_index) or not self._chain.add_change(change):
+        if self._roster.is_revoked(sender_index) or not self._extend_chains(change):
             return False  # Every node keeps every change, so a revoked one need not be believed.
         event_store.insert_epoch_change(self._connection, change)
         self._change_numbers.append(change.successor.number)
@@ -95,11 +95,30 @@ class CommitteeRecords:
         chain.restore_changes(event_store.select_epoch_changes(self._connection, 0))
         return chain
 
+    def _may_have_former_indexes(self, epoch: Epoch) -> bool:
+        """Later changes are served to the registrar, which verifies them under the present indexes."""
+        return bool(self._roster.timeline.former_indexes) and epoch.number < self._roster.initial_epoch.number
+
+    def _is_known(self, epoch: Epoch) -> bool:
+        return epoch in self._chain or (
+            self._may_have_former_indexes(epoch) and epoch in self._former_state[1]
+        )
+
+    def _extend_chains(self, change: EpochChange) -> bool:
+        """Like `EpochChain.add_change`, under the present indexes or the former ones."""
+        with contextlib.suppress(VerificationError):
+            if self._may_have_former_indexes(change.successor) and self._former_state[1].add_change(change):
+                self._chain.restore_changes([change])
+                return True
+        if change.successor not in self._chain and self._is_known(change.successor):
+            return False
+        return self._chain.add_change(change)
+
     def _verify_certificate(self, certificate: Certificate, sender_index: int) -> None:
         roster = self._roster
         if any(pick.node_index >= len(roster) for pick in certificate.alert.evidence):
             raise UnknownEpochError(f"roster version {roster.version} lacks a node of the evidence")
-        if not certificate.epoch.emergency and certificate.epoch not in self._chain:
+        if not certificate.epoch.emergency and not self._is_known(certificate.epoch):
             self._unknown_epochs.add(certificate.epoch)
         quorum = certificate.alert.quorum
         try:

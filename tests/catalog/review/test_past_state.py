@@ -315,6 +315,15 @@ def test_archive_completes_the_reviews_that_await_first_reports(district, tmp_pa
     assert review_statuses(2000) == ["active"]
 
 
+def test_archive_with_no_old_pick_does_not_end_the_wait_for_first_reports(district, tmp_path):
+    report_nodes, review_statuses = district
+    network = report_nodes(range(0, 300, 20), 1000, 1000)
+    assert review_statuses(1020) == []
+    with open_database(network.config) as database:
+        assert not list(archive_picks(database, network.roster, tmp_path / "archive", ORIGIN_TIME - 86_400))
+    assert review_statuses(1100) == []
+
+
 def test_overdue_node_that_was_running_counts_again_when_it_returns(district):
     report_nodes, review_statuses = district
     report_nodes(range(300), -20)
