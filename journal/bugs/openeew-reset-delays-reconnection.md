@@ -8,4 +8,7 @@
 
 **Fix:** The subscription ends with the connection. The node shares the gateway's check of the socket.
 
+**Follow-up:** A tester of the fix (a model) showed the same wait after a loss before CONNACK, as behind a port proxy whose broker is down. aiomqtt ignores
+a disconnection in that state. The shared client now fails the connection attempt at once, for gateways too.
+
 **Test:** `test_input_reconnects_at_once_after_a_reset_of_a_new_connection`

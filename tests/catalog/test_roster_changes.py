@@ -31,7 +31,6 @@ from support.catalog.commands import replay_export, run_catalog_command
 from support.catalog.network import OPERATOR_TOKEN, ORIGIN_TIME, Network
 from support.waiting import wait_until
 from tests.catalog.nodes import start_node
-from tests.catalog.nodes import start_node
 
 EMERGENCY_EPOCH = Epoch(0, (8, 9, 10), emergency=True)
 

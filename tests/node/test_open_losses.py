@@ -29,7 +29,7 @@ async def test_saved_pick_survives_the_loss_of_its_disk_before_the_upload(tmp_pa
 
 async def test_recording_is_uploaded_at_32_kbit_per_s(tmp_path):
     network, uplink = Network(tmp_path), SlowUplink(15 * 32_000 // 8)
-    recording = fill_buffer(range(90)).build_recording("e1", 0, 90, 0, (15, 90))
+    recording = fill_buffer(range(90)).build_recording("e1", 0, 90, (15, 90))
     RecordingFiles(tmp_path).save_recording(recording)
     uploader = dataclasses.replace(network.create_uploader(0), post=uplink.send_request)
     async with network.serve_catalog():

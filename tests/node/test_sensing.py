@@ -29,7 +29,8 @@ def run_sensing(monkeypatch):
 
     def run_until(end_time, config, blocks, delay_s=0.0, host_error_s=0.0):
         """Return the `Sensing` and its mock mesh node. Each block arrives `delay_s` after its end."""
-        now, node = 0.0, Mock(clock_offset_s=host_error_s, **{"report_trigger.return_value": (None, None)})
+        now, node = 0.0, Mock(**{"report_trigger.return_value": (None, None)})
+        node.compute_clock_offset_s.return_value = host_error_s
         endpoint = Mock(node=node, read_clock=lambda: Instant(now, now))
         sensing = Sensing(
             config, endpoint, Mock(allocate_sequence=SequenceAllocator().allocate_sequence), Mock()

@@ -1,6 +1,8 @@
 import asyncio
 import contextlib
+import errno
 import shutil
+import threading
 from unittest.mock import AsyncMock, Mock
 
 import numpy as np
@@ -17,18 +19,20 @@ from quakemesh.protocol.waveforms import RECORDINGS, Recording, Segment
 from quakemesh.seismology.types import SampleBlock
 from support.gateway.network import Network
 from support.protocol.signing import build_alert, build_member, derive_key, sign_certificate
-from support.waiting import cancel_task, wait_until
+from support.waiting import TIMEOUT_S, cancel_task, wait_until
 
 SOLUTION = build_alert("a").solution
 STATION = build_member(0, SOLUTION.latitude, SOLUTION.longitude).station
 
 
-def fill_buffer(start_times, sample_rate_hz=100):
+def fill_buffer(start_times, sample_rate_hz=100, correction_s=0):
     """The east axis has an offset of 0.3 m/s², and a peak of 2 m/s² at second 80."""
     buffer = WaveformBuffer()
     for start_time in start_times:
         east = [0.3 - 2 * (start_time == 80), *[0.3] * (sample_rate_hz - 1)]
-        buffer.add_block(SampleBlock(start_time, sample_rate_hz, east, [0] * len(east), [9.8] * len(east)))
+        buffer.add_block(
+            SampleBlock(start_time, sample_rate_hz, east, [0] * len(east), [9.8] * len(east)), correction_s
+        )
     return buffer
 
 
@@ -37,24 +41,40 @@ def build_recording(event_id, peak=1.0, start_time=0):
 
 
 def test_recording_has_the_corrected_interval_and_the_peak_without_offset_or_gravity():
-    recording = fill_buffer(range(200)).build_recording("e1", 630, 720, 600, peak_interval=(645, 720))
+    recording = fill_buffer(range(200), correction_s=600).build_recording(
+        "e1", 630, 720, peak_interval=(645, 720)
+    )
     assert (recording.segments[0].start_time, recording.segments[-1].end_time) == (630, 720)
     assert np.concatenate([segment.samples for segment in recording.segments])[:, 0].argmin() == 5000
     assert recording.peak_acceleration == pytest.approx(2, abs=0.001)
 
 
+@pytest.mark.parametrize(("old_error_s", "new_error_s"), [(-3600, 0), (5, 0), (0, 3600)])
+def test_step_of_the_hosts_clock_does_not_move_earlier_samples(old_error_s, new_error_s):
+    """The clock is first measured at second 3. Block 35 is dated before the step, and arrives after it."""
+    buffer = WaveformBuffer()
+    for second in range(100):
+        start_time = second + (old_error_s if second <= 35 else new_error_s)
+        error_s = old_error_s if second < 35 else new_error_s
+        block = SampleBlock(start_time, 100, [second] * 100, [0] * 100, [9.8] * 100)
+        buffer.add_block(block, -error_s if second >= 3 and second != 35 else 0, error_s)
+    segments = buffer.build_recording("e1", 0, 90, (15, 90)).segments
+    assert np.concatenate([segment.samples for segment in segments])[::100, 0].tolist() == list(range(90))
+    assert all(segment.start_time == segment.samples[0, 0] for segment in segments)
+
+
 def test_buffer_forgets_old_samples():
-    assert fill_buffer(range(300)).build_recording("e1", 10, 100, 0, (25, 100)) is None
+    assert fill_buffer(range(300)).build_recording("e1", 10, 100, (25, 100)) is None
 
 
 def test_gap_is_kept_and_makes_the_peak_unknown():
-    recording = fill_buffer([*range(40), *range(45, 100)]).build_recording("e1", 0, 90, 0, (15, 90))
+    recording = fill_buffer([*range(40), *range(45, 100)]).build_recording("e1", 0, 90, (15, 90))
     assert 45 in [segment.start_time for segment in recording.segments]
     assert recording.peak_acceleration is None
 
 
 def test_recording_of_a_fast_sensor_fits_an_upload_and_has_the_true_peak():
-    recording = fill_buffer(range(90), sample_rate_hz=1000).build_recording("e1", 0, 90, 0, (15, 90))
+    recording = fill_buffer(range(90), sample_rate_hz=1000).build_recording("e1", 0, 90, (15, 90))
     assert len(RECORDINGS.encode_request(derive_key(0), 0, recording)) <= UPLOAD_BYTES_MAX
     assert recording.segments[-1].end_time < 80
     assert recording.peak_acceleration == pytest.approx(2, abs=0.001)
@@ -88,7 +108,7 @@ def test_unchanged_recording_is_not_written_again(tmp_path):
 
 
 def test_sensor_whose_clock_has_stopped_has_no_peak():
-    assert fill_buffer([5] * 90).build_recording("e1", 0, 90, 0, (15, 90)).peak_acceleration is None
+    assert fill_buffer([5] * 90).build_recording("e1", 0, 90, (15, 90)).peak_acceleration is None
 
 
 def test_node_without_a_sensor_keeps_only_the_latest_unfinished_recordings(tmp_path, monkeypatch):
@@ -102,13 +122,13 @@ def test_node_without_a_sensor_keeps_only_the_latest_unfinished_recordings(tmp_p
 def test_invalid_samples_do_not_hide_the_peak():
     buffer = fill_buffer(range(89))
     buffer.add_block(SampleBlock(89, 100, [np.nan, -9999], [0, 0], [9.8, 9.8]))
-    assert buffer.build_recording("e1", 0, 90, 0, (15, 90)).peak_acceleration == pytest.approx(2, abs=0.001)
+    assert buffer.build_recording("e1", 0, 90, (15, 90)).peak_acceleration == pytest.approx(2, abs=0.001)
 
 
 def test_strong_recording_with_a_gap_outlasts_a_weak_one(tmp_path, monkeypatch):
     monkeypatch.setattr(recording_files, "FILE_COUNT_MAX", 1)
     files = RecordingFiles(tmp_path)
-    files.save_recording(fill_buffer(range(70, 85)).build_recording("a", 0, 90, 0, (15, 90)))
+    files.save_recording(fill_buffer(range(70, 85)).build_recording("a", 0, 90, (15, 90)))
     files.save_recording(build_recording("b", 0.5))
     assert files.list_pending_ids() == ["a"]
 
@@ -123,7 +143,7 @@ async def capture_quakes(directory, buffer, now, quakes):
             build_alert(event_id), solution=replace(SOLUTION, origin_time=origin_time, magnitude=magnitude)
         )
         service.handle_delivery(Delivery(sign_certificate(alert), event_id), STATION)
-    task = asyncio.create_task(service.run_capture(lambda: now, lambda: 0))
+    task = asyncio.create_task(service.run_capture(lambda: now))
     yield
     await cancel_task(task)
 
@@ -176,6 +196,33 @@ async def test_weak_quake_does_not_get_the_peak_of_a_close_strong_one(
     assert [recording.peak_acceleration for recording in recordings] == pytest.approx(
         expected_peaks, abs=0.01
     )
+
+
+@pytest.mark.parametrize("fault", ["full", "unresponsive"])
+async def test_recording_outlasts_a_disk_fault_that_is_longer_than_the_buffer(tmp_path, monkeypatch, fault):
+    def save_recording(files, recording):
+        if not has_disk_recovered.wait(TIMEOUT_S * (fault == "unresponsive")):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        save(files, recording)
+
+    async def advance_time(now):
+        service.buffer, get_time.return_value = fill_buffer(range(now)), now
+        call_count = get_time.call_count
+        await wait_until(lambda: get_time.call_count > call_count + 1)
+
+    save, has_disk_recovered, get_time = RecordingFiles.save_recording, threading.Event(), Mock()
+    monkeypatch.setattr(RecordingFiles, "save_recording", save_recording)
+    monkeypatch.setattr(waveform_service, "SAVE_INTERVAL_S", 0.01)
+    service, alert = WaveformService(tmp_path), build_alert("a")
+    alert = replace(alert, solution=replace(SOLUTION, origin_time=15))
+    service.handle_delivery(Delivery(sign_certificate(alert), "a"), STATION)
+    task = asyncio.create_task(service.run_capture(get_time))
+    for now in (19, 110, 400):
+        await advance_time(now)
+    has_disk_recovered.set()
+    recording = await wait_for_recording(tmp_path, "a", 90)
+    await cancel_task(task)
+    assert recording.peak_acceleration == pytest.approx(2, abs=0.001)
 
 
 @pytest.mark.parametrize("fault", ["restart", "read-only disk"])

@@ -7,6 +7,13 @@ from paho.mqtt.client import Client
 
 
 class BaseMqttClient(aiomqtt.Client):
+    def _on_disconnect(self, *arguments: Any, **options: Any) -> None:
+        """Before CONNACK, aiomqtt would ignore the loss of the connection, and wait for its timeout."""
+        super()._on_disconnect(*arguments, **options)
+        if not self._connected.done():
+            self._connected.set_exception(aiomqtt.MqttError("the broker closed the connection"))
+            self._connected.exception()  # After a timeout nobody retrieves it, which asyncio would log.
+
     def _on_socket_register_write(self, client: Client, userdata: Any, sock: Any) -> None:
         """aiomqtt would register the descriptor even if it has been closed, and perhaps reused, meanwhile."""
 

@@ -141,7 +141,8 @@ class NodeRuntime:
 
     def record_block(self, block: SampleBlock) -> None:
         if self.config.records_waveforms:
-            self.waveforms.buffer.add_block(block)
+            correction_s, now = self.sensing.get_sample_correction_s(), self.endpoint.read_clock()
+            self.waveforms.buffer.add_block(block, correction_s, now.wall - now.monotonic)
 
     def _get_verified_time(self) -> float | None:
         now = self.endpoint.read_clock()
@@ -208,7 +209,7 @@ async def run_node(
         if blocks is not None:
             coroutines += [
                 sensing.process_samples(blocks, runtime.record_block),
-                runtime.waveforms.run_capture(sensing.get_network_time, sensing.get_sample_correction_s),
+                runtime.waveforms.run_capture(sensing.get_network_time),
             ]
         if config.catalog_url is not None:
             coroutines += _create_upload_coroutines(runtime, config.catalog_url, environment)

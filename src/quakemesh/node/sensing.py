@@ -110,7 +110,8 @@ class Sensing:
 
     def _read_clocks(self) -> tuple[Instant, float]:
         """Return the host's time, and how far it is behind the peers'."""
-        return self._endpoint.read_clock(), self._endpoint.node.clock_offset_s or 0.0
+        now = self._endpoint.read_clock()
+        return now, self._endpoint.node.compute_clock_offset_s(now) or 0.0
 
     def _set_sensing(self, is_sensing: bool, is_late: bool = False) -> None:
         endpoint, self._is_witness = self._endpoint, is_sensing

@@ -4,8 +4,10 @@ import math
 from array import array
 from collections import deque
 from collections.abc import Sequence
+from dataclasses import dataclass
 from itertools import accumulate, chain
 
+from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
 from quakemesh.protocol.waveforms import Recording, Segment, measure_peak
 from quakemesh.seismology.types import SampleBlock
@@ -17,39 +19,55 @@ _SEGMENT_HEADER_BYTES = 24
 _RECORDING_BYTES_MAX = UPLOAD_BYTES_MAX - 1024
 
 
+@dataclass(slots=True)
+class _ClockState:
+    """What all segments between two steps of the host's clock share."""
+
+    wall_minus_monotonic: float = 0.0
+    correction_s: float = 0.0
+
+
 class WaveformBuffer:
     def __init__(self) -> None:
-        self._segments: deque[Segment] = deque()
+        self._segments: deque[tuple[Segment, _ClockState]] = deque()
         self._duration_s = 0.0
+        self._clock = _ClockState()
 
-    def add_block(self, block: SampleBlock) -> None:
+    def add_block(
+        self, block: SampleBlock, correction_s: float = 0.0, wall_minus_monotonic: float = 0.0
+    ) -> None:
+        """`correction_s` converts the samples' times to the network's.
+
+        It also replaces the estimates for earlier blocks, back to the last step of `wall_minus_monotonic`.
+        """
+        if abs(wall_minus_monotonic - self._clock.wall_minus_monotonic) > CLOCK_TOLERANCE_S:
+            self._clock = _ClockState(wall_minus_monotonic)
+        self._clock.correction_s = correction_s
         # A sensor can deliver 50 blocks a second, and NumPy's overhead would exceed their conversion.
         data = array("f", chain(*zip(block.east, block.north, block.vertical, strict=True))).tobytes()
         segment = Segment(block.start_time, block.sample_rate_hz, data)
         self._duration_s += segment.duration_s
-        if self._segments and _can_extend(last := self._segments[-1], segment):
-            self._segments[-1] = Segment(last.start_time, last.sample_rate_hz, last.data + data)
+        if self._segments and _can_extend(self._segments[-1][0], segment):
+            # Also across a step, because this block's time was read before it.
+            last, clock = self._segments[-1]
+            self._segments[-1] = Segment(last.start_time, last.sample_rate_hz, last.data + data), clock
         else:
-            self._segments.append(segment)
-        while self._duration_s - self._segments[0].duration_s > _DURATION_S:
-            self._duration_s -= self._segments.popleft().duration_s
+            self._segments.append((segment, self._clock))
+        while self._duration_s - self._segments[0][0].duration_s > _DURATION_S:
+            self._duration_s -= self._segments.popleft()[0].duration_s
 
     def build_recording(
         self,
         event_id: str,
         start_time: float,
         end_time: float,
-        clock_correction_s: float,
         peak_interval: tuple[float, float],
         saved_segments: Sequence[Segment] = (),
     ) -> Recording | None:
-        """Return None if there is no sample. `clock_correction_s` is added to the samples' times.
-
-        The result continues `saved_segments`, which are from before a restart.
-        """
+        """Return None if there is no sample. The result continues `saved_segments`, from before a restart."""
         corrected = (
-            Segment(item.start_time + clock_correction_s, item.sample_rate_hz, item.data)
-            for item in self._segments
+            Segment(item.start_time + clock.correction_s, item.sample_rate_hz, item.data)
+            for item, clock in self._segments
         )
         resume_time = max((item.end_time for item in saved_segments), default=start_time)
         parts = (item.select_interval(resume_time, end_time) for item in corrected)

@@ -32,6 +32,7 @@ NETWORK_UPLOADS_PER_S = 10
 UPLOAD_INTERVAL_S_MIN = 30.0
 
 _RECENT_WARNING_COUNT = 256
+_UNSAVED_COUNT_MAX = 16
 _DISK_TIMEOUT_S = 2.0
 
 _ResultT = TypeVar("_ResultT")
@@ -59,6 +60,8 @@ class WaveformService:
         """The ID under which each warning is recorded."""
         self._quakes: FIFOCache[str, _Quake] = FIFOCache(_RECENT_WARNING_COUNT)
         self._has_new_quake = asyncio.Event()
+        self._unsaved_recordings: dict[str, Recording] = {}
+        self._is_save_due = asyncio.Event()
         self._file_lock = asyncio.Lock()
         self._needs_refill = False
         self._uploaded_ids: set[str] = set()
@@ -84,17 +87,20 @@ class WaveformService:
         self._uploaded_ids.clear()
         await self._access_files(self._mark_all_pending, "cannot mark the recordings as pending")
 
-    async def run_capture(self, get_time: Callable[[], float], get_correction_s: Callable[[], float]) -> None:
-        """`get_time` is the network's time, and `get_correction_s` converts the samples' times to it."""
+    async def run_capture(self, get_time: Callable[[], float]) -> None:
+        """`get_time` is the network's time. Recordings leave the buffer whether or not the disk responds."""
         await self._resume_recordings()
         try:
-            while True:
-                await wait_for_event(self._has_new_quake, SAVE_INTERVAL_S)
-                self._has_new_quake.clear()
-                await self._save_recordings(get_time(), get_correction_s())
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._run_writer())
+                while True:
+                    await wait_for_event(self._has_new_quake, SAVE_INTERVAL_S)
+                    self._has_new_quake.clear()
+                    self._queue_recordings(get_time())
         finally:
+            self._queue_recordings(get_time())
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._save_recordings(get_time(), get_correction_s()), _DISK_TIMEOUT_S)
+                await asyncio.wait_for(self._save_recordings(), _DISK_TIMEOUT_S)
 
     async def run_uploads(
         self,
@@ -108,6 +114,7 @@ class WaveformService:
             await asyncio.sleep(interval_s * random.uniform(0, 2))
             event_ids = await self._access_files(self._list_undelivered_ids, "cannot list the recordings")
             unfinished_ids = {event_id for event_id, quake in self._quakes.items() if not quake.is_finished}
+            unfinished_ids.update(self._unsaved_recordings)
             if not (candidates := (event_ids or set()) - unfinished_ids - self._uploaded_ids):
                 continue
             # At random, so that one whose event the catalog lacks does not block the others.
@@ -130,30 +137,47 @@ class WaveformService:
                     recording.origin_time, recording.arrival, saved_segments=recording.segments
                 )
 
-    async def _save_recordings(self, now: float, correction_s: float) -> None:
+    async def _run_writer(self) -> None:
+        while await self._is_save_due.wait():
+            self._is_save_due.clear()
+            await self._save_recordings()
+
+    async def _save_recordings(self) -> None:
+        def save_recording(recording: Recording) -> bool:
+            self._files.save_recording(recording)
+            return True
+
+        for event_id, recording in list(self._unsaved_recordings.items()):
+            is_saved = await self._access_files(partial(save_recording, recording), "cannot save a recording")
+            if is_saved and self._unsaved_recordings.get(event_id) is recording:
+                del self._unsaved_recordings[event_id]
+
+    def _queue_recordings(self, now: float) -> None:
+        unsaved = self._unsaved_recordings
+        while len(unsaved) > _UNSAVED_COUNT_MAX:
+            del unsaved[min(unsaved.values(), key=Recording.measure_strength).event_id]
         for event_id, quake in list(self._quakes.items()):
             if quake.is_finished:
                 continue
             # The sensor's last samples arrive some seconds late. After a boot, the clock can be far behind.
             is_finished = abs(now - quake.origin_time) > TAIL_S + LEAD_S
-            if (recording := self._build_recording(event_id, quake, correction_s)) is not None:
+            if (recording := self._build_recording(event_id, quake)) is not None:
                 if not is_finished:
                     fields = msgspec.structs.asdict(recording)
                     recording = UnfinishedRecording(
                         **fields, origin_time=quake.origin_time, arrival=quake.arrival
                     )
-                await self._access_files(
-                    partial(self._files.save_recording, recording), "cannot save a recording"
-                )
+                unsaved[event_id] = recording
             if is_finished:
                 quake.is_finished, quake.saved_segments = True, ()
+        self._is_save_due.set()
 
-    def _build_recording(self, event_id: str, quake: _Quake, correction_s: float) -> Recording | None:
+    def _build_recording(self, event_id: str, quake: _Quake) -> Recording | None:
         start_time, end_time = quake.origin_time - LEAD_S, quake.origin_time + TAIL_S
         others = (other.arrival for other in self._quakes.values() if other.is_active)
         peak_interval = find_peak_interval(quake.arrival, others, end_time)
         return self.buffer.build_recording(
-            event_id, start_time, end_time, correction_s, peak_interval, quake.saved_segments
+            event_id, start_time, end_time, peak_interval, quake.saved_segments
         )
 
     async def _access_files(self, function: Callable[[], _ResultT], failure_message: str) -> _ResultT | None:

@@ -315,7 +315,8 @@ def test_archive_completes_the_reviews_that_await_first_reports(district, tmp_pa
     assert review_statuses(2000) == ["active"]
 
 
-def test_archive_with_no_old_pick_does_not_end_the_wait_for_first_reports(district, tmp_path):
+def test_archive_with_no_old_pick_does_not_end_the_wait_for_first_reports(district, tmp_path, monkeypatch):
+    monkeypatch.setattr("quakemesh.catalog.archive.time", Mock(time=lambda: ORIGIN_TIME + 1030))
     report_nodes, review_statuses = district
     network = report_nodes(range(0, 300, 20), 1000, 1000)
     assert review_statuses(1020) == []

@@ -120,14 +120,13 @@ def test_short_message_in_whole_seconds_is_dated_after_a_fault(
         runner.run(check_blocks())
 
 
-@pytest.mark.parametrize("awaits_subscription", [False, True])
-async def test_input_reconnects_at_once_after_a_reset_of_a_new_connection(
-    monkeypatch, caplog, awaits_subscription
-):
+@pytest.mark.parametrize("last_packet", ["CONNECT", "CONNACK", "SUBSCRIBE"])
+async def test_input_reconnects_at_once_after_a_reset_of_a_new_connection(monkeypatch, caplog, last_packet):
     async def accept_and_reset(reader, writer):
         await reader.read(1024)
-        writer.write(b"\x20\x02\x00\x00")  # CONNACK
-        if awaits_subscription:
+        if last_packet != "CONNECT":
+            writer.write(b"\x20\x02\x00\x00")  # CONNACK
+        if last_packet == "SUBSCRIBE":
             await reader.read(1024)
         writer.get_extra_info("socket").setsockopt(
             socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
