@@ -21,5 +21,10 @@ before the write that follows the command's exit.
 The next boot finds the same record and no process, whether the command finished or was killed, and only its parent could have learned which. A repeat is
 the lesser error. The installed service kills the command with the node. The test of this case is expected to fail.
 
+**Tried outside the node, and dropped:** A shell as the command's parent, which stays for 30 s if the command has finished and the node is gone. It did outlive
+its parent, so the next boot would find it. But it reported a kill and `exit 137` alike, turned a command that cannot start into exit code 127, and dropped
+environment variables whose names are not a shell's. It also breaks the promise that no shell runs, and puts a fork and an exec after the last check of the expiry.
+A kill between the command's exit and the node's write would still repeat the alarm.
+
 **Test:** `test_restart_repeats_a_command_that_was_killed_as_it_started`. With nine real nodes and a command that took 1.5 s to sound, the two that
 were stopped or killed with it stayed silent before the fix, and sounded once after it.

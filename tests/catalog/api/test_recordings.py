@@ -125,7 +125,7 @@ async def test_node_records_a_quake_and_refills_a_catalog_that_lost_it(tmp_path,
 
     node = start_node(uploader, tmp_path, on_catalog_restored=service.request_refill)
     async with node as recorder, asyncio.TaskGroup() as tasks:
-        capture = tasks.create_task(service.run_capture(lambda: ORIGIN_TIME + 100, lambda: 0))
+        capture = tasks.create_task(service.run_capture(lambda: ORIGIN_TIME + 100))
         uploads = tasks.create_task(service.run_uploads(uploader, lambda: 0, recorder.advance_cursor))
         recorder.save_certificate(certificate)
         for name in ("first", "second"):
@@ -154,7 +154,7 @@ async def test_peak_belongs_to_its_own_quake(tmp_path, monkeypatch, origin_delay
             Delivery(network.build_certificate(event_id, solution=solution), event_id),
             network.members[0].station,
         )
-    capture = asyncio.create_task(service.run_capture(lambda: ORIGIN_TIME + 200, lambda: 0))
+    capture = asyncio.create_task(service.run_capture(lambda: ORIGIN_TIME + 200))
     await wait_until(lambda: len(files.list_pending_ids()) == 2)
     await cancel_task(capture)
     peaks = [files.read_recording(event_id).peak_acceleration for event_id in "ab"]
