@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import re
 import signal
 import subprocess
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -59,6 +61,7 @@ class Machine:
     executable: str
     arguments: tuple[str, ...]
     process: asyncio.subprocess.Process | None = None
+    boot_time: float | None = None
 
     @property
     def kind(self):
@@ -81,6 +84,7 @@ class Machine:
         return self.directory / f"{self.kind}.out"
 
     async def start_process(self):
+        self.boot_time = time.time()
         with self.output_file.open("a") as output, self.log_file.open("a") as log:
             self.process = await asyncio.create_subprocess_exec(
                 self.executable,
@@ -114,6 +118,11 @@ class Machine:
 
     def fetch_text(self, path):
         return send_request(self.url + path, None, 2**24).decode()
+
+    def fetch_metric(self, name):
+        """Return the value of the metric `name`, which omits the prefix of the service."""
+        [value] = re.findall(rf"^quakemesh_[a-z]+_{name} (\S+)", self.fetch_text("/metrics"), re.M)
+        return int(float(value))
 
 
 class Firewall:

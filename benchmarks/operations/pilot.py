@@ -15,7 +15,7 @@ import tomli_w
 from msgspec.structs import replace
 
 from benchmarks.operations.machines import Firewall, Machine, TrialError, wait_until
-from benchmarks.operations.record import ROSTER_POLL_INTERVAL_S, Command, Placement, Record
+from benchmarks.operations.record import ROSTER_POLL_INTERVAL_S, Command, Placement, Publication, Record
 from benchmarks.operations.world import World
 from quakemesh.catalog.client import fetch_events
 from quakemesh.formats.stations_csv import write_stations
@@ -47,6 +47,7 @@ class Pilot:
         self.network_key = self.operator_token = None
         self.upgrade_time = -math.inf
         self.merge_times = {}
+        self.cpu_wait_s_max = 0.0
         self.quiet_period = asyncio.Lock()
         """No quake starts while this is held."""
         self._tasks = tasks
@@ -67,6 +68,7 @@ class Pilot:
     async def read_pick_logs(self):
         for node in self.list_machines("node", include_removed=True):
             if node.process is not None:
+                await asyncio.to_thread(self.record.fetch_pick_count, node)
                 await asyncio.to_thread(self.record.read_pick_log, node)
 
     async def find_committee(self):
@@ -95,6 +97,9 @@ class Pilot:
         )
         if process.returncode and is_required:
             raise TrialError(f"`quakemesh {' '.join(arguments)}` failed: {errors}")
+        if arguments[:2] == ("network", "publish"):
+            member_ids = [member.name for member in self.list_machines("node", "gateway")]
+            self.record.publications.append(Publication(time.time(), self.read_roster().version, member_ids))
         return output
 
     async def deploy_network(self, node_count):
@@ -179,6 +184,7 @@ class Pilot:
         waits_s = {machine: machine.read_cpu_wait_s() for machine in self.list_machines("node", "gateway")}
         await asyncio.sleep(_ALERT_DELAY_S)
         wait_s = max(machine.read_cpu_wait_s() - previous_s for machine, previous_s in waits_s.items())
+        self.cpu_wait_s_max = max(self.cpu_wait_s_max, wait_s)
         _logger.info("during quake %d, a member waited up to %.2f s for a core", quake_number, wait_s)
 
     def _add_machine(self, name, *arguments, directory_name=None):

@@ -1,19 +1,16 @@
 """What the documents promise an organizer, beyond the five promises that the checker judges."""
 
 import itertools
-import math
-import re
-
-import msgspec
 
 from benchmarks.operations.record import read_alerts, read_lines, read_soundings
 from quakemesh.catalog.client import fetch_events
 from quakemesh.formats.timestamps import format_time
-from quakemesh.protocol.picks import Pick
+from quakemesh.simulation.checker.durability import SAVE_TIMEOUT_S
 from quakemesh.simulation.checker.verdict import Verdict
 from quakemesh.simulation.observations import convert_pick
 
 _DELIVERY_WINDOW_S = 5.0
+_CLOCK_ERROR_S_MAX = 0.25
 _BOOT_PICK_COUNT_MAX = 10_000
 _LATER_PICK_REASON = "it was made after its node's revocation"
 
@@ -31,10 +28,9 @@ def check_operations(pilot, truth, deliveries, catalog):
         "missed_cancellation": check_cancellations(pilot, truth),
         "shadow_warning": check_shadow_mode(pilot, catalog),
         "unverified_record": check_unverified_records(pilot, catalog),
-        "discarded_pick": check_revoked_picks(
-            picks, pilot.record.revocation_times, catalog, truth.history.end_time
+        "unlogged_pick": itertools.chain(
+            check_pick_logs(picks), check_pick_counts(picks, pilot.record.pick_counts, truth)
         ),
-        "unlogged_pick": check_pick_logs(picks),
         "public_evidence": check_privacy(pilot),
         "missing_version": check_catalog_versions(deliveries, catalog),
     }
@@ -68,8 +64,8 @@ def check_rosters(pilot):
     """Running members switch to the published roster without a restart."""
     expected_version = pilot.read_roster().version
     for machine in pilot.list_machines("node", "gateway"):
-        [version] = re.findall(r"^quakemesh_\w+_roster_version (\S+)", machine.fetch_text("/metrics"), re.M)
-        yield float(version) == expected_version, f"{machine.name} has {version}, not {expected_version}"
+        version = machine.fetch_metric("roster_version")
+        yield version == expected_version, f"{machine.name} has {version}, not {expected_version}"
 
 
 def check_exclusions(pilot, truth):
@@ -132,23 +128,25 @@ def check_unverified_records(pilot, catalog):
     yield not reasons, f"the catalog could not verify {reasons}"
 
 
-def check_revoked_picks(picks, revocation_times, catalog, end_time):
-    """The picks that a node makes after its revocation are kept, at least as unverified records."""
-    kept_keys = {pick.key for pick in catalog.picks} | {
-        (item["node_id"], msgspec.convert(item["record"], Pick).sequence)
-        for item in catalog.unverified_records
-        if item["kind"] == "pick"
-    }
-    for pick in picks:
-        if revocation_times.get(pick.node_id, math.inf) <= pick.arrival_time < end_time:
-            yield pick.key in kept_keys, f"the catalog has no record of pick {pick.key} of a revoked node"
-
-
 def check_pick_logs(picks):
     """A node numbers the picks of one boot consecutively, so a gap in its log is a pick that it lost."""
     for previous, key in itertools.pairwise(sorted(pick.key for pick in picks)):
         if previous[0] == key[0] and key[1] - previous[1] < _BOOT_PICK_COUNT_MAX:
             yield key[1] == previous[1] + 1, f"the log of {key[0]} has no pick between {previous} and {key}"
+
+
+def check_pick_counts(picks, pick_counts, truth):
+    """The log has as many picks as the node counted, which also covers the first and last of a boot."""
+    for item in pick_counts:
+        save_time = item.time + SAVE_TIMEOUT_S
+        outages = truth.reachability.get_outages(item.node_id, item.time, save_time, ("kill", "pause"))
+        if save_time < truth.history.end_time and not outages:
+            logged_count = sum(
+                item.boot_time <= pick.arrival_time <= item.time + _CLOCK_ERROR_S_MAX
+                for pick in picks
+                if pick.node_id == item.node_id
+            )
+            yield logged_count >= item.pick_count, f"the log has only {logged_count} picks of {item}"
 
 
 def check_privacy(pilot):

@@ -10,6 +10,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from quakemesh.formats.timestamps import parse_time
@@ -31,6 +32,8 @@ ROSTER_POLL_INTERVAL_S = 5
 # The catalog's reload, one poll, and the delay of the switch.
 ROSTER_SPREAD_S = 2 + 2.1 * ROSTER_POLL_INTERVAL_S
 
+# After a switch, members still have to open their links to new peers.
+_SWITCH_DELAY_S = 4.0
 _ORIGIN_ERROR_S_MAX = 5.0
 
 
@@ -50,6 +53,21 @@ class Placement(NamedTuple):
     start_time: float
 
 
+class Publication(NamedTuple):
+    time: float
+    roster_version: int
+    member_ids: list[str]
+
+
+class PickCount(NamedTuple):
+    """By its own metric, `node_id` emitted at least `pick_count` picks between `boot_time` and `time`."""
+
+    node_id: str
+    boot_time: float
+    pick_count: int
+    time: float
+
+
 @dataclass
 class Record:
     """Members have their roster IDs here. An exemption or exclusion is timed by its publications."""
@@ -60,6 +78,9 @@ class Record:
     partitions: list = field(default_factory=list)
     roster_outages: list = field(default_factory=list)
     """The intervals in which no member could download a roster."""
+    publications: list = field(default_factory=list)
+    roster_versions: dict = field(default_factory=dict)
+    """For each member, the time and version of each roster that it logged."""
     exemptions: list = field(default_factory=list)
     exclusions: list = field(default_factory=list)
     """The exemptions in which a node's picks must not count: quarantines and revocations."""
@@ -69,7 +90,21 @@ class Record:
     """Its quakes are not part of the `History`, because they must warn nobody."""
     cancelled_event_ids: list = field(default_factory=list)
     picks: set = field(default_factory=set)
+    pick_counts: list = field(default_factory=list)
     certificates: set = field(default_factory=set)
+
+    def fetch_pick_count(self, node):
+        # A node binds its UDP socket, and so counts as started, before it serves its metrics.
+        with contextlib.suppress(OSError):
+            pick_count = node.fetch_metric("picks_total")
+            self.pick_counts.append(PickCount(node.name, node.boot_time, pick_count, time.time()))
+
+    def read_roster_versions(self, machines):
+        for machine in machines:
+            entries = _read_log_entries(machine, 'msg="updated the roster"', 'msg="node started"')
+            self.roster_versions[machine.name] = [
+                (parse_time(fields["time"]), int(fields["roster_version"])) for fields in entries
+            ]
 
     def read_pick_log(self, machine):
         """Add what the node has committed. It is read before every kill, so that a loss would show."""
@@ -82,15 +117,33 @@ class Record:
         self.outages += [Outage(machine.name, "kill", time.time(), math.inf) for machine in machines]
 
     def find_spread_time(self, publication_time):
-        """Return the time by which every member must use a roster version."""
+        """Return the time by which every member must use a roster version.
+
+        A fault extends `ROSTER_SPREAD_S` only until every member has logged that version.
+        """
         outages = [item for item in self.outages + self.roster_outages if item.member_id == CATALOG_ID]
         faults = History(stations=[], end_time=math.inf, outages=outages, partitions=self.partitions)
         intervals = Reachability(faults).list_healthy_intervals(
             [CATALOG_ID], self.placements, publication_time
         )
-        return next(
+        deadline = next(
             (first + ROSTER_SPREAD_S for first, last in intervals if first + ROSTER_SPREAD_S <= last),
             math.inf,
+        )
+        observed_time = self._find_last_switch_time(publication_time) + _SWITCH_DELAY_S
+        return min(deadline, max(observed_time, publication_time + ROSTER_SPREAD_S))
+
+    def _find_last_switch_time(self, publication_time):
+        """Return when all members had logged the last version before `publication_time`, or infinity."""
+        if not (publications := [item for item in self.publications if item.time <= publication_time]):
+            return math.inf
+        _, published_version, member_ids = publications[-1]
+        return max(
+            next(
+                (time for time, version in self.roster_versions[member_id] if version >= published_version),
+                math.inf,
+            )
+            for member_id in member_ids
         )
 
     def is_in_shadow_mode(self, origin_time):
@@ -130,6 +183,13 @@ def read_lines(path):
     return path.read_text().split("\n")[:-1] if path.exists() else []
 
 
+def _read_log_entries(machine, *texts):
+    """Yield the fields of each log line of `machine` that contains one of `texts`."""
+    for line in read_lines(machine.log_file):
+        if any(text in line for text in texts):
+            yield dict(item.partition("=")[::2] for item in line.split())
+
+
 def read_alerts(subscriber):
     return list(map(json.loads, read_lines(subscriber.output_file)))
 
@@ -143,10 +203,8 @@ def read_soundings(node):
 def list_deliveries(pilot):
     """Yield the receiver's ID and kind, the time, and the fields that it logged or printed."""
     for node in pilot.list_machines("node", include_removed=True):
-        for line in read_lines(node.log_file):
-            if "received an alert" in line:
-                fields = dict(item.partition("=")[::2] for item in line.split())
-                yield node.name, "node", parse_time(fields["time"]), fields
+        for fields in _read_log_entries(node, "received an alert"):
+            yield node.name, "node", parse_time(fields["time"]), fields
     for subscriber in pilot.list_machines("subscribe"):
         for fields in read_alerts(subscriber):
             yield subscriber.name, "subscriber", parse_time(fields["received_time"]), fields
@@ -159,8 +217,6 @@ def build_history(pilot, deliveries, catalog, end_time):
     shadow_ids = record.list_shadow_event_ids()
     deliveries = [item for item in deliveries if item[-1]["event_id"] not in shadow_ids]
     receipts = list(_list_receipts(pilot, deliveries, get_node_id))
-    picks = [convert_pick(pick, get_node_id) for pick in record.picks]
-    catalog_keys = {pick.key for pick in catalog.picks}
     return History(
         stations=[world.get_station(item.position, item.station_id) for item in placements],
         end_time=end_time,
@@ -169,12 +225,7 @@ def build_history(pilot, deliveries, catalog, end_time):
             for quake in world.true_quakes
             if not record.is_in_shadow_mode(quake.origin_time)
         ],
-        picks=[
-            _observe_pick(pilot, pick)
-            for pick in picks
-            if pick.key in catalog_keys
-            or pick.arrival_time < record.revocation_times.get(pick.node_id, math.inf)
-        ],
+        picks=[_observe_pick(pilot, convert_pick(pick, get_node_id)) for pick in record.picks],
         receipts=receipts,
         outages=list(_list_outages(record)),
         exemptions=[
@@ -198,7 +249,7 @@ def build_history(pilot, deliveries, catalog, end_time):
         },
         subscriber_gateways={item.name: [gateway.name] for gateway, item in pilot.subscribers.items()},
         cancelled_event_ids=record.cancelled_event_ids,
-        catalog_picks=list(map(record.assign_station, catalog.picks)),
+        catalog_picks=list(map(record.assign_station, list_kept_picks(catalog, record.revocation_times))),
         catalog_statuses={key: status for key, status in catalog.statuses.items() if key not in shadow_ids},
         catalog_lookups=catalog.lookups,
         catalog_merge_times={
@@ -208,6 +259,21 @@ def build_history(pilot, deliveries, catalog, end_time):
         },
         soundings=list(_list_soundings(pilot, receipts)),
     )
+
+
+def list_kept_picks(catalog, revocation_times):
+    """Return the catalog's picks, and its unverified records of picks made after their node's revocation."""
+    keys = {pick.key for pick in catalog.picks}
+    unverified_picks = {
+        convert_pick(msgspec.convert(item["record"], Pick), lambda _index, item=item: item["node_id"])
+        for item in catalog.unverified_records
+        if item["kind"] == "pick"
+    }
+    return catalog.picks + [
+        pick
+        for pick in unverified_picks
+        if pick.key not in keys and pick.arrival_time >= revocation_times.get(pick.node_id, math.inf)
+    ]
 
 
 def _list_soundings(pilot, receipts):

@@ -21,7 +21,7 @@ from quakemesh.simulation.checker.verdict import require_coverage
 
 _SETTLE_S = 65.0
 _CHECK_INTERVAL_S = 10.0
-_TRANSIENT_VERDICTS = ("no_old_roster", "no_missing_version", "no_discarded_pick")
+_TRANSIENT_VERDICTS = ("no_old_roster", "no_missing_version")
 _REQUIRED_VERDICTS = ("durable", "quorum", "timely", "one_event", "no_missed_quake", "one_siren")
 
 
@@ -41,6 +41,7 @@ async def check_pilot(pilot):
     deliveries, end_time = await asyncio.to_thread(list, list_deliveries(pilot)), time.time()
     catalog = await asyncio.to_thread(fetch_state, pilot)
     await pilot.read_pick_logs()
+    await asyncio.to_thread(pilot.record.read_roster_versions, pilot.machines)
     history = await asyncio.to_thread(build_history, pilot, deliveries, catalog, end_time)
     result = await asyncio.to_thread(check_history, history)
     verdicts = await asyncio.to_thread(check_operations, pilot, result.truth, deliveries, catalog)
@@ -68,6 +69,7 @@ def write_report(pilot, truth, verdicts):
         "verdicts": verdicts,
         "duration_s": round(duration_s),
         "cpu_cores": round(cpu_s / duration_s, 2),
+        "cpu_wait_s_max": round(pilot.cpu_wait_s_max, 2),
         "command_counts": Counter(
             " ".join(item.arguments[:2])
             for item in pilot.record.commands

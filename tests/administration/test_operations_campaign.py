@@ -7,8 +7,10 @@ from pathlib import Path
 
 import pytest
 
-from quakemesh.simulation.checker.check import LOAD_DEPENDENT_KINDS
 from support.nat.namespaces import find_missing_requirement
+from support.real_time import assert_promises
+
+_IDLE_CPU_WAIT_S_MAX = 0.05
 
 
 @pytest.mark.skipif(bool(find_missing_requirement()), reason=str(find_missing_requirement()))
@@ -22,10 +24,9 @@ def test_enrollment_and_crashes_during_quakes_keep_every_promise(tmp_path):
         tmp_path,
     ]
     subprocess.run(command, cwd=Path(__file__).parents[2], check=False)
-    verdicts = json.loads((tmp_path / "smoke-1/report.json").read_text())["verdicts"]
-    violations = [item for verdict in verdicts.values() for item in verdict["violations"]]
-    # The limits of 1 to 3 s depend on the load of the machine.
-    assert [item for item in violations if item["kind"] not in LOAD_DEPENDENT_KINDS] == []
+    report = json.loads((tmp_path / "smoke-1/report.json").read_text())
+    assert_promises(report, has_shared_cores=report["cpu_wait_s_max"] > _IDLE_CPU_WAIT_S_MAX)
+    verdicts = report["verdicts"]
     assert all(
         verdicts[name]["checked_count"] for name in ("durable", "quorum", "no_missed_quake", "one_siren")
     )

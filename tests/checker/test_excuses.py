@@ -110,14 +110,25 @@ def test_brief_losses_of_the_majority_are_not_added_up():
     assert list_violations(history) == {"one_event: duplicate_id"}
 
 
-@pytest.mark.parametrize(("kind", "expected"), [("pause", {"one_event: duplicate_id"}), ("kill", set())])
-def test_one_regular_committee_issues_a_second_id_only_after_it_lost_its_state(kind, expected):
-    history = replace(
-        build_alerted_history(), outages=[Outage(item, kind, 105.0, 106.0) for item in ("n0", "n1")]
-    )
-    deliver_alert(history, build_alert(history, "b"), 120.0)
+def build_second_id_history(outage_kind, second_time, **fields):
+    """The committee's majority is away from 105 to 106 s, and the IDs are merged in time."""
+    history = build_alerted_history()
+    history.outages = [Outage(node_id, outage_kind, 105.0, 106.0) for node_id in ("n0", "n1")]
+    deliver_alert(history, build_alert(history, "b", **fields), second_time)
     deliver_alert(history, build_alert(history, "a", 2, linked_event_ids=("b",)), 125.0)
     deliver_alert(history, build_alert(history, "b", 2, "merged", merged_into="a"), 125.0)
+    return history
+
+
+@pytest.mark.parametrize(("kind", "expected"), [("pause", {"one_event: duplicate_id"}), ("kill", set())])
+def test_one_regular_committee_issues_a_second_id_only_after_it_lost_its_state(kind, expected):
+    assert list_violations(build_second_id_history(kind, 107.0)) == expected
+
+
+@pytest.mark.parametrize("kind", ["pause", "kill"])
+@pytest.mark.parametrize(("time", "expected"), [(109.7, set()), (109.9, {"one_event: duplicate_id"})])
+def test_loss_of_the_majority_excuses_no_id_after_the_time_to_catch_up(kind, time, expected):
+    history = build_second_id_history(kind, time, committee=("n6", "n7", "n8"), is_emergency=True)
     assert list_violations(history) == expected
 
 
@@ -227,6 +238,13 @@ class TestSiren:
         assert list_violations(replace(history, soundings=[Sounding("n5", 120.1, "a")])) == set()
         history.soundings = [Sounding("n5", 131.0, "a")]
         assert list_violations(history) == {"one_siren: stale_siren"}
+
+    @pytest.mark.parametrize(("time", "expected"), [(129.99, set()), (130.01, {"one_siren: stale_siren"})])
+    def test_siren_has_no_tolerance_at_the_expiry(self, time, expected):
+        history = replace(build_alerted_history(), outages=[Outage("n9", "pause", 99.0, 129.0)])
+        deliver_alert(history, build_alert(history), 129.7, "n9")
+        history.soundings = [Sounding("n5", 100.9, "a"), Sounding("n9", time, "a")]
+        assert list_violations(history) == expected
 
 
 class TestExpectedAlert:

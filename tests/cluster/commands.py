@@ -6,9 +6,11 @@ import json
 import subprocess
 import sys
 
-from quakemesh.simulation.checker.check import LOAD_DEPENDENT_KINDS
+from support.real_time import assert_promises
 
 TIMEOUT_S = 400
+
+_IDLE_CPU_SHARE_MAX = 0.5
 
 
 @contextlib.contextmanager
@@ -35,9 +37,8 @@ def read_rows(path):
 
 
 def read_checked_report(directory):
-    """Assert every verdict except the limits of 1 to 3 s, which depend on the load of the machine."""
+    """Assert every verdict. The deadlines are exact unless the run measured busy cores."""
     report = json.loads((directory / "report.json").read_text())
-    violations = [item for verdict in report["verdicts"].values() for item in verdict["violations"]]
-    assert [item for item in violations if item["kind"] not in LOAD_DEPENDENT_KINDS] == []
+    assert_promises(report, has_shared_cores=report["cpu_share"]["max"] > _IDLE_CPU_SHARE_MAX)
     assert report["errors"] == []
     return report

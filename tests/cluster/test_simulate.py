@@ -115,6 +115,10 @@ def test_partition_across_two_hosts_with_packed_nodes(tmp_path):
     assert exit_code == 1
     assert "lost hosts [0] were not checked" in output
     assert "First P to first subscriber" in output
+    exit_code, output = run_command(
+        "check", directories[0], "--lost-host=1", "--output", tmp_path / "partial"
+    )
+    assert exit_code == 1, output
 
 
 def test_history_records_which_picks_of_a_lost_disk_were_uploaded(tmp_path):

@@ -10,7 +10,7 @@ from quakemesh.simulation.checker.timeliness import PICK_AGE_S_MAX
 from quakemesh.simulation.checker.verdict import Verdict
 
 _DELIVERY_WINDOW_S = 2.0
-_CATCH_UP_WINDOW_S = 4.0
+CATCH_UP_WINDOW_S = 4.0
 # A warning that is overdue by more than this has another kind, which no load of a test machine explains.
 SLOW_WARNING_DELAY_S_MAX = 3.0
 
@@ -72,7 +72,7 @@ def find_catch_up_deadline(
                 holder.receiver_id,
                 max(start_time, holder.received_time),
                 end_time,
-                _CATCH_UP_WINDOW_S,
+                CATCH_UP_WINDOW_S,
             )
             for holder in holders
             if max(start_time, holder.received_time) < end_time
@@ -90,7 +90,7 @@ def _find_reconnection_deadline(
     return min(
         (
             truth.reachability.find_contact_time(
-                subscriber_id, gateway_id, start_time, end_time, _CATCH_UP_WINDOW_S
+                subscriber_id, gateway_id, start_time, end_time, CATCH_UP_WINDOW_S
             )
             for gateway_id in truth.history.subscriber_gateways.get(subscriber_id, ())
             if (start_time := find_catch_up_deadline(truth, quake, holders, gateway_id)) < end_time

@@ -49,7 +49,7 @@ def _check_quake(truth: GroundTruth, quake: QuakeTruth, soundings: list[Sounding
             message = f"{node_id} sounded for {quake.event_ids} {delay_s:.1f} s after its warning"
             is_slow = times[0] <= deadline + SLOW_WARNING_DELAY_S_MAX
             verdict.add_violation("slow_siren" if is_slow else "late_siren", message)
-        if times and times[-1] > expiry_time + _ACTION_DELAY_S_MAX:
+        if times and times[-1] > expiry_time:
             message = f"{node_id} sounded for {quake.event_ids} on picks over {PICK_AGE_S_MAX:g} s old"
             verdict.add_violation("stale_siren", message)
         if not all(_has_lost_history(truth, node_id, *pair) for pair in pairwise(times)):

@@ -7,6 +7,7 @@ from itertools import combinations
 import msgspec
 
 from quakemesh.simulation.checker.catalog_events import check_catalog_events
+from quakemesh.simulation.checker.detection import CATCH_UP_WINDOW_S
 from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth, get_latest_versions
 from quakemesh.simulation.checker.history import CATALOG_ID, AlertRecord, Receipt
 from quakemesh.simulation.checker.verdict import Verdict
@@ -165,11 +166,14 @@ def _check_cancellation(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict)
 def _were_issuers_connected(truth: GroundTruth, quake: QuakeTruth, first: Receipt, second: Receipt) -> bool:
     """Return whether the first receiver of each ID could reach a majority of the other ID's committee.
 
-    The loss of a majority for a timeout cannot be distinguished from a partition, and is judged as one.
+    The loss of a majority for a timeout cannot be distinguished from a partition, and is judged as one. It
+    excuses a second ID only until the issuer has had `CATCH_UP_WINDOW_S` to learn of the first.
     """
+    # An ID that is first received as merged or cancelled was issued at an unknown earlier time.
+    window_s = CATCH_UP_WINDOW_S if second.alert.status == "active" else math.inf
+    interval = (max(quake.first_p_time, second.received_time - window_s), second.received_time)
 
     def reaches_majority(source_id: str, committee: tuple[str, ...]) -> bool:
-        interval = (quake.first_p_time, second.received_time)
         return truth.reachability.measure_majority_loss_s(committee, source_id, *interval) < _TIMEOUT_S_MIN
 
     return reaches_majority(first.receiver_id, second.alert.committee) and reaches_majority(

@@ -37,7 +37,7 @@ def build_report(
     ]
     live_picks = [observed for observed in history.picks if observed.true_arrival_time >= run.start_time]
     return {
-        "passed": not errors and not result.violations and history.catalog_picks is not None,
+        "passed": not (errors or result.violations or run.lost_hosts) and history.catalog_picks is not None,
         "verdicts": result.verdicts,
         "error_count": len(errors),
         "errors": errors[:20],

@@ -1,0 +1,16 @@
+"""Judges the report of a run in real time, which may have shared its cores with other tests."""
+
+from quakemesh.simulation.checker.check import LOAD_DEPENDENT_KINDS
+from quakemesh.simulation.checker.detection import SLOW_WARNING_DELAY_S_MAX
+from quakemesh.simulation.checker.ground_truth import ALERT_LATENCY_S_MAX
+
+
+def assert_promises(report, has_shared_cores):
+    """Only if the run `has_shared_cores` may a deadline be missed, by up to `SLOW_WARNING_DELAY_S_MAX`."""
+    excused_kinds = LOAD_DEPENDENT_KINDS if has_shared_cores else ()
+    violations = [item for verdict in report["verdicts"].values() for item in verdict["violations"]]
+    unexcused = [item for item in violations if item["kind"] not in excused_kinds]
+    assert not unexcused, unexcused
+    for quake in report["quakes"]:
+        latency_s = quake["latencies_s"]["qualifying_pick_to_alert"] or 0.0
+        assert latency_s <= ALERT_LATENCY_S_MAX + SLOW_WARNING_DELAY_S_MAX, f"an alert took {latency_s} s"
