@@ -27,7 +27,12 @@ had been rejected because the registrar, which has one key for each index, would
 `initial_epoch`, and the recovery resets the committee. So the catalog now verifies earlier changes under the former indexes too. Nodes send them until they are
 stored. Before `finish-upgrade` the reset waits, and so do these records.
 
+**Fourth follow-up:** A tester (a model) showed that a recovered member's archived picks were catalogued again, if it still had them. The archive's keys did not move
+to its new index, because their fingerprint was a prefix of the signature, which changes with the index. It is now a hash of the measurements, and the keys
+move. A pick that release 0.2 archived cannot be compared, so its copy is kept among the conflicting picks. Taking any pick with that sequence number for
+a duplicate was rejected, because it could discard a different one. After a rollback to 0.2, a repeated upload of a newly archived pick is listed there too.
+
 **Remaining:** A subscriber, such as the one in `network drill`, logs "cannot verify an event" if a gateway replays a past alert of such a committee. Its key
-directory has no former indexes.
+directory has no former indexes. That test is expected to fail.
 
 **Test:** `test_records_of_an_index_do_not_pass_to_another_key`, and the tests of a recovered member beside it.

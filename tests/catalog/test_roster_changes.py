@@ -22,7 +22,8 @@ from quakemesh.catalog.roster_archive import select_past_roster
 from quakemesh.catalog.roster_file import RosterFile
 from quakemesh.node.pick_log import PickLog
 from quakemesh.protocol.alerts import Epoch
-from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT
+from quakemesh.protocol.certificates import UnknownEpochError, verify_public_certificate
+from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT, EpochChain
 from quakemesh.protocol.health import Health
 from quakemesh.protocol.roster import Member
 from quakemesh.protocol.roster_header import RosterTimeline
@@ -302,6 +303,35 @@ async def test_member_that_gets_another_index_keeps_each_pick_once(tmp_path, dat
         assert await fetch_unverified_records(network) == []
 
 
+async def test_member_that_gets_another_index_does_not_add_its_archived_picks_again(tmp_path, database_url):
+    network = Network(tmp_path, database_url=database_url)
+    network.write_roster(Epoch(EPOCHS_PER_ROOT, (0, 1, 2, 3, 4)), is_reset=True)
+    network.ingest_records([network.build_pick(11, sequence=sequence) for sequence in (1, 2)])
+    network.review_picks(time.time() + 3600)
+    with open_database(network.config) as database:
+        [(_, pick_count)] = archive_picks(
+            database, network.roster, tmp_path / "archive", time.time() + 86_400
+        )
+    assert pick_count == 2
+    recover_last_member(network)
+    other_pick = network.build_pick(12, ORIGIN_TIME + 1, sequence=2)
+    network.ingest_records(
+        [network.build_pick(12, sequence=1), other_pick, network.build_pick(12, sequence=3)]
+    )
+    async with network.serve_catalog():
+        assert await network.fetch_pick_keys() == [("node-11", 3)]
+        assert await network.fetch_pick_keys(conflicting="true") == [("node-11", 2)]
+
+
+async def test_pick_that_an_earlier_release_archived_is_recognized(network):
+    pick = network.build_pick(0)
+    with open_database(network.config) as database:
+        row = (pick.node_index, pick.sequence, pick.signature[:8])
+        database.write(sa.Connection.execute, schema.archived_picks.insert().values(row))
+    network.ingest_records([pick])
+    assert await network.fetch_pick_keys() == await network.fetch_pick_keys(conflicting="true") == []
+
+
 @pytest.mark.parametrize("change_count", [1, 2 * EPOCH_CHANGE_COUNT_MAX + 1])
 async def test_alert_of_a_committee_that_a_recovered_member_appointed_is_stored(tmp_path, change_count):
     network = Network(tmp_path)
@@ -324,6 +354,17 @@ async def test_alert_of_a_committee_that_a_recovered_member_appointed_is_stored(
             assert await wait_until(lambda: fetch_event_ids(network)) == {"e1"}
         assert await fetch_unverified_records(network) == []
         assert (await asyncio.to_thread(fetch_epoch_chain, network.url, network.roster)).current == reset
+
+
+@pytest.mark.xfail(reason="a subscriber has one key for each index", strict=True, raises=UnknownEpochError)
+def test_subscriber_verifies_a_past_alert_of_a_committee_that_a_recovered_member_appointed(tmp_path):
+    network = Network(tmp_path)
+    network.write_roster(root := Epoch(EPOCHS_PER_ROOT, (11, 1, 2, 3, 4)), is_reset=True)
+    change = network.build_epoch_change(root, Epoch(root.number + 1, (0, 1, 2, 3, 4)))
+    certificate = network.build_certificate("e1", epoch=change.successor)
+    recover_last_member(network)
+    (chain := EpochChain(network.roster)).restore_changes([change])
+    verify_public_certificate(chain, certificate)
 
 
 async def test_recovered_member_does_not_vote_twice_for_a_committee(tmp_path):

@@ -76,11 +76,9 @@ def detach_former_members(connection: sa.Connection, previous: Roster, roster: R
     for detached_index in connection.scalars(sa.union(*queries)).all():
         index = ~detached_index % 2**32
         if index < len(roster) and _compute_detached_index(roster, index) == detached_index:
-            _reattach_records(connection, index, detached_index, _KEPT_TABLES)
+            _reattach_records(connection, index, detached_index)
     for index, former_index in roster.timeline.former_indexes:
-        # An archived pick is recognized by its signature, which differs under the new index.
-        tables = (schema.unverified_records, schema.recordings)
-        _reattach_records(connection, index, _compute_detached_index(roster, index, former_index), tables)
+        _reattach_records(connection, index, _compute_detached_index(roster, index, former_index))
 
 
 def _compute_detached_index(roster: Roster, node_index: int, former_index: int | None = None) -> int:
@@ -89,9 +87,7 @@ def _compute_detached_index(roster: Roster, node_index: int, former_index: int |
     return ~(key_bits << 32 | (node_index if former_index is None else former_index))
 
 
-def _reattach_records(
-    connection: sa.Connection, node_index: int, detached_index: int, tables: Sequence[sa.Table]
-) -> None:
+def _reattach_records(connection: sa.Connection, node_index: int, detached_index: int) -> None:
     """Undo `_detach_records` for a member that has returned. Its picks keep their signatures."""
     records = schema.unverified_records
     is_detached_pick = (records.c.node_index == detached_index) & records.c.reason.startswith(_REASON_PREFIX)
@@ -101,7 +97,11 @@ def _reattach_records(
         insert_picks(connection, [pick], row.received_time_ms)
         queue_windows(connection, [pick.arrival_time], time.time())
     connection.execute(records.delete().where(is_detached_pick))
-    for table in tables:
+    keys, present_keys = schema.archived_picks, schema.archived_picks.alias()
+    present_sequences = sa.select(present_keys.c.sequence).filter_by(node_index=node_index)
+    is_archived_twice = keys.c.sequence.in_(present_sequences)
+    connection.execute(keys.delete().filter_by(node_index=detached_index).where(is_archived_twice))
+    for table in _KEPT_TABLES:
         connection.execute(table.update().filter_by(node_index=detached_index).values(node_index=node_index))
 
 

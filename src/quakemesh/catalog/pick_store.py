@@ -1,5 +1,6 @@
 """Stores each pick exactly once, and queries picks."""
 
+import hashlib
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -30,7 +31,8 @@ _SELECT_DUPLICATE = sa.text("""
         AND peak_amplitude_um_s2 = :peak_amplitude_um_s2 AND quality_percent = :quality_percent
     UNION ALL
     SELECT 1 FROM archived_picks
-    WHERE node_index = :node_index AND sequence = :sequence AND fingerprint = :fingerprint
+    WHERE node_index = :node_index AND sequence = :sequence
+        AND fingerprint IN (:fingerprint, :signature_prefix)
 """)
 
 
@@ -84,12 +86,14 @@ def insert_picks(connection: sa.Connection, picks: Sequence[Pick], received_time
 
 
 def get_fingerprint(pick: Pick) -> bytes:
-    """Ed25519 signatures are deterministic and pseudorandom, so a prefix serves as a content hash."""
-    return pick.signature[:_FINGERPRINT_BYTES]
+    """Hash the measurements. The signature would differ after a change of the node's index."""
+    content = f"{pick.arrival_time_ms},{pick.peak_amplitude_um_s2},{pick.quality_percent}"
+    return hashlib.blake2b(content.encode(), digest_size=_FINGERPRINT_BYTES).digest()
 
 
 def _is_duplicate(connection: sa.Connection, pick: Pick) -> bool:
     parameters = msgspec.structs.asdict(pick) | {"fingerprint": get_fingerprint(pick)}
+    parameters["signature_prefix"] = pick.signature[:_FINGERPRINT_BYTES]  # The fingerprint until release 0.2.
     return bool(connection.scalars(_SELECT_DUPLICATE, parameters).all())
 
 
