@@ -7,3 +7,4 @@
   certificate took 0.46 to 0.51 s before, and 0.25 to 0.35 s after (16 runs each).
 - **Cost:** A leader that cannot finish may hold its turn for one more ballot.
 - **Test:** `test_emergency_leader_that_loses_two_members_keeps_its_turn`.
+- **The same between quakes:** see [emergency-epoch-without-a-leader](emergency-epoch-without-a-leader.md).

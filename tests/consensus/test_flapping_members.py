@@ -4,11 +4,12 @@ import random
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from quakemesh.protocol.messages import Announcement, Role
 from quakemesh.simulation.scenario import KillFault
 from quakemesh.simulation.virtual.network import Anomalies, Impairment
-from support.mesh.harness import FIRST_P_S, ScriptedCluster
+from support.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
 from support.mesh.impostor import Impostor, Signers
 
 DURATION_S = FIRST_P_S + 8
@@ -99,3 +100,13 @@ def test_emergency_leader_that_loses_two_members_keeps_its_turn():
     cluster.add_fault(KillFault(at_s=(loss_time_s := cluster.network.now)), standbys[:2])
     cluster.run_until_warned(leader)
     assert cluster.network.now - loss_time_s < 0.42
+
+
+@pytest.mark.parametrize("loss_times_s", [[FIRST_P_S - 0.5], [FIRST_P_S - 4, FIRST_P_S - 0.5]])
+def test_emergency_leader_that_loses_a_member_between_quakes_keeps_its_turn(loss_times_s):
+    cluster = ScriptedCluster(node_count=20, links=replace(LINKS, round_trip_ms=150))
+    cluster.add_fault(KillFault(at_s=3), cluster.committee)
+    for index, loss_time_s in enumerate(loss_times_s):
+        cluster.add_fault(KillFault(at_s=loss_time_s), [cluster.roster.topology.committee_ranking[9 + index]])
+    cluster.start_sensors()
+    cluster.assert_promises()

@@ -231,11 +231,14 @@ class Driver:
         epoch = self._election.select_epoch(
             self._clock.monotonic - self._quake_time, self._planner.has_uncertified_quake()
         )
+        if leader and leader.is_prepared and not is_quake_waiting:
+            self._has_kept_turn = False
         if leader is None or leader.epoch != epoch:
             self._replica.step_down()
-            # The others wait for this leader until its turn ends, so it replaces failed members itself, once.
+            # The others wait for this leader until its turn ends, so it replaces failed members itself.
+            # It does so again only after that ballot has succeeded.
             keeps_turn = (
-                bool(is_quake_waiting and leader and epoch and leader.epoch.emergency and epoch.emergency)
+                bool(leader and epoch and leader.epoch.emergency and epoch.emergency)
                 and not self._has_kept_turn
             )
             if (keeps_turn or self._election.is_own_turn(epoch, self._quake_time)) and epoch:
