@@ -18,7 +18,7 @@ from quakemesh.mesh.liveness.probe_scheduler import (
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.timers import Scheduler
-from quakemesh.protocol.messages import Ack
+from quakemesh.protocol.messages import Ack, Announcement, Role
 from quakemesh.protocol.wire import Header
 from quakemesh.simulation.plan import Plan, RunSettings
 from quakemesh.simulation.scenario import Scenario
@@ -92,6 +92,17 @@ def test_only_an_acknowledgement_clears_a_suspicion():
     node.round_trips_s[PEER] = 0.03
     node.channel.receive_datagram(unsolicited, None)
     node.run_for(0.04)
+    assert node.detector.get_status(PEER) is PeerStatus.ALIVE
+
+
+def test_unanswered_announcement_does_not_prolong_the_suspicion_of_a_returning_peer():
+    node = Node({WITNESS: 0.03})
+    node.probe_peers([PEER, WITNESS], wait_s=1)
+    node.channel.send_reliably(PEER, "key", Announcement(Role.MEMBER, None))
+    node.run_for(0.1)
+    node.round_trips_s[PEER] = 0.03
+    node.channel.receive_datagram((Header(PEER, 0, needs_ack=False), Ack(-1, 0)), None)
+    node.run_for(0.1)
     assert node.detector.get_status(PEER) is PeerStatus.ALIVE
 
 

@@ -294,7 +294,9 @@ class Channel:
             )
         else:
             is_useful = not detector.is_suspected(peer) or (missed.attempt == 1 and missed.key is not Ping)
-        if not is_useful:
+        # No probe is sent to a peer that is awaited, so only this answer can clear a returning suspect.
+        has_returned = detector.get_silence_s(peer) < now - missed.sent_time
+        if not (is_useful or (has_returned and isinstance(missed.message, Announcement))):
             self._pending[peer][missed.key] = replace(missed, sent_time=now, departure_time=now)
         elif missed.successor is not None:
             self._transmit(peer, missed.key, missed.successor, attempt=2)
