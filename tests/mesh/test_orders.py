@@ -2,6 +2,8 @@
 
 import pytest
 
+from quakemesh.errors import VerificationError
+from quakemesh.protocol.certificates import verify_public_certificate
 from quakemesh.simulation.scenario import KillFault, PartitionFault, QuakeSpec
 from support.mesh.harness import FIRST_P_S, QUAKE, ScriptedCluster
 
@@ -101,3 +103,25 @@ def test_event_that_later_ones_have_moved_to_the_archive_is_cancelled_by_its_mer
     cluster.cancel_event(merged_id)
     cluster.run_for(2)
     assert {cluster.get_statuses(member)[survivor_id] for member in cluster.members} == {"cancelled"}
+
+
+LOSES_AUTHORITY = pytest.mark.xfail(
+    reason="no committee signs a cancellation again", raises=VerificationError, strict=True
+)
+
+
+@pytest.mark.parametrize("revoked_count", [1, pytest.param(2, marks=LOSES_AUTHORITY)])
+def test_subscriber_can_verify_a_cancellation_after_its_voters_are_revoked(revoked_count):
+    cluster = ScriptedCluster(duration_s=45, node_count=14)
+    cluster.start_sensors()
+    cluster.cancel_event(cluster.run_until_warned(cluster.gateways[0]))
+    cluster.run_for(3)
+    gateway, now = cluster.get_node(cluster.gateways[0]), cluster.network.now
+    (cancellation,) = gateway.list_trusted_certificates()
+    cluster.schedule_revocation(
+        {vote.node_index for vote in cancellation.votes[:revoked_count]}, now, now + 1
+    )
+    cluster.run_for(25)
+    (cancellation,) = gateway.list_trusted_certificates()
+    assert cancellation.alert.status == "cancelled"
+    verify_public_certificate(gateway.chain, cancellation)
