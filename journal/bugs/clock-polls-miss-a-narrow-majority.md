@@ -8,8 +8,7 @@
 - **Fix:** Up to 45 samples since the last step add up, polls prefer new peers, and they continue until one time leads by eight. For 20 s after its own step, a
   node keeps asking while it is outvoted or undecided. The first class then had no failure in 60 runs, and the second one alert after 1.9 s.
 - **Tried:** The larger store alone made the second class worse: 4 of 60 were missed, because more stale samples outvoted the new time.
-- **Still open:** If 40% of the clocks share one error from their start, nodes need several polls, 7 s apart. Seed 3000000125 alerts after 1.85 s, 20 s after
-  that start. In seed 3000000105, a partition leaves a side on which 14 of 31 have it, and one of those stays unwarned. Both are in `failing_seeds.txt`.
+- **Clocks that share one error from their start:** see [undecided-clock-poll](undecided-clock-poll.md).
 - **Cost:** An outvoted node sends up to 14 more rounds of at most 45 heartbeats after its step. Where no time can lead by eight, as with two wrong
   clocks among 12 members, nodes keep polling 15 peers, at most every 7 s, until those clocks are repaired (by reading).
 - **Test:** `test_polls_add_up_to_a_narrow_majority` and `test_all_members_follow_a_step_that_their_hosts_make_seconds_apart`.

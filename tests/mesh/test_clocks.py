@@ -4,7 +4,7 @@ import pytest
 
 from quakemesh.mesh.clock import Clock, Instant
 from quakemesh.protocol.messages import Announcement, Role
-from quakemesh.simulation.scenario import ClockFault, OfflineFault, PauseFault, QuakeSpec
+from quakemesh.simulation.scenario import ClockFault, KillFault, OfflineFault, PauseFault, QuakeSpec
 from support.mesh.harness import FIRST_P_S, ScriptedCluster
 from support.mesh.impostor import Impostor, Signers
 from support.protocol.signing import sign_certificate
@@ -207,3 +207,58 @@ def test_answers_that_waited_during_a_pause_do_not_set_the_clock():
     cluster.run_until(59)
     assert cluster.get_warning_counts([node]) == {0}
     assert cluster.get_node(node).clock_offset_s == pytest.approx(86400, abs=0.25)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_undecided_poll_is_repeated_without_waiting_for_a_heartbeat(seed):
+    cluster = ScriptedCluster(quakes=(), node_count=40)
+    cluster.network.rng.seed(seed)
+    wrong_nodes = [node for node in cluster.nodes if node != cluster.list_holders("aggregator")[0]][:17]
+    cluster.add_fault(ClockFault(at_s=0, offset_s=3600), wrong_nodes)
+    cluster.run_until(5)
+    offsets_s = [cluster.get_node(node).clock_offset_s or 0 for node in cluster.nodes]
+    assert offsets_s == pytest.approx([-3600 * (node in wrong_nodes) for node in cluster.nodes], abs=0.25)
+
+
+def test_delayed_answer_of_a_wrong_peer_is_no_step_that_discards_samples():
+    clock, now = Clock(), Instant(10, 1000)
+    offsets_s = [0] * 20 + [3600] * 12
+    for peer, offset_s in enumerate(offsets_s):
+        clock.advance(now)
+        clock.add_sample(peer, now.wall + offset_s, 0.0)
+    for peer, round_trip_s in ((31, 2.0), (30, 0.0)):
+        clock.add_sample(peer, now.wall + offsets_s[peer], round_trip_s)
+    clock.advance(now)
+    assert clock.wall == now.wall
+
+
+@pytest.mark.parametrize(("pause_s", "warning_count"), [(45, 0), (20, 1)])
+def test_alert_that_waited_during_a_pause_is_not_dated_by_an_unchecked_clock(pause_s, warning_count):
+    cluster = ScriptedCluster(65, node_count=20)
+    node = cluster.ordinary_nodes[0]
+    cluster.add_fault(ClockFault(at_s=0, offset_s=-25), [node])
+    cluster.add_fault(KillFault(at_s=5, duration_s=FIRST_P_S - 5), [node])
+    cluster.add_fault(PauseFault(at_s=FIRST_P_S + 0.001, duration_s=pause_s), [node])
+    cluster.start_sensors(set(cluster.nodes) - {node})
+    cluster.run_until(FIRST_P_S + pause_s + 0.5)
+    assert cluster.get_warning_counts([node]) == {warning_count}
+    cluster.run_for(3)
+    assert cluster.get_warning_counts([node]) == {warning_count}
+
+
+POLLS_NOBODY = pytest.mark.xfail(
+    reason="a node whose peers all share its error has no doubt", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("offset_s", [0, pytest.param(3600, marks=POLLS_NOBODY)])
+def test_nodes_whose_aggregators_share_their_clock_error_report_a_quake(offset_s):
+    cluster = ScriptedCluster(node_count=24)
+    witnesses = cluster.select_neighbors(6)
+    cluster.add_fault(
+        ClockFault(at_s=0, offset_s=offset_s), {*witnesses, *cluster.list_holders("aggregator")}
+    )
+    cluster.disable_sensors(set(cluster.nodes) - set(witnesses))
+    cluster.start_sensors(witnesses)
+    cluster.run_until(FIRST_P_S + 4)
+    assert cluster.get_warning_counts() == {1}

@@ -17,7 +17,7 @@ _FUTURE_TOLERANCE_S = 1.0
 _STEP_S_MIN = 0.5
 SAMPLE_COUNT_MAX = 15
 # Polls since the last step add up, so that a narrow majority which one has missed is found by the next.
-_STORED_SAMPLE_COUNT_MAX = 3 * SAMPLE_COUNT_MAX
+STORED_SAMPLE_COUNT_MAX = 3 * SAMPLE_COUNT_MAX
 _SAMPLE_AGE_S_MAX = 120.0
 _SAMPLE_RENEWAL_S = 90.0
 
@@ -37,6 +37,11 @@ class _Sample(Struct, frozen=True, gc=False):
 
     def agrees_with(self, wall_minus_monotonic: float) -> bool:
         return abs(self.wall_minus_monotonic - wall_minus_monotonic) <= self.tolerance_s
+
+    def has_stepped_since(self, earlier: "_Sample") -> bool:
+        """A delayed answer also shifts a sample, by up to half of its round trip."""
+        step_s = abs(self.wall_minus_monotonic - earlier.wall_minus_monotonic)
+        return step_s > max(_STEP_S_MIN, (self.tolerance_s + earlier.tolerance_s) / 2)
 
     def is_better_than(self, later: "_Sample") -> bool:
         """As in NTP's clock filter, a queue on the link does not displace a recent, more precise sample."""
@@ -133,13 +138,13 @@ class Clock:
         self._samples[peer] = previous if previous and previous.is_better_than(sample) else sample
         while len(self._samples) > SAMPLE_COUNT_MAX:
             oldest_peer, oldest = next(iter(self._samples.items()))
-            if oldest.received_time > self._step_time and len(self._samples) <= _STORED_SAMPLE_COUNT_MAX:
+            if oldest.received_time > self._step_time and len(self._samples) <= STORED_SAMPLE_COUNT_MAX:
                 break
             del self._samples[oldest_peer]
         self._update_consensus()
         if not sample.agrees_with(self._offset_s):
             self.on_dissent()
-            if previous is not None and abs(value - previous.wall_minus_monotonic) > _STEP_S_MIN:
+            if previous is not None and sample.has_stepped_since(previous):
                 self._record_step()
 
     def _record_step(self) -> None:

@@ -1,10 +1,11 @@
 """Asks more peers for the time when the few regular ones leave doubt about this node's clock."""
 
+import math
 import random
 from collections.abc import Callable
 from functools import partial
 
-from quakemesh.mesh.clock import CLOCK_TOLERANCE_S, SAMPLE_COUNT_MAX
+from quakemesh.mesh.clock import CLOCK_TOLERANCE_S, SAMPLE_COUNT_MAX, STORED_SAMPLE_COUNT_MAX
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
@@ -19,6 +20,7 @@ _RETRY_COUNT = 6
 # Clocks that one event steps do not step at the same instant.
 _RENEWAL_DELAY_S = 0.2
 _RECHECK_DELAY_SHARE = 0.25
+_SAMPLE_WAIT_S_MAX = 1.5
 
 
 class ClockMonitor:
@@ -42,6 +44,8 @@ class ClockMonitor:
         self._rng = rng
         self._on_corrected = on_corrected
         self._correction_s = 0.0
+        self._sample_count_before_probe = 0
+        self._wait_end_time = -math.inf
         self._probe_timer = scheduler.create_timer(self._probe_peers)
         self._review_timer = scheduler.create_timer(self._review_samples)
         self._retry_timer = scheduler.create_timer(self._retry_probe)
@@ -51,6 +55,19 @@ class ClockMonitor:
         self._recheck_timer = scheduler.create_timer(self._recheck_correction)
         self._clock.on_step = partial(self._renewal_timer.start, _RENEWAL_DELAY_S)
         self._clock.on_dissent = self.schedule_review
+
+    @property
+    def is_awaiting_samples(self) -> bool:
+        """If so, a datagram may have waited through a pause, and no peer has confirmed the clock."""
+        return self._clock.monotonic < self._wait_end_time and self._clock.measured_offset_s is None
+
+    def handle_pause(self, duration_s: float) -> None:
+        """Without samples, a slow clock would take an alert that expired during the pause for a live one."""
+        now = self._clock.monotonic
+        # A starved node pauses again and again, which must not prolong the wait.
+        if self._clock.measured_offset_s is None and now - self._wait_end_time > _SAMPLE_WAIT_S_MAX:
+            self._wait_end_time = now + min(duration_s, _SAMPLE_WAIT_S_MAX)
+            self._probe_timer.start()
 
     def schedule_review(self) -> None:
         """Call after sending heartbeats, whose acknowledgements are the clock's samples."""
@@ -72,6 +89,7 @@ class ClockMonitor:
     def _probe_peers(self) -> None:
         # Neighbors can share a wrong time after a power cut, so ask nodes from all over the network.
         member_count, sampled_peers = len(self._member.roster), self._clock.list_sampled_peers()
+        self._sample_count_before_probe = len(sampled_peers)
         peers = self._rng.sample(
             range(member_count), min(member_count, SAMPLE_COUNT_MAX + len(sampled_peers))
         )
@@ -108,5 +126,15 @@ class ClockMonitor:
         if abs(clock.correction_s - self._correction_s) > CLOCK_TOLERANCE_S:
             self._correction_s = clock.correction_s
             self._on_corrected()
-        if clock.is_disputed() and clock.monotonic - self._probe_timer.last_run_time > _PROBE_INTERVAL_S_MIN:
+        if not clock.is_disputed():
+            return
+        elapsed_s = clock.monotonic - self._probe_timer.last_run_time
+        if elapsed_s > _PROBE_INTERVAL_S_MIN:
             self._probe_timer.start()
+        elif self._can_add_samples():
+            self._probe_timer.start_throttled(_RETRY_INTERVAL_S)
+
+    def _can_add_samples(self) -> bool:
+        """Return whether the last probe reached new peers, and the clock has room for further ones."""
+        count_max = min(STORED_SAMPLE_COUNT_MAX, len(self._member.roster) - 1)
+        return self._sample_count_before_probe < len(self._clock.list_sampled_peers()) < count_max

@@ -296,6 +296,7 @@ class MeshNode:
             self._discard_timer.start(_PICK_LIFE_AFTER_STEP_S)
         if self._detector.health.add_lag(lag_s):
             self._detector.discard_suspicions()
+            self._clock_monitor.handle_pause(lag_s)
 
     def _discard_old_picks(self) -> None:
         """If the peers' clocks stepped back with this one, they would take old picks for fresh ones."""

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import random
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 
 from quakemesh.errors import VerificationError
@@ -46,6 +47,8 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 _RESTORE_DELAY_S = 4.0
 _RESTORE_INTERVAL_S = 0.02
+_DEFERRED_COUNT_MAX = 256
+_DEFERRAL_INTERVAL_S = 0.02
 
 
 class Gossip:
@@ -100,6 +103,8 @@ class Gossip:
         )
         channel.on_peer_epoch = self._fork_resolver.handle_peer_epoch
         self._gateway_tally = Tally(member, scheduler.clock, channel, detector, events)
+        self._deferred_announcements: deque[tuple[int, Announcement]] = deque(maxlen=_DEFERRED_COUNT_MAX)
+        self._deferral_timer = scheduler.create_timer(self._handle_deferred_announcement)
         self._start_time = -math.inf
         self._on_events_changed = on_events_changed
         self._on_epoch_changed = on_epoch_changed
@@ -109,6 +114,9 @@ class Gossip:
 
     def handle_message(self, sender: int, message: GossipMessage) -> None:
         match message:
+            case Announcement() if self._clock_monitor.is_awaiting_samples:
+                self._deferred_announcements.append((sender, message))
+                self._deferral_timer.start(_DEFERRAL_INTERVAL_S)
             case Announcement():
                 self._handle_announcement(sender, message)
             case ArchiveQuery():
@@ -226,6 +234,13 @@ class Gossip:
             self._member.chain.follow_branch(epoch)
         # The live certificates of that branch have been refused so far.
         self._repair.send_inventory(peer)
+
+    def _handle_deferred_announcement(self) -> None:
+        if self._clock_monitor.is_awaiting_samples:
+            self._deferral_timer.start(_DEFERRAL_INTERVAL_S)
+        elif self._deferred_announcements:
+            self._deferral_timer.start()
+            self._handle_announcement(*self._deferred_announcements.popleft())
 
     def _handle_announcement(self, sender: int, announcement: Announcement) -> None:
         certificate = announcement.certificate
