@@ -32,6 +32,9 @@ def node():
 
 
 def announce_alert(node, alert, now, counter=1, is_expired=False):
+    # A node whose timers have not run takes that for a pause, and first asks its peers for the time.
+    while (deadline := node.get_next_deadline()) < now.monotonic:
+        node.run_timers(Instant(deadline, NOW + deadline))
     announcement = Announcement(Role.MEMBER, sign_certificate(alert), is_expired)
     payload = encode_datagram(SENDER, RECEIVER, announcement, counter)
     return node.receive_datagram(payload, ROSTER.get_address(SENDER), now)
