@@ -6,9 +6,11 @@ from msgspec.structs import replace
 from quakemesh.mesh.clock import Instant
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.mesh.roles import district_view
+from quakemesh.mesh.roles.aggregator import SIGNED_PICK_COUNT_MAX
 from quakemesh.mesh.roles.associator import Associator
 from quakemesh.protocol.messages import Summary
 from quakemesh.protocol.observations import pack_observation
+from quakemesh.protocol.picks import Pick
 from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.types import Observation, Trigger
 from quakemesh.simulation import synthetic_world
@@ -161,3 +163,21 @@ def test_one_restarted_aggregator_does_not_turn_sensorless_nodes_into_silent_wit
         cell_view.collect_changes()
 
         assert cell_view.offline_nodes == set(expected_nodes)
+
+
+def test_repeated_picks_of_earlier_quakes_do_not_displace_the_evidence_of_the_latest(build_pilot):
+    view = get_district_view(build_pilot())
+    cell_view, now_ms = view._get_view(0), view._clock.wall_ms
+    nodes, sender = cell_view.members.tolist(), cell_view.route.default_replicas[0]
+    latest, *earlier = (
+        [Pick(node, index, now_ms - 9000 * index, 0, 0, b"") for node in nodes] for index in range(3)
+    )
+
+    for picks in (latest, *earlier):
+        records = [pack_observation(pick.to_observation()) for pick in picks]
+        for start in range(0, len(picks), SIGNED_PICK_COUNT_MAX):
+            summary = Summary(now_ms, b"".join(records), tuple(picks[start:][:SIGNED_PICK_COUNT_MAX]), ())
+            view.add_summary(sender, summary)
+
+    observations = [pick.to_observation() for pick in latest]
+    assert list(view.find_signed_picks(observations)) == observations

@@ -106,3 +106,19 @@ def test_quake_with_missing_amplitude_updates_does_not_absorb_the_next_one(lead_
     detector.add_observation(replace(first[2], duration_s=duration_s))
     assert detector.evaluate(second[0].arrival_time - lead_s).detections
     assert len(stream_observations(detector, second)) == 2
+
+
+@pytest.mark.parametrize("delay_s", [7.2, 7.7, 8.2])
+def test_decay_that_was_reported_just_before_the_next_quake_separates_it(delay_s):
+    stations = draw_stations(12, side_km=4)
+    first = [
+        replace(item, duration_s=duration_s, recent_amplitude=recent_share * item.peak_amplitude)
+        for item in observe_polarized_wave(stations, 0.0, 0.3, PhaseHint.P)
+        for duration_s, recent_share in (
+            [(2.0, 1.0), (3.0, 1.0), (4.0, 1.0), (5.0, 1.0), (delay_s - 0.9, 0.1)]
+            if item.duration_s == 3
+            else [(item.duration_s, float(item.duration_s > 0))]
+        )
+    ]
+    second = observe_polarized_wave(stations, delay_s, 0.3, PhaseHint.P)
+    assert len(stream_observations(Detector(stations, np.arange(12)), first + second)) == 2

@@ -20,6 +20,7 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX, BoolArray, Observation
 
 _SIGNED_PICK_COUNT_MAX = 12
 _SIGNED_PICK_COUNT_AFTER_WARNING = 4
+_SIGNED_PICKS_PER_MEMBER = 3
 _REORDERING_MS_MAX = 1000
 _CLEANUP_INTERVAL_S = 5.0
 _FAILURE_AGE_S_MAX = 1.0
@@ -186,6 +187,9 @@ class CellView:
             else _SIGNED_PICK_COUNT_MAX
         )
         reports.unchecked_picks = (reports.unchecked_picks + signed_picks)[-count_max:]
+        if self._member.is_network_small:
+            # Every pick can be needed, and a polled aggregator repeats those of earlier quakes in turn.
+            count_max = max(count_max, _SIGNED_PICKS_PER_MEMBER * len(self.members))
         reports.signed_picks = (*reports.signed_picks, *new_picks)[-count_max:]
         if self._changed_items:
             self._phase.record_pick()

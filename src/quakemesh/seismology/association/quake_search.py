@@ -13,7 +13,7 @@ from quakemesh.seismology.association.noise_rates import (
     find_masked_sites,
 )
 from quakemesh.seismology.association.pick_buffer import UNCLAIMED, PickBuffer
-from quakemesh.seismology.association.site_map import LARGE_SITE_COUNT, SiteMap
+from quakemesh.seismology.association.site_map import LARGE_SITE_COUNT, SMALL_SITE_COUNT, SiteMap
 from quakemesh.seismology.association.trigger_counts import NODE_NOISE_RATE_HZ
 from quakemesh.seismology.association.wave_search import WaveCache
 from quakemesh.seismology.classification.decision_rule import Verdict, judge_candidate
@@ -21,6 +21,7 @@ from quakemesh.seismology.classification.extent import find_neighborhoods
 from quakemesh.seismology.classification.features import CandidateContext
 from quakemesh.seismology.classification.gates import FORGED_NODE_COUNT_MAX
 from quakemesh.seismology.classification.shaking import read_shaking
+from quakemesh.seismology.classification.timing import S_DELAY_S_MIN
 from quakemesh.seismology.geometry import compute_median
 from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM, QUORUM_SITE_COUNT, select_quorum
 from quakemesh.seismology.settings import DetectorSettings
@@ -93,12 +94,14 @@ class QuakeSearch:
         return weight * int(np.count_nonzero((lead_s > 0) & (lead_s < duration_s)))
 
     def _test_window(self, rows: IndexArray, count_min: float, end_time: float, now: float) -> Refusal | None:
-        """Test `rows` without the bursts that could hide a quake, then all of them, then a quorum alone."""
+        """Test `rows` without the bursts that could hide a quake, then all, the P picks and a quorum."""
         is_burst = self._find_separate_bursts(rows, now)
         has_remainder = count_min <= np.count_nonzero(~is_burst) < len(rows)
         if has_remainder and self._test_rows(rows, is_burst, end_time, now) is None:
             return None
         refusal = self._test_rows(rows, np.zeros_like(is_burst), end_time, now)
+        if refusal and self._confirm_without_s_picks(rows, is_burst, end_time, now):
+            return None
         if len(rows) > FORGED_NODE_COUNT_MAX:
             # A backlog has the S picks too, which the same search of live picks has not received yet.
             may_be_p = self.picks.phase_hints[rows] != PhaseHint.S
@@ -112,6 +115,20 @@ class QuakeSearch:
                     rows, ~np.isin(self.picks.sites[rows], quorum_sites, kind="table"), end_time, now
                 )
         return refusal
+
+    def _confirm_without_s_picks(
+        self, rows: IndexArray, is_burst: BoolArray, end_time: float, now: float
+    ) -> bool:
+        """Return whether `rows` are a quake without the horizontal picks that follow the first vertical one.
+
+        A site that misses a weak P wave still picks its S wave, and one fit to both phases is diffuse.
+        """
+        hints, times = self.picks.phase_hints[rows], self.picks.times[rows]
+        is_vertical = (hints == PhaseHint.P) & ~is_burst
+        if self.sites.live_site_count > SMALL_SITE_COUNT or is_vertical.sum() < QUORUM_SITE_COUNT:
+            return False
+        is_s_pick = (hints == PhaseHint.S) & (times > times[is_vertical].min() + S_DELAY_S_MIN)
+        return bool(is_s_pick.any()) and self._test_rows(rows, is_burst | is_s_pick, end_time, now) is None
 
     def _find_separate_bursts(self, rows: IndexArray, now: float) -> BoolArray:
         """Return which of `rows` form bursts that are earlier, or less like a rupture, than the others."""

@@ -14,6 +14,9 @@ from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, Statio
 LARGE_SITE_COUNT = 500
 """With more live sites, a quake soon outgrows any doubtful pattern, so the detector can wait for that."""
 
+SMALL_SITE_COUNT = 50
+"""With up to this many live sites, the first S picks can arrive before the P picks suffice for a decision."""
+
 NEIGHBOR_COUNT = 56
 _BLOCK_SIZE_MAX = 12
 _DISTANCE_COUNT_MAX = 16_384  # In memory at once.

@@ -8,7 +8,8 @@ from enum import Enum, auto
 
 import numpy as np
 
-from quakemesh.seismology.classification import gates
+from quakemesh.seismology.association.site_map import SMALL_SITE_COUNT
+from quakemesh.seismology.classification import gates, timing
 from quakemesh.seismology.classification.features import CandidateContext, compute_features
 from quakemesh.seismology.classification.model import CODA_FEATURE_NAME, CODA_WEIGHTS_PATH, Model, load_model
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
@@ -20,6 +21,10 @@ _LOG_SITE_COUNTS = np.log([3, 10, 30, 300, 2000])
 _LIVE_THRESHOLDS = ((2.5, 2.5, 2.5, 3.0, 3.5), (-4.5, -3.0, -2.0, -1.0, 3.0))
 _FILE_THRESHOLDS = ((0.3, 0.3, 0.3, 0.3, 1.8), (-10.2, -5.7, -4.2, -1.2, 1.3))
 _AGES_S = (0.3, 1.0)
+
+# No feature of the model describes the S wave. Among few sites, a false trigger seldom has its time.
+_LOG_ODDS_PER_S_SITE = 1.5
+_S_SITE_COUNT_MAX = 3
 
 CODA_LOG_ODDS_GAIN_MAX = 5.0
 """The coda weights rest on fewer cases of noise, so their gain has a limit that fades with the coda."""
@@ -53,6 +58,9 @@ def judge_candidate(context: CandidateContext) -> Verdict:
         # The quiet weights take most decayed records in a coda for chance, so they cannot limit a backlog.
         gain_max = math.inf if context.is_backlog else CODA_LOG_ODDS_GAIN_MAX * features[CODA_FEATURE_NAME]
         log_odds = min(coda_log_odds, log_odds + gain_max)
+    if context.sites.live_site_count <= SMALL_SITE_COUNT:
+        s_site_count = timing.count_s_wave_sites(context.sites, context.picks, context.candidate)
+        log_odds += _LOG_ODDS_PER_S_SITE * min(s_site_count, _S_SITE_COUNT_MAX)
     is_live = context.picks.has_amplitude_updates
     threshold = compute_threshold(context.sites.live_site_count, context.threshold_age_s, is_live)
     if log_odds >= threshold + context.settings.evidence_margin:

@@ -9,12 +9,19 @@ from quakemesh.seismology.association.pick_buffer import UNCLAIMED, PickBuffer
 from quakemesh.seismology.association.site_map import SiteMap, mark_first_occurrences
 from quakemesh.seismology.association.wave_search import select_evenly
 from quakemesh.seismology.quorum import FOOTPRINT_RADIUS_KM
-from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray
+from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, PhaseHint
+
+S_DELAY_S_MIN = 0.5
+"""A horizontal pick that follows a P wave sooner can be that P wave."""
 
 _FITTED_DEGREE_COUNT = 3
 _JITTER_VARIANCE_S2 = 1e-3
 _NEIGHBOR_PAIR_COUNT_MAX = 96
 _CROSSING_S = 3.0  # Sound travels 1 km in this time.
+_VERTICAL_SHARE_MIN = 0.75
+# An S wave triggers only once it has outgrown the P coda.
+_S_LEAD_S_MAX = 0.5
+_S_LAG_S_MAX = 0.9
 
 
 def measure_timing(
@@ -96,3 +103,16 @@ def _compute_residual_correlation(positions: FloatArray, residuals_s: FloatArray
     squares_km2[np.arange(len(sample)), sample] = np.inf
     semivariance = ((residuals_s[sample] - residuals_s[squares_km2.argmin(axis=1)]) ** 2).mean() / 2
     return float(1 - (semivariance + _JITTER_VARIANCE_S2) / (residuals_s.var() + _JITTER_VARIANCE_S2))
+
+
+def count_s_wave_sites(sites: SiteMap, picks: PickBuffer, candidate: Candidate) -> int:
+    """Return the number of sites with a horizontal pick at the S arrival of a vertical `candidate`."""
+    vertical_share = np.mean(picks.phase_hints[candidate.rows] == PhaseHint.P)
+    if candidate.wave.is_s_wave or vertical_share < _VERTICAL_SHARE_MIN:
+        return 0
+    p_times, s_times = candidate.wave.predict_phases(sites.positions[:, picks.sites])
+    is_s_pick = (picks.phase_hints == PhaseHint.S) & (picks.claims == UNCLAIMED)
+    is_s_pick &= picks.times > np.maximum(p_times + S_DELAY_S_MIN, s_times - _S_LEAD_S_MAX)
+    is_s_pick &= picks.times < s_times + _S_LAG_S_MAX
+    is_s_pick[candidate.rows] = False
+    return len(set(picks.sites[is_s_pick].tolist()))

@@ -88,7 +88,7 @@ def explains_track(quake: KnownQuake, track: Track, live_site_count: int) -> boo
         or (quake.track is not None and _may_continue_p_wave(quake.track, quake.certified_arrivals, track))
         or (quake.track is not None and _may_continue_rupture(quake.track, rupture_s, track))
         or _was_shaken_before_confirmation(quake, track)
-        or _may_be_coda(quake.wider_solution or solution, rupture_s, track, live_site_count)
+        or _may_be_coda(quake, rupture_s, track, live_site_count)
         or any(_fits_phase(quake, rupture_s, track, error_s) for error_s in {0.0, track.clock_error_s})
         or _fits_certified_s_wave(quake, track)
         or _has_s_moveout(quake, track)
@@ -220,7 +220,7 @@ def is_phase_or_coda(quake: KnownQuake, track: Track, live_site_count: int) -> b
     if _is_inseparable(quake.solution, track) or is_same_p_wave(quake.solution, track.solution):
         return True
     return track.phase_hint is not PhaseHint.P and (
-        _may_be_coda(quake.wider_solution or quake.solution, 0.0, track, live_site_count)
+        _may_be_coda(quake, 0.0, track, live_site_count)
         or _fits_phase(quake, 0.0, track, 0.0)
         or _fits_certified_s_wave(quake, track)
     )
@@ -276,14 +276,28 @@ def _may_continue_rupture(known: Track, rupture_s: float, track: Track) -> bool:
     return bool(distance_km < _RUPTURE_VELOCITY_KM_S * elapsed_s + _EPICENTER_SIGMA_COUNT * error_km)
 
 
-def _may_be_coda(solution: Solution, rupture_s: float, track: Track, live_site_count: int) -> bool:
-    """Return whether `track` may be picks in the shaking of `solution` that line up by chance."""
+def _is_p_wave_after_decay(quake: KnownQuake, track: Track) -> bool:
+    """Return whether `track` is vertical, and the shaking of `quake` has not lasted until its onset.
+
+    Its picks can then be diffuse because a weak P wave triggers late in a coda.
+    """
+    return (
+        track.phase_hint is PhaseHint.P
+        and quake.track is not None
+        and not quake.track.is_sustained_until(track)
+    )
+
+
+def _may_be_coda(quake: KnownQuake, rupture_s: float, track: Track, live_site_count: int) -> bool:
+    """Return whether `track` may be picks in the shaking of `quake` that line up by chance."""
+    solution = quake.wider_solution or quake.solution
     is_in_rupture = track.onset.time - get_onset(solution).time < rupture_s
-    if track.is_diffuse and (is_in_rupture or is_same_quake(solution, track.solution)):
+    is_diffuse = track.is_diffuse and (is_in_rupture or not _is_p_wave_after_decay(quake, track))
+    if is_diffuse and (is_in_rupture or is_same_quake(solution, track.solution)):
         return True
     shaken_site_count = min(solution.site_count, live_site_count)
     site_count_min = min(_CHANCE_SITE_COUNT_MAX, _CHANCE_SITE_SHARE_MAX * shaken_site_count)
-    if track.is_diffuse:
+    if is_diffuse:
         site_count_min = shaken_site_count / 2
     # A node's picker seldom triggers in a coda, and most of such onsets are horizontal.
     weight = 2 if track.phase_hint is PhaseHint.P else 1

@@ -16,7 +16,7 @@ from quakemesh.seismology.association.candidate import (
     build_window,
 )
 from quakemesh.seismology.association.pick_buffer import UNCLAIMED, PickBuffer
-from quakemesh.seismology.association.site_map import SiteMap, mark_first_occurrences
+from quakemesh.seismology.association.site_map import SMALL_SITE_COUNT, SiteMap, mark_first_occurrences
 from quakemesh.seismology.association.wave import Wave, WaveData
 from quakemesh.seismology.association.wave_fit import fit_wave
 from quakemesh.seismology.association.wave_search import search_wave, select_evenly, thin_data
@@ -33,6 +33,8 @@ from quakemesh.seismology.types import BoolArray, Detection, FloatArray, IndexAr
 
 _UPDATE_INTERVAL_S_MIN = 0.15
 _UPDATE_INTERVAL_S_MAX = 4.0
+# A decay separates the next quake only if an update has seen it before that onset. Few sites cost little.
+_SUSTAINED_UPDATE_INTERVAL_S_MAX = 0.5
 _UPDATE_INTERVAL_AGE_SHARE = 0.35
 _ONSET_PICK_COUNT = 4
 _ONSET_DECIMAL_COUNT = 2
@@ -168,6 +170,12 @@ class Track:
         if self._updated_revision == self._picks.revision or self.solution.is_refuted:
             return math.inf
         interval_s = _UPDATE_INTERVAL_AGE_SHARE * (self.updated_time - self.last_wave_time)
+        if (
+            self.is_reported
+            and self._history[-1].is_sustained
+            and self._sites.live_site_count <= SMALL_SITE_COUNT
+        ):
+            interval_s = min(interval_s, _SUSTAINED_UPDATE_INTERVAL_S_MAX)
         return self.updated_time + min(max(interval_s, _UPDATE_INTERVAL_S_MIN), _UPDATE_INTERVAL_S_MAX)
 
     def is_negligible(self, magnitude_min: float) -> bool:
