@@ -66,16 +66,7 @@ def test_resumed_quake_does_not_count_the_shaking_of_the_next_one(
     assert all(item.magnitude < certified[0].magnitude + 0.5 for item in resumed)
 
 
-DECAYED_RECORDS = pytest.mark.xfail(
-    reason="the model can refuse records that have decayed for 8 s in a coda",
-    raises=AssertionError,
-    strict=True,
-)
-
-
-@pytest.mark.parametrize(
-    ("seed", "start_s"), [(6, 25.0), (19, 24.0), (31, 25.0), pytest.param(19, 29.0, marks=DECAYED_RECORDS)]
-)
+@pytest.mark.parametrize(("seed", "start_s"), [(6, 25.0), (19, 24.0), (31, 25.0), (19, 29.0)])
 def test_uncertified_second_quake_in_a_backlog_is_detected(monkeypatch, seed, start_s):
     plan, inputs = generate_swarm(monkeypatch, seed)
     certified = detect_quakes(plan, inputs, 11.0, 21.0)

@@ -20,3 +20,7 @@ def test_noise_in_a_coda_is_no_second_quake(case_set, seed):
 
 def test_sites_that_a_coda_masks_are_no_witnesses_against_the_next_quake():
     assert "missed" not in {name for _, name in identity.run_seed("swarm", (10, 150), 17)[1]}
+
+
+def test_first_quake_does_not_absorb_a_diffuse_second_one():
+    assert identity.run_seed("sequence", (8, 80), 7_700_106)[1] == [(0, "due"), (1, "due")]

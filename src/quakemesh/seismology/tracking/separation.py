@@ -279,11 +279,13 @@ def _may_continue_rupture(known: Track, rupture_s: float, track: Track) -> bool:
 def _is_p_wave_after_decay(quake: KnownQuake, track: Track) -> bool:
     """Return whether `track` is vertical, and the shaking of `quake` has not lasted until its onset.
 
-    Its picks can then be diffuse because a weak P wave triggers late in a coda.
+    Its picks can then be diffuse because a weak P wave triggers late in a coda. Without amplitude updates,
+    the end of the shaking is unknown.
     """
     return (
         track.phase_hint is PhaseHint.P
         and quake.track is not None
+        and quake.track.peak_amplitude > 0
         and not quake.track.is_sustained_until(track)
     )
 
