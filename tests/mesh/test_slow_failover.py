@@ -5,6 +5,8 @@ from msgspec.structs import replace
 
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.protocol.messages import Announcement, Role
+from quakemesh.simulation.checker.ground_truth import GroundTruth
+from quakemesh.simulation.checker.timeliness import check_timeliness
 from quakemesh.simulation.scenario import KillFault, PartitionFault
 from quakemesh.simulation.virtual.cpu import Hardware
 from support.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
@@ -28,6 +30,26 @@ def test_both_sides_of_a_partition_are_warned_in_time_on_one_shared_core(slowdow
     cluster.start_sensors()
     cluster.run_until(FIRST_P_S + 4)
     assert cluster.get_warning_counts() == {1}
+
+
+@pytest.mark.parametrize("slowdown", [5, pytest.param(40, marks=IS_LATE)])
+def test_both_sides_of_a_fresh_partition_alert_in_time_on_weak_boards(slowdown):
+    links = replace(LINKS, loss=0.05)
+    cluster = ScriptedCluster(node_count=60, seed=10, links=links, hardware=Hardware(1, slowdown))
+    cluster.add_fault(PartitionFault(at_s=FIRST_P_S), [*cluster.nodes[::3], cluster.gateways[1]])
+    cluster.start_sensors()
+    cluster.run_until(FIRST_P_S + 5)
+    assert check_timeliness(GroundTruth(cluster.history)).violations == []
+
+
+@pytest.mark.parametrize("slowdown", [1, pytest.param(12, marks=IS_LATE)])
+def test_last_node_is_warned_soon_after_the_first_without_the_committee_on_one_shared_core(slowdown):
+    cluster = ScriptedCluster(30, node_count=30, hardware=Hardware(32, slowdown))
+    cluster.add_fault(KillFault(at_s=FIRST_P_S), cluster.committee)
+    cluster.start_sensors()
+    cluster.run_until_warned(cluster.gateways[0])
+    cluster.run_for(1)
+    assert cluster.get_warning_counts(set(cluster.nodes) - set(cluster.committee)) == {1}
 
 
 @pytest.mark.parametrize(("killed_count", "warning_count"), [(3, 1), (2, 0)])
