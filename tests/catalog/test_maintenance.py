@@ -210,6 +210,13 @@ def test_pick_that_joins_an_event_during_an_archive_run_stays(tmp_path, database
     assert files == dict.fromkeys((tmp_path / "archive").iterdir(), 1) != {}
 
 
+def test_postgresql_database_of_the_c_locale_stores_any_text(tmp_path, postgresql_server):
+    postgresql_server.execute_sql("CREATE DATABASE c_locale TEMPLATE template0 ENCODING SQL_ASCII LOCALE 'C'")
+    config = Network(tmp_path, database_url=postgresql_server.get_url("c_locale")).config
+    run_catalog_command(config, "add-operator", "李")
+    assert "李" in run_catalog_command(config, "list-operators")
+
+
 def test_backup_from_postgresql_does_not_hold_all_recordings_in_memory(tmp_path, postgresql_server):
     config = Network(tmp_path, database_url=postgresql_server.create_database()).config
     row_count, row_bytes = 600, 100_000

@@ -201,6 +201,23 @@ def test_rollback_to_an_older_release_does_not_withdraw_it_unasked(network):
         assert not database.read(rollout.select_withdrawn_releases)
 
 
+def test_another_spelling_of_a_version_withdraws_it_until_its_next_rollout(connection, network):
+    rollout.pause_rollout(connection)
+    rollout.start_rollback(connection, "2.0.0")
+    assert rollout.find_rollout(connection) == rollout.Rollout("2.0", is_rolled_back=True, is_paused=False)
+    lease = request_lease(connection, network, 0, release="2.0")
+    assert lease.release is None
+    rollout.record_result(connection, 0, LeaseResult(lease.lease_id, None), "1.0")
+    rollout.start_rollout(connection, "2.0", 0)
+    assert not rollout.find_rollout(connection).is_rolled_back
+
+
+def test_rollback_names_a_withdrawn_release_that_no_member_runs(network):
+    with open_database(network.config) as database:
+        database.write(rollout.start_rollout, "2.0", 0)
+    assert "Withdrawn release 2.1" in run_catalog_command(network.config, "roll-back", "2.1")
+
+
 def test_lease_from_when_the_clock_was_ahead_expires(connection, network):
     request_lease(connection, network, 0, now=time.time() + 1000 * LEASE_S)
     assert "has not reported" in rollout.select_failures(connection)[0]

@@ -19,6 +19,8 @@ _CLIENT_OPTIONS = {
     # With several hosts in the URL, libpq connects to the one that is currently the primary.
     "target_session_attrs": "read-write",
     "connect_timeout": 5,
+    # The default is the database's encoding, and psycopg returns text as bytes for SQL_ASCII.
+    "client_encoding": "utf8",
     "tcp_user_timeout": 15_000,
     "keepalives_idle": 10,
 }

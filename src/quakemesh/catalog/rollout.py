@@ -14,6 +14,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 import sqlalchemy as sa
+from packaging.utils import canonicalize_version
 from packaging.version import Version
 
 from quakemesh.catalog import schema
@@ -51,7 +52,11 @@ def start_rollout(connection: sa.Connection, release: str, now: float) -> None:
         raise InputError(f"{len(holders)} nodes are restarting; wait until they report, for at most an hour")
     previous = find_rollout(connection)
     kept_states = _INSTALLED_STATES if previous and previous.release == release else ()
-    connection.execute(withdrawn_releases.delete().filter_by(release=release))
+    connection.execute(
+        withdrawn_releases.delete().where(
+            withdrawn_releases.c.release.in_(_list_withdrawals(connection, release))
+        )
+    )
     connection.execute(rollout_nodes.delete().where(rollout_nodes.c.state.not_in(kept_states)))
     connection.execute(rollout_nodes.update().filter_by(state="upgrading").values(state="skipped"))
     connection.execute(schema.rollout.delete())
@@ -79,7 +84,7 @@ def pause_rollout(connection: sa.Connection) -> str | None:
 def find_rollout(connection: sa.Connection) -> Rollout | None:
     if (row := connection.execute(sa.select(schema.rollout)).first()) is None:
         return None
-    return Rollout(row.release, row.release in select_withdrawn_releases(connection), row.is_paused)
+    return Rollout(row.release, bool(_list_withdrawals(connection, row.release)), row.is_paused)
 
 
 def select_withdrawn_releases(connection: sa.Connection) -> set[str]:
@@ -115,7 +120,7 @@ def record_result(
     if (state := _STATES_AFTER_SUCCESS.get(connection.scalar(statement) or "")) is None:
         return
     failure = result.failure
-    if state == "reverted" and release in select_withdrawn_releases(connection):
+    if state == "reverted" and release is not None and _list_withdrawals(connection, release):
         failure = failure or "it has no earlier release that is not withdrawn; run `install.sh` there"
     if failure is not None:
         state = "revert_failed" if state == "reverted" else _classify_failure(connection, node_index, result)
@@ -138,9 +143,7 @@ def plan_lease(
     has_kept_failed_release = state == "failed" and rollout is not None and report.release == rollout.release
     if rollout is not None and rollout.is_paused and report.release == rollout.release:
         return None
-    if report.release in select_withdrawn_releases(connection) and (
-        has_kept_failed_release or not has_failed_recently
-    ):
+    if _list_withdrawals(connection, report.release) and (has_kept_failed_release or not has_failed_recently):
         release = None
     elif state == "postponed" and has_failed_recently:
         return None
@@ -194,7 +197,17 @@ def _classify_failure(connection: sa.Connection, node_index: int, result: LeaseR
 
 def _withdraw_release(connection: sa.Connection, release: str) -> None:
     insert_rows(connection, withdrawn_releases, ("release",), [(release,)])
-    connection.execute(schema.rollout.update().filter_by(release=release).values(is_paused=False))
+    if (rollout := find_rollout(connection)) is not None and _is_same_version(rollout.release, release):
+        connection.execute(schema.rollout.update().values(is_paused=False))
+
+
+def _list_withdrawals(connection: sa.Connection, release: str) -> list[str]:
+    """Return each withdrawn spelling of `release`, such as 0.3 for 0.3.0."""
+    return [item for item in select_withdrawn_releases(connection) if _is_same_version(item, release)]
+
+
+def _is_same_version(first: str, second: str) -> bool:
+    return canonicalize_version(first) == canonicalize_version(second)
 
 
 def _is_retry_due(connection: sa.Connection, node_index: int, now: float) -> bool:

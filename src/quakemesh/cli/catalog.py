@@ -12,6 +12,7 @@ from typing import Annotated
 import msgspec
 import sqlalchemy as sa
 import typer
+from packaging.utils import canonicalize_version
 from packaging.version import Version
 
 from quakemesh.administration.network import get_login_name
@@ -264,13 +265,13 @@ def print_rollout_status(context: typer.Context, config_file: _ConfigOption = No
         for state, count in sorted(database.read(rollout.count_states).items()):
             print(f"{state}: {count} of {len(roster.sensor_indexes)} nodes")
         release_counts = Counter(
-            status.health.release
+            canonicalize_version(status.health.release or "")
             for status in database.read(select_node_statuses)
             if status.health and not roster.is_revoked(status.node_index)
         )
         for release in sorted(withdrawn_releases):
-            if (count := release_counts[release]) or current is None:
-                print(f"Withdrawn release {release}: in the latest report of {count} members")
+            count = release_counts[canonicalize_version(release)]
+            print(f"Withdrawn release {release}: in the latest report of {count} members")
         for node_index, failure in database.read(rollout.select_failures).items():
             print(f"{roster.get_node_id(node_index)} failed: {failure}")
 
