@@ -67,6 +67,14 @@ async def test_reset_appoints_the_best_ranked_members_after_the_latest_epoch(org
     assert [epoch.number for epoch in roster.root_epochs] == [0, 1_000_000]
 
 
+def test_reset_prefers_other_nodes_to_the_silent_members_of_the_failed_committee(organizer):
+    """Nodes behind a router never answer the server."""
+    organizer.register_members(*NODE_IDS)
+    failed_members = set(organizer.publish_roster().initial_epoch.members)
+    members = set(organizer.publish_roster("--reset-committee").initial_epoch.members)
+    assert members > set(range(len(NODE_IDS))) - failed_members
+
+
 @pytest.mark.parametrize("first_count", [1, 2, 3])
 def test_committee_of_an_early_publication_is_replaced(organizer, first_count):
     for node_ids in (NODE_IDS[:first_count], NODE_IDS[first_count:]):

@@ -192,3 +192,19 @@ def test_move_of_a_member_that_was_imported_again_is_kept(organizer, old_files):
     )
     shutil.copy(newest_file, organizer.directory)
     assert organizer.publish_roster().get_member(6).station.site_id == "school"
+
+
+@pytest.mark.parametrize("is_in_backup", [True, False])
+def test_revoked_gateway_is_replaced_with_a_gateway(organizer, old_files, is_in_backup):
+    backup_file, _ = old_files
+    organizer.run_command("add-gateway", "gateway", f"127.0.0.1:{find_free_port()}")
+    organizer.register_members("gateway")
+    if is_in_backup:
+        backup_file.unlink()
+        organizer.run_command("backup", backup_file, standard_input=PASSPHRASE_INPUT)
+    organizer.run_command("revoke", "gateway")
+    organizer.publish_roster()
+    organizer.restore_backup(backup_file, delete_server(organizer))
+    organizer.run_command("replace", "gateway", "successor")
+    organizer.register_members("successor")
+    assert organizer.publish_roster().get_member(7).is_gateway

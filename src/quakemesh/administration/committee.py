@@ -35,9 +35,10 @@ def select_epochs(
     )
     if is_reset or ((has_lost_reset or registry.is_reset_pending()) and candidate.is_upgrade_finished):
         latest = max(predecessors, key=lambda item: item.initial_epoch.number)
-        epoch = select_new_committee(
-            latest, candidate, _list_running_candidates(network, previous, candidate)
-        )
+        preferred_members = _list_running_candidates(network, previous, candidate)
+        if is_reset:
+            preferred_members += _list_spare_candidates(network, previous, candidate)
+        epoch = select_new_committee(latest, candidate, preferred_members)
         registry.save_reset_pending(False)
     else:
         epoch = select_initial_epoch(network, previous, candidate)
@@ -93,6 +94,14 @@ def _list_running_candidates(network: Network, previous: Roster, candidate: Rost
     """Return those that answer, best first. Only a running majority can replace failed members."""
     running_indexes = find_running_witnesses(previous, network.read_signing_key())
     return [index for index in candidate.topology.committee_ranking if index in running_indexes]
+
+
+def _list_spare_candidates(network: Network, previous: Roster, candidate: Roster) -> list[int]:
+    """Return those outside the failed committee. Nodes behind a router cannot answer the server."""
+    failed_members = previous.initial_epoch.members
+    with contextlib.suppress(InputError):  # A reset does not need the catalog.
+        failed_members = fetch_epoch_chain(network.settings.catalog_url, previous).current.members
+    return [index for index in candidate.topology.committee_ranking if index not in failed_members]
 
 
 def fetch_epoch_chain(catalog_url: str, roster: Roster) -> EpochChain:

@@ -10,7 +10,7 @@ from nacl.bindings import crypto_core_ed25519_is_valid_point, crypto_sign_PUBLIC
 
 from quakemesh.administration.network import LOCAL_HOSTS
 from quakemesh.administration.positions import find_wrong_positions
-from quakemesh.administration.registry import Entry, Registry
+from quakemesh.administration.registry import Entry, Registry, build_gateway_station
 from quakemesh.errors import InputError
 from quakemesh.formats.csv_table import normalize_text
 from quakemesh.formats.stations_csv import ELEVATION_M_MAX, ELEVATION_M_MIN, read_station_rows
@@ -86,7 +86,7 @@ def add_gateway(registry: Registry, node_id: str, address: Address) -> None:
     gateway_count = sum(entry.is_gateway and not entry.is_revoked for entry in registry.list_entries())
     if gateway_count >= GATEWAY_COUNT_MAX:
         raise InputError(f"the network already has {gateway_count} gateways, which is the limit")
-    _add_entry(registry, Entry(Station(node_id, node_id, 0.0, 0.0, 0.0), address, is_gateway=True))
+    _add_entry(registry, Entry(build_gateway_station(node_id), address, is_gateway=True))
     registry.log_action(f"add gateway {node_id}")
 
 

@@ -53,6 +53,11 @@ class Invitation(msgspec.Struct, frozen=True):
     expiry_time: float
 
 
+def build_gateway_station(node_id: str) -> Station:
+    """No sensor node may have this position."""
+    return Station(node_id, node_id, 0.0, 0.0, 0.0)
+
+
 class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
     """One member. `public_key` and `node_index` are assigned together and never change afterwards."""
 

@@ -7,7 +7,7 @@ from msgspec.structs import asdict, replace
 
 from quakemesh.administration.positions import round_position
 from quakemesh.administration.quarantine import can_form_quorum
-from quakemesh.administration.registry import Entry, Registry, RestoredState
+from quakemesh.administration.registry import Entry, Registry, RestoredState, build_gateway_station
 from quakemesh.protocol.roster import Roster
 
 _StructT = TypeVar("_StructT", bound=msgspec.Struct)
@@ -150,5 +150,9 @@ def _list_entries(roster: Roster, base: RestoredState) -> list[Entry]:
         entry = msgspec.convert(roster.get_member(node_index), Entry, from_attributes=True)
         exact_station = base.entries.get(entry.node_id, entry).station
         station = exact_station if round_position(exact_station) == entry.station else entry.station
-        entries.append(replace(entry, station=station, node_index=node_index))
+        # A roster does not record the kind of a revoked member.
+        is_gateway = entry.is_gateway or (
+            entry.is_revoked and station == build_gateway_station(entry.node_id)
+        )
+        entries.append(replace(entry, station=station, node_index=node_index, is_gateway=is_gateway))
     return entries
