@@ -190,6 +190,32 @@ async def test_cancellation_names_the_alarm_of_the_other_side_of_a_partition(net
         assert server.records[-1]["linked_event_ids"] == ["east"]
 
 
+@pytest.mark.parametrize("is_topic_read_first", [True, False])
+async def test_gateway_that_missed_an_alarm_cancels_it_where_the_topic_has_it(
+    network, server, start_gateway, start_gateways, is_topic_read_first
+):
+    """It knows only the last version, which is too weak to sound."""
+    (sender,) = await start_gateways(server.build_config())
+    sender.publish(network.issue_alert("quake"))
+    await wait_for_ids(server, 1)
+    await list_alarms_before_drills(network, server, [sender])
+    await sender.stop()
+    server.process.send_signal(signal.SIGSTOP)
+    gateway = await start_gateway(**server.build_config())
+    if is_topic_read_first:
+        server.process.send_signal(signal.SIGCONT)
+        await asyncio.sleep(1)
+    for event_id in ("never_sounded", "quake"):
+        gateway.publish(network.issue_alert(event_id, status="cancelled", magnitude=2.0))
+    await asyncio.sleep(0.2)
+    server.process.send_signal(signal.SIGCONT)
+    if isinstance(server, Ntfy):
+        assert await wait_for_ids(server, 1, priority=3) == ["quake"]
+    else:
+        assert await wait_for_ids(server, 3) == ["quake", "drill0", "quake"]
+        assert server.records[-1]["event_type"] == "cancelled"
+
+
 async def test_refused_discovery_is_logged_and_blocks_no_alarm(
     network, start_program, start_gateways, tmp_path, exit_stack, caplog
 ):

@@ -67,6 +67,14 @@ DELAY_REQUESTS = """async () => {
     return response;
   };
 }"""
+CAN_FETCH = "(url) => fetch(url).then(() => true, () => false)"
+HOLD_REGISTRATIONS = """() => {
+  const send = fetch;
+  window.fetch = async (url, options) => {
+    if (options?.method === "PUT") await new Promise((resolve) => (window.releaseRegistration = resolve));
+    return send(url, options);
+  };
+}"""
 STALL_OWN_GATEWAY = """(stepS) => {
   const [{ now }, { fetch }] = [Date, self];
   Date.now = () => now() + 1000 * stepS;
@@ -340,6 +348,21 @@ async def test_page_holds_one_backup_and_moves_to_another_when_it_fails(page, ne
     await expect(page.get_by_role("alertdialog")).to_contain_text("Magnitude 7.0")
 
 
+async def test_page_leaves_a_backup_that_cannot_warn(page, network, start_gateway):
+    backups = {gateway.url: gateway for gateway in [await start_gateway(), await start_gateway()]}
+    primary = await start_gateway(page=PageConfig(backup_urls=tuple(backups)))
+    urls = []
+    page.on("request", lambda request: urls.append(request.url))
+    await set_up_page(page, primary.url)
+    held_url = [url for url in urls if "backup=true" in url][-1].partition("/v1/")[0]
+    await primary.stop()
+    backups.pop(held_url).can_warn = False
+    other_url, other = backups.popitem()
+    await wait_until(lambda: any(url.startswith(other_url) for url in urls))
+    other.publish(network.issue_alert(magnitude=7.0))
+    await expect(page.get_by_role("alertdialog")).to_contain_text("Magnitude 7.0")
+
+
 async def test_quake_just_after_a_cancelled_alert_sounds(page, network, gateway):
     await set_up_page(page, gateway.url)
     gateway.publish(false_alert := network.issue_alert("a", magnitude=7.0))
@@ -577,6 +600,17 @@ async def test_backup_gateway_tells_the_age_of_a_push_at_once(
     assert was_silent == is_silent
 
 
+async def test_service_worker_reaches_a_backup_that_was_added_after_its_installation(
+    page, gateway, start_gateway
+):
+    own_gateway = await start_gateway()
+    await open_service_worker(page, own_gateway.url)
+    await own_gateway.stop()
+    await start_gateway(port=own_gateway.config.port, page=PageConfig(backup_urls=(gateway.url,)))
+    await page.evaluate("navigator.serviceWorker.ready.then((item) => item.update()).then(() => null)")
+    await wait_until(lambda: page.context.service_workers[-1].evaluate(CAN_FETCH, gateway.url))
+
+
 async def test_late_push_is_silent_if_a_gateway_that_cannot_warn_agrees_with_the_phone(
     page, network, gateway
 ):
@@ -748,6 +782,28 @@ async def test_notifications_can_be_turned_off_while_the_catalog_is_down(
     assert await page.locator("#toggle-push").inner_text() == "Turn off notifications"
     await page.locator("#toggle-push").click()
     await expect(page.get_by_text("Notifications are off.")).to_be_visible()
+
+
+async def test_slow_registration_does_not_turn_notifications_on_again(
+    page, start_gateway, start_receiver, tmp_path
+):
+    service = await start_receiver()
+    catalog, config = create_push_setup(tmp_path, service.url)
+    gateway = await start_gateway(push=replace(config, shard_indexes=()))
+    await page.add_init_script(f"({USE_SUBSCRIPTION})({json.dumps(Device(service.url).subscription)})")
+    await set_up_page(page, gateway.url)
+    async with catalog.serve_catalog():
+        await page.get_by_role("button", name="Turn on notifications").click()
+        await expect(page.get_by_text("Notifications are on.")).to_be_visible()
+        await page.evaluate(HOLD_REGISTRATIONS)
+        await page.locator("#language").dispatch_event("change")
+        await page.wait_for_function("() => window.releaseRegistration !== undefined")
+        await page.locator("#toggle-push").click()
+        await expect(page.get_by_text("Notifications are off.")).to_be_visible()
+        async with page.expect_response(lambda response: response.request.method == "PUT"):
+            await page.evaluate("releaseRegistration()")
+        await asyncio.sleep(1)
+        await expect(page.get_by_text("Notifications are off.")).to_be_visible(timeout=5000)
 
 
 async def test_reconnecting_page_gets_a_cancellation_that_reached_the_gateway_late(page, network, gateway):

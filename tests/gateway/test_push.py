@@ -19,6 +19,7 @@ from quakemesh.gateway.push import connection, routes, sender
 from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore, find_push_service
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.gateway.sent_log import SentKeys
+from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY, predict_upper_intensity
 from quakemesh.protocol.explanations import RenewedExplanation
 from support.gateway.https_proxy import NGINX, run_https_proxy
 from support.gateway.network import LATITUDE
@@ -88,6 +89,30 @@ async def test_alarm_is_sent_with_the_catalog_and_the_registering_gateway_stoppe
     assert device.receive_request(cancellation)["title"] == "Alerta cancelada"
     assert int(alarm.headers["TTL"]) <= 30
     assert alarm.headers["Topic"] == cancellation.headers["Topic"]
+
+
+async def test_area_is_alarmed_if_only_its_nearest_edge_reaches_the_threshold(
+    network, start_receiver, start_sender
+):
+    def predict_intensity(offset_degrees):
+        return predict_upper_intensity(
+            delivery.certificate.alert.solution, latitude + offset_degrees, longitude
+        )
+
+    service = await start_receiver()
+    device = Device(f"{service.url}/edge")
+    push_sender, _ = await start_sender([service], [device])
+    latitude, longitude = device.subscription["area"]
+    for distance_degrees in itertools.count(0.1, 0.005):
+        delivery = network.issue_alert(latitude=latitude + distance_degrees, longitude=longitude, age_s=-60)
+        if predict_intensity(0) < DEFAULT_ALARM_INTENSITY:
+            break
+    assert predict_intensity(0.024) > DEFAULT_ALARM_INTENSITY
+    push_sender.publish_update(network.issue_alert("far", latitude=latitude + distance_degrees + 0.05))
+    push_sender.publish_update(delivery)
+    push_sender.publish_update(network.issue_alert("drill", drill=True))
+    requests = await service.wait_for_requests(2)
+    assert [device.receive_request(request)["event_id"] for request in requests] == ["a", "drill"]
 
 
 async def test_nearest_area_is_first_and_a_stalled_service_delays_no_other(

@@ -21,6 +21,8 @@ class Conditions:
         self._publish = publish
         self._is_failing: dict[str, bool | None] = {}
         """By key. None is a failure of an earlier process, whose notice may not have been sent."""
+        self._recoveries: dict[str, OperatorNotice] = {}
+        """By key. The next process publishes them again, for the outputs that have not sent them."""
         self._has_changed = asyncio.Event()
 
     def is_change(self, notice: OperatorNotice) -> bool:
@@ -28,24 +30,33 @@ class Conditions:
 
     def publish_notice(self, notice: OperatorNotice) -> None:
         self._is_failing[notice.key] = notice.is_failure
+        if not notice.is_failure:
+            self._recoveries[notice.key] = notice
         self._has_changed.set()
         self._publish(notice)
 
     async def run(self) -> None:
-        """Restore the failing keys, and then save them after each change."""
+        """Restore the failing keys and the recoveries, and then save them after each change."""
         try:
-            keys = msgspec.json.decode(await run_in_daemon_thread(self._path.read_bytes), type=list[str])
-            self._is_failing = dict.fromkeys(keys) | self._is_failing
+            content = await run_in_daemon_thread(self._path.read_bytes)
+            for entry in msgspec.json.decode(content, type=list[str | OperatorNotice]):
+                if isinstance(entry, str):
+                    self._is_failing.setdefault(entry, None)
+                elif entry.key not in self._is_failing:
+                    self.publish_notice(entry)
         except FileNotFoundError:
             pass
         except (OSError, ValueError, msgspec.DecodeError) as error:
             _logger.warning("cannot read %s: %r", self._path, error)
         while await self._has_changed.wait():
             self._has_changed.clear()
-            keys = [key for key, is_failing in self._is_failing.items() if is_failing is not False]
+            entries = [
+                self._recoveries[key] if is_failing is False else key
+                for key, is_failing in self._is_failing.items()
+            ]
             try:
                 await run_in_daemon_thread(
-                    partial(replace_file, self._path, msgspec.json.encode(keys), mode=0o600)
+                    partial(replace_file, self._path, msgspec.json.encode(entries), mode=0o600)
                 )
             except OSError as error:
                 _logger.warning("cannot write %s: %s", self._path, error)

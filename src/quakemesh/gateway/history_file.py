@@ -34,6 +34,7 @@ class HistoryFile:
 
     def __init__(self, path: Path, state: FeedState, publish: PublishUpdate) -> None:
         self.sent_log = SentLog()
+        self.has_read_sent_log = asyncio.Event()
         self._path = path
         self._sent_path = path.with_name(f"{path.name}.sent")
         self._state = state
@@ -46,6 +47,7 @@ class HistoryFile:
 
     async def run(self) -> None:
         await _restore_file(self._sent_path, self._restore_sent_log)
+        self.has_read_sent_log.set()
         await _restore_file(self._path, self._restore_history)
         self.sent_log.has_changed.set()  # An empty log shows the next process that nothing was sent.
         async with asyncio.TaskGroup() as tasks:

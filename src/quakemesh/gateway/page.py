@@ -47,6 +47,8 @@ def add_page_routes(application: web.Application, config: GatewayConfig, state: 
         "X-Content-Type-Options": "nosniff",
         "X-Frame-Options": "DENY",
     }
+    # A browser keeps the policy with the installed worker, which it replaces only if the script changes.
+    files["service-worker.js"] += f"// {headers['Content-Security-Policy']}\n".encode()
 
     async def get_file(name: str, _request: web.Request) -> web.Response:
         time_headers = {"Date": formatdate(state.get_time(), usegmt=True)}

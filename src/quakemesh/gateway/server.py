@@ -118,7 +118,7 @@ async def serve_source(
             for output in outputs:
                 tasks.create_task(output.run())
             if isinstance(source, MeshSource):
-                tasks.create_task(_run_monitoring(config, source, publish_update))
+                tasks.create_task(_run_monitoring(config, source, publish_update, history_file))
 
 
 def _must_withhold(delivery: Delivery, state: FeedState, source: Source) -> bool:
@@ -131,11 +131,17 @@ def _must_withhold(delivery: Delivery, state: FeedState, source: Source) -> bool
     return False
 
 
-async def _run_monitoring(config: GatewayConfig, source: MeshSource, publish: PublishUpdate) -> None:
+async def _run_monitoring(
+    config: GatewayConfig, source: MeshSource, publish: PublishUpdate, history_file: HistoryFile
+) -> None:
+    async def run_conditions() -> None:
+        await history_file.has_read_sent_log.wait()  # Otherwise the outputs would repeat a stored recovery.
+        await conditions.run()
+
     conditions = Conditions(source.conditions_file, publish)
     tester = SilentTester(config, source, publish, conditions)
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(conditions.run())
+        tasks.create_task(run_conditions())
         tasks.create_task(tester.run())
         if config.catalog_url is not None:
             watch = CatalogWatch(config.catalog_url, source, conditions)

@@ -1,5 +1,6 @@
 """When an alert is worth waking someone: the rule shared by sirens, notifications and the resident's page."""
 
+import math
 from typing import Annotated, Literal
 
 import msgspec
@@ -31,13 +32,21 @@ def predict_upper_intensity(solution: Solution, latitude: float, longitude: floa
 class Alarm:
     """The alarm state of one position. Each warning sounds at most once and is cancelled at most once.
 
-    With `cancels_unknown`, it also cancels a warning that it may have sounded before a restart.
+    With `cancels_unknown`, it also cancels a warning that it may have sounded before a restart. With
+    `area_size_degrees`, the position is the center of a square, whose point nearest to the epicenter decides.
     """
 
     def __init__(
-        self, latitude: float, longitude: float, alarm_intensity: float, *, cancels_unknown: bool = False
+        self,
+        latitude: float,
+        longitude: float,
+        alarm_intensity: float,
+        *,
+        cancels_unknown: bool = False,
+        area_size_degrees: float = 0.0,
     ) -> None:
         self._position = (latitude, longitude)
+        self._offset_degrees_max = area_size_degrees / 2
         self._alarm_intensity = alarm_intensity
         self._cancels_unknown = cancels_unknown
         self._sounded_ids: FIFOCache[str, None] = FIFOCache(_EVENT_COUNT_MAX)
@@ -62,6 +71,12 @@ class Alarm:
     def record_possible_alarm(self, delivery: Delivery) -> None:
         """Its warning is then cancelled as if it had sounded, but can still sound."""
         self._possibly_sounded_ids.update(dict.fromkeys(delivery.event_ids))
+
+    def record_foreign_alarm(self, event_id: str, is_past: bool) -> None:
+        """Record that another sender has alarmed this position, perhaps for an unknown version."""
+        if not is_past:
+            self._discard_cancellations({event_id})
+        self._possibly_sounded_ids[event_id] = None
 
     def select_action(self, delivery: Delivery) -> AlarmAction | None:
         alert, event_ids = delivery.certificate.alert, delivery.event_ids
@@ -112,4 +127,7 @@ class Alarm:
                 del self._cancellations[event_id]
 
     def _reaches_threshold(self, solution: Solution) -> bool:
-        return predict_upper_intensity(solution, *self._position) >= self._alarm_intensity
+        (latitude, longitude), limit = self._position, self._offset_degrees_max
+        latitude += max(-limit, min(solution.latitude - latitude, limit))
+        longitude += max(-limit, min(math.remainder(solution.longitude - longitude, 360), limit))
+        return predict_upper_intensity(solution, latitude, longitude) >= self._alarm_intensity

@@ -110,7 +110,7 @@ class MqttOutput(Output):
         else:
             self._standby.has_history.set()  # The retained messages arrive during its delay.
 
-    def _handle_message(self, topic: str, payload: bytes) -> None:
+    def _handle_message(self, topic: str, payload: bytes, is_retained: bool) -> None:
         if topic == self._gateway_topic:
             self._standby.primary_id = payload.decode(errors="replace")
             self._standby.has_history.set()  # The retained messages precede it.
@@ -122,6 +122,8 @@ class MqttOutput(Output):
                 if record.explanation_time > self._explanation_times.get(record.event_id, 0.0):
                     self._explanation_times[record.event_id] = record.explanation_time
                 self._standby.record_message((record.event_id, record.event_type))
+                if record.event_type in ("earthquake", "drill"):
+                    self._record_topic_alarm(record.event_id, is_past=is_retained)
         elif payload == b"offline":
             self._online_time = -math.inf
             self._is_reported_offline.set()

@@ -22,7 +22,8 @@ class RefusedMessageError(aiomqtt.MqttError):
 class MqttClient(BaseMqttClient):
     """Only one task may publish with QoS 1."""
 
-    handle_message: Callable[[str, bytes], None]
+    handle_message: Callable[[str, bytes, bool], None]
+    """Takes the topic, the payload, and whether the broker had retained the message."""
     _refusal: ReasonCode | None = None
 
     async def publish_payload(self, topic: str, payload: str, qos: int = 0, **options: Any) -> None:
@@ -49,7 +50,7 @@ class MqttClient(BaseMqttClient):
         self._client._sock_close()
 
     def _on_message(self, client: Client, userdata: Any, message: MQTTMessage) -> None:
-        self.handle_message(message.topic, bytes(message.payload))
+        self.handle_message(message.topic, bytes(message.payload), message.retain)
 
     def _on_publish(
         self, client: Client, userdata: Any, mid: int, reason_code: ReasonCode, properties: Properties

@@ -144,6 +144,8 @@ class NtfyOutput(HttpOutput):
             self._record_message(
                 event, age_s=max(0.0, self._state.get_time() - event.time) if is_cached else 0.0
             )
+            if event.priority == _ALARM_PRIORITY and self._sequences[event.sequence_id].alarm:
+                self._record_topic_alarm(event.sequence_id, is_past=is_cached)
         elif match := _ONSET_PATTERN.fullmatch(event.sequence_id):
             self._server.onsets[match[1]] = Onset(*(int(text) / _ONSET_SCALE for text in match.groups()[1:]))
         elif not is_cached:

@@ -101,10 +101,7 @@ class Output(ABC):
         self._state.apply_update(update)
         if isinstance(update, Delivery):
             for cause, action in self._alarm.list_actions(update) if self._alarm else ():
-                if action == "cancel":
-                    for event_id in cause.event_ids:
-                        self._queue.pop(("sound", event_id), None)
-                self._queue_message((action, cause.warning_id), Message(cause, action))
+                self._queue_action(cause, action)
             if self._sends_versions and self._state.history.is_newest(update):
                 self._held_versions[update.certificate.alert.event_id] = update
         elif isinstance(update, SignedExplanation):
@@ -133,6 +130,19 @@ class Output(ABC):
             await wait_for_event(self._has_new_message, self._retry_delay_s)
             self._has_new_message.clear()
             self._retry_delay_s = min(2 * self._retry_delay_s, _RETRY_DELAY_S_MAX)
+
+    def _queue_action(self, cause: Delivery, action: AlarmAction) -> None:
+        if action == "cancel":
+            for event_id in cause.event_ids:
+                self._queue.pop(("sound", event_id), None)
+        self._queue_message((action, cause.warning_id), Message(cause, action))
+
+    def _record_topic_alarm(self, event_id: str, is_past: bool) -> None:
+        """Cancel any alarm that the receiver has, even if this gateway missed the version that sounded."""
+        assert self._alarm is not None
+        self._alarm.record_foreign_alarm(event_id, is_past)
+        for cancellation in self._alarm.take_overdue_cancellations():
+            self._queue_action(cancellation, "cancel")
 
     def _release_versions(self) -> None:
         """A past version waits for its expiry, or the receiver would drop a live copy as a duplicate."""

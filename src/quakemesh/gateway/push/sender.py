@@ -14,6 +14,7 @@ import aiohttp
 import msgspec
 from cachetools import LRUCache
 
+from quakemesh.gateway.api import AREA_SIZE_DEGREES
 from quakemesh.gateway.config import PushConfig
 from quakemesh.gateway.feed import FeedState, Update
 from quakemesh.gateway.history import EVENT_COUNT_MAX
@@ -272,7 +273,9 @@ class PushSender:
 
     def _add_area(self, area: _Position) -> None:
         """Replay the history, so that a restart loses neither a live alarm nor the later corrections."""
-        self._alarms[area] = Alarm(*area, self._config.alarm_intensity, cancels_unknown=True)
+        self._alarms[area] = Alarm(
+            *area, self._config.alarm_intensity, cancels_unknown=True, area_size_degrees=AREA_SIZE_DEGREES
+        )
         start_time = self._state.get_time() - EXPLANATION_LIFETIME_S
         for delivery in self._state.history.deliveries:
             if delivery.certificate.alert.issued_time > start_time:

@@ -24,6 +24,7 @@ const state = {
   position: loadValue("position"),
   locationError: null,
   push: loadValue("push") ?? "off",
+  isPushRequested: null,
   warnings: loadValue("warnings") ?? [],
   clockOffsetS: loadValue("clockOffsetS") ?? 0,
   // An alarm that is restored by a reload stays silent until a tap or another alarm.
@@ -177,16 +178,20 @@ async function requestWakeLock() {
 
 async function setPush(isEnabled, retryDelayMs = PUSH_RETRY_DELAY_MS_MIN) {
   clearTimeout(state.pushTimer);
+  state.isPushRequested = isEnabled;
   try {
     if (isEnabled && !state.position) {
       state.push = "needs_location";
     } else {
       await (isEnabled ? subscribeToPush(settings.push_key, state.position, state.language) : unsubscribeFromPush());
+      // A slow request may have undone the resident's later choice.
+      if (isEnabled !== state.isPushRequested) return setPush(state.isPushRequested);
       state.push = isEnabled ? "on" : "off";
       saveValue("push", state.push);
     }
   } catch (error) {
     console.warn(error);
+    if (isEnabled !== state.isPushRequested) return setPush(state.isPushRequested);
     state.push = "failed";
     const retry = () => refreshPush(Math.min(2 * retryDelayMs, PUSH_RETRY_DELAY_MS_MAX));
     if (isEnabled) state.pushTimer = setTimeout(retry, retryDelayMs * (0.5 + Math.random()));
@@ -200,7 +205,7 @@ function isPushEnabled() {
 }
 
 function refreshPush(retryDelayMs) {
-  if (settings.push_key && loadValue("push") === "on") setPush(true, retryDelayMs);
+  if (settings.push_key && loadValue("push") === "on" && state.isPushRequested !== false) setPush(true, retryDelayMs);
 }
 
 function setPosition({ latitude, longitude }) {

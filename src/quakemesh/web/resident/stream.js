@@ -8,6 +8,9 @@ const CONNECT_TIMEOUT_MS = 15_000;
 const SILENCE_TIMEOUT_MS = 37_500;
 const RETRY_DELAY_MS_MIN = 500;
 const RETRY_DELAY_MS_MAX = 8000;
+// The wait doubles, because all pages move at once when the whole network cannot warn.
+const MOVE_DELAY_MS_MIN = 5000;
+const MOVE_DELAY_MS_MAX = 300_000;
 // `since` selects by the time of issue, and a gateway that was cut off gets a version while the mesh still holds it.
 const VERSION_DELAY_S_MAX = 24 * 3600;
 
@@ -25,10 +28,11 @@ export class GatewayStream {
   #source = null;
   #timer = null;
   #retryDelayMs = RETRY_DELAY_MS_MIN;
+  #moveDelayMs = MOVE_DELAY_MS_MIN;
 
   /**
-   * Holds a random one of `baseUrls`, and moves to another when that fails. `handlers` has getPosition(),
-   * onAlert(alert, { isExpired, source }), onExplanation(explanation) and onStatus().
+   * Holds a random one of `baseUrls`, and moves to another when that fails or cannot warn. `handlers` has
+   * getPosition(), onAlert(alert, { isExpired, source }), onExplanation(explanation) and onStatus().
    */
   constructor(baseUrls, isBackup, handlers) {
     this.#baseUrls = baseUrls.map((url) => url.replace(/\/$/, ""));
@@ -68,12 +72,22 @@ export class GatewayStream {
     this.#source = null;
     this.heartbeat = null;
     this.hasFailed = true;
-    // Adjacent entries often share a machine, and the next one would get all of a dead gateway's pages.
-    const offset = 1 + Math.floor(Math.random() * (this.#baseUrls.length - 1));
-    this.#urlIndex = (this.#urlIndex + offset) % this.#baseUrls.length;
+    this.#selectOtherUrl();
     this.#setTimer(() => this.connect(), this.#retryDelayMs * (0.1 + 0.9 * Math.random()));
     this.#retryDelayMs = Math.min(2 * this.#retryDelayMs, RETRY_DELAY_MS_MAX);
     this.#handlers.onStatus();
+  }
+
+  // Adjacent entries often share a machine, and the next one would get all of a dead gateway's pages.
+  #selectOtherUrl() {
+    const offset = 1 + Math.floor(Math.random() * (this.#baseUrls.length - 1));
+    this.#urlIndex = (this.#urlIndex + offset) % this.#baseUrls.length;
+  }
+
+  #moveToOtherUrl() {
+    this.#moveDelayMs = Math.min(2 * this.#moveDelayMs, MOVE_DELAY_MS_MAX);
+    this.#selectOtherUrl();
+    this.connect();
   }
 
   #addListener(type, handleData) {
@@ -95,11 +109,16 @@ export class GatewayStream {
     if (this.heartbeat?.can_warn && heartbeat.can_warn) {
       this.#sinceTime = Math.max(0, Math.floor(this.heartbeat.time - VERSION_DELAY_S_MAX));
     }
+    if (heartbeat.can_warn) this.#moveDelayMs = MOVE_DELAY_MS_MIN;
+    if (heartbeat.can_warn || this.#baseUrls.length === 1) {
+      clearTimeout(this.#timer);
+    } else if (this.heartbeat?.can_warn !== false) {
+      this.#setTimer(() => this.#moveToOtherUrl(), this.#moveDelayMs * (0.5 + Math.random()));
+    }
     this.heartbeat = heartbeat;
     this.hasFailed = false;
     this.#heartbeatTimeMs = Date.now();
     this.#retryDelayMs = RETRY_DELAY_MS_MIN;
-    clearTimeout(this.#timer);
     this.#handlers.onStatus();
   }
 

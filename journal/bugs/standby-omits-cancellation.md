@@ -1,0 +1,13 @@
+# A gateway that missed an alarm omitted its cancellation
+
+- **Found by:** the clients tester (a model).
+- **Symptom:** One gateway alarmed 40 ntfy and 40 MQTT topics while the other was off, and then stopped. The other cancelled
+  on only 18 and 11 of them.
+- **Cause:** A returning gateway gets only the newest version, which can be weaker than those that sounded. It ignored the
+  alarms that it read on the topics.
+- **Fix:** An alarm on the topic counts as possibly sounded, also if the cancellation arrived first. A new alarm is not ended
+  by an earlier cancellation.
+- **Cost:** None measured.
+- **Test:** `test_gateway_that_missed_an_alarm_cancels_it_where_the_topic_has_it`.
+- **Limit:** Web Push and webhooks cannot be read, so there only the gateway's own history decides. An MQTT broker keeps the
+  record of an alarm for 15 minutes.
