@@ -8,20 +8,19 @@
 in between, but several of these calls release the GIL, and at its first spawn libuv also probes `vfork`. From the check to the command's reading of the clock
 took 5.9 ms at the median and 56 ms at most (300 spawns, load 73 on 32 cores). A pause in the node's part of that interval delayed the command without limit.
 
-**Fix:** The child process checks the deadline again between fork and exec, after it has entered its own session. A pause of the node or of its process
-group then either precedes that check or does not reach the child. Both checks now end 0.25 s before the expiry, the tolerated error of a clock,
-as the start of a warning already did.
+**Tried and undone** (19d156c): The child checked the deadline again between fork and exec, in its own session. With eight real nodes, `strace` held three in the
+spawn's first `pipe2`, where they got SIGSTOP for 34 s, once as processes and once as groups. All six sirens started after 36 s without that check, and none with it.
+But `preexec_fn` makes uvloop use `fork` instead of `posix_spawn`, and a fork waits for the lock of every mapping. A tester (a model) froze the data disk: the
+quake's own pick left the log's thread in a page fault on SQLite's shared memory, the event loop hung in the fork, and 5 of 6 sirens never sounded. That is far worse.
 
-**Rejected:** Stopping a command if the node finds the alert expired after the spawn. The node cannot tell a late start from its own pause after a timely one,
-so it would silence real alarms. A wrapper program that checks the time would add an interpreter's start to every alarm.
+**Rejected:** A wrapper program that checks the time. Python would add its start, and its reads from a disk that may hang, to every alarm. A shell has no
+portable monotonic clock, changes the environment, and hides why a command cannot start.
 
-**Cost:** The spawn uses fork: 11.8 ms at the median in the same measurement, 6 ms more. With uvloop, a refused child stays a zombie until the node exits, and a
-node that runs as root passes no supplementary groups to the command. Other users keep theirs, as the service's `audio`.
+**Partial fix:** If the alert has expired when the spawn returns, the node reads the process's start time from the kernel, and stops a command that began late, as at
+a timeout. One that began in time keeps running. The check before the spawn now ends 0.25 s before the expiry, the tolerated error of a clock.
 
-**Open:** The child itself can be paused after its check: by a signal to that process, or a freeze of the whole control group or machine. No system call
-both checks a clock and executes a program, and a pause just after the exec has the same effect. From the child's check to the command's reading of the clock
-took 5.9 ms at the median and 28 ms at most, which includes the command's own start.
+**Open:** The late command runs until the resumed node's event loop reaches that check, so a fast one takes effect. No system call both checks a clock and spawns.
+The window is the part of the 5.9 ms that precedes the spawn's `clone`. `cancel_command` does not run, because it may announce that the quake was false.
 
-**Test:** `test_alert_that_expires_while_the_node_spawns_the_command_does_not_sound`. The one with a paused child beside it is expected to fail.
-With eight real nodes, `strace` held three in the spawn's first `pipe2`, where they got SIGSTOP for 34 s, once as processes and once as groups. All six
-sirens started after 36 s before the fix, and none after it.
+**Test:** `test_command_is_stopped_after_a_pause_only_if_it_started_late` and `test_node_does_not_fork_to_start_a_command`.
+`test_alert_that_expires_while_the_node_spawns_the_command_starts_none` is expected to fail.

@@ -71,7 +71,7 @@ class Receivers:
         while self._siren._tasks:
             await asyncio.wait(self._siren._tasks)
 
-    async def _record_command(self, command, variables, on_started, _deadline=None):
+    async def _record_command(self, command, variables, on_started):
         self.siren_counts[variables["QUAKEMESH_EVENT_ID"][0], command[1]] += 1
         on_started(Mock(pid=0, wait=AsyncMock(return_value=0)))
 

@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import math
 import os
+import signal
 import time
 
 import psutil
@@ -468,37 +469,50 @@ async def test_alert_that_may_have_expired_by_the_true_time_does_not_sound(tmp_p
         assert await wait_for_commands(tmp_path, 0) == []
 
 
-async def test_alert_that_expires_while_the_node_spawns_the_command_does_not_sound(
-    tmp_path, monkeypatch, caplog
+def pause_node_at_spawn(monkeypatch, delivery, is_before_spawn):
+    """Block the event loop until `delivery` has expired. Return the list of the spawned processes."""
+
+    async def spawn_with_pause(*arguments, **options):
+        time.sleep(is_before_spawn * max(0, delivery.deadline + 0.05 - time.monotonic()))
+        processes.append(await spawn(*arguments, **options))
+        time.sleep(max(0, delivery.deadline + 0.05 - time.monotonic()))
+        return processes[-1]
+
+    spawn, processes = asyncio.create_subprocess_exec, []
+    monkeypatch.setattr("asyncio.create_subprocess_exec", spawn_with_pause)
+    return processes
+
+
+@pytest.mark.parametrize("is_before_spawn", [False, True])
+async def test_command_is_stopped_after_a_pause_only_if_it_started_late(
+    tmp_path, monkeypatch, is_before_spawn
 ):
-    async def spawn_after_pause(*arguments, **options):
-        time.sleep(max(0, delivery.deadline - time.monotonic()) + 0.01)
-        return await spawn(*arguments, **options)
+    siren = Siren(SirenConfig(("sleep", "5")), SCHOOL, SirenHistory(tmp_path))
+    processes = pause_node_at_spawn(monkeypatch, delivery := Network().issue_alert(age_s=28), is_before_spawn)
+    siren.handle_delivery(delivery)
+    await wait_until(lambda: processes and not siren._tasks)
+    assert await processes[0].wait() == (-signal.SIGTERM if is_before_spawn else 0)
+    assert siren.failure is None
 
-    spawn = asyncio.create_subprocess_exec
-    monkeypatch.setattr("asyncio.create_subprocess_exec", spawn_after_pause)
+
+@pytest.mark.xfail(reason="no system call checks a clock and spawns", strict=True, raises=AssertionError)
+async def test_alert_that_expires_while_the_node_spawns_the_command_starts_none(tmp_path, monkeypatch):
     async with open_siren(tmp_path) as siren:
-        siren.handle_delivery(delivery := Network().issue_alert(age_s=29))
+        processes = pause_node_at_spawn(monkeypatch, delivery := Network().issue_alert(age_s=28), True)
+        siren.handle_delivery(delivery)
         await wait_until(lambda: not siren._tasks)
-        assert await wait_for_commands(tmp_path, 0) == []
-        assert "expired before the siren command could start" in caplog.text
-        assert siren.failure is None
+        assert not processes
 
 
-@pytest.mark.xfail(reason="no system call checks a clock and executes", strict=True, raises=AssertionError)
-async def test_alert_that_expires_while_the_child_process_is_paused_does_not_sound(tmp_path, monkeypatch):
-    def read_clock_and_pause_child():
-        now = read_clock()
-        if os.getpid() != node_process_id:
-            time.sleep(max(0, delivery.deadline - now) + 0.01)
-        return now
-
-    read_clock, node_process_id = time.monotonic, os.getpid()
-    monkeypatch.setattr("time.monotonic", read_clock_and_pause_child)
+async def test_node_does_not_fork_to_start_a_command(tmp_path):
+    """A fork would wait for the pick log's thread, which can be in a page fault on an unresponsive disk."""
+    marker_files = [marker_file := tmp_path / "forked"]
+    os.register_at_fork(after_in_child=lambda: [path.touch() for path in marker_files])
     async with open_siren(tmp_path) as siren:
-        siren.handle_delivery(delivery := Network().issue_alert(age_s=27))
-        await wait_until(lambda: not siren._tasks)
-        assert await wait_for_commands(tmp_path, 0) == []
+        siren.handle_delivery(Network().issue_alert())
+        await wait_for_commands(tmp_path, 1)
+    marker_files.clear()
+    assert not marker_file.exists()
 
 
 async def test_timeout_kills_the_children_of_the_command(tmp_path):

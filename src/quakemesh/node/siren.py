@@ -11,13 +11,11 @@ import math
 import os
 import shutil
 import signal
-import subprocess
 import time
 from asyncio.subprocess import Process
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass
-from functools import partial
 from typing import Annotated, Any, TypeVar
 
 import msgspec
@@ -33,6 +31,7 @@ from quakemesh.member.alarm import (
 )
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.mesh.effects import Delivery
+from quakemesh.node.process_info import has_started_after
 from quakemesh.node.siren_history import SirenHistory
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.delivery import DeliveryFilter
@@ -328,6 +327,10 @@ class Siren:
             activation.process = process
             self._history.add_starting_alarm(delivery, process.pid)
             self._start_task(self._confirm_alarm(delivery.warning_id, process))
+            # The node can be paused between its check of the deadline and the spawn.
+            if delivery.is_expired and has_started_after(process.pid, delivery.deadline) and activation.task:
+                _logger.error("stopping the siren command: warning %s had expired", delivery.warning_id)
+                activation.task.cancel()
 
         variables = self._build_variables(delivery := activation.delivery)
         if previous_task is not None:
@@ -337,12 +340,12 @@ class Siren:
                 await _stop_group(activation.process)
             if activation.is_cancelled:
                 return
-        if time.monotonic() <= activation.deadline:
+        if time.monotonic() > activation.deadline:
+            activation.is_cancelled = True
+            _logger.error("warning %s expired before the siren command could start", delivery.warning_id)
+        else:
             self._discard_repeats()
-            with contextlib.suppress(subprocess.SubprocessError):  # From `_prepare_child`.
-                return await self._sound_siren(variables, record_start, activation.deadline)
-        activation.is_cancelled = True
-        _logger.error("warning %s expired before the siren command could start", delivery.warning_id)
+            await self._sound_siren(variables, record_start)
 
     async def _confirm_alarm(self, warning_id: str, process: Process) -> None:
         with contextlib.suppress(TimeoutError):
@@ -400,29 +403,21 @@ class Siren:
             duration_s = min(duration_s, PICK_AGE_S_MAX)
         return time.monotonic() < start_time + duration_s
 
-    async def _sound_siren(
-        self, variables: dict[str, str], on_started: Callable[[Process], None], deadline: float = math.inf
-    ) -> None:
+    async def _sound_siren(self, variables: dict[str, str], on_started: Callable[[Process], None]) -> None:
         cancellation_count = self._cancellation_count
-        failure = await self._run_command(self._config.command, variables, on_started, deadline)
+        failure = await self._run_command(self._config.command, variables, on_started)
         # The cancel command may have killed this one.
         if cancellation_count == self._cancellation_count:
             self._history.set_failure(failure)
 
     async def _run_command(
-        self,
-        command: Command,
-        variables: dict[str, str],
-        on_started: Callable[[Process], None],
-        deadline: float = math.inf,
+        self, command: Command, variables: dict[str, str], on_started: Callable[[Process], None]
     ) -> str | None:
-        """Return why `command` failed, or None. Raise SubprocessError if it cannot start by `deadline`."""
+        """Return why `command` failed, or None."""
         try:
+            # No `preexec_fn`: it needs a fork, which waits for another thread's page fault on a hung disk.
             process = await asyncio.create_subprocess_exec(
-                *command,
-                stdin=subprocess.DEVNULL,
-                env=os.environ | variables,
-                preexec_fn=partial(_prepare_child, deadline),
+                *command, stdin=asyncio.subprocess.DEVNULL, env=os.environ | variables, start_new_session=True
             )
             on_started(process)
             failure = await _wait_for_exit(process, self._config.timeout_s)
@@ -431,17 +426,6 @@ class Siren:
         if failure is not None:
             _logger.error("siren command %r %s", command[0], failure)
         return failure
-
-
-def _prepare_child(deadline: float) -> None:
-    """Run between fork and exec, so it must take no lock. `deadline` is monotonic.
-
-    In its own session, the child is not paused with the node or its process group. Under uvloop,
-    `start_new_session` would take effect only after this function.
-    """
-    os.setsid()
-    if time.monotonic() > deadline:
-        raise TimeoutError(f"deadline={deadline} has passed")
 
 
 def _format_variables(event_id: str, is_drill: bool, magnitude: float, shaking: Shaking) -> dict[str, str]:

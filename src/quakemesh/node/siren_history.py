@@ -16,6 +16,7 @@ import msgspec
 from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.formats.atomic_file import replace_file
 from quakemesh.mesh.effects import Delivery
+from quakemesh.node.process_info import read_process_identity
 from quakemesh.protocol.alerts import Alert
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 
@@ -71,7 +72,7 @@ class SirenHistory:
             self.failure = stored.failure
         deliveries = stored.deliveries
         for warning_id, (process_id, identity) in stored.starting_processes.items():
-            if identity is None or identity != _read_process_identity(process_id):
+            if identity is None or identity != read_process_identity(process_id):
                 self._starting_processes.setdefault(warning_id, (process_id, None))
             else:
                 self._has_changed.set()  # The next boot must not mistake a later exit for an interruption.
@@ -101,7 +102,7 @@ class SirenHistory:
 
     def add_starting_alarm(self, delivery: Delivery, process_id: int) -> None:
         """Until `confirm_alarm`, a later boot counts it as sounded only if `process_id` is still running."""
-        self._starting_processes[delivery.warning_id] = process_id, _read_process_identity(process_id)
+        self._starting_processes[delivery.warning_id] = process_id, read_process_identity(process_id)
         self.add_delivery(delivery)
 
     def confirm_alarm(self, warning_id: str) -> None:
@@ -134,14 +135,3 @@ class SirenHistory:
                 await run_in_daemon_thread(partial(replace_file, self.path, content, mode=0o600))
             except OSError as error:
                 _logger.warning("cannot write %s: %s", self.path, error)
-
-
-def _read_process_identity(process_id: int) -> str | None:
-    """Return the host's boot ID and the start time of `process_id`, or None if that has exited."""
-    try:
-        boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-        fields = Path(f"/proc/{process_id}/stat").read_bytes().rpartition(b")")[2].split()
-    except OSError:
-        return None
-    state, start_ticks = fields[0], int(fields[19])  # Fields 3 and 22 in proc(5).
-    return None if state == b"Z" else f"{boot_id}/{start_ticks}"

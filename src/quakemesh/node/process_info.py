@@ -1,0 +1,32 @@
+"""What Linux reports about the start of a process."""
+
+import os
+import time
+from pathlib import Path
+
+
+def read_process_identity(process_id: int) -> str | None:
+    """Return the host's boot ID and the start time of `process_id`, or None if that has exited."""
+    try:
+        boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    except OSError:
+        return None
+    return None if (start_ticks := _read_start_ticks(process_id)) is None else f"{boot_id}/{start_ticks}"
+
+
+def has_started_after(process_id: int, deadline: float) -> bool:
+    """`deadline` is monotonic. Return False if `process_id` has exited."""
+    if (start_ticks := _read_start_ticks(process_id)) is None:
+        return False
+    # In this order, a pause between the readings makes the start seem earlier.
+    boot_time = time.monotonic() - time.clock_gettime(time.CLOCK_BOOTTIME)
+    return boot_time + start_ticks / os.sysconf("SC_CLK_TCK") > deadline
+
+
+def _read_start_ticks(process_id: int) -> int | None:
+    try:
+        fields = Path(f"/proc/{process_id}/stat").read_bytes().rpartition(b")")[2].split()
+    except OSError:
+        return None
+    state, start_ticks = fields[0], int(fields[19])  # Fields 3 and 22 in proc(5).
+    return None if state == b"Z" else start_ticks
