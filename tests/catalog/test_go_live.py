@@ -16,7 +16,7 @@ from quakemesh.errors import InputError
 from quakemesh.formats.reference_catalog import ReferenceQuake, read_reference_quakes
 from quakemesh.protocol.health import Health
 from support.catalog.commands import run_catalog_command
-from support.catalog.network import SOLUTION, Network
+from support.catalog.network import GRID_STATIONS, SOLUTION, Network
 from support.real_data import get_data_directory
 
 
@@ -105,6 +105,23 @@ async def test_alerts_are_scored_against_the_reference(sqlite_network, tmp_path)
     assert "confirmed: 1, false: 1, missed: 2" in page
     assert "background is 2 of their own picks" in page
     assert ["Generated M6", "1 of 1"] in [row[:2] for row in rows]
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+async def test_missed_quake_is_judged_by_the_nodes_of_its_time(tmp_path, is_revoked):
+    """Only node 12 felt it, and that node no longer works."""
+    remote = replace(GRID_STATIONS[0], node_id="remote", site_id="remote", latitude=SOLUTION.latitude + 0.4)
+    network, start_time = Network(tmp_path, [*GRID_STATIONS[:12], remote]), time.time() - 9000
+    quake = ReferenceQuake(start_time + 4000, remote.latitude, remote.longitude, 8.0, 3.2)
+    write_geojson(tmp_path / "usgs.json", [quake])
+    async with network.serve_catalog():
+        certificate = network.build_certificate("first", solution=replace(SOLUTION, origin_time=start_time))
+        await network.upload_records(0, certificates=(certificate,))
+        if is_revoked:
+            network.members[12] = replace(network.members[12], is_revoked=True)
+            await network.publish_roster()
+        page, _ = await run_report(network, range(12), "--reference", tmp_path / "usgs.json")
+    assert "missed: 1" in page
 
 
 @pytest.mark.xfail(reason="no attenuation relation for deep quakes", raises=AssertionError, strict=True)

@@ -376,6 +376,24 @@ async def test_quake_just_after_a_cancelled_alert_sounds(page, network, gateway)
     assert await take_outputs(page) == 2 * ALARM_OUTPUTS
 
 
+async def test_cancellation_on_one_side_of_a_partition_does_not_sound_the_other_id(
+    page, network, start_gateway
+):
+    backup = await start_gateway()
+    primary = await start_gateway(page=PageConfig(backup_urls=(backup.url,)))
+    await set_up_page(page, primary.url)
+    fields = {"magnitude": 7.0, "age_s": -TIMEOUT_S}
+    east, west = network.issue_alert("east", **fields), network.issue_alert("west", **fields)
+    primary.publish(east)
+    await page.get_by_role("button", name="Dismiss").click()
+    backup.publish(west)
+    await wait_until(lambda: page.evaluate("localStorage.warnings.includes('west')"))
+    primary.publish(network.issue_alert("east", status="cancelled", **fields))
+    await wait_until(lambda: page.evaluate("localStorage.warnings.includes('cancelled')"))
+    await asyncio.sleep(0.5)
+    assert await take_outputs(page) == ALARM_OUTPUTS
+
+
 async def test_separate_quake_at_the_same_place_sounds_and_is_not_cancelled(page, network, gateway):
     await set_up_page(page, gateway.url)
     gateway.publish(network.issue_alert("a", magnitude=6.5))

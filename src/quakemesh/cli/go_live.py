@@ -38,7 +38,8 @@ def build_report(
         sources["Real records"] = select_recorded_sources(read_events(records_directory))
     roster = read_roster(config.roster_file, config.network_key)
     survey = database.read(survey_health, roster, now, config.offline_timeout_s)
-    record = database.read(select_network_record, survey, now, rng)
+    quake_times = [quake.origin_time for quake in quakes or ()]
+    record = database.read(select_network_record, survey, now, rng, quake_times)
     runner = TrialRunner(record, side_cell_count, rng)
     trials = {
         name: [

@@ -1,6 +1,7 @@
 """What the catalog knows about the network: its working nodes, their noise, and its events."""
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -12,6 +13,7 @@ from quakemesh.catalog.console.node_health import HealthSurvey
 from quakemesh.catalog.event_store import EventQuery, select_events
 from quakemesh.catalog.events import Event
 from quakemesh.catalog.pick_store import PickQuery, select_picks
+from quakemesh.catalog.roster_archive import select_past_roster, select_roster_version
 from quakemesh.errors import InputError
 from quakemesh.seismology.picking.rearm import NOISE_FLOOR_M_S2
 from quakemesh.seismology.types import FloatArray, Observation, Station
@@ -39,10 +41,16 @@ class NetworkRecord:
     events: list[Event]
     start_time: float
     end_time: float
+    past_positions: dict[float, FloatArray]
+    """By quake time, the latitudes and longitudes of the nodes that were members then."""
 
 
 def select_network_record(
-    connection: sa.Connection, survey: HealthSurvey, now: float, rng: np.random.Generator
+    connection: sa.Connection,
+    survey: HealthSurvey,
+    now: float,
+    rng: np.random.Generator,
+    quake_times: Iterable[float],
 ) -> NetworkRecord:
     node_indexes: list[int] = np.setdiff1d(survey.sensing_indexes, survey.problems["position"]).tolist()
     if not node_indexes:
@@ -68,7 +76,23 @@ def select_network_record(
         events,
         start_time,
         now,
+        _select_past_positions(connection, survey, quake_times),
     )
+
+
+def _select_past_positions(
+    connection: sa.Connection, survey: HealthSurvey, times: Iterable[float]
+) -> dict[float, FloatArray]:
+    version_positions: dict[int | None, FloatArray] = {}
+    past_positions = {}
+    for time in times:
+        if (version := select_roster_version(connection, time)) not in version_positions:
+            roster = select_past_roster(connection, time, survey.roster)
+            node_indexes = np.setdiff1d(roster.sensor_indexes, survey.problems["position"])
+            stations = roster.stations
+            version_positions[version] = np.stack([stations.latitude, stations.longitude])[:, node_indexes]
+        past_positions[time] = version_positions[version]
+    return past_positions
 
 
 def _draw_quiet_times(

@@ -9,7 +9,6 @@ from quakemesh.formats.reference_catalog import ReferenceQuake
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.ground_motion import S_HORIZONTAL_SOIL, compute_peak_acceleration
 from quakemesh.seismology.tracking.solutions import get_onset
-from quakemesh.seismology.types import StationTable
 from quakemesh.simulation.go_live.network_record import NetworkRecord
 
 FELT_ACCELERATION_M_S2 = 0.06
@@ -38,8 +37,7 @@ class Comparison(NamedTuple):
 
 def compare_events(record: NetworkRecord, quakes: Sequence[ReferenceQuake]) -> list[Comparison]:
     """Return every event, and each quake without one that should have been felt at a node, oldest first."""
-    stations = StationTable.from_stations(record.stations)
-    accelerations = {quake: _predict_acceleration(stations, quake, _CRUSTAL_DEPTH_KM_MAX) for quake in quakes}
+    accelerations = {quake: _predict_acceleration(record, quake, _CRUSTAL_DEPTH_KM_MAX) for quake in quakes}
     remaining = list(accelerations)
     comparisons = []
     for event in record.events:
@@ -58,14 +56,15 @@ def compare_events(record: NetworkRecord, quakes: Sequence[ReferenceQuake]) -> l
         for quake in remaining
         if record.start_time <= quake.origin_time <= record.end_time
         # A deep quake can shake harder than that relation predicts, so depth excuses no missing alert.
-        and _predict_acceleration(stations, quake, ignored_depth_km=math.inf) >= FELT_ACCELERATION_M_S2
+        and _predict_acceleration(record, quake, ignored_depth_km=math.inf) >= FELT_ACCELERATION_M_S2
     )
     return sorted(comparisons, key=lambda comparison: comparison.origin_time)
 
 
-def _predict_acceleration(stations: StationTable, quake: ReferenceQuake, ignored_depth_km: float) -> float:
-    distances_km = compute_distance_km(quake.latitude, quake.longitude, stations.latitude, stations.longitude)
-    distance_km = math.hypot(distances_km.min(), max(quake.depth_km - ignored_depth_km, 0.0))
+def _predict_acceleration(record: NetworkRecord, quake: ReferenceQuake, ignored_depth_km: float) -> float:
+    latitudes, longitudes = record.past_positions[quake.origin_time]
+    distances_km = compute_distance_km(quake.latitude, quake.longitude, latitudes, longitudes)
+    distance_km = math.hypot(distances_km.min(initial=math.inf), max(quake.depth_km - ignored_depth_km, 0.0))
     return float(compute_peak_acceleration(S_HORIZONTAL_SOIL, quake.magnitude, distance_km))
 
 

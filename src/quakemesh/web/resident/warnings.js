@@ -18,11 +18,11 @@ function hasCommonId(a, b) {
 }
 
 /** A gateway that has sent both warnings without linking them has decided that they are two quakes. */
-export function mayBeDuplicates(a, b) {
+export function mayBeDuplicates(a, b, allowsCancelled = false) {
   const [first, second] = [a, b].map(getCurrentAlert);
   return (
     !a.sources?.some((source) => b.sources?.includes(source)) &&
-    [first, second].every((alert) => !alert.drill && alert.status !== "cancelled") &&
+    [first, second].every((alert) => !alert.drill && (allowsCancelled || alert.status !== "cancelled")) &&
     Math.abs(first.origin_time - second.origin_time) <= SAME_QUAKE_INTERVAL_S &&
     computeDistanceKm(first, second) <= SAME_QUAKE_DISTANCE_KM
   );
@@ -58,7 +58,9 @@ export function mergeAlert(warnings, alert, source) {
 /** Mark `warning` as alarmed. Return false if it, or a possible duplicate from another gateway, has sounded. */
 export function raiseAlarm(warnings, warning, now) {
   if (hasSounded(warning)) return false;
-  const original = warnings.find((other) => hasSounded(other) && mayBeDuplicates(other, warning));
+  // The cancellation of one side's ID does not turn the other side's into a new quake.
+  const isOriginal = (other) => hasSounded(other) && mayBeDuplicates(other, warning, warning.isPresumedDuplicate);
+  const original = warnings.find(isOriginal);
   const { alarmTime = now, soundEndTime = 0, isDismissed = false } = original ?? {};
   if (!original || !warning.alarmTime) Object.assign(warning, { alarmTime, soundEndTime, isDismissed });
   warning.isPresumedDuplicate = Boolean(original);
