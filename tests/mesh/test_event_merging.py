@@ -39,3 +39,16 @@ def test_rough_solution_of_a_fragment_does_not_join_two_separate_quakes():
         build_alert(event_id, solution=solution) for event_id, solution in solutions.items()
     )
     assert [alert.merged_into for alert in latest.values()] == [None, "a", None]
+
+
+@pytest.mark.parametrize("rough_delay_s", [-0.5, 0.5])
+def test_rough_solution_does_not_join_a_later_quake_to_its_well_located_duplicate(rough_delay_s):
+    first = build_solution(
+        onset_time=NOW, onset_latitude=37.8, onset_longitude=-122.2, horizontal_uncertainty_km=1.7
+    )
+    rough = replace(first, onset_time=NOW + rough_delay_s, horizontal_uncertainty_km=35.0)
+    solutions = {"a": first, "b": rough, "c": replace(first, onset_time=NOW + 15)}
+    latest = merge_alerts(
+        build_alert(event_id, solution=solution) for event_id, solution in solutions.items()
+    )
+    assert [alert.merged_into for alert in latest.values()] == [None, "a", None]

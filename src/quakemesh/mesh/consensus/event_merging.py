@@ -171,9 +171,12 @@ def group_duplicates(events: Sequence[KnownEvent]) -> list[list[KnownEvent]]:
 
 
 def _can_join_group(event: KnownEvent, group: list[KnownEvent]) -> bool:
+    """A later phase must match every trusted member, since a rough one also matches the next quake."""
     solution = event.alert.solution
-    return not any(
-        other.is_trusted and are_marked_separate(solution, other.alert.solution) for other in group
+    trusted = [other.alert.solution for other in group if other.is_trusted]
+    return not any(are_marked_separate(solution, other) for other in trusted) and (
+        all(_is_same_quake_cached(solution, other) for other in trusted)
+        or any(is_same_p_wave(other, solution) for other in trusted)
     )
 
 
