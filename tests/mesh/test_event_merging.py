@@ -52,3 +52,17 @@ def test_rough_solution_does_not_join_a_later_quake_to_its_well_located_duplicat
         build_alert(event_id, solution=solution) for event_id, solution in solutions.items()
     )
     assert [alert.merged_into for alert in latest.values()] == [None, "a", None]
+
+
+@pytest.mark.xfail(
+    reason="the S wave of a rough solution can arrive 30 s after its onset",
+    raises=AssertionError,
+    strict=True,
+)
+def test_quake_with_only_a_rough_solution_is_not_merged_with_the_next_one():
+    second = build_solution(NOW + 13.5, onset_time=NOW + 15, onset_latitude=37.8, onset_longitude=-122.2)
+    rough = replace(
+        second, origin_time=NOW - 1.5, onset_time=NOW, horizontal_uncertainty_km=35.0, site_count=4
+    )
+    latest = merge_alerts([build_alert("a", solution=rough), build_alert("b", solution=second)])
+    assert [alert.merged_into for alert in latest.values()] == [None, None]
