@@ -28,7 +28,7 @@ from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Scheduler
-from quakemesh.protocol.alerts import Certificate, Epoch, EpochChange, has_regular_majority
+from quakemesh.protocol.alerts import Alert, Certificate, Epoch, EpochChange, has_regular_majority
 from quakemesh.protocol.certificates import UnknownEpochError, has_authority, verify_certificate
 from quakemesh.protocol.epoch_chain import UnknownPredecessorError
 from quakemesh.protocol.messages import (
@@ -148,16 +148,20 @@ class Gossip:
         """Add the certificates of an earlier boot, so that an ID outlives a crash of all its holders.
 
         They start no warning, since the clock may have stopped. So peers first get time to supply a live one.
+        One that a slow clock dates in the future waits until that is corrected.
         """
         for certificate in certificates:
             self._deliverer.restore_version(certificate.alert)
-        pending = list(reversed(certificates))
+        pending = list(certificates)
 
         def announce_certificate() -> None:
-            if pending:
-                announcement = Announcement(Role.MEMBER, pending.pop(), is_expired=True)
+            if certificate := next((item for item in pending if not self._is_in_future(item.alert)), None):
+                pending.remove(certificate)
+                announcement = Announcement(Role.MEMBER, certificate, is_expired=True)
                 self._channel.send(self._member.node_index, announcement)
                 timer.start(_RESTORE_INTERVAL_S)
+            elif pending:
+                timer.start(_RESTORE_DELAY_S)
 
         timer = self._scheduler.create_timer(announce_certificate)
         timer.start(_RESTORE_DELAY_S)
@@ -300,8 +304,11 @@ class Gossip:
             other.predates_clock_step and set(other.alert.evidence) & set(certificate.alert.evidence)
             for other in self._events
         )
+        is_expired = announcement.is_expired or (
+            sender == self._member.node_index and self._links_expired_events(certificate.alert)
+        )
         entry = self._events.add_certificate(certificate, self._clock.wall)
-        entry.is_expired, entry.predates_clock_step = announcement.is_expired, predates_clock_step
+        entry.is_expired, entry.predates_clock_step = is_expired, predates_clock_step
         entry.received_time = entry.announced_time = self._clock.monotonic
         entry.requested_roles.add(announcement.role)
         if self._clock.is_fresh(certificate.alert.issued_time):
@@ -319,6 +326,13 @@ class Gossip:
             # The table evicted `entry` at once, so its archived record lacks the trust that it has gained.
             self._events.archive.add_entry(entry)
         self._on_events_changed()
+
+    def _links_expired_events(self, alert: Alert) -> bool:
+        """A merge needs no fresh picks, so on stopped clocks it would otherwise revive a restored alert."""
+        related = [entry for entry in self._events if entry.alert.event_id in alert.related_event_ids]
+        return bool(alert.linked_event_ids and related) and all(
+            entry.is_expired or entry.predates_clock_step for entry in related
+        )
 
     def _may_be_outdated(self, entry: TableEntry) -> bool:
         """Return whether an earlier process of this member can have delivered a later version of `entry`."""
@@ -353,11 +367,13 @@ class Gossip:
         now = self._clock.wall
         if alert.is_live(now):
             self._fork_resolver.review_epoch(epoch)
-        # The evidence of a cancelled event may have been dated by clocks that were corrected since.
-        expiry_time = now if alert.status == "cancelled" else alert.expiry_time
-        if max(alert.issued_time, expiry_time) > now + 2 * PICK_AGE_S_MAX or (
-            self._member.chain.is_retired(epoch) and alert.is_live(now)
-        ):
+        if self._is_in_future(alert) or (self._member.chain.is_retired(epoch) and alert.is_live(now)):
             self._member.counters["dropped.invalid"] += 1
             return False
         return True
+
+    def _is_in_future(self, alert: Alert) -> bool:
+        now = self._clock.wall
+        # The evidence of a cancelled event may have been dated by clocks that were corrected since.
+        expiry_time = now if alert.status == "cancelled" else alert.expiry_time
+        return max(alert.issued_time, expiry_time) > now + 2 * PICK_AGE_S_MAX

@@ -1,0 +1,37 @@
+"""All nodes restart on intact disks, with clocks that have stopped or gone back."""
+
+import pytest
+
+from quakemesh.simulation.scenario import ClockFault, KillFault, OfflineFault, PartitionFault
+from support.mesh.harness import FIRST_P_S, ScriptedCluster
+
+POWER_CUT_S = FIRST_P_S + 5
+
+
+@pytest.mark.parametrize("offset_s", [0, -600])
+def test_event_is_cancelled_after_its_holders_booted_with_slow_clocks(offset_s):
+    cluster = ScriptedCluster(90, node_count=14)
+    cluster.start_sensors()
+    event_id = cluster.run_until_warned(cluster.gateways[0])
+    cluster.add_fault(KillFault(at_s=45, duration_s=2), cluster.members)
+    cluster.add_fault(ClockFault(at_s=46, duration_s=15, offset_s=offset_s), cluster.nodes)
+    cluster.run_until(85)
+    cluster.cancel_event(event_id)
+    cluster.run_for(2)
+    certificates = cluster.get_node(cluster.gateways[0]).list_trusted_certificates()
+    assert [certificate.alert.status for certificate in certificates] == ["cancelled"]
+
+
+def test_merge_starts_no_warning_after_clocks_have_stopped_during_a_power_cut():
+    boot_s = POWER_CUT_S + 70
+    cluster = ScriptedCluster(boot_s + 15)
+    absent_node, *ordinary_nodes = cluster.ordinary_nodes
+    cluster.add_fault(OfflineFault(at_s=3, duration_s=POWER_CUT_S), [absent_node])
+    cluster.add_fault(PartitionFault(at_s=3, duration_s=POWER_CUT_S), ordinary_nodes[::2])
+    cluster.add_fault(KillFault(at_s=POWER_CUT_S, duration_s=70), cluster.nodes)
+    cluster.add_fault(ClockFault(at_s=boot_s - 1, offset_s=-70), cluster.nodes)
+    cluster.start_sensors(set(cluster.nodes) - {absent_node})
+    cluster.run_until(boot_s + 14)
+    certificates = cluster.get_node(absent_node).list_trusted_certificates()
+    assert {certificate.alert.status for certificate in certificates} == {"active", "merged"}
+    assert cluster.list_receipts(absent_node) == []
