@@ -145,6 +145,34 @@ async def test_input_reconnects_at_once_after_a_reset_of_a_new_connection(monkey
     assert "add_writer" not in caplog.text
 
 
+@pytest.mark.parametrize("fault", ["refusal", "reset after messages"])
+async def test_input_reconnects_at_once_after_a_subscription_has_failed(monkeypatch, caplog, fault):
+    async def answer_subscription(reader, writer):
+        writers.append(writer)
+        await reader.read(1024)
+        writer.write(b"\x20\x02\x00\x00")  # CONNACK
+        packet_id = (await reader.read(1024))[2:4]
+        writer.write(b"\x90\x03" + packet_id + (b"\x80" if fault == "refusal" else b"\x00"))  # SUBACK
+        if fault != "refusal":
+            writer.write(b"\x30\x04\x00\x01t?" * 20)  # PUBLISH
+            writer.get_extra_info("socket").setsockopt(
+                socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
+            )
+            writer.close()
+
+    monkeypatch.setattr(openeew, "_KEEPALIVE_S", 3600)
+    monkeypatch.setattr("quakemesh.node.sensors.feed.RETRY_DELAY_S_MAX", 0.01)
+    writers, port = [], find_free_port()
+    async with (
+        await asyncio.start_server(answer_subscription, "127.0.0.1", port),
+        collect_blocks(OpenEewConfig("127.0.0.1", "a1b2", port)),
+    ):
+        await wait_until(lambda: len(writers) >= 10)
+        for writer in writers:
+            writer.close()
+    assert ("refused the subscription" in caplog.text) == (fault == "refusal")
+
+
 @contextlib.contextmanager
 def run_broker(port):
     with subprocess.Popen([MOSQUITTO, "-p", str(port)]) as process:

@@ -30,6 +30,7 @@ from quakemesh.node.sensors.sample_clock import LONG_BACKLOG_S, SampleClock
 from quakemesh.seismology.types import SampleBlock
 
 _GAL_PER_M_S2 = 100.0
+_SUBSCRIPTION_FAILURE_CODE_MIN = 0x80
 _KEEPALIVE_S = 10
 _QUEUE_LENGTH_MAX = 256
 _RECENT_BLOCK_COUNT = 32
@@ -138,7 +139,8 @@ class _Subscriber(BaseMqttClient):
             subscription.cancel()
         if not subscription.done():
             raise aiomqtt.MqttError("the broker closed the connection") from self._disconnected.exception()
-        subscription.result()
+        if (reason_code := subscription.result()[0]) >= _SUBSCRIPTION_FAILURE_CODE_MIN:
+            raise aiomqtt.MqttError(f"the broker refused the subscription to {topic}: {reason_code}")
 
 
 def stream_openeew(config: OpenEewConfig) -> BlockStream:
