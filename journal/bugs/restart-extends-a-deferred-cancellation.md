@@ -7,9 +7,12 @@ sirens at 90 s, and two that had restarted at 151 and 171 s (2 of 2 runs).
 
 **Cause:** A restored alarm is dated from the cancellation's receipt, as if that had just been issued.
 
-**Fix:** Once the peers agree on the time, a restored alarm is dated from its alert's issue on their clock. Until then the earlier limit
-applies, because a board without a clock battery could stop a real alarm early.
+**Tried and undone** (19d156c): Dating a restored alarm from its alert's issue, on the clock that the peers agree on. A tester (a model) stepped the whole
+network's clock forward by 600 s, as NTP does after an outage. Seven restarted nodes then let a drill's cancellation stop a real alarm after 17 to 19 s instead of 70.
 
-**Cost:** A node that received the alert late, and then restarted, stops that much earlier than it would have without the restart: at most 30 s.
+**Fix:** The history stores each command's start on the monotonic clock, with the host's boot ID. A restart of the node within that boot keeps the exact wait.
 
-**Test:** `test_restart_does_not_extend_the_wait_for_an_earlier_alarm`
+**Open:** After a reboot of the host, or for an alarm that was not recorded, only the wall clock could give the age, and its steps look like elapsed time. The node
+then waits too long, by at most `timeout_s`, and does not risk ending a real alarm early.
+
+**Test:** `test_restart_does_not_change_the_wait_for_an_earlier_alarm`. The case of a reboot is expected to fail.

@@ -18,8 +18,8 @@
   not recorded, as another tester (a model) showed. The node cannot tell that from a missed quake, so it waits as long as its neighbors that sounded.
 - **Open:** A false alarm that a failed disk did not record stays on for the whole `timeout_s` of an earlier real alarm, not for 30 s. The node's files are those of
   a missed alert, whose cancellation must not stop the real alarm. That test is expected to fail.
-- **Open, the mirror image:** A quake that the node missed defers a drill's cancellation until `timeout_s` after that quake, when the neighbors that sounded stop
-  too. A boot that sounded it on a read-only disk leaves the same files, and the next boot gets the same messages, so no rule can be right for both.
+- **Open, the mirror image:** A quake that the node missed defers a drill's cancellation for up to `timeout_s`.
+  A boot that sounded it on a read-only disk leaves the same files, and the next boot gets the same messages, so no rule can be right for both.
   The node prefers a long drill to a real alarm that ends early. One case of `test_unrecorded_real_alert_defers_a_drills_cancellation_only_if_it_sounded` is expected to fail.
 - **Fixed later,** found by a tester (a model): at boot, a recorded drill's cancellation could arrive before a real alarm that a failed disk did not record, and
   stopped it. The cancellation of an earlier boot's alarm now has the same 2 s wait, unless this boot has delivered that warning too. Waiting in that case as well

@@ -72,7 +72,7 @@ def test_merge_of_a_sounded_and_a_silent_warning_sounds_once_and_is_cancelled():
 
 
 @contextlib.asynccontextmanager
-async def open_siren(directory, get_verified_time=lambda: None, **config_fields):
+async def open_siren(directory, **config_fields):
     """Yield a siren whose commands each append a line to a log in `directory`."""
     (log_file := directory / "siren.log").touch()
     command = ("sh", "-c", 'echo "$1 $QUAKEMESH_EVENT_ID $QUAKEMESH_DRILL" >> "$0"', str(log_file))
@@ -80,7 +80,7 @@ async def open_siren(directory, get_verified_time=lambda: None, **config_fields)
     await history.load_deliveries()
     writer = asyncio.create_task(history.run_writer())
     config = SirenConfig((*command, "sound"), (*command, "cancel"), **config_fields)
-    yield Siren(config, SCHOOL, history, get_verified_time)
+    yield Siren(config, SCHOOL, history)
     await cancel_task(writer)
 
 
@@ -346,7 +346,7 @@ async def test_unrecorded_real_alert_defers_a_drills_cancellation_only_if_it_sou
     if has_sounded:
         await sound_and_stop(tmp_path, replace(real, deadline=math.inf))
         SirenHistory(tmp_path).path.unlink()
-    async with open_siren(tmp_path, time.time, timeout_s=3600) as siren:
+    async with open_siren(tmp_path, timeout_s=3600) as siren:
         siren.handle_undelivered_certificate(real.certificate)
         siren.handle_delivery(network.issue_alert(drill=True))
         await wait_until(lambda: not siren._tasks)
@@ -362,7 +362,7 @@ async def test_recorded_alarms_cancellation_at_boot_does_not_stop_an_unrecorded_
     network = Network()
     await sound_and_stop(tmp_path, network.issue_alert(drill=is_drill))
     cancellation = network.issue_alert(drill=is_drill, status="cancelled")
-    async with open_siren(tmp_path, time.time) as siren:
+    async with open_siren(tmp_path) as siren:
         for delivery in (cancellation, network.issue_alert("real", age_s=-100)):
             siren.handle_undelivered_certificate(delivery.certificate)
         await asyncio.sleep(CATCH_UP_WAIT_S)
@@ -435,23 +435,37 @@ async def test_deferred_cancellation_runs_after_the_timeout_of_the_real_alarm(tm
     assert time.monotonic() - start_time >= 2
 
 
-@pytest.mark.parametrize("is_recorded", [False, True])
-async def test_restart_does_not_extend_the_wait_for_an_earlier_alarm(tmp_path, is_recorded):
-    network, is_clock_verified = Network(), asyncio.Event()
-    network.clock_offset_s = -500
-    drill, real = network.issue_alert(drill=True), network.issue_alert("real")
+LOOKS_LIKE_A_CLOCK_STEP = pytest.mark.xfail(
+    reason="no clock spans a reboot", strict=True, raises=AssertionError
+)
+
+
+@pytest.mark.parametrize(
+    ("elapsed_s", "clock_step_s", "has_host_rebooted"),
+    [
+        (700, 0, False),
+        (0, 700, False),
+        (0, 700, True),
+        pytest.param(700, 0, True, marks=LOOKS_LIKE_A_CLOCK_STEP),
+    ],
+)
+async def test_restart_does_not_change_the_wait_for_an_earlier_alarm(
+    tmp_path, monkeypatch, elapsed_s, clock_step_s, has_host_rebooted
+):
+    network, read_monotonic_clock = Network(), time.monotonic
+    network.clock_offset_s = -elapsed_s - clock_step_s
+    alarms = network.issue_alert(drill=True), network.issue_alert("real")
     cancellation = network.issue_alert(drill=True, status="cancelled")
-    sounded = [replace(delivery, deadline=math.inf) for delivery in (drill, real)[: 1 + is_recorded]]
-    await sound_and_stop(tmp_path, *sounded)
-    async with open_siren(
-        tmp_path, lambda: time.time() + 100 if is_clock_verified.is_set() else None, timeout_s=600
-    ) as siren:
-        for delivery in (real, cancellation):
-            siren.handle_undelivered_certificate(delivery.certificate)
+    await sound_and_stop(tmp_path, *alarms)
+    monkeypatch.setattr("time.monotonic", lambda: read_monotonic_clock() + elapsed_s)
+    if has_host_rebooted:
+        monkeypatch.setattr("quakemesh.node.siren_history.read_boot_id", lambda: "another boot")
+    async with open_siren(tmp_path, timeout_s=600) as siren:
+        siren.handle_undelivered_certificate(cancellation.certificate)
         await asyncio.sleep(CATCH_UP_WAIT_S)
-        assert "cancel a 1" not in await wait_for_commands(tmp_path, 0)
-        is_clock_verified.set()
-        assert "cancel a 1" in await wait_for_commands(tmp_path, len(sounded) + 1)
+        if elapsed_s and not has_host_rebooted:
+            await wait_until(lambda: not siren._tasks)
+        assert ("cancel a 1" in await wait_for_commands(tmp_path, 2)) == (elapsed_s > 600)
 
 
 async def test_alert_that_expires_before_the_task_runs_does_not_sound(tmp_path):

@@ -1,17 +1,21 @@
-"""What Linux reports about the start of a process."""
+"""What Linux reports about the host's boot and the start of a process."""
 
 import os
 import time
 from pathlib import Path
 
 
-def read_process_identity(process_id: int) -> str | None:
-    """Return the host's boot ID and the start time of `process_id`, or None if that has exited."""
+def read_boot_id() -> str | None:
     try:
-        boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
     except OSError:
         return None
-    return None if (start_ticks := _read_start_ticks(process_id)) is None else f"{boot_id}/{start_ticks}"
+
+
+def read_process_identity(process_id: int) -> str | None:
+    """Return the host's boot ID and the start time of `process_id`, or None if that has exited."""
+    boot_id, start_ticks = read_boot_id(), _read_start_ticks(process_id)
+    return None if boot_id is None or start_ticks is None else f"{boot_id}/{start_ticks}"
 
 
 def has_started_after(process_id: int, deadline: float) -> bool:

@@ -71,7 +71,7 @@ class NodeRuntime:
                 f"{self.config.mesh.key_file}: the key belongs to gateway {member.station.node_id}"
             )
         if self.config.siren is not None:
-            self.siren = Siren(self.config.siren, member.station, siren_history, self._get_verified_time)
+            self.siren = Siren(self.config.siren, member.station, siren_history)
         _logger.info(
             "node started",
             extra={"node_id": member.station.node_id, "roster_version": endpoint.node.roster.version},
@@ -143,11 +143,6 @@ class NodeRuntime:
         if self.config.records_waveforms:
             correction_s, now = self.sensing.get_sample_correction_s(), self.endpoint.read_clock()
             self.waveforms.buffer.add_block(block, correction_s, now.wall - now.monotonic)
-
-    def _get_verified_time(self) -> float | None:
-        now = self.endpoint.read_clock()
-        offset_s = self.endpoint.node.compute_clock_offset_s(now)
-        return None if offset_s is None else now.wall + offset_s
 
     def _began_after_boot(self, alert: Alert) -> bool:
         """Return False until the peers have checked the host's clock."""

@@ -94,19 +94,11 @@ class _Cancellation:
 
 
 class Siren:
-    def __init__(
-        self,
-        config: SirenConfig,
-        station: Station,
-        history: SirenHistory,
-        get_verified_time: Callable[[], float | None] = lambda: None,
-    ) -> None:
-        """`get_verified_time` returns the peers' wall time, or None until they agree on one."""
+    def __init__(self, config: SirenConfig, station: Station, history: SirenHistory) -> None:
         for command in filter(None, (config.command, config.cancel_command)):
             if shutil.which(command[0]) is None:
                 raise InputError(f"siren command {command[0]!r} is not an executable file or on PATH")
         self._config = config
-        self._get_verified_time = get_verified_time
         self._boot_time = time.monotonic()
         self._cancellation_count = 0
         self._pending_alarms: list[_Activation] = []
@@ -191,7 +183,8 @@ class Siren:
             if is_cancellation:
                 self._mark_cancelled(delivery)
             else:
-                self._activations.append(_Activation(stored, time.monotonic(), is_restored=True))
+                start_time = min(time.monotonic(), self._history.get_start_time(stored))
+                self._activations.append(_Activation(stored, start_time, is_restored=True))
         for cancellation in self._alarm.take_overdue_cancellations():
             self._start_action("cancel", cancellation)
 
@@ -396,8 +389,6 @@ class Siren:
             return True
         if activation.is_restored:
             start_time = min(start_time, received_time - (cancelled_alert.issued_time - alert.issued_time))
-            if (verified_time := self._get_verified_time()) is not None:
-                start_time = min(start_time, time.monotonic() - (verified_time - alert.issued_time))
         is_earlier = alert.solution.origin_time < cancelled_alert.solution.origin_time
         if has_sounded and is_earlier and not cancelled_alert.drill:
             duration_s = min(duration_s, PICK_AGE_S_MAX)

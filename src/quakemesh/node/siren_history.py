@@ -6,6 +6,7 @@ Best effort: if the disk has failed, the siren may sound twice, but it never wai
 import asyncio
 import logging
 import math
+import time
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -16,7 +17,7 @@ import msgspec
 from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.formats.atomic_file import replace_file
 from quakemesh.mesh.effects import Delivery
-from quakemesh.node.process_info import read_process_identity
+from quakemesh.node.process_info import read_boot_id, read_process_identity
 from quakemesh.protocol.alerts import Alert
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 
@@ -33,6 +34,9 @@ class _Content(msgspec.Struct):
     silent_event_ids: list[str] = []
     starting_processes: dict[str, tuple[int, str | None]] = {}
     """By warning ID, the process ID and identity of each command that may not have taken effect."""
+    boot_id: str | None = None
+    start_times: dict[str, float] = {}
+    """By warning ID, each command's latest start on the monotonic clock of the host's boot `boot_id`."""
 
 
 class SirenHistory:
@@ -42,6 +46,7 @@ class SirenHistory:
         self.failure: str | None = None
         self._silent_event_ids: deque[str] = deque(maxlen=_DELIVERY_COUNT_MAX)
         self._starting_processes: dict[str, tuple[int, str | None]] = {}
+        self._start_times: dict[str, float] = {}
         self._last_alarm_time = math.inf
         """When the last stored alarm began. Any write of an earlier boot after that may have failed."""
         self._has_command_run = False
@@ -70,6 +75,8 @@ class SirenHistory:
             stored = _Content(stored)
         if not self._has_command_run:
             self.failure = stored.failure
+        if stored.boot_id is not None and stored.boot_id == read_boot_id():
+            self._start_times = stored.start_times | self._start_times
         deliveries = stored.deliveries
         for warning_id, (process_id, identity) in stored.starting_processes.items():
             if identity is None or identity != read_process_identity(process_id):
@@ -89,6 +96,10 @@ class SirenHistory:
         """Return whether the command of the stored `delivery` may have been killed before it sounded."""
         return self._starting_processes.get(delivery.warning_id, (0, ""))[1] is None
 
+    def get_start_time(self, delivery: Delivery) -> float:
+        """Return the monotonic time at which its command started, or infinity if the host has rebooted."""
+        return self._start_times.get(delivery.warning_id, math.inf)
+
     def may_omit_alarm(self, alert: Alert) -> bool:
         """Return whether an earlier boot may have sounded `alert` and left no record of that."""
         recorded_ids = {item.certificate.alert.event_id for item in self.deliveries}
@@ -103,6 +114,7 @@ class SirenHistory:
     def add_starting_alarm(self, delivery: Delivery, process_id: int) -> None:
         """Until `confirm_alarm`, a later boot counts it as sounded only if `process_id` is still running."""
         self._starting_processes[delivery.warning_id] = process_id, read_process_identity(process_id)
+        self._start_times[delivery.warning_id] = time.monotonic()
         self.add_delivery(delivery)
 
     def confirm_alarm(self, warning_id: str) -> None:
@@ -125,11 +137,19 @@ class SirenHistory:
             await self._load_task
         while await self._has_changed.wait():
             self._has_changed.clear()
-            for warning_id in self._starting_processes.keys() - {item.warning_id for item in self.deliveries}:
-                del self._starting_processes[warning_id]
+            for records in (self._starting_processes, self._start_times):
+                for warning_id in records.keys() - {item.warning_id for item in self.deliveries}:
+                    del records[warning_id]
             silent_ids = list(self._silent_event_ids)
             content = msgspec.msgpack.encode(
-                _Content(list(self.deliveries), self.failure, silent_ids, self._starting_processes)
+                _Content(
+                    list(self.deliveries),
+                    self.failure,
+                    silent_ids,
+                    self._starting_processes,
+                    read_boot_id(),
+                    self._start_times,
+                )
             )
             try:
                 await run_in_daemon_thread(partial(replace_file, self.path, content, mode=0o600))
