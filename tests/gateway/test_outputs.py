@@ -639,6 +639,25 @@ async def test_restart_does_not_undo_a_corrected_explanation(network, start_rece
     assert b"Thunder." not in (await receiver.wait_for_requests(2))[1].body
 
 
+async def test_restart_repeats_no_version_that_was_sent_live(
+    network, start_gateway, start_receiver, tmp_path
+):
+    receiver = await start_receiver()
+    gateway = await start_gateway(
+        history_file=tmp_path / "history", webhook=(WebhookConfig(receiver.url, SECRET),)
+    )
+    gateway.publish(delivery := network.issue_alert("quake", age_s=-600))
+    await gateway.wait_for_storage("quake", sent_count=1)
+    await gateway.stop()
+    await gateway.start()
+    gateway.publish(network.issue_alert("restored", age_s=-600))
+    await gateway.wait_for_storage("restored", sent_count=2)
+    gateway.publish(delivery)
+    gateway.publish(network.issue_alert("last", age_s=-600))
+    requests = await receiver.wait_for_requests(3)
+    assert [json.loads(request.body)["event_id"] for request in requests] == ["quake", "restored", "last"]
+
+
 async def test_restart_posts_the_unsent_messages_and_repeats_no_other(
     network, start_gateway, start_receiver, tmp_path
 ):

@@ -175,8 +175,10 @@ class Output(ABC):
         if message.is_obsolete(now := self._state.get_time()):
             return
         # A version that was sent as expired can prove live.
-        is_live_version = key[0] == "version" and is_urgent(message, now)
-        if not is_live_version and self._compute_sent_key(message) in self.sent_log.keys:
+        if any(
+            self._compute_sent_key(message, is_live) in self.sent_log.keys
+            for is_live in {True, self._is_live_version(message)}
+        ):
             self._queue.pop(key, None)
             return
         self._queue[key] = message
@@ -189,10 +191,16 @@ class Output(ABC):
         self._has_new_message.set()
 
     def _record_sent(self, message: Message | Notice) -> None:
-        self.sent_log.add_key(self._compute_sent_key(message))
+        self.sent_log.add_key(self._compute_sent_key(message, self._is_live_version(message)))
 
-    def _compute_sent_key(self, message: Message | Notice) -> bytes:
-        return compute_sent_key(self._destination, message.message_id)
+    def _compute_sent_key(self, message: Message | Notice, is_live_version: bool) -> bytes:
+        return compute_sent_key(self._destination, message.message_id + " live" * is_live_version)
+
+    def _is_live_version(self, message: Message | Notice) -> bool:
+        return isinstance(message, Message) and message.action is None and self._is_live(message.delivery)
+
+    def _is_live(self, delivery: Delivery) -> bool:
+        return delivery.certificate.alert.is_live(self._state.get_time()) and not delivery.is_expired
 
     async def _send_messages(self, send: Callable[[Message | Notice], Awaitable[None]]) -> None:
         """Send until `send` raises. The message then stays in the queue."""
@@ -229,8 +237,7 @@ class Output(ABC):
         return any(queued is message for queued in self._queue.values())
 
     def _build_record(self, delivery: Delivery) -> dict[str, Any]:
-        is_live = delivery.certificate.alert.is_live(self._state.get_time()) and not delivery.is_expired
-        return build_delivery_record(delivery) | {"live": is_live}
+        return build_delivery_record(delivery) | {"live": self._is_live(delivery)}
 
 
 class HttpOutput(Output):
