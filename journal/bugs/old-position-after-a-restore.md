@@ -9,6 +9,6 @@ exported that quake with the position from before the move.
 
 **Fix:** Where stored versions have a gap, the moves that the next version lists are applied up to the time of the event.
 
-**Limits:** A roster lists the moves of 30 days, and no past settings or quarantines. The missed versions exist nowhere else.
+**Limits:** A roster lists the moves of 30 days. [Settings and quarantines](restore-forgets-past-settings.md) were added later. The missed versions exist nowhere else.
 
 **Test:** `test_export_has_a_position_from_a_version_that_the_catalog_never_saw`.

@@ -208,3 +208,14 @@ def test_revoked_gateway_is_replaced_with_a_gateway(organizer, old_files, is_in_
     organizer.run_command("replace", "gateway", "successor")
     organizer.register_members("successor")
     assert organizer.publish_roster().get_member(7).is_gateway
+
+
+def test_roster_lists_its_recent_changes_of_quarantines_and_settings(organizer, old_files):
+    (settings_file := organizer.root / "settings.toml").write_text("evidence_margin = 2.0")
+    organizer.run_command("quarantine", "site-5")
+    organizer.publish_roster()
+    organizer.run_command("apply-settings", settings_file)
+    organizer.publish_roster()
+    organizer.register_members(NODE_IDS[6])
+    changes = organizer.publish_roster().timeline.detection_changes
+    assert [change[1:] for change in changes] == [(("site-5",), {}), ((), {"evidence_margin": 0.0})]

@@ -17,7 +17,7 @@ from quakemesh.catalog.pick_store import PickQuery, select_picks
 from quakemesh.errors import InputError
 from quakemesh.upgrade.repository import sign_release
 from support.catalog.commands import run_catalog_command
-from support.catalog.network import Network
+from support.catalog.network import ORIGIN_TIME, Network
 from support.catalog.small_disk import fill_disk, mount_small_disk
 from support.waiting import wait_until
 from tests.catalog.crash_points import run_crashing_command, start_process
@@ -35,7 +35,7 @@ class Trial:
     def __init__(self, directory, command, pick_count=20):
         self._directory, self._pick_count = directory, pick_count
         self.network = network = Network(directory)
-        picks = [network.build_pick(index % 12) for index in range(pick_count)]
+        picks = [network.build_pick(index % 12, ORIGIN_TIME - 1000) for index in range(pick_count)]
         network.ingest_records(picks, [network.build_certificate("e1")])
         network.review_picks()
         with open_database(network.config) as database:

@@ -109,6 +109,19 @@ async def test_archive_keeps_each_pick_exactly_once_even_if_interrupted(network,
     assert await network.fetch_pick_keys(conflicting="true") == network.get_pick_keys([different_pick])
 
 
+def test_archive_does_not_change_the_export_of_an_event(tmp_path):
+    network = Network(tmp_path)
+    picks = [network.build_pick(2, ORIGIN_TIME + delay_s) for delay_s in (-1000, -500, 30, 1000)]
+    network.ingest_records(picks, [network.build_certificate("e1")])
+    network.review_picks()
+    with open_database(network.config) as database:
+        database.write(sa.Connection.execute, schema.picks.update().values(received_time_ms=0))
+    run_catalog_command(network.config, "export-event", "e1", tmp_path / "before")
+    assert run_catalog_command(network.config, "archive", tmp_path / "archive").endswith("Archived 2 picks")
+    run_catalog_command(network.config, "export-event", "e1", tmp_path / "after")
+    assert (tmp_path / "after/picks.csv").read_text() == (tmp_path / "before/picks.csv").read_text()
+
+
 async def test_revoked_token_stops_working_at_once(network):
     token = run_catalog_command(network.config, "add-operator", "night shift")
     assert run_catalog_command(network.config, "list-operators") == "night shift"

@@ -28,6 +28,7 @@ from quakemesh.protocol.health import Health
 from quakemesh.protocol.roster import Member
 from quakemesh.protocol.roster_header import RosterTimeline
 from quakemesh.protocol.upload import EPOCH_CHANGE_COUNT_MAX, LivenessSnapshot
+from quakemesh.seismology.settings import DetectorSettings
 from support.catalog.commands import replay_export, run_catalog_command
 from support.catalog.network import OPERATOR_TOKEN, ORIGIN_TIME, Network
 from support.waiting import wait_until
@@ -255,6 +256,27 @@ def test_export_has_a_position_from_a_version_that_the_catalog_never_saw(tmp_pat
     network.ingest_records(certificates=[network.build_certificate("e1")])
     run_catalog_command(network.config, "export-event", "e1", tmp_path / "export")
     assert f"node-2,site-2,{expected_station.latitude}" in (tmp_path / "export/stations.csv").read_text()
+
+
+@pytest.mark.parametrize("is_changed_again", [False, True])
+def test_export_has_the_settings_and_quarantines_of_a_version_that_the_catalog_never_saw(
+    tmp_path, is_changed_again
+):
+    network = Network(tmp_path)
+    network.ingest_records()
+    network.write_roster()
+    changes = [(ORIGIN_TIME - 100, ("site-2",), {"evidence_margin": 0.0})]
+    changes += [(ORIGIN_TIME + 100, ("site-2", "site-3"), {"evidence_margin": 2.0})] * is_changed_again
+    network.write_roster(
+        detector_settings=DetectorSettings(evidence_margin=3.0 if is_changed_again else 2.0),
+        quarantined_site_ids=("site-3" if is_changed_again else "site-2",),
+        timeline=RosterTimeline(ORIGIN_TIME + 200, detection_changes=tuple(changes)),
+    )
+    network.ingest_records(certificates=[network.build_certificate("e1")])
+    run_catalog_command(network.config, "export-event", "e1", tmp_path / "export")
+    stations = (tmp_path / "export/stations.csv").read_text()
+    assert ("node-2," in stations, "node-3," in stations) == (False, True)
+    assert "evidence_margin = 2.0" in (tmp_path / "export/settings.toml").read_text()
 
 
 @pytest.mark.parametrize("is_reused", [True, False])

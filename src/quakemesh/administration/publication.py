@@ -3,8 +3,9 @@
 import time
 from collections.abc import Iterable
 from functools import partial
+from typing import Any
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 from nacl.signing import SigningKey
 
 from quakemesh.administration.committee import select_epochs
@@ -143,6 +144,7 @@ def _build_next_roster(
         timeline=replace(
             _extend_timeline(previous, members, registry.is_shadow_mode()),
             former_indexes=_list_former_indexes(predecessors, members),
+            detection_changes=_list_detection_changes(previous, registry),
         ),
     )
     if previous is None:
@@ -173,6 +175,24 @@ def _extend_timeline(previous: Roster | None, members: list[Member], is_shadow_m
         if published and member.station not in (published.station, round_position(published.station)):
             moves.append((node_index, now, round_position(published.station)))
     return RosterTimeline(now, tuple(revocations), tuple(change_times), tuple(moves))
+
+
+def _list_detection_changes(
+    previous: Roster | None, registry: Registry
+) -> tuple[tuple[float, tuple[str, ...], dict[str, Any]], ...]:
+    if previous is None:
+        return ()
+    now = time.time()
+    changes = [
+        item for item in previous.timeline.detection_changes if now - item[0] < _FORMER_STATION_LIFETIME_S
+    ]
+    site_ids = tuple(sorted(previous.quarantined_site_ids ^ registry.get_quarantined_sites()))
+    settings = dict(
+        sorted(asdict(previous.detector_settings).items() - asdict(registry.get_detector_settings()).items())
+    )
+    if site_ids or settings:
+        changes.append((now, site_ids, settings))
+    return tuple(changes)
 
 
 def _list_former_indexes(predecessors: list[Roster], members: list[Member]) -> tuple[tuple[int, int], ...]:

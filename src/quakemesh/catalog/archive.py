@@ -43,7 +43,7 @@ _PENDING_SUFFIX = ".pending"
 def archive_picks(
     database: Database, roster: Roster, output_directory: Path, before_time: float
 ) -> Iterator[tuple[Path, int]]:
-    """Move the picks received before the UTC day of `before_time`, except those associated with an event.
+    """Move the picks received before the UTC day of `before_time`, except those of an event's export.
 
     Yields each file with its pick count. A file is durable before its picks are deleted, and gets its final
     name only afterwards, so that no interruption loses a pick or puts it in two files.

@@ -21,7 +21,12 @@ from quakemesh.catalog.events import Event, build_version_record
 from quakemesh.catalog.node_store import select_sensing_gaps
 from quakemesh.catalog.pick_blocks import estimate_pick_count
 from quakemesh.catalog.pick_store import PickQuery, select_picks
-from quakemesh.catalog.review.windows import REPLAY_LEAD_S, REPLAY_PICK_COUNT_MAX, REPLAY_TAIL_S
+from quakemesh.catalog.review.windows import (
+    NOISE_HISTORY_S,
+    REPLAY_LEAD_S,
+    REPLAY_PICK_COUNT_MAX,
+    REPLAY_TAIL_S,
+)
 from quakemesh.errors import InputError
 from quakemesh.formats.evaluations_csv import write_evaluation_times
 from quakemesh.formats.liveness_csv import LivenessRow, write_liveness
@@ -40,8 +45,6 @@ REPLAY_COMMAND = (
     " --settings settings.toml --evaluations evaluations.csv --output replayed.jsonl"
 )
 
-# The detector learns each site's false-trigger rate from the picks before the event.
-_NOISE_HISTORY_S = 600.0
 _SNAPSHOT_MARGIN_S = 2.0
 # A pick from this interval before the decision that no snapshot holds was lost or cut off in the mesh.
 _DECISION_INTERVAL_S = 5.0
@@ -75,7 +78,7 @@ def select_event_records(connection: sa.Connection, current_roster: Roster, even
     roster = select_event_roster(connection, event, current_roster)
     certificates = sorted(select_certificates(connection, event), key=lambda item: item.alert.issued_time_ms)
     onset_time = get_onset(certificates[0].alert.solution if certificates else event.solution).time
-    start_time, end_time = onset_time - _NOISE_HISTORY_S, onset_time + REPLAY_TAIL_S
+    start_time, end_time = onset_time - NOISE_HISTORY_S, onset_time + REPLAY_TAIL_S
     if estimate_pick_count(connection, start_time, end_time) > REPLAY_PICK_COUNT_MAX:
         start_time = onset_time - REPLAY_LEAD_S
     query = PickQuery(0, round(start_time * 1000), round(end_time * 1000), limit=None)

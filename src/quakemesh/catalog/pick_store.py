@@ -11,7 +11,7 @@ import sqlalchemy as sa
 from quakemesh.catalog import schema
 from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.pick_blocks import index_picks, select_id_ranges
-from quakemesh.catalog.review.windows import build_queued_condition
+from quakemesh.catalog.review.windows import NOISE_HISTORY_S, REPLAY_TAIL_S, build_queued_condition
 from quakemesh.protocol.picks import Pick
 
 PICK_PAGE_SIZE_MAX = 10_000
@@ -58,7 +58,7 @@ class PickQuery:
     after_revocation: bool | None = None
     """Select only, or leave out, the picks that a node uploaded when its key was already revoked."""
     unassociated: bool = False
-    """Select only picks that belong to no event, and wait for no review."""
+    """Select only picks that belong to no event or its export, and wait for no review."""
 
 
 @dataclass(frozen=True)
@@ -141,7 +141,13 @@ def select_picks(connection: sa.Connection, query: PickQuery) -> list[StoredPick
 def build_unassociated_condition() -> sa.ColumnElement[bool]:
     columns = schema.picks.c
     is_associated = sa.exists().where(schema.event_picks.c.pick_id == columns.pick_id)
-    return ~is_associated & ~build_queued_condition(columns.arrival_time_ms)
+    # An export ends `REPLAY_TAIL_S` after the onset, which can follow the origin by a P wave's travel time.
+    arrival_time, events = columns.arrival_time_ms / 1000.0, schema.events.c
+    is_exported = sa.exists().where(
+        events.origin_time.between(arrival_time - 2 * REPLAY_TAIL_S, arrival_time + NOISE_HISTORY_S),
+        ~events.drill,
+    )
+    return ~is_associated & ~is_exported & ~build_queued_condition(columns.arrival_time_ms)
 
 
 def build_event_pick_query(event_id: str) -> sa.Select[int]:

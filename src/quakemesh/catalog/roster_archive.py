@@ -28,7 +28,10 @@ class _RosterDelta(msgspec.Struct, array_like=True):
 
 
 class _AmendedRoster(Roster):
-    """A stored roster with other `stations`, by node index. Its `data` is unchanged."""
+    """A stored roster with other `stations`, by node index, and perhaps other quarantines and settings.
+
+    Its `data` is unchanged.
+    """
 
     def __init__(self, roster: Roster, stations: dict[int, Station]) -> None:
         super().__init__(roster.data, roster.network_key)
@@ -39,6 +42,19 @@ class _AmendedRoster(Roster):
         # A site is numbered after its first member.
         first_indexes = np.unique(table.site_index, return_index=True)[1]
         self.stations = dataclasses.replace(table, site_index=first_indexes[table.site_index])
+
+    def undo_detection_changes(self, successor: Roster, time: float) -> None:
+        """Take the quarantines and settings that `successor` lists for `time`."""
+        site_ids, self.detector_settings = successor.quarantined_site_ids, successor.detector_settings
+        for change_time, changed_ids, settings in reversed(successor.timeline.detection_changes):
+            if change_time > time:
+                site_ids ^= set(changed_ids)
+                self.detector_settings = msgspec.structs.replace(self.detector_settings, **settings)
+        self.quarantined_site_ids = site_ids
+        self.quarantined_indexes = np.flatnonzero([station.site_id in site_ids for station in self._stations])
+
+    def is_quarantined(self, node_index: int) -> bool:
+        return node_index in self.quarantined_indexes
 
     def get_member(self, node_index: int) -> Member:
         return msgspec.structs.replace(super().get_member(node_index), station=self._stations[node_index])
@@ -103,7 +119,7 @@ def select_past_roster(connection: sa.Connection, time: float, current_roster: R
 
 
 def apply_unseen_moves(connection: sa.Connection, roster: Roster, time: float) -> Roster:
-    """Add the moves until `time` of the versions after `roster` that a restored or stopped catalog missed."""
+    """Add the changes until `time` of the versions after `roster` that the catalog missed."""
     version = connection.scalar(
         sa.select(sa.func.min(_COLUMNS.version)).where(_COLUMNS.version > roster.version)
     )
@@ -117,7 +133,15 @@ def apply_unseen_moves(connection: sa.Connection, roster: Roster, time: float) -
         for index, move_time, _ in moves
         if index < len(roster) and roster.publication_time < move_time <= time
     }
-    return _AmendedRoster(roster, stations) if stations else roster
+    has_unseen_change = any(
+        roster.publication_time < change[0] <= time for change in successor.timeline.detection_changes
+    )
+    if not (stations or has_unseen_change):
+        return roster
+    amended = _AmendedRoster(roster, stations)
+    if has_unseen_change:
+        amended.undo_detection_changes(successor, time)
+    return amended
 
 
 def merge_stations(past_roster: Roster, current_roster: Roster) -> StationTable:

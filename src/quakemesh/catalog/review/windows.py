@@ -16,6 +16,8 @@ WINDOW_S = 120
 REPLAY_LEAD_S = 75.0
 """The detector needs to see an earlier quake in order to recognize its coda."""
 REPLAY_TAIL_S = PICK_AGE_S_MAX + 5.0
+NOISE_HISTORY_S = 600.0
+"""An event's export starts this early, because the detector learns each site's false-trigger rate."""
 REPLAY_PICK_COUNT_MAX = 300_000
 """Above this, a replay takes the shortest possible interval. It holds about 0.7 kB per pick."""
 

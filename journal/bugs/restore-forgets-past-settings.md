@@ -1,0 +1,11 @@
+# A restored catalog judged events by the backup's quarantines and settings
+
+- **Found by:** the operator's tester (a model).
+- **Symptom:** After a restore, an event's export had a quarantined node and the former `evidence_margin`.
+- **Cause:** The catalog never saw the roster version of the event, and later versions listed only moves.
+- **Fix:** A roster also lists the changes of quarantines and settings of the last 30 days, as differences. Older readers
+  ignore the field.
+- **Cost:** One entry in the roster for each such change.
+- **Test:** `test_export_has_the_settings_and_quarantines_of_a_version_that_the_catalog_never_saw` and
+  `test_roster_lists_its_recent_changes_of_quarantines_and_settings`.
+- **Limit:** Changes that a server with release 0.2 published are not listed.
