@@ -3,8 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from quakemesh.simulation.checker.ground_truth import GroundTruth
+from quakemesh.simulation.checker.timeliness import check_timeliness
 from quakemesh.simulation.scenario import KillFault, OfflineFault, PartitionFault, QuakeSpec
-from support.mesh.harness import FIRST_P_S, ScriptedCluster
+from support.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
 
 NODE_COUNT = 20
 
@@ -147,3 +149,18 @@ def test_member_with_a_reused_index_is_warned_by_peers_that_knew_its_former_owne
     cluster.run_until(16)
     assert cluster.get_warning_counts() == {1}
     assert cluster.sum_counters()["dropped.unauthenticated"] == 0
+
+
+REPEATS_DETECTION = pytest.mark.xfail(
+    reason="a new roster discards the proposals in flight", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("delay_s", [-5, pytest.param(0.5, marks=REPEATS_DETECTION)])
+def test_alert_is_in_time_when_a_lost_committee_is_reset_on_slow_links(delay_s):
+    cluster = ScriptedCluster(node_count=24, links=replace(LINKS, round_trip_ms=250))
+    cluster.add_fault(KillFault(at_s=3), cluster.committee[:3])
+    cluster.schedule_call(FIRST_P_S + delay_s, cluster.reset_committee, cluster.ordinary_nodes[:5])
+    cluster.start_sensors()
+    cluster.run_until(FIRST_P_S + 5)
+    assert check_timeliness(GroundTruth(cluster.history)).violations == []
