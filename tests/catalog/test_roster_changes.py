@@ -117,6 +117,15 @@ async def test_revoked_key_delivers_only_earlier_picks_marked_and_within_a_quota
         assert database.read(select_node_statuses)[0].health.sensor_state == "stalled"
 
 
+async def test_published_time_of_a_revocation_prevails_over_a_slow_catalog_clock(network, monkeypatch):
+    picks = [network.build_pick(3, ORIGIN_TIME + delay_s) for delay_s in (0, 20)]
+    network.members[3] = replace(network.members[3], is_revoked=True)
+    monkeypatch.setattr(ingest, "time", Mock(time=lambda: ORIGIN_TIME - 600))
+    network.write_roster(timeline=RosterTimeline(revocation_times=((3, ORIGIN_TIME + 10),)))
+    network.ingest_records(picks)
+    assert await network.fetch_pick_keys() == network.get_pick_keys(picks[:1])
+
+
 async def test_restore_refills_everything_after_replacements_revocations_a_reset_and_a_move(tmp_path):
     network = Network(tmp_path)
     network.ingest_records()

@@ -1,7 +1,6 @@
 """What the catalog keeps of every roster version: the stations that changed, and the revocations."""
 
 import dataclasses
-import math
 from collections.abc import Sequence
 from itertools import groupby
 from operator import itemgetter
@@ -77,9 +76,9 @@ def was_recent_quorum(roster: Roster, picks: Sequence[Pick]) -> bool:
 
 
 def select_revocation_time(connection: sa.Connection, roster: Roster, node_index: int) -> float:
-    """Return when the revocation was published, or when the catalog learned of it if that is earlier."""
+    """Return when the revocation was published, or when the catalog learned of it if `roster` has no time."""
     time_ms: int = connection.scalar(sa.select(revocations.c.time_ms).filter_by(node_index=node_index)) or 0
-    return min(time_ms / 1000, roster.revocation_times.get(node_index, math.inf))
+    return roster.revocation_times.get(node_index, time_ms / 1000)
 
 
 def charge_revoked_upload(connection: sa.Connection, node_index: int, byte_count: int, time_ms: int) -> bool:
