@@ -54,15 +54,30 @@ def test_rough_solution_does_not_join_a_later_quake_to_its_well_located_duplicat
     assert [alert.merged_into for alert in latest.values()] == [None, "a", None]
 
 
-@pytest.mark.xfail(
-    reason="the S wave of a rough solution can arrive 30 s after its onset",
+ROUGH_PAIR = pytest.mark.xfail(
+    reason="a rough solution can be the S wave of another, up to 30 s later",
     raises=AssertionError,
     strict=True,
 )
-def test_quake_with_only_a_rough_solution_is_not_merged_with_the_next_one():
-    second = build_solution(NOW + 13.5, onset_time=NOW + 15, onset_latitude=37.8, onset_longitude=-122.2)
-    rough = replace(
-        second, origin_time=NOW - 1.5, onset_time=NOW, horizontal_uncertainty_km=35.0, site_count=4
+
+
+def merge_after_rough_solution(delay_s, origin_time, uncertainty_km):
+    """Return the ID into which a solution `delay_s` after a rough one is merged, or None."""
+    position = {"onset_latitude": 37.8, "onset_longitude": -122.2}
+    rough = build_solution(NOW - 1.5, onset_time=NOW, horizontal_uncertainty_km=35.0, **position)
+    later = build_solution(
+        origin_time, onset_time=NOW + delay_s, horizontal_uncertainty_km=uncertainty_km, **position
     )
-    latest = merge_alerts([build_alert("a", solution=rough), build_alert("b", solution=second)])
-    assert [alert.merged_into for alert in latest.values()] == [None, None]
+    return merge_alerts([build_alert("a", solution=rough), build_alert("b", solution=later)])["b"].merged_into
+
+
+@pytest.mark.parametrize("uncertainty_km", [1.8, pytest.param(10.0, marks=ROUGH_PAIR)])
+def test_quake_with_only_a_rough_solution_is_not_merged_with_the_next_one(uncertainty_km):
+    assert merge_after_rough_solution(13.0, NOW + 11.5, uncertainty_km) is None
+
+
+@pytest.mark.parametrize(
+    ("delay_s", "origin_time"), [(4.0, NOW + 2.5), (13.0, NOW - 1.5)], ids=["taken for P", "fitted as S"]
+)
+def test_s_wave_of_a_rough_solution_is_merged(delay_s, origin_time):
+    assert merge_after_rough_solution(delay_s, origin_time, 1.8) == "a"

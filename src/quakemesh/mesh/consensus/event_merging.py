@@ -10,6 +10,7 @@ from quakemesh.protocol.alerts import LINKED_EVENT_COUNT_MAX, Alert
 from quakemesh.seismology.tracking.events import (
     ONSET_INTERVAL_S_MAX,
     are_marked_separate,
+    are_separate_sources,
     find_same_quake,
     is_same_p_wave,
     is_same_quake,
@@ -175,7 +176,10 @@ def _can_join_group(event: KnownEvent, group: list[KnownEvent]) -> bool:
     solution = event.alert.solution
     trusted = [other.alert.solution for other in group if other.is_trusted]
     return not any(are_marked_separate(solution, other) for other in trusted) and (
-        all(_is_same_quake_cached(solution, other) for other in trusted)
+        all(
+            _is_same_quake_cached(solution, other) and not are_separate_sources(solution, other)
+            for other in trusted
+        )
         or any(is_same_p_wave(other, solution) for other in trusted)
     )
 

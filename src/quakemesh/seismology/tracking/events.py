@@ -26,6 +26,9 @@ _PATH_KM_MAX = 220.0
 # With fewer sites, an associator that has missed some picks can be confidently wrong.
 _RELIABLE_SITE_COUNT = 100
 _SAME_NOISE_INTERVAL_S_MAX = 2.0
+_LOCAL_SOURCE_UNCERTAINTY_KM_MAX = 4.0
+# An S wave that was fitted as a local source has been up to 3 s later than the quake's estimate predicted.
+_LOCAL_S_WAVE_MARGIN_S = 5.0
 
 
 def is_same_quake(a: Solution, b: Solution) -> bool:
@@ -43,6 +46,21 @@ def is_same_quake(a: Solution, b: Solution) -> bool:
         return False
     s_travel_s = _compute_onset_distance_km(a, b) / _SLOWEST_S_VELOCITY_KM_S
     return interval_s <= compute_s_delay_s_max(first) + s_travel_s + _ONSET_TOLERANCE_S
+
+
+def are_separate_sources(a: Solution, b: Solution) -> bool:
+    """Return whether the later solution is a well-located P wave, long after the S wave of the earlier one.
+
+    That S wave could be so late only if its source were far more distant, and its front would then be flat.
+    """
+    first, second = sorted((a, b), key=get_onset)
+    s_delay_s = _S_MINUS_P_S_PER_KM_MAX * _compute_path_km(first, get_onset(second))
+    s_travel_s = _compute_onset_distance_km(a, b) / _SLOWEST_S_VELOCITY_KM_S
+    return (
+        second.horizontal_uncertainty_km < _LOCAL_SOURCE_UNCERTAINTY_KM_MAX
+        and _begins_with_p_wave(second)
+        and get_onset(second).time - get_onset(first).time > s_delay_s + s_travel_s + _LOCAL_S_WAVE_MARGIN_S
+    )
 
 
 def is_same_p_wave(event: Solution, other: Solution) -> bool:
@@ -104,8 +122,10 @@ def _is_marked_separate_from(marked: Solution, other: Solution) -> bool:
 
 def _is_reliable(solution: Solution) -> bool:
     """Return whether many sites have located the quake from its P wave."""
-    if solution.site_count < _RELIABLE_SITE_COUNT:
-        return False
+    return solution.site_count >= _RELIABLE_SITE_COUNT and _begins_with_p_wave(solution)
+
+
+def _begins_with_p_wave(solution: Solution) -> bool:
     onset = get_onset(solution)
     p_time = solution.origin_time + _compute_path_km(solution, onset) / P_VELOCITY_KM_S
     return onset.time < p_time + _ONSET_TOLERANCE_S
