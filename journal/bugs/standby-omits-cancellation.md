@@ -9,5 +9,8 @@
   by an earlier cancellation.
 - **Cost:** None measured.
 - **Test:** `test_gateway_that_missed_an_alarm_cancels_it_where_the_topic_has_it`.
+- **Open for Web Push:** 4 of 8 alarmed phones got no cancellation. No fix was tried. The mesh would have to keep an event's strongest
+  version, or a gateway would have to push the cancellation to areas that were never alarmed.
+  `test_gateway_that_missed_a_stronger_version_cancels_where_that_sounded` is expected to fail.
 - **Limit:** Web Push and webhooks cannot be read, so there only the gateway's own history decides. An MQTT broker keeps the
   record of an alarm for 15 minutes.

@@ -137,6 +137,16 @@ async def test_alarm_that_expires_during_an_outage_is_dropped(network, start_gat
     assert len(receiver.requests) < 10
 
 
+async def test_ntfy_url_may_end_in_a_slash(network, start_gateway, ntfy_url):
+    async def has_alarm():
+        async with aiohttp.request("GET", f"{ntfy_url}/centro/json?poll=1") as response:
+            return '"priority":5' in await response.text()
+
+    gateway = await start_gateway(ntfy=(NtfyConfig(f"{ntfy_url}/centro/", LATITUDE, LONGITUDE),))
+    gateway.publish(network.issue_alert())
+    await wait_until(has_alarm)
+
+
 async def test_ntfy_gets_one_alarm_and_its_cancellation(network, start_gateway, ntfy_url):
     url = f"{ntfy_url}/centro"
     gateway = await start_gateway(ntfy=(NtfyConfig(url, LATITUDE, LONGITUDE, language="es"),))

@@ -238,6 +238,20 @@ async def test_alarm_cancelled_while_the_gateway_was_down_is_cancelled_on_the_ph
     assert (cancellation["status"], explanation["body"]) == ("cancelled", "It was thunder.")
 
 
+@pytest.mark.xfail(reason="the mesh holds only the newest version", strict=True, raises=AssertionError)
+async def test_gateway_that_missed_a_stronger_version_cancels_where_that_sounded(
+    network, start_receiver, start_sender
+):
+    service = await start_receiver()
+    push_sender, _ = await start_sender([service], [device := Device(service.url)])
+    network.issue_alert(magnitude=6.0)  # Only another gateway has pushed it.
+    push_sender.publish_update(network.issue_alert(status="cancelled", magnitude=2.0))
+    await asyncio.sleep(0.5)
+    push_sender.publish_update(network.issue_alert("drill", drill=True))
+    (request, *_) = await service.wait_for_requests(1)
+    assert device.receive_request(request)["status"] == "cancelled"
+
+
 @pytest.mark.skipif(NGINX is None, reason="nginx is not installed")
 async def test_alarms_share_one_http2_connection(
     network, start_receiver, start_sender, tmp_path, monkeypatch

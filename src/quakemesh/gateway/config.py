@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
+from yarl import URL
 
 from quakemesh.gateway.texts import validate_language
 from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY, Intensity
@@ -94,6 +95,11 @@ class NtfyConfig(OutputConfig, frozen=True):
 
     def __post_init__(self) -> None:
         validate_language(self.language)
+
+    @property
+    def topic_url(self) -> URL:
+        url = URL(self.url)
+        return url.with_path(url.path.rstrip("/"), keep_query=True)
 
 
 class MqttConfig(OutputConfig, frozen=True):

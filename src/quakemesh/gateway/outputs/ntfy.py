@@ -80,7 +80,7 @@ def create_ntfy_outputs(configs: Iterable[NtfyConfig]) -> list["NtfyOutput"]:
     servers: dict[tuple[URL, str | None], NtfyServer] = {}
     outputs = []
     for config in configs:
-        url = URL(config.url)
+        url = config.topic_url
         key = (url.parent.with_query(url.query), config.token)
         if key not in servers or len(servers[key].readers) == _SUBSCRIPTION_TOPIC_COUNT_MAX:
             servers[key] = NtfyServer(*key, budgets[url.origin()])
@@ -93,7 +93,7 @@ class NtfyOutput(HttpOutput):
 
     def __init__(self, config: NtfyConfig, server: NtfyServer) -> None:
         alarm = Alarm(config.latitude, config.longitude, config.alarm_intensity, cancels_unknown=True)
-        self._url = URL(config.url)
+        self._url = config.topic_url
         super().__init__(f"ntfy {self._url.origin()}", config, sends_versions=False, alarm=alarm)
         self.topic = self._url.name
         self._destination = f"{config.language} {config.url}"
@@ -407,7 +407,7 @@ class NtfyOutput(HttpOutput):
             headers |= {"Template": "yes", "Message": _DEADLINE_TEMPLATE % deadline}
             body = json.dumps(body, ensure_ascii=False)
         try:
-            is_accepted = await self._send_request("POST", self._config.url, headers, body.encode())
+            is_accepted = await self._send_request("POST", str(self._url), headers, body.encode())
         except REQUEST_ERRORS as error:
             self._is_outcome_unknown = True
             if isinstance(error, aiohttp.ClientResponseError):
