@@ -248,6 +248,15 @@ class TestSiren:
 
 
 class TestExpectedAlert:
+    @pytest.mark.parametrize(("time", "expected"), [(101.7, set()), (101.9, {"timely: late_alert"})])
+    def test_quorum_of_only_late_picks_is_timed(self, time, expected):
+        history = build_silent_history()
+        (quake,) = history.quakes
+        times = [time - 2 for time in quake.p_arrival_times]
+        history.quakes = [replace(quake, origin_time=quake.origin_time - 2, p_arrival_times=times)]
+        deliver_alert(history, build_alert(history), time)
+        assert list_violations(history) == expected
+
     @pytest.mark.parametrize("change", [{"magnitude": 3.0}, {"longitude": -1.0}])
     def test_quorum_of_a_small_or_distant_quake_is_timed(self, change):
         history = build_silent_history()

@@ -79,6 +79,11 @@ def get_latest_versions(receipts: Iterable[Receipt]) -> dict[str, AlertRecord]:
     return latest
 
 
+def _get_shaking_end_time(quake: TrueQuake, p_arrival_time: float) -> float:
+    s_arrival_time = quake.origin_time + _P_TO_S_SPEED_RATIO * (p_arrival_time - quake.origin_time)
+    return s_arrival_time + _SHAKING_WINDOW_S[1]
+
+
 class GroundTruth:
     """A history with the indexes that all checks share."""
 
@@ -114,6 +119,18 @@ class GroundTruth:
         """Unlike `truth.qualifications`, count nodes that became unreachable just after the quorum formed."""
         pick_times = {node: observed.true_arrival_time for node, observed in truth.p_picks.items()}
         return next((pick.time for pick in self._qualify_sides(pick_times, stable_s=0.0)), None)
+
+    def list_late_qualifications(self, truth: QuakeTruth) -> list[Qualification]:
+        """Return the further ones of an M4+ when each node's first pick of its shaking counts, P or not."""
+        quake = truth.quake
+        if quake.magnitude < EXPECTED_MAGNITUDE_MIN:
+            return []
+        pick_times = {
+            node: observed.true_arrival_time
+            for node, time in enumerate(quake.p_arrival_times)
+            if (observed := self.find_pick(node, time + _P_WINDOW_S[0], _get_shaking_end_time(quake, time)))
+        }
+        return [item for item in self._qualify_sides(pick_times) if item not in truth.qualifications]
 
     def find_leaving_receipt(self, truth: QuakeTruth, side: Side) -> Receipt | None:
         """Return the receipt at which the first alert for `side` left, or None if none ever reached it.

@@ -13,7 +13,7 @@ PICK_AGE_S_MAX = 30.0
 def check_timeliness(truth: GroundTruth) -> Verdict:
     verdict = Verdict()
     for quake in truth.quakes:
-        for qualification in quake.qualifications:
+        for qualification in (*quake.qualifications, *truth.list_late_qualifications(quake)):
             verdict.checked_count += 1
             receipt = truth.find_leaving_receipt(quake, qualification.side)
             node_id = truth.geometry.node_ids[qualification.node_index]
