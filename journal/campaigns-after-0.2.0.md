@@ -62,6 +62,16 @@ At 4009c3f, `--seed 9406 --jobs 18` with release 0.2.0 as the previous one, and 
 | `mixed` 9413 | One siren started 37.5 s after its node had received the alert, 0.1 s before that node logged the later versions together, as it would after a pause. |
 | `upgrade` from 0.1.0 | 2 of 34 quakes missed, and an alert after 1.52 s |
 
+The `invented_evidence` was [an error of the record](bugs/operations-record-omitted-revoked-picks.md). Two of those seeds then ran with the repaired record, on a
+machine with a load of about 50:
+
+| Code | Cores | Trial | Result | Longest wait for a core in a quake's 4 s |
+|---|---|---|---|---|
+| a404307 | 4 for both | `mixed` 9412 and 9413 | 16 of 113 alerts late, up to 2.63 s; seven slow sirens and two slow warnings; no other failure in 105 quakes | Median 2.1 s, and at least 1.7 s at each late alert |
+| 723618e | 5 | `mixed` 9413 | Passed: 51 quakes, and the slowest alert after 1.18 s | Usually 0.2 to 0.8 s |
+
+A trial averages 1.7 cores, so the 18 jobs above had about as few as the first row. The missed quake of seed 9412 did not recur.
+
 ## Virtual time
 
 Of the first 100 seeds from 3,000,000,000 with 30 or 80 nodes, five failed when that range was added: 3000000019, 3000000105, 3000000106, 3000000113 and 3000000125.

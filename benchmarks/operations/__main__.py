@@ -63,7 +63,7 @@ def run_campaign(
     node_count: Annotated[int, typer.Option("--nodes", min=6, max=40)] = 24,
     quake_interval_s: Annotated[float, typer.Option("--quake-interval", min=5, help="Seconds.")] = 9.0,
     job_count: Annotated[
-        int, typer.Option("--jobs", min=1, help="Concurrent trials; allow a core each.")
+        int, typer.Option("--jobs", min=1, help="Concurrent trials; allow five cores each.")
     ] = 1,
     pattern: Annotated[str, typer.Option("--only", help="Regular expression for case names.")] = "",
     executable: Annotated[Path, typer.Option(exists=True, help="The `quakemesh` to test.")] = _EXECUTABLE,

@@ -3,6 +3,7 @@
 **Found by:** an audit of the checks, and an independent review of the first repair (both by models). The reviewer read the source at
 f0a7e1c, and confirmed 18 of the 47 excuses of this file and [the operations campaign](operations-campaign-excuses.md).
 A second reviewer judged what remained at 6f48007, partly with doctored histories, and confirmed 24 of 39. The column "Review" has the latest verdict.
+[The last section](#after-the-second-review) lists the later changes.
 
 **Symptom:** A lost pick, a false catalog event, a silent siren or an unwarned node could pass. The first repair also made two checks kinder.
 
@@ -56,20 +57,19 @@ The reviewer confirmed none of these.
 | A pick on a lost disk may be missing before its upload. One just before a kill may be unknown or unsaved. | Confirmed | There is no other copy, and promise 1 covers saved picks. |
 | Promise 5 counts dead nodes and only lasting partitions. | Confirmed | Picks can cross a shorter partition. Promise 2 checks all evidence. |
 | A member that cannot receive counts as offline. Gateways have no P arrival. | Confirmed | It completes no round trip, and they have no sensor. |
-| A second ID passes after the committee's majority was out of reach for 0.2 s, also through crashes or pauses. | Not confirmed | The others cannot tell this from a partition in which the majority has issued an ID, and promise 3 makes them alert ([proof](../../docs/consensus.md#when-a-second-id-is-unavoidable)). Nobody may be warned twice, and the IDs must be linked. **The excuse is wider than the proof:** it also passes an emergency ID that comes long after that loss. |
-| A version that arrives in its last 0.5 s need not sound, and a siren may start up to 0.5 s after the expiry. | The first is confirmed, the second not | The node checks the expiry before it starts the command, which then needs time to run. A node that had 22 ms failed wrongly. |
-| A restarted receiver may name its warning after another ID of the quake. | Not confirmed | The name is local to a process. The siren verdict spans restarts. **Gateways, subscribers and virtual runs are not checked for this.** |
+| A second ID passes if the committee's majority was out of reach for 0.2 s within the 4 s before it, also through crashes or pauses. | Narrowed since | The others cannot tell this from a partition in which the majority has issued an ID, and promise 3 makes them alert ([proof](../../docs/consensus.md#when-a-second-id-is-unavoidable)). The 4 s are the confirmed time to catch up. An ID that is first received as merged or cancelled has no known time of issue, so any loss since the first P excuses it. Nobody may be warned twice, and the IDs must be linked. |
+| A version that arrives in its last 0.5 s need not sound. | Confirmed | The node needs time to start the command, and may not do so after the expiry. |
+| A restarted receiver may name its warning after another ID of the quake. | Not confirmed | The recorded name is that of the mesh or client process, and reaches no resident: a siren and a gateway map it to their stored warnings. The siren verdict spans restarts, and so does the check of each subscriber whose gateway restarts. A restarted subscriber is a new client. The mappings are tested by `test_restart_does_not_repeat_a_warning_but_can_cancel_it` and `test_second_id_joins_its_warning_although_the_source_has_not_seen_every_version`. **No campaign checks a gateway's own outputs across a restart.** |
 | A node or gateway with an outage is due after 4 s of contact, so one that returns in the last 4 s of an alert is excused. A subscriber gets 4 s more. | Confirmed | A node cannot notice the end of a dropout. It gets a digest every 2 s, and must then fetch and check the certificate. |
-| A member that cannot send need not act on an emergency alert. | Not confirmed | It cannot check that the majority is away. If it acted, four stolen keys would sound it. This is a tradeoff, not a proof. |
-| Only picks from 0.1 s before to 1 s after the true P wave qualify. | Not confirmed | A later one is not that wave's arrival within the tolerance of promise 2. An M4 must alert whatever was picked, but **a quorum of only late picks is not timed.** |
+| A member that cannot send need not act on an emergency alert until it can. | Not confirmed | It cannot check that the majority is away. If it acted, four stolen keys would sound it. **An open bug:** `test_node_that_can_only_receive_is_warned` is an expected failure. |
+| Below M4, only picks from 0.1 s before to 1 s after the true P wave qualify. | Narrowed since | A later one is not that wave's arrival within the tolerance of promise 2. Most nodes do not feel such a quake, so a window of seconds would make noise a quorum. |
 | Noise may be among the four picks, if three of the six are a quake's. | Confirmed | Promise 2 asks for arrivals that are consistent with one wave, which is now checked with a common source. No node can know the cause of its pick. The common source adds little: it rejected 9 of 150 random quorums in a square of 10 km, and none in one of 2 km. |
-| Nodes within a radius of 1 km are never timed, and need not alert under M5 or beyond 20 km. | Not confirmed | A bus triggers such a group too, and the brief forbids an alert for that. This is a tradeoff between two promises, which the guarantees list. |
-| The tests on real processes ignore `late_alert`, and a warning or siren that is overdue by up to 3 s. | Not confirmed | They share a loaded machine. `simulate`, the campaigns and all virtual runs fail these. A later siren fails the tests too, since the review. |
+| Nodes within a radius of 1 km are never timed, and need not alert under M5 or beyond 20 km. | Not confirmed | A bus triggers such a group too, and the brief forbids an alert for that. **An open bug:** in `test_quorum_within_one_noise_footprint_alerts_in_time`, an expected failure, 13 of 30 nodes pick an M4.0 and nobody is warned. From M4.3, that network alerted within 0.83 s. |
+| If a test on real processes measured shared cores, an alert, warning or siren may be overdue by up to 3 s. | Narrowed since | Real nodes do not wait for each other's processor. The measure is a second in which the cores were over half busy, or in the operations trial a member that waited 0.05 s for a core during a quake. That usually holds in CI. `simulate`, the campaigns and all virtual runs excuse nothing. |
 | An ID that only revoked nodes received needs no link. | Confirmed | The network cannot link what it never saw. |
 | A cancellation on a receiver's side before its deadline excuses a warning that never starts. | Confirmed | A node that has the cancellation first must not sound. |
 | [Failed links and a partition together](history-omitted-a-split.md) count as a further partition. | Confirmed | No path is left. |
-| No verdict covers the S wave, or whether a version alarms. | Not confirmed | No network can beat the S wave above a shallow quake. **Both are only measured**, in `alarms.csv`. |
-| With `--lost-host`, that host's members are unchecked. | Not confirmed | Their records do not exist. The command warns, and no reported campaign uses it. |
+| No verdict covers the S wave, or whether a version alarms. | Not confirmed | Neither is among the five promises, and no network can beat the S wave above a shallow quake. `alarms.csv` measures both. [Late alarms](late-and-needless-alarms.md) are **an open bug** with expected failures. |
 | Virtual runs have no log, catalog, subscriber or siren. | Not confirmed | **A gap in coverage.** Only the campaigns on real processes check those. |
 | The consensus invariants use the product's `is_same_quake`, and excuse killed members and resets. | Confirmed | They only add to the history checker, which judges every delivered ID against the true quakes. |
 | Percentiles omit absent alerts, and a virtual seed without a qualifying pick passes. | Confirmed | An absent alert fails its seed, and a side without a quorum is a valid test of promise 5. Each percentile states its count. |
@@ -82,3 +82,19 @@ The reviewer confirmed none of these.
   these passed a warning 23 s after a cancellation, an unwarned node beyond a partition, an alert after 2.6 s and a merge after 77 s. All four fail now.
 - **Failing a true alert with two noise picks among its first four.** Of the first 133 recorded seeds, six have one (21640, 22994, 28039, 28377, 51132
   and 1004751). Each such quorum fits one source, so it keeps promise 2. The virtual campaign counts them.
+
+## After the second review
+
+| Excuse | Now |
+|---|---|
+| A siren could start up to 0.5 s after the expiry. | Removed. The node [starts none in the last 0.25 s](siren-starts-late-after-a-pause.md). |
+| A loss of the majority excused a second ID at any later time. | Only within 4 s. |
+| A quorum of only late picks was not timed. | From M4, each node's first pick until 2 s after its S arrival also qualifies. |
+| Tests on real processes ignored any late alert, and warnings and sirens overdue by up to 3 s. | All three fail on idle cores. On shared ones, an alert has the same 3 s. |
+| A run with `--lost-host` could pass with unchecked members. | It does not pass. |
+
+The stricter rules found no new bug in 163 stored histories of regression seeds, 74 of which had a second ID, or in three operations trials. In those
+seeds, a loss of the majority always reached into the last 0.25 s before the second ID. The late picks added 17 deadlines, all of which were met.
+
+**Not tried:** failing the real-time tests on busy cores. With two cores for each operations trial, 16 of 113 alerts were late. One of those
+seeds passed on five cores.
