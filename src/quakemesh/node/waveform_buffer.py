@@ -1,13 +1,13 @@
 """The latest samples of the sensor, from which the recording of a quake is cut."""
 
-import math
 from array import array
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import accumulate, chain
+from itertools import accumulate, chain, pairwise
 
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
+from quakemesh.node.sensors.calibration import SAMPLE_RATE_TOLERANCE
 from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
 from quakemesh.protocol.waveforms import Recording, Segment, measure_peak
 from quakemesh.seismology.types import SampleBlock
@@ -30,7 +30,7 @@ class _ClockState:
 class WaveformBuffer:
     def __init__(self) -> None:
         self._segments: deque[tuple[Segment, _ClockState]] = deque()
-        self._duration_s = 0.0
+        self._duration_s = self._block_duration_s_max = 0.0
         self._clock = _ClockState()
 
     def add_block(
@@ -47,6 +47,7 @@ class WaveformBuffer:
         data = array("f", chain(*zip(block.east, block.north, block.vertical, strict=True))).tobytes()
         segment = Segment(block.start_time, block.sample_rate_hz, data)
         self._duration_s += segment.duration_s
+        self._block_duration_s_max = max(self._block_duration_s_max, segment.duration_s)
         if self._segments and _can_extend(self._segments[-1][0], segment):
             # Also across a step, because this block's time was read before it.
             last, clock = self._segments[-1]
@@ -72,9 +73,9 @@ class WaveformBuffer:
         resume_time = max((item.end_time for item in saved_segments), default=start_time)
         parts = (item.select_interval(resume_time, end_time) for item in corrected)
         segments = [*saved_segments, *(part for part in parts if part.data)]
-        is_complete = math.isclose(
-            sum(item.duration_s for item in segments), end_time - start_time, abs_tol=_GAP_S_MAX
-        )
+        missing_s = end_time - start_time - sum(item.duration_s for item in segments)
+        # Jitter of the blocks' times can look like drift, so either figure suffices.
+        is_complete = min(abs(missing_s), abs(missing_s - self._measure_drift_s(segments))) <= _GAP_S_MAX
         byte_counts = accumulate(_SEGMENT_HEADER_BYTES + len(item.data) for item in segments)
         if not (segment_count := sum(count <= _RECORDING_BYTES_MAX for count in byte_counts)):
             return None
@@ -82,6 +83,16 @@ class WaveformBuffer:
             measure_peak(item.select_interval(*peak_interval) for item in segments) if is_complete else None
         )
         return Recording(event_id, peak, tuple(segments[:segment_count]))
+
+    def _measure_drift_s(self, segments: Sequence[Segment]) -> float:
+        """Sum the gaps and overlaps that an accepted error of the sample rate explains."""
+        drift_s = 0.0
+        for segment, successor in pairwise(segments):
+            gap_s = successor.start_time - segment.end_time
+            block_duration_s = min(segment.duration_s, self._block_duration_s_max)
+            if abs(gap_s) <= SAMPLE_RATE_TOLERANCE * block_duration_s + 0.5 / segment.sample_rate_hz:
+                drift_s += gap_s
+        return drift_s
 
 
 def _can_extend(segment: Segment, successor: Segment) -> bool:
