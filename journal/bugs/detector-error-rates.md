@@ -42,7 +42,10 @@ for a part of the first quake: at M5.5 ± 0.7, that rupture can last 4 to 9 s an
 30 timely and left both misses. It gave none of 440 single quakes a second ID, of which only 40 had over 300 nodes. It was not adopted, since it was tested neither on
 new seeds nor with long ruptures under a whole city, for which that tolerance exists.
 
+On new seeds from 9400000, it made 33 instead of 30 of 40 second quakes timely, and left 1 instead of 2 missed. But it gave a second ID to 1 of 120 ruptures of M6.2 or more under
+3,000 nodes, against none. Such a rupture is far more common than two quakes within 3 s, whose second already raises the first one's alert. It was rejected.
+
 ## A takeover during a swarm
 
 18 of 300 takeovers miss the second quake, with or without the changes for masked sites and moveouts. In 12 the first quake absorbs it as coda, and in 6 the model refuses its
-decayed records. No further repair was tried.
+decayed records. [Later repairs](s-picks-hide-a-weak-quake.md) left 1 instead of 4 of 304 other takeovers.

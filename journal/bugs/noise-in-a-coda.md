@@ -67,4 +67,4 @@ Giving the quiet weights more say only trades those for noise. On 330 of these s
 | In full, if the new peak exceeds the coda by 0.2 m/s² | 5 | 1 | 10 |
 
 `test_open_faults.py` has five second quakes that 934d247 handled better: `aftershock` 8200012 and 7700012, `pair` 8200014 and 7800008, and `sequence` 7700106.
-The coda weights refuse or delay four, with log odds 6 to 10 below the quiet ones. They confirm the last one sooner, as a diffuse wave, which the first quake then absorbs.
+The coda weights refuse or delay four, with log odds 6 to 10 below the quiet ones. They confirm the last one sooner, as a diffuse wave, which the first quake absorbed until [a later repair](s-picks-hide-a-weak-quake.md).

@@ -11,7 +11,7 @@
   in a backlog the other weights no longer limit them. In 288 starts 1 to 8 s into the second quake, on new seeds, failures fell from 51 to 14.
   False detections in a coda did not change.
 - **Open:** in those 14, the model refused 6 second quakes, 7 were taken for a coda, and one first quake had a wrong estimate.
-  `test_uncertified_second_quake_in_a_backlog_is_detected` has one expected failure.
+  [Later repairs](s-picks-hide-a-weak-quake.md) made that rarer.
 - **Tried:** recomputing a backlog's false-trigger rates after the first quake has claimed its picks: 13 of 96 against 12, before the new weights.
 - **Cost:** a wave that shares the ID of a quake which has ended raises its magnitude up to 0.75 s later.
 - **Test:** `test_resumed_quake_does_not_count_the_shaking_of_the_next_one` in `tests/seismology/test_backlog.py`, and

@@ -173,3 +173,16 @@ def test_second_quake_in_a_coda_gets_its_own_id_in_time(family, node_counts, see
 def test_burst_in_a_coda_that_masks_its_witnesses_is_no_second_quake():
     outcomes = run_seed(DEFAULT_SETTINGS, "overlaps", 1010163)
     assert all(item.latency_s is None for item in outcomes if item.is_noise)
+
+
+@mark_open_fault("the shaking of an absorbed quake resembles the S wave of a distant, large one")
+def test_small_quake_that_shares_the_id_of_its_foreshock_stays_under_m5():
+    rng = np.random.default_rng(38)
+    city = generate_city_in_area(int(rng.integers(12, 41)), rng.uniform(30, 170), 38)
+    position_km, depth_km = city.side_km * rng.uniform(-0.4, 0.4, 2), rng.uniform(4, 9)
+    quakes = [
+        build_quake(city, position_km, depth_km, 2.6, 0.0),
+        build_quake(city, position_km + rng.normal(0, 1, 2), depth_km, 3.4, 4.0),
+    ]
+    case = build_waveform_case("foreshock", 38, city, quakes)
+    assert max(alert.solution.magnitude for alert in replay_picks(case.stations, case.picks)) < 5.0
