@@ -58,3 +58,12 @@ def test_link_across_a_reset_does_not_undo_a_cancellation(network):
     network.write_roster(Epoch(EPOCHS_PER_ROOT, (7, 8, 9, 10, 11)), is_reset=True)
     cancelled = certify_quake(network, "b", 0.1, status="cancelled")
     assert review_certificates(network, [earlier, cancelled]) == {"b": ("a",)}
+
+
+def test_rough_quake_is_not_linked_with_a_well_located_later_one(network):
+    rough = replace(SOLUTION, horizontal_uncertainty_km=35.0)
+    certificates = [
+        network.build_certificate("a", epoch=EMERGENCY_EPOCHS[0], solution=rough),
+        certify_quake(network, "b", 13),
+    ]
+    assert review_certificates(network, certificates) == {"a": (), "b": ()}

@@ -10,7 +10,11 @@ from quakemesh.catalog.events import Event
 from quakemesh.mesh.consensus.event_merging import KnownEvent, match_event
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT
-from quakemesh.seismology.tracking.events import are_marked_separate, compute_onset_residual_s
+from quakemesh.seismology.tracking.events import (
+    are_marked_separate,
+    are_separate_sources,
+    compute_onset_residual_s,
+)
 
 
 def link_duplicate_events(connection: sa.Connection, events: Sequence[Event], now: float) -> None:
@@ -30,7 +34,8 @@ def link_duplicate_events(connection: sa.Connection, events: Sequence[Event], no
 
 
 def _is_duplicate(first: Event, second: Event) -> bool:
-    return not are_marked_separate(first.alert.solution, second.alert.solution) and all(
+    solutions = first.alert.solution, second.alert.solution
+    return not (are_marked_separate(*solutions) or are_separate_sources(*solutions)) and all(
         match_event(event.alert.solution, [KnownEvent(other.alert)])
         for event, other in ((first, second), (second, first))
     )
