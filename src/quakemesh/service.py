@@ -35,7 +35,10 @@ async def open_task_group() -> AsyncIterator[asyncio.TaskGroup]:
             yield tasks
     except ExceptionGroup as errors:
         # Before Python 3.11.4, as in Debian 12, `except*` would wrap the error in a group again.
-        raise next((error for error in errors.exceptions if isinstance(error, InputError)), errors) from None
+        error: BaseException | None = errors.subgroup(InputError)
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
+        raise error or errors from None
 
 
 def run_service(service: Coroutine[Any, Any, None]) -> None:

@@ -27,6 +27,7 @@ from quakemesh.protocol.roster_transfer import (
     decode_delta,
     encode_roster_request,
 )
+from quakemesh.service import open_task_group
 from quakemesh.simulation.city import generate_city
 from support.catalog.network import Network
 from support.waiting import cancel_task, wait_until
@@ -252,3 +253,18 @@ async def test_member_that_followed_a_fork_recovers_when_it_is_given_the_new_key
     async with network.serve_catalog():
         await ensure_roster(replace(config, network_key=rotated.current_key.hex()), network.url)
     assert config.roster_file.read_bytes() == rotated.data
+
+
+async def test_input_error_of_a_nested_task_group_ends_the_service_without_a_traceback():
+    """A gateway runs the roster's synchronization in a group of its own."""
+
+    async def raise_input_error():
+        raise InputError("this member has another index")
+
+    async def run_nested_group():
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(raise_input_error())
+
+    with pytest.raises(InputError, match="another index"):
+        async with open_task_group() as tasks:
+            tasks.create_task(run_nested_group())

@@ -357,3 +357,16 @@ def test_nodes_that_have_yet_to_reach_a_restored_catalog_are_not_taken_as_off(
         assert review_statuses(1070) == []
     else:
         assert review_statuses(1320) == ["active"]
+
+
+def test_picks_from_a_quarantine_make_no_event_after_earlier_noise_and_a_release(network, monkeypatch):
+    members, start_time = list(network.members), ORIGIN_TIME // WINDOW_S * WINDOW_S
+    noise = [network.build_pick(0, start_time + 1 + index / 100) for index in range(200)]
+    picks = build_picks(network, start_time + 25 - ORIGIN_TIME)
+    for delay_s, change in ((-600, None), (10, "quarantine"), (600, None)):
+        monkeypatch.setattr(ingest, "time", Mock(time=Mock(return_value=start_time + delay_s)))
+        network.members[2:] = map(CHANGES[change], members[2:]) if change else members[2:]
+        network.write_roster()
+        network.ingest_records()
+    network.ingest_records(noise + picks)
+    assert review_events(network) == []

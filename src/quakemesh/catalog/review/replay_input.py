@@ -4,6 +4,8 @@ import dataclasses
 import statistics
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from functools import partial
+from itertools import groupby
 
 import numpy as np
 import sqlalchemy as sa
@@ -26,6 +28,7 @@ from quakemesh.catalog.roster_archive import (
     select_newest_roster,
     select_past_roster,
     select_quarantined_nodes,
+    select_roster_version,
 )
 from quakemesh.protocol.roster import Roster
 from quakemesh.replay.engine import LivenessChange
@@ -77,6 +80,7 @@ def select_replay_input(
     }
     associated_nodes = {item.pick.node_index for item in picks if item.pick_id in associated_ids}
     nodes -= select_quarantined_nodes(roster, current_roster, nodes - associated_nodes)
+    nodes -= _select_quarantined_pickers(connection, roster, current_roster, picks) - associated_nodes
     gaps = select_sensing_gaps(
         connection, nodes - select_awaited_nodes(connection, roster), start_time, end_time
     )
@@ -106,6 +110,26 @@ def select_replay_input(
         untrusted_picks,
         p_pick_ids,
     )
+
+
+def _select_quarantined_pickers(
+    connection: sa.Connection, roster: Roster, current_roster: Roster, picks: Sequence[StoredPick]
+) -> set[int]:
+    """Return the nodes that made any of `picks` in a quarantine under another version than `roster`."""
+    nodes_by_second: defaultdict[int, set[int]] = defaultdict(set)
+    for item in picks:
+        nodes_by_second[item.pick.arrival_time_ms // 1000].add(item.pick.node_index)
+    seconds, nodes = sorted(nodes_by_second), set[int]()
+    select_version = partial(select_roster_version, connection)
+    if all(select_version(second) == roster.version for second in (*seconds[:1], *seconds[-1:])):
+        return nodes
+    for version, group in groupby(seconds, select_version):
+        if version != roster.version:
+            version_seconds = list(group)
+            past_roster = select_past_roster(connection, version_seconds[-1], current_roster)
+            pickers = set[int]().union(*(nodes_by_second[second] for second in version_seconds))
+            nodes |= pickers.intersection(past_roster.quarantined_indexes.tolist())
+    return nodes
 
 
 def _list_liveness_changes(
