@@ -232,18 +232,23 @@ def test_delayed_answer_of_a_wrong_peer_is_no_step_that_discards_samples():
     assert clock.wall == now.wall
 
 
-@pytest.mark.parametrize(("pause_s", "warning_count"), [(45, 0), (20, 1)])
-def test_alert_that_waited_during_a_pause_is_not_dated_by_an_unchecked_clock(pause_s, warning_count):
+@pytest.mark.parametrize(("pause_s", "dropout_s", "warning_count"), [(45, 0, 0), (45, 3, 0), (20, 0, 1)])
+def test_alert_that_waited_during_a_pause_is_not_dated_by_an_unchecked_clock(
+    pause_s, dropout_s, warning_count
+):
     cluster = ScriptedCluster(65, node_count=20)
     node = cluster.ordinary_nodes[0]
     cluster.add_fault(ClockFault(at_s=0, offset_s=-25), [node])
     cluster.add_fault(KillFault(at_s=5, duration_s=FIRST_P_S - 5), [node])
     cluster.add_fault(PauseFault(at_s=FIRST_P_S + 0.001, duration_s=pause_s), [node])
+    if dropout_s:
+        cluster.add_fault(OfflineFault(at_s=FIRST_P_S + pause_s, duration_s=dropout_s), [node])
     cluster.start_sensors(set(cluster.nodes) - {node})
     cluster.run_until(FIRST_P_S + pause_s + 0.5)
     assert cluster.get_warning_counts([node]) == {warning_count}
-    cluster.run_for(3)
+    cluster.run_for(6)
     assert cluster.get_warning_counts([node]) == {warning_count}
+    assert cluster.get_node(node).list_trusted_certificates()
 
 
 POLLS_NOBODY = pytest.mark.xfail(
