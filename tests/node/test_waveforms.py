@@ -242,6 +242,31 @@ async def test_recording_outlasts_a_disk_fault_that_is_longer_than_the_buffer(tm
     assert recording.peak_acceleration == pytest.approx(2, abs=0.001)
 
 
+@pytest.mark.parametrize("has_saved_part", [False, True])
+async def test_recording_is_uploaded_while_the_disk_stays_full(tmp_path, monkeypatch, has_saved_part):
+    monkeypatch.setattr(waveform_service, "UPLOAD_INTERVAL_S_MIN", 0.01)
+    monkeypatch.setattr(waveform_service, "SAVE_INTERVAL_S", 0.01)
+    files, service, uploader = RecordingFiles(tmp_path), WaveformService(tmp_path), Mock()
+    if has_saved_part:
+        files.save_recording(build_recording("a"))
+    service.buffer = fill_buffer(range(110))
+    alert = replace(build_alert("a"), solution=replace(SOLUTION, origin_time=15))
+    service.handle_delivery(Delivery(sign_certificate(alert), "a"), STATION)
+    with monkeypatch.context() as patch:
+        patch.setattr(RecordingFiles, "save_recording", Mock(side_effect=OSError))
+        coroutines = service.run_capture(lambda: 110), service.run_uploads(uploader, lambda: 0, AsyncMock())
+        tasks = list(map(asyncio.create_task, coroutines))
+        await wait_until(lambda: uploader.send_request.called)
+        await asyncio.sleep(0.2)
+        assert uploader.send_request.call_count == 1
+        assert (recording := uploader.send_request.call_args.args[1]).segments[-1].end_time == 90
+        assert not files.list_delivered_ids()
+    await wait_until(files.list_delivered_ids)
+    for task in tasks:
+        await cancel_task(task)
+    assert files.read_recording("a") == recording
+
+
 @pytest.mark.parametrize("fault", ["restart", "read-only disk"])
 async def test_recording_is_sent_again_after_a_restore(tmp_path, monkeypatch, fault):
     monkeypatch.setattr(waveform_service, "UPLOAD_INTERVAL_S_MIN", 0.01)

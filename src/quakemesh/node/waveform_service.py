@@ -114,8 +114,8 @@ class WaveformService:
             await asyncio.sleep(interval_s * random.uniform(0, 2))
             event_ids = await self._access_files(self._list_undelivered_ids, "cannot list the recordings")
             unfinished_ids = {event_id for event_id, quake in self._quakes.items() if not quake.is_finished}
-            unfinished_ids.update(self._unsaved_recordings)
-            if not (candidates := (event_ids or set()) - unfinished_ids - self._uploaded_ids):
+            event_ids = (event_ids or set()) | self._unsaved_recordings.keys()
+            if not (candidates := event_ids - unfinished_ids - self._uploaded_ids):
                 continue
             # At random, so that one whose event the catalog lacks does not block the others.
             self._uploaded_ids.add(event_id := random.choice(sorted(candidates)))
@@ -151,6 +151,7 @@ class WaveformService:
             is_saved = await self._access_files(partial(save_recording, recording), "cannot save a recording")
             if is_saved and self._unsaved_recordings.get(event_id) is recording:
                 del self._unsaved_recordings[event_id]
+                self._uploaded_ids.discard(event_id)  # The next upload marks the file as delivered.
 
     def _queue_recordings(self, now: float) -> None:
         unsaved = self._unsaved_recordings
@@ -198,12 +199,12 @@ class WaveformService:
         self._needs_refill = False
 
     def _mark_delivered(self, event_id: str) -> None:
-        if event_id in self._uploaded_ids:
+        if event_id in self._uploaded_ids and event_id not in self._unsaved_recordings:
             self._files.mark_delivered(event_id)
             self._uploaded_ids.discard(event_id)
 
     def _upload_recording(self, uploader: Uploader, event_id: str) -> bool:
-        recording = self._files.read_recording(event_id)
+        recording = self._unsaved_recordings.get(event_id) or self._files.read_recording(event_id)
         if recording is None:
             return True
         try:
