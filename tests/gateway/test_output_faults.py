@@ -15,6 +15,8 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.reasoncodes import ReasonCode
 
 from quakemesh.gateway.config import MqttConfig, NtfyConfig
 from quakemesh.gateway.history import PastDelivery, RestoredDelivery, RestoredExplanation
@@ -214,6 +216,27 @@ async def test_gateway_that_missed_an_alarm_cancels_it_where_the_topic_has_it(
     else:
         assert await wait_for_ids(server, 3) == ["quake", "drill0", "quake"]
         assert server.records[-1]["event_type"] == "cancelled"
+
+
+@pytest.mark.parametrize("server", [Mosquitto], indirect=True)
+async def test_refused_subscription_is_retried(network, server, start_gateway, monkeypatch):
+    async def subscribe(client, topics):
+        clients.append(client)
+        if clients.count(client) == 1:
+            return [ReasonCode(PacketTypes.SUBACK, "Not authorized")] * len(topics)
+        return await aiomqtt.Client.subscribe(client, topics)
+
+    monkeypatch.setattr(mqtt.MqttClient, "subscribe", subscribe)
+    monkeypatch.setattr(standby, "DELAY_RANGE_S", (3.0, 3.0))
+    clients, gateways = [], []
+    for count in (2, 4):
+        gateways.append(await start_gateway(**server.build_config()))
+        await wait_until(lambda count=count: len(clients) == count)
+    await asyncio.sleep(1)
+    delivery = network.issue_alert()
+    for gateway in gateways:
+        gateway.publish(delivery)
+    assert await list_alarms_before_drills(network, server, gateways) == ["a"]
 
 
 async def test_refused_discovery_is_logged_and_blocks_no_alarm(

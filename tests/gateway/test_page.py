@@ -358,9 +358,23 @@ async def test_page_leaves_a_backup_that_cannot_warn(page, network, start_gatewa
     await primary.stop()
     backups.pop(held_url).can_warn = False
     other_url, other = backups.popitem()
-    await wait_until(lambda: any(url.startswith(other_url) for url in urls))
+    await wait_until(lambda: any(url.startswith(f"{other_url}/v1/") for url in urls))
     other.publish(network.issue_alert(magnitude=7.0))
     await expect(page.get_by_role("alertdialog")).to_contain_text("Magnitude 7.0")
+
+
+async def test_page_keeps_its_backup_while_no_other_can_warn(page, start_gateway):
+    backups = [await start_gateway(), await start_gateway()]
+    primary = await start_gateway(page=PageConfig(backup_urls=tuple(backup.url for backup in backups)))
+    await set_up_page(page, primary.url)
+    await asyncio.sleep(1)
+    urls = []
+    page.on("request", lambda request: urls.append(request.url))
+    for backup in backups:
+        backup.can_warn = False
+    await wait_until(lambda: any(not url.startswith(primary.url) for url in urls))
+    await asyncio.sleep(1)
+    assert not any("backup=true" in url for url in urls)
 
 
 async def test_quake_just_after_a_cancelled_alert_sounds(page, network, gateway):

@@ -39,6 +39,7 @@ STATUS_LIFETIME_S = 60
 """A broker that crashes sends no will, so `online` must expire unless it is repeated."""
 
 _KEEPALIVE_S = 15
+_RESUBSCRIPTION_DELAY_S = 5.0
 _RETAIN_NOT_SUPPORTED = 0x9A
 
 
@@ -94,17 +95,31 @@ class MqttOutput(Output):
 
     async def _run_session(self, client: MqttClient) -> None:
         async with client, asyncio.TaskGroup() as tasks:
-            await self._subscribe_topics(client)
+            if refused_topics := await self._subscribe_topics(client):
+                tasks.create_task(self._retry_subscriptions(client, refused_topics))
             await self._publish_discovery(client)
             tasks.create_task(self._publish_status(client))
             tasks.create_task(self._send_messages(functools.partial(self._publish_message, client)))
             await client.wait_for_disconnection()
 
-    async def _subscribe_topics(self, client: MqttClient) -> None:
-        """Follow the other gateways. A standby stays one, or two that reconnect together would both send."""
+    async def _subscribe_topics(self, client: MqttClient) -> list[str]:
+        """Follow the other gateways, and return the refused topics."""
         topics = (self._status_topic, self._gateway_topic, self._alarm_topic, f"{self._sent_topic}/#")
         self._standby.expect_history()
-        await client.subscribe([(topic, 0) for topic in topics])
+        refused_topics = await client.subscribe_topics(topics)
+        await self._announce_role(client)
+        return refused_topics
+
+    async def _retry_subscriptions(self, client: MqttClient, topics: list[str]) -> None:
+        """Alarms are sent meanwhile, because an account may be allowed only to write."""
+        _logger.warning("%s: the broker refuses to be read, so alarms can repeat: %s", self._name, topics)
+        while topics:
+            await asyncio.sleep(_RESUBSCRIPTION_DELAY_S)
+            topics = await client.subscribe_topics(topics)
+        await self._announce_role(client)
+
+    async def _announce_role(self, client: MqttClient) -> None:
+        """A standby stays one, or two that reconnect together would both send."""
         if self._standby.is_primary:
             await client.publish_payload(self._gateway_topic, self._standby.gateway_id)
         else:

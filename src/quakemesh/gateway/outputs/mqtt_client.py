@@ -1,8 +1,8 @@
 """An aiomqtt client that reports refused messages, and handles received ones in packet order."""
 
 import asyncio
-from collections.abc import Callable
-from typing import Any
+from collections.abc import Callable, Sequence
+from typing import Any, cast
 
 import aiomqtt
 from paho.mqtt.client import Client, MQTTMessage
@@ -35,6 +35,12 @@ class MqttClient(BaseMqttClient):
                 RefusedMessageError if refusal.value in _PERMANENT_REASON_CODES else aiomqtt.MqttError
             )
             raise error_type(f"the broker refused a message to {topic}: {refusal}")
+
+    async def subscribe_topics(self, topics: Sequence[str]) -> list[str]:
+        """Return those that the broker refuses."""
+        codes = cast(list[ReasonCode], await self.subscribe([(topic, 0) for topic in topics]))
+        _raise_lost_cancellation()
+        return [topic for topic, code in zip(topics, codes, strict=True) if code.is_failure]
 
     async def probe_broker(self, unused_topic: str) -> None:
         """Return once the broker has answered, and all that it sent before has been handled."""

@@ -8,9 +8,9 @@ const CONNECT_TIMEOUT_MS = 15_000;
 const SILENCE_TIMEOUT_MS = 37_500;
 const RETRY_DELAY_MS_MIN = 500;
 const RETRY_DELAY_MS_MAX = 8000;
-// The wait doubles, because all pages move at once when the whole network cannot warn.
-const MOVE_DELAY_MS_MIN = 5000;
-const MOVE_DELAY_MS_MAX = 300_000;
+// The wait doubles, because all pages ask at once when the whole network cannot warn.
+const PROBE_DELAY_MS_MIN = 4000;
+const PROBE_DELAY_MS_MAX = 60_000;
 // `since` selects by the time of issue, and a gateway that was cut off gets a version while the mesh still holds it.
 const VERSION_DELAY_S_MAX = 24 * 3600;
 
@@ -28,11 +28,10 @@ export class GatewayStream {
   #source = null;
   #timer = null;
   #retryDelayMs = RETRY_DELAY_MS_MIN;
-  #moveDelayMs = MOVE_DELAY_MS_MIN;
 
   /**
-   * Holds a random one of `baseUrls`, and moves to another when that fails or cannot warn. `handlers` has
-   * getPosition(), onAlert(alert, { isExpired, source }), onExplanation(explanation) and onStatus().
+   * Holds a random one of `baseUrls`, and moves to another when that fails or only the other can warn. `handlers`
+   * has getPosition(), onAlert(alert, { isExpired, source }), onExplanation(explanation) and onStatus().
    */
   constructor(baseUrls, isBackup, handlers) {
     this.#baseUrls = baseUrls.map((url) => url.replace(/\/$/, ""));
@@ -72,21 +71,30 @@ export class GatewayStream {
     this.#source = null;
     this.heartbeat = null;
     this.hasFailed = true;
-    this.#selectOtherUrl();
+    this.#urlIndex = this.#drawOtherIndex();
     this.#setTimer(() => this.connect(), this.#retryDelayMs * (0.1 + 0.9 * Math.random()));
     this.#retryDelayMs = Math.min(2 * this.#retryDelayMs, RETRY_DELAY_MS_MAX);
     this.#handlers.onStatus();
   }
 
   // Adjacent entries often share a machine, and the next one would get all of a dead gateway's pages.
-  #selectOtherUrl() {
+  #drawOtherIndex() {
     const offset = 1 + Math.floor(Math.random() * (this.#baseUrls.length - 1));
-    this.#urlIndex = (this.#urlIndex + offset) % this.#baseUrls.length;
+    return (this.#urlIndex + offset) % this.#baseUrls.length;
   }
 
-  #moveToOtherUrl() {
-    this.#moveDelayMs = Math.min(2 * this.#moveDelayMs, MOVE_DELAY_MS_MAX);
-    this.#selectOtherUrl();
+  #scheduleProbe(delayMs) {
+    this.#setTimer(() => this.#probeOtherUrl(delayMs), delayMs * (0.5 + Math.random()));
+  }
+
+  /** Keep the connection unless the other gateway can warn, which its `Network-Time` header shows. */
+  async #probeOtherUrl(delayMs) {
+    const [index, timer] = [this.#drawOtherIndex(), this.#timer];
+    const options = { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(PROBE_DELAY_MS_MIN) };
+    const response = await fetch(`${this.#baseUrls[index]}/settings.json`, options).catch(() => null);
+    if (this.#timer !== timer || this.heartbeat?.can_warn !== false) return;
+    if (!response?.headers.has("Network-Time")) return this.#scheduleProbe(Math.min(2 * delayMs, PROBE_DELAY_MS_MAX));
+    this.#urlIndex = index;
     this.connect();
   }
 
@@ -109,11 +117,10 @@ export class GatewayStream {
     if (this.heartbeat?.can_warn && heartbeat.can_warn) {
       this.#sinceTime = Math.max(0, Math.floor(this.heartbeat.time - VERSION_DELAY_S_MAX));
     }
-    if (heartbeat.can_warn) this.#moveDelayMs = MOVE_DELAY_MS_MIN;
     if (heartbeat.can_warn || this.#baseUrls.length === 1) {
       clearTimeout(this.#timer);
     } else if (this.heartbeat?.can_warn !== false) {
-      this.#setTimer(() => this.#moveToOtherUrl(), this.#moveDelayMs * (0.5 + Math.random()));
+      this.#scheduleProbe(PROBE_DELAY_MS_MIN);
     }
     this.heartbeat = heartbeat;
     this.hasFailed = false;
