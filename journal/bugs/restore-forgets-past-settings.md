@@ -9,3 +9,5 @@
 - **Test:** `test_export_has_the_settings_and_quarantines_of_a_version_that_the_catalog_never_saw` and
   `test_roster_lists_its_recent_changes_of_quarantines_and_settings`.
 - **Limit:** Changes that a server with release 0.2 published are not listed.
+- **After review:** A tester of the fix (a model) found that a catalog which starts empty judged earlier events by its first roster. It now undoes the
+  changes that this roster lists. Test: `test_catalog_that_starts_empty_undoes_the_changes_after_an_event`.

@@ -15,6 +15,7 @@ from quakemesh.catalog.database import open_database
 from quakemesh.errors import InputError
 from quakemesh.formats.reference_catalog import ReferenceQuake, read_reference_quakes
 from quakemesh.protocol.health import Health
+from quakemesh.protocol.roster_header import RosterTimeline
 from support.catalog.commands import run_catalog_command
 from support.catalog.network import GRID_STATIONS, SOLUTION, Network
 from support.real_data import get_data_directory
@@ -120,6 +121,22 @@ async def test_missed_quake_is_judged_by_the_nodes_of_its_time(tmp_path, is_revo
         if is_revoked:
             network.members[12] = replace(network.members[12], is_revoked=True)
             await network.publish_roster()
+        page, _ = await run_report(network, range(12), "--reference", tmp_path / "usgs.json")
+    assert "missed: 1" in page
+
+
+async def test_missed_quake_is_judged_by_a_move_that_the_catalog_never_saw(tmp_path):
+    network, start_time = Network(tmp_path), time.time() - 9000
+    former = network.members[11].station
+    quake = ReferenceQuake(start_time + 4000, SOLUTION.latitude + 0.4, former.longitude, 8.0, 3.2)
+    write_geojson(tmp_path / "usgs.json", [replace(quake, origin_time=start_time + 10, magnitude=1.0), quake])
+    certificate = network.build_certificate("first", solution=replace(SOLUTION, origin_time=start_time))
+    network.ingest_records(certificates=[certificate])
+    network.members[11] = replace(network.members[11], station=replace(former, latitude=quake.latitude))
+    network.write_roster()
+    moves = ((11, start_time + 2000, former),)
+    network.write_roster(timeline=RosterTimeline(start_time + 6000, former_stations=moves))
+    async with network.serve_catalog():
         page, _ = await run_report(network, range(12), "--reference", tmp_path / "usgs.json")
     assert "missed: 1" in page
 

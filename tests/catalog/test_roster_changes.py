@@ -288,6 +288,23 @@ def test_export_has_the_settings_and_quarantines_of_a_version_that_the_catalog_n
     assert "evidence_margin = 2.0" in (tmp_path / "export/settings.toml").read_text()
 
 
+def test_catalog_that_starts_empty_undoes_the_changes_after_an_event(tmp_path):
+    network = Network(tmp_path)
+    former_station = network.members[3].station
+    move_node(network, 3, 0.011)
+    timeline = RosterTimeline(
+        ORIGIN_TIME + 100,
+        former_stations=((3, ORIGIN_TIME + 100, former_station),),
+        detection_changes=((ORIGIN_TIME + 100, ("site-2",), {"evidence_margin": 2.0}),),
+    )
+    network.write_roster(timeline=timeline)
+    network.ingest_records(certificates=[network.build_certificate("e1")])
+    run_catalog_command(network.config, "export-event", "e1", tmp_path / "export")
+    stations = (tmp_path / "export/stations.csv").read_text()
+    assert ("node-2," in stations, f"node-3,site-3,{former_station.latitude}," in stations) == (False, True)
+    assert "evidence_margin = 2.0" in (tmp_path / "export/settings.toml").read_text()
+
+
 @pytest.mark.parametrize("is_reused", [True, False])
 async def test_records_of_an_index_do_not_pass_to_another_key(network, is_reused):
     await network.upload_records(

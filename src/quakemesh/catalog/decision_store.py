@@ -60,9 +60,8 @@ def select_event_roster(connection: sa.Connection, event: Event, current_roster:
     )
     if version is None:
         return select_past_roster(connection, event.solution.origin_time, current_roster)
-    if version == current_roster.version:
-        return current_roster
-    data = connection.execute(sa.select(rosters.c.data).filter_by(version=version)).scalar_one()
-    return apply_unseen_moves(
-        connection, Roster(data, current_roster.network_key), event.solution.origin_time
-    )
+    roster = current_roster
+    if version != current_roster.version:
+        data = connection.execute(sa.select(rosters.c.data).filter_by(version=version)).scalar_one()
+        roster = Roster(data, current_roster.network_key)
+    return apply_unseen_moves(connection, roster, event.solution.origin_time)

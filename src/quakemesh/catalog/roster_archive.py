@@ -5,6 +5,7 @@ The newest version is stored whole, and each earlier one as its difference from 
 
 import contextlib
 import dataclasses
+import math
 
 import msgspec
 import numpy as np
@@ -110,31 +111,45 @@ def select_roster_version(connection: sa.Connection, time: float) -> int | None:
 
 
 def select_past_roster(connection: sa.Connection, time: float, current_roster: Roster) -> Roster:
-    version = select_roster_version(connection, time)
+    roster = select_stored_roster(connection, select_roster_version(connection, time), current_roster)
+    return apply_unseen_moves(connection, roster, time)
+
+
+def select_stored_roster(connection: sa.Connection, version: int | None, current_roster: Roster) -> Roster:
     if version is None or version == current_roster.version:
         return current_roster
-    return apply_unseen_moves(
-        connection, _rebuild_roster(connection, version, current_roster.network_key), time
-    )
+    return _rebuild_roster(connection, version, current_roster.network_key)
 
 
 def apply_unseen_moves(connection: sa.Connection, roster: Roster, time: float) -> Roster:
-    """Add the changes until `time` of the versions after `roster` that the catalog missed."""
+    """Add the changes until `time` of the versions after `roster` that the catalog missed.
+
+    A catalog that started empty has no version as old as `time`, so it undoes the later changes.
+    """
+    if time < roster.publication_time:
+        return _undo_changes(roster, roster, time, time, math.inf)
     version = connection.scalar(
         sa.select(sa.func.min(_COLUMNS.version)).where(_COLUMNS.version > roster.version)
     )
     if version is None or version == roster.version + 1:
         return roster
     successor = _rebuild_roster(connection, version, roster.network_key)
+    return _undo_changes(roster, successor, time, roster.publication_time, time)
+
+
+def _undo_changes(
+    roster: Roster, successor: Roster, time: float, start_time: float, end_time: float
+) -> Roster:
+    """For all that changed between `start_time` and `end_time`, take what `successor` lists for `time`."""
     moves = successor.timeline.former_stations
     replaced_stations = {index: station for index, move_time, station in reversed(moves) if move_time > time}
     stations = {
         index: replaced_stations.get(index) or successor.get_member(index).station
         for index, move_time, _ in moves
-        if index < len(roster) and roster.publication_time < move_time <= time
+        if index < len(roster) and start_time < move_time <= end_time
     }
     has_unseen_change = any(
-        roster.publication_time < change[0] <= time for change in successor.timeline.detection_changes
+        start_time < change[0] <= end_time for change in successor.timeline.detection_changes
     )
     if not (stations or has_unseen_change):
         return roster

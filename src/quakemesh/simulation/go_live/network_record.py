@@ -1,5 +1,7 @@
 """What the catalog knows about the network: its working nodes, their noise, and its events."""
 
+import functools
+import itertools
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -13,8 +15,9 @@ from quakemesh.catalog.console.node_health import HealthSurvey
 from quakemesh.catalog.event_store import EventQuery, select_events
 from quakemesh.catalog.events import Event
 from quakemesh.catalog.pick_store import PickQuery, select_picks
-from quakemesh.catalog.roster_archive import select_past_roster, select_roster_version
+from quakemesh.catalog.roster_archive import apply_unseen_moves, select_roster_version, select_stored_roster
 from quakemesh.errors import InputError
+from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.picking.rearm import NOISE_FLOOR_M_S2
 from quakemesh.seismology.types import FloatArray, Observation, Station
 from quakemesh.simulation.pick_generator.cases import EVENT_TIME
@@ -83,15 +86,19 @@ def select_network_record(
 def _select_past_positions(
     connection: sa.Connection, survey: HealthSurvey, times: Iterable[float]
 ) -> dict[float, FloatArray]:
-    version_positions: dict[int | None, FloatArray] = {}
-    past_positions = {}
-    for time in times:
-        if (version := select_roster_version(connection, time)) not in version_positions:
-            roster = select_past_roster(connection, time, survey.roster)
-            node_indexes = np.setdiff1d(roster.sensor_indexes, survey.problems["position"])
-            stations = roster.stations
-            version_positions[version] = np.stack([stations.latitude, stations.longitude])[:, node_indexes]
-        past_positions[time] = version_positions[version]
+    @functools.lru_cache(maxsize=1)
+    def get_positions(roster: Roster) -> FloatArray:
+        node_indexes = np.setdiff1d(roster.sensor_indexes, survey.problems["position"])
+        return np.stack([roster.stations.latitude, roster.stations.longitude])[:, node_indexes]
+
+    past_positions: dict[float, FloatArray] = {}
+    for version, group in itertools.groupby(
+        sorted(times), lambda time: select_roster_version(connection, time)
+    ):
+        roster = select_stored_roster(connection, version, survey.roster)
+        past_positions |= {
+            time: get_positions(apply_unseen_moves(connection, roster, time)) for time in group
+        }
     return past_positions
 
 
