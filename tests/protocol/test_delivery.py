@@ -92,3 +92,11 @@ def test_drill_and_simultaneous_quake_are_separate_warnings():
     drill = build_alert("d", evidence=(), drill=True)
     assert admit_alerts(drill, build_alert()) == ["d", "a"]
     assert admit_alerts(build_alert(), drill) == ["a", "d"]
+
+
+@pytest.mark.parametrize("order", ["ab", "ba"])
+def test_well_located_quake_does_not_share_the_warning_of_an_earlier_rough_one(order):
+    solutions = {"a": build_solution(NOW - 15, horizontal_uncertainty_km=35.0), "b": build_solution(NOW - 2)}
+    alerts = [build_alert(event_id, solution=solutions[event_id]) for event_id in order]
+    cancellation = build_alert("a", status="cancelled", solution=solutions["a"])
+    assert admit_alerts(*alerts, cancellation) == [*order, "a"]

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.roster import Roster
-from quakemesh.seismology.tracking.events import find_same_quake, is_same_p_wave
+from quakemesh.seismology.tracking.events import are_separate_sources, find_same_quake, is_same_p_wave
 
 REMEMBERED_EVENT_COUNT_MAX = 4096
 # Each new ID is compared with all of these.
@@ -94,6 +94,7 @@ class DeliveryFilter:
             (
                 (warning_id, known.solution)
                 for known, warning_id in entries
-                if warning_id not in cancelled_ids or is_same_p_wave(known.solution, alert.solution)
+                if (warning_id not in cancelled_ids or is_same_p_wave(known.solution, alert.solution))
+                and not are_separate_sources(known.solution, alert.solution)
             ),
         )
