@@ -38,3 +38,10 @@ Before the fixes, ordinary sides of 11 and 13 nodes, with instant delivery, miss
 ## Release 0.1.0
 
 It misses quakes of this swarm without any upgrade: its own picker and replay missed 2 of 96 at 24 nodes. The code before these fixes missed none of 768.
+
+## A regression in a fragment (cause open)
+
+At first the second fit applied to any detector with up to 50 *live* sites, as in the tables. Recorded seed 85332 then failed: in a fragment of a tenth of the network, associators
+proposed the quake in time, from 0.1 s before the qualifying pick on, but no emergency alert left until the partition healed 7 s later. The fit now applies only to networks of up to 50 sites,
+which restores the earlier behavior of such fragments. **Why those proposals gave no alert is not traced**, so other early proposals can do the same.
+The rows for the swarm and `sequence` are from networks of that size, but the last five were not measured again.

@@ -125,7 +125,7 @@ class QuakeSearch:
         """
         hints, times = self.picks.phase_hints[rows], self.picks.times[rows]
         is_vertical = (hints == PhaseHint.P) & ~is_burst
-        if self.sites.live_site_count > SMALL_SITE_COUNT or is_vertical.sum() < QUORUM_SITE_COUNT:
+        if self.sites.site_count > SMALL_SITE_COUNT or is_vertical.sum() < QUORUM_SITE_COUNT:
             return False
         is_s_pick = (hints == PhaseHint.S) & (times > times[is_vertical].min() + S_DELAY_S_MIN)
         return bool(is_s_pick.any()) and self._test_rows(rows, is_burst | is_s_pick, end_time, now) is None

@@ -15,7 +15,7 @@ LARGE_SITE_COUNT = 500
 """With more live sites, a quake soon outgrows any doubtful pattern, so the detector can wait for that."""
 
 SMALL_SITE_COUNT = 50
-"""With up to this many live sites, the first S picks can arrive before the P picks suffice for a decision."""
+"""With up to this many sites, the first S picks can arrive before the P picks suffice for a decision."""
 
 NEIGHBOR_COUNT = 56
 _BLOCK_SIZE_MAX = 12
