@@ -1,5 +1,7 @@
 """Judges the report of a run in real time, which may have shared its cores with other tests."""
 
+import re
+
 from quakemesh.simulation.checker.check import LOAD_DEPENDENT_KINDS
 from quakemesh.simulation.checker.detection import SLOW_WARNING_DELAY_S_MAX
 from quakemesh.simulation.checker.ground_truth import ALERT_LATENCY_S_MAX
@@ -11,6 +13,11 @@ def assert_promises(report, has_shared_cores):
     violations = [item for verdict in report["verdicts"].values() for item in verdict["violations"]]
     unexcused = [item for item in violations if item["kind"] not in excused_kinds]
     assert not unexcused, unexcused
-    for quake in report["quakes"]:
-        latency_s = quake["latencies_s"]["qualifying_pick_to_alert"] or 0.0
-        assert latency_s <= ALERT_LATENCY_S_MAX + SLOW_WARNING_DELAY_S_MAX, f"an alert took {latency_s} s"
+    latencies_s = [quake["latencies_s"]["qualifying_pick_to_alert"] or 0.0 for quake in report["quakes"]]
+    # The latency after a quorum of late picks is only in its violation's message.
+    messages = [item["message"] for item in violations if item["kind"] == "late_alert"]
+    count = sum(verdict["violation_counts"].get("late_alert", 0) for verdict in report["verdicts"].values())
+    assert len(messages) == count, f"the report lists only {len(messages)} of {count} late alerts"
+    latencies_s += [float(re.match(r"the alert left (\S+) s", message)[1]) for message in messages]
+    for latency_s in latencies_s:
+        assert latency_s <= ALERT_LATENCY_S_MAX + SLOW_WARNING_DELAY_S_MAX, f"an alert took {latency_s:.3f} s"

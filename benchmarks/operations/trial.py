@@ -52,6 +52,8 @@ async def check_pilot(pilot):
 
 async def wait_for_verdicts(pilot):
     """Allow uploads and merges `_SETTLE_S` after the last quake."""
+    # A pick count is only checked against a log that is read `SAVE_TIMEOUT_S` later.
+    await pilot.read_pick_logs()
     deadline = time.time() + _SETTLE_S
     while True:
         await asyncio.sleep(min(_CHECK_INTERVAL_S, deadline - time.time()))

@@ -3,7 +3,7 @@
 **Found by:** an audit of the checks, and an independent review of the first repair (both by models). The reviewer read the source at
 f0a7e1c, and confirmed 18 of the 47 excuses of this file and [the operations campaign](operations-campaign-excuses.md).
 A second reviewer judged what remained at 6f48007, partly with doctored histories, and confirmed 24 of 39. The column "Review" has the latest verdict.
-[The last section](#after-the-second-review) lists the later changes.
+The last two sections list the later changes and [the gaps that a third reviewer found](#after-the-third-review).
 
 **Symptom:** A lost pick, a false catalog event, a silent siren or an unwarned node could pass. The first repair also made two checks kinder.
 
@@ -49,15 +49,15 @@ The reviewer confirmed none of these.
 |---|---|---|
 | A receiver that is killed before linking is due need not see the link. | Confirmed | The process that held the duplicate is gone. |
 | A kill within 0.5 s of a siren, or a lost disk, excuses a repeat. | Confirmed | Running a command and recording that cannot be atomic. |
-| A pick does not qualify if its node fails within 1.5 s, or if it fits no wave. | Confirmed | Promise 3 needs reachable neighbors, and promise 2 one wave. |
+| A pick does not qualify if its node fails within 1.5 s, or if it fits no wave. | Confirmed | Promise 3 needs reachable neighbors, and promise 2 one wave. That no later alert is then expected is [an open gap](#after-the-third-review). |
 | An alert has left when its first receiver outside the committee has it. | Confirmed | Its departure was no later. |
 | A subscriber that was down until the expiry, and an enrolling node, need no warning. | Confirmed | No warning may start later, and the roster lacks that node. |
 | The 30 s apply to the first four picks. Drills have no evidence. | Confirmed | Those four trigger the alert. A real quake that is sent as a drill fails as missed. |
 | Quarantined, moving and enrolling nodes do not count toward an expected alert. | Confirmed | The roster excludes them, or has another position. |
-| A pick on a lost disk may be missing before its upload. One just before a kill may be unknown or unsaved. | Confirmed | There is no other copy, and promise 1 covers saved picks. |
+| A pick on a lost disk may be missing before its upload. One just before a kill may be unknown or unsaved (within 5 s, unless the disk had a fault). | Confirmed | There is no other copy, and promise 1 covers saved picks. |
 | Promise 5 counts dead nodes and only lasting partitions. | Confirmed | Picks can cross a shorter partition. Promise 2 checks all evidence. |
 | A member that cannot receive counts as offline. Gateways have no P arrival. | Confirmed | It completes no round trip, and they have no sensor. |
-| A second ID passes if the committee's majority was out of reach for 0.2 s within the 4 s before it, also through crashes or pauses. | Narrowed since | The others cannot tell this from a partition in which the majority has issued an ID, and promise 3 makes them alert ([proof](../../docs/consensus.md#when-a-second-id-is-unavoidable)). The 4 s are the confirmed time to catch up. An ID that is first received as merged or cancelled has no known time of issue, so any loss since the first P excuses it. Nobody may be warned twice, and the IDs must be linked. |
+| A second ID passes if the committee's majority was out of reach for 0.2 s within the 4 s before it, also through crashes or pauses. | Narrowed since | The others cannot tell this from a partition in which the majority has issued an ID, and promise 3 makes them alert ([proof](../../docs/consensus.md#when-a-second-id-is-unavoidable)). The 4 s are the confirmed time to catch up. An ID that is first received as merged or cancelled has no known time of issue, so any loss since the first P excuses it. Nobody may be warned twice, and the IDs must be linked. The rule is wider than the proof in [two open gaps](#after-the-third-review). |
 | A version that arrives in its last 0.5 s need not sound. | Confirmed | The node needs time to start the command, and may not do so after the expiry. |
 | A restarted receiver may name its warning after another ID of the quake. | Not confirmed | The recorded name is that of the mesh or client process, and reaches no resident: a siren and a gateway map it to their stored warnings. The siren verdict spans restarts, and so does the check of each subscriber whose gateway restarts. A restarted subscriber is a new client. The mappings are tested by `test_restart_does_not_repeat_a_warning_but_can_cancel_it` and `test_second_id_joins_its_warning_although_the_source_has_not_seen_every_version`. **No campaign checks a gateway's own outputs across a restart.** |
 | A node or gateway with an outage is due after 4 s of contact, so one that returns in the last 4 s of an alert is excused. A subscriber gets 4 s more. | Confirmed | A node cannot notice the end of a dropout. It gets a digest every 2 s, and must then fetch and check the certificate. |
@@ -87,7 +87,7 @@ The reviewer confirmed none of these.
 
 | Excuse | Now |
 |---|---|
-| A siren could start up to 0.5 s after the expiry. | Removed. The node [starts none in the last 0.25 s](siren-starts-late-after-a-pause.md). |
+| A siren could start up to 0.5 s after the expiry. | The tolerance is removed. The node [starts none in the last 0.25 s](siren-starts-late-after-a-pause.md). |
 | A loss of the majority excused a second ID at any later time. | Only within 4 s. |
 | A quorum of only late picks was not timed. | From M4, each node's first pick until 2 s after its S arrival also qualifies. |
 | Tests on real processes ignored any late alert, and warnings and sirens overdue by up to 3 s. | All three fail on idle cores. On shared ones, an alert has the same 3 s. |
@@ -98,3 +98,25 @@ seeds, a loss of the majority always reached into the last 0.25 s before the sec
 
 **Not tried:** failing the real-time tests on busy cores. With two cores for each operations trial, 16 of 113 alerts were late. One of those
 seeds passed on five cores.
+
+## After the third review
+
+A third reviewer (a model) crafted eight incorrect histories that passed at 342a5c7. None came from a run of the product.
+`tests/checker/test_checker_gaps.py` has a test for each. Those of the five repairs failed before them.
+
+| Gap | Now |
+|---|---|
+| A pause within 1 s of a node's only receipt removed its siren's deadline. | The 1 s start again when the pause ends. |
+| A siren's expiry was the latest of all versions, also those that the node never received. | Only the versions that it had received count. If it has no recorded receipt by then, all still do. |
+| A kill at any later time excused a pick that was never saved. | Only one before the node has run for 5 s without a pause. An older test's kill moved from 9 s to 4 s after its pick. On a node whose disk had a fault, any later kill still does, because the history lacks the times of disk faults. |
+| The operations campaign did not use its final reading of `picks_total`, which was under 5 s old. | It takes a reading 10 s before its first check. |
+| On shared cores, the 3 s of tolerance did not limit an alert on a quorum of late picks. | They limit every late alert. |
+
+These three are **open**, with strict expected failures. Stricter rules would change the verdicts of virtual runs, and were not tried: no time was left
+to validate them on the regression seeds. The campaigns' results say nothing about these cases.
+
+| Gap | Test |
+|---|---|
+| A second ID passes if only the first ID's first receiver, an ordinary node, was cut off for 0.2 s, although both committees stayed connected. | `test_partition_of_an_ordinary_node_excuses_no_second_id` |
+| A loss of the majority excuses a second ID even if all members of its committee had received the first. The proof does not cover that. | `test_committee_that_has_received_the_first_id_may_issue_no_second_id` |
+| No alert is expected from a quorum that was offline or split at its picks, or lost a node for 0.1 s, although it reconnects within their 30 s. | `test_quorum_that_is_connected_while_its_picks_are_live_must_alert` |

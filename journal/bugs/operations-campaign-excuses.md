@@ -13,7 +13,7 @@
 | Picks made after `revoke` or `replace` began could be missing. | Each must be catalogued, or kept as an unverified record. |
 | A pick that was acknowledged but never written could not show. | A gap in the sequence numbers of one boot fails, and so does a cited pick that no log has. |
 | Any fault restarted the 12.5 s of a roster's spread. | It extends them only until 4 s after the last member has logged that version. |
-| The first and last picks of a boot could not show as unwritten. | The log must have as many as the node's `picks_total` metric, which is read before each operation of `mixed` and at the end. |
+| The first and last picks of a boot could not show as unwritten. | The log must have as many as the node's `picks_total` metric, which is read before each operation of `mixed` and 10 s before the final check. |
 | A trial could pass without exercising a verdict. | It fails. |
 
 These remain:

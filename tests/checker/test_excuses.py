@@ -237,7 +237,7 @@ class TestSiren:
         history = replace(build_alerted_history(), outages=[Outage("n5", "pause", 100.9, 120.0)])
         assert list_violations(replace(history, soundings=[Sounding("n5", 120.1, "a")])) == set()
         history.soundings = [Sounding("n5", 131.0, "a")]
-        assert list_violations(history) == {"one_siren: stale_siren"}
+        assert list_violations(history) == {"one_siren: late_siren", "one_siren: stale_siren"}
 
     @pytest.mark.parametrize(("time", "expected"), [(129.99, set()), (130.01, {"one_siren: stale_siren"})])
     def test_siren_has_no_tolerance_at_the_expiry(self, time, expected):

@@ -34,7 +34,7 @@ class TestDurable:
         history.catalog_picks.pop()
         history.picks[-1].saved_time = None
         assert list_violations(history) == {"durable: unsaved_pick"}
-        history.outages.append(Outage("n11", "kill", 110.0, 111.0))
+        history.outages.append(Outage("n11", "kill", 105.0, 106.0))
         assert list_violations(history) == set()
 
     @pytest.mark.parametrize(("loss_time", "expected"), [(110.0, set()), (90.0, {"durable: missing_pick"})])

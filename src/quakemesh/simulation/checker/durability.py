@@ -58,7 +58,9 @@ def check_durability(truth: GroundTruth) -> Verdict:
 
 
 def _is_save_overdue(truth: GroundTruth, observed: ObservedPick) -> bool:
-    """Disk faults end with the scenario, so only a kill can lose a pick that waits in memory."""
-    end_time = truth.history.end_time
-    kills = truth.reachability.get_outages(observed.pick.node_id, observed.emitted_time, end_time, ("kill",))
-    return not kills and observed.emitted_time + SAVE_TIMEOUT_S < end_time
+    """Only a kill before the save is due can lose a pick. Disk faults delay that until the scenario ends."""
+    node_id, time, end_time = observed.pick.node_id, observed.emitted_time, truth.history.end_time
+    if not truth.reachability.get_outages(node_id, time, end_time, ("kill",)):
+        return time + SAVE_TIMEOUT_S < end_time
+    deadline = truth.reachability.find_local_deadline(node_id, time, SAVE_TIMEOUT_S)
+    return deadline < end_time and node_id not in truth.history.faulty_disk_node_ids

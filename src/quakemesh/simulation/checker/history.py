@@ -178,3 +178,5 @@ class History(msgspec.Struct, kw_only=True):
     catalog_merge_times: dict[str, float] = msgspec.field(default_factory=dict)
     """When a poll during the run first found each event ID merged or cancelled."""
     soundings: list[Sounding] | None = None
+    faulty_disk_node_ids: set[str] = msgspec.field(default_factory=set)
+    """The nodes whose disk was slow, full, failed or hung at any time of the run."""

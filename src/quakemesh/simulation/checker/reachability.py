@@ -110,6 +110,18 @@ class Reachability:
                 remaining_s -= last - first
         return math.inf
 
+    def find_local_deadline(self, member_id: str, start_time: float, timeout_s: float) -> float:
+        """Return when `member_id` has first run for `timeout_s` without a pause, from `start_time` on.
+
+        Return infinity if it is killed before that.
+        """
+        deadline = start_time + timeout_s
+        pauses = self.get_outages(member_id, start_time, math.inf, ("pause",))
+        for pause in sorted(pauses, key=lambda item: item.start_time):
+            if pause.start_time <= deadline:
+                deadline = max(deadline, pause.end_time + timeout_s)
+        return math.inf if self.get_outages(member_id, start_time, deadline, ("kill",)) else deadline
+
     def count_kills(self, member_id: str, time: float) -> int:
         """Return how often `member_id` lost its memory before `time`."""
         return sum(

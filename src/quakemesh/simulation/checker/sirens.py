@@ -37,8 +37,6 @@ def _check_quake(truth: GroundTruth, quake: QuakeTruth, soundings: list[Sounding
     for receipt in quake.receipts:
         if receipt.receiver_kind == "node" and receipt.alert.status == "active":
             warnings[receipt.receiver_id].append(receipt)
-    alerts = {receipt.alert for receipt in quake.receipts if receipt.alert.quorum}
-    expiry_time = max((_get_expiry_time(truth, alert) for alert in alerts), default=math.inf)
     for node_id in dict.fromkeys((*warnings, *sound_times)):
         verdict.checked_count += 1
         times, receipts = sorted(sound_times[node_id]), warnings[node_id]
@@ -49,7 +47,7 @@ def _check_quake(truth: GroundTruth, quake: QuakeTruth, soundings: list[Sounding
             message = f"{node_id} sounded for {quake.event_ids} {delay_s:.1f} s after its warning"
             is_slow = times[0] <= deadline + SLOW_WARNING_DELAY_S_MAX
             verdict.add_violation("slow_siren" if is_slow else "late_siren", message)
-        if times and times[-1] > expiry_time:
+        if times and times[-1] > _find_siren_expiry(truth, quake, receipts, times[-1]):
             message = f"{node_id} sounded for {quake.event_ids} on picks over {PICK_AGE_S_MAX:g} s old"
             verdict.add_violation("stale_siren", message)
         if not all(_has_lost_history(truth, node_id, *pair) for pair in pairwise(times)):
@@ -76,14 +74,22 @@ def _must_sound(truth: GroundTruth, quake: QuakeTruth, receipts: list[Receipt]) 
 
 
 def _find_siren_deadline(truth: GroundTruth, receipts: list[Receipt]) -> float:
-    """Return the end of the delay after the first of `receipts` that no kill or pause followed."""
-    for receipt in receipts:
-        deadline = receipt.received_time + _SIREN_DELAY_S_MAX
-        if not truth.reachability.get_outages(
-            receipt.receiver_id, receipt.received_time, deadline, ("kill", "pause")
-        ):
-            return deadline
-    return math.inf
+    """Return the earliest deadline of `receipts`. A pause restarts a receipt's delay, and a kill ends it."""
+    deadlines = (
+        truth.reachability.find_local_deadline(item.receiver_id, item.received_time, _SIREN_DELAY_S_MAX)
+        for item in receipts
+    )
+    return min(deadlines, default=math.inf)
+
+
+def _find_siren_expiry(truth: GroundTruth, quake: QuakeTruth, receipts: list[Receipt], time: float) -> float:
+    """Return the latest expiry among the `receipts` until `time`.
+
+    A node can sound before its receipt is recorded. Without any, all versions of `quake` count.
+    """
+    held_receipts = [item for item in receipts if item.received_time <= time] or quake.receipts
+    alerts = {item.alert for item in held_receipts if item.alert.quorum}
+    return max((_get_expiry_time(truth, alert) for alert in alerts), default=math.inf)
 
 
 def _get_expiry_time(truth: GroundTruth, alert: AlertRecord) -> float:

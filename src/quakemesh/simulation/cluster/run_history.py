@@ -22,7 +22,7 @@ from quakemesh.simulation.checker.history import (
 )
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.addresses import get_host_index, list_host_members
-from quakemesh.simulation.faults import Fault
+from quakemesh.simulation.faults import Fault, resolve_boards
 from quakemesh.simulation.plan import Plan
 from quakemesh.simulation.scenario import KillFault, OfflineFault, PartitionFault, PauseFault
 
@@ -194,6 +194,14 @@ class RecordedRun:
             subscriber_gateways={
                 ids[subscriber]: [ids[gateway] for gateway in plan.list_gateways(subscriber)]
                 for subscriber in plan.subscribers
+            },
+            faulty_disk_node_ids={
+                ids[member]
+                for spec, members in resolve_boards(
+                    plan.scenario, plan.roster, plan.center, plan.settings.seed
+                )
+                if spec.disk or spec.fsync_ms
+                for member in members
             },
         )
         for read in self.select_records(records.CatalogRead):
