@@ -239,6 +239,16 @@ async def test_refused_subscription_is_retried(network, server, start_gateway, m
     assert await list_alarms_before_drills(network, server, gateways) == ["a"]
 
 
+@pytest.mark.parametrize("server", [Ntfy], indirect=True)
+async def test_tags_in_the_url_do_not_filter_what_a_gateway_reads(network, server, start_gateways):
+    config = server.build_config(["area?tags=warning"])
+    gateways = await start_gateways(config, config)
+    delivery = network.issue_alert()
+    for gateway in gateways:
+        gateway.publish(delivery)
+    assert await list_alarms_before_drills(network, server, gateways) == ["a"]
+
+
 async def test_refused_discovery_is_logged_and_blocks_no_alarm(
     network, start_program, start_gateways, tmp_path, exit_stack, caplog
 ):

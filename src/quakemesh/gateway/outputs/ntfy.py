@@ -81,7 +81,7 @@ def create_ntfy_outputs(configs: Iterable[NtfyConfig]) -> list["NtfyOutput"]:
     outputs = []
     for config in configs:
         url = config.topic_url
-        key = (url.parent.with_query(url.query), config.token)
+        key = (url.parent.with_query(_select_credentials(url)), config.token)
         if key not in servers or len(servers[key].readers) == _SUBSCRIPTION_TOPIC_COUNT_MAX:
             servers[key] = NtfyServer(*key, budgets[url.origin()])
         outputs.append(NtfyOutput(config, servers[key]))
@@ -361,7 +361,7 @@ class NtfyOutput(HttpOutput):
 
     async def _send_marker(self, sequence_id: str) -> None:
         """Clear a notification that does not exist, which shows nothing on a phone."""
-        url = self._url.joinpath(sequence_id, "clear").with_query(self._url.query)
+        url = self._url.joinpath(sequence_id, "clear").with_query(_select_credentials(self._url))
         await self._send_request("PUT", str(url), {}, b"")
 
     def _may_replace(self, sequence: _Sequence) -> bool:
@@ -443,6 +443,11 @@ class NtfyOutput(HttpOutput):
         if is_accepted:
             self._server.has_accepted_message.set()
         return is_accepted
+
+
+def _select_credentials(url: URL) -> dict[str, str]:
+    """The other parameters are for publishing. In a subscription, some of them are filters."""
+    return {name: value for name, value in url.query.items() if name in ("auth", "authorization")}
 
 
 def _parse_date(text: str) -> float | None:
