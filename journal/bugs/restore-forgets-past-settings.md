@@ -11,3 +11,5 @@
 - **Limit:** Changes that a server with release 0.2 published are not listed.
 - **After review:** A tester of the fix (a model) found that a catalog which starts empty judged earlier events by its first roster. It now undoes the
   changes that this roster lists. Test: `test_catalog_that_starts_empty_undoes_the_changes_after_an_event`.
+  Unseen revocations, and the quarantine of a node that enrolled after the backup, now apply too:
+  `test_export_omits_nodes_that_an_unseen_version_revoked_or_added_in_quarantine`.

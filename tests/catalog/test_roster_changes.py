@@ -288,6 +288,24 @@ def test_export_has_the_settings_and_quarantines_of_a_version_that_the_catalog_n
     assert "evidence_margin = 2.0" in (tmp_path / "export/settings.toml").read_text()
 
 
+def test_export_omits_nodes_that_an_unseen_version_revoked_or_added_in_quarantine(tmp_path):
+    network = Network(tmp_path)
+    network.ingest_records()
+    network.keys.append(SigningKey.generate())
+    station = replace(network.members[0].station, node_id="noisy", site_id="noisy")
+    network.members.append(Member(station, bytes(network.keys[-1].verify_key)))
+    revoke_nodes(network, 10)
+    network.write_roster()
+    changes = tuple((ORIGIN_TIME + delay_s, ("noisy",), {}) for delay_s in (-100, 100))
+    network.write_roster(
+        timeline=RosterTimeline(ORIGIN_TIME + 200, ((10, ORIGIN_TIME - 100),), detection_changes=changes)
+    )
+    network.ingest_records([network.build_pick(len(network.keys) - 1)], [network.build_certificate("e1")])
+    run_catalog_command(network.config, "export-event", "e1", tmp_path / "export")
+    stations = (tmp_path / "export/stations.csv").read_text()
+    assert [node_id for node_id in ("node-9,", "node-10,", "noisy,") if node_id in stations] == ["node-9,"]
+
+
 def test_catalog_that_starts_empty_undoes_the_changes_after_an_event(tmp_path):
     network = Network(tmp_path)
     former_station = network.members[3].station

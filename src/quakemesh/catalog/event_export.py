@@ -27,6 +27,7 @@ from quakemesh.catalog.review.windows import (
     REPLAY_PICK_COUNT_MAX,
     REPLAY_TAIL_S,
 )
+from quakemesh.catalog.roster_archive import list_later_nodes
 from quakemesh.errors import InputError
 from quakemesh.formats.evaluations_csv import write_evaluation_times
 from quakemesh.formats.liveness_csv import LivenessRow, write_liveness
@@ -96,10 +97,8 @@ def select_event_records(connection: sa.Connection, current_roster: Roster, even
     offline_nodes = _merge_liveness(roster, snapshots, {gap.node_index for gap in gaps} - picking_nodes)
     versions = [build_version_record(item, current_roster) for item in certificates]
     other_events = _select_other_events(connection, event, start_time, end_time)
-    later_indexes = {
-        pick.node_index for pick in picks if len(roster) <= pick.node_index < len(current_roster)
-    }
-    later_stations = {index: current_roster.get_member(index).station for index in sorted(later_indexes)}
+    later_indexes = list_later_nodes(roster, current_roster, (pick.node_index for pick in picks))
+    later_stations = {index: current_roster.get_member(index).station for index in later_indexes}
     return EventRecords(
         roster,
         start_time,

@@ -6,6 +6,7 @@ The newest version is stored whole, and each earlier one as its difference from 
 import contextlib
 import dataclasses
 import math
+from collections.abc import Iterable
 
 import msgspec
 import numpy as np
@@ -16,7 +17,7 @@ from quakemesh.catalog.schema import roster_deltas, rosters
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.protocol.roster import Member, Roster
 from quakemesh.protocol.roster_header import decode_header
-from quakemesh.seismology.types import Station, StationTable
+from quakemesh.seismology.types import IndexArray, Station, StationTable
 
 
 class _RosterDelta(msgspec.Struct, array_like=True):
@@ -29,13 +30,14 @@ class _RosterDelta(msgspec.Struct, array_like=True):
 
 
 class _AmendedRoster(Roster):
-    """A stored roster with other `stations`, by node index, and perhaps other quarantines and settings.
+    """A stored roster with other `stations`, by node index, and other sensors, quarantines and settings.
 
     Its `data` is unchanged.
     """
 
-    def __init__(self, roster: Roster, stations: dict[int, Station]) -> None:
+    def __init__(self, roster: Roster, stations: dict[int, Station], revoked_indexes: list[int]) -> None:
         super().__init__(roster.data, roster.network_key)
+        self._revoked_indexes = revoked_indexes
         self._stations = [
             stations.get(index) or roster.get_member(index).station for index in range(len(roster))
         ]
@@ -43,6 +45,11 @@ class _AmendedRoster(Roster):
         # A site is numbered after its first member.
         first_indexes = np.unique(table.site_index, return_index=True)[1]
         self.stations = dataclasses.replace(table, site_index=first_indexes[table.site_index])
+
+    @property
+    def sensor_indexes(self) -> IndexArray:
+        node_indexes = super().sensor_indexes
+        return node_indexes[~np.isin(node_indexes, self._revoked_indexes)]
 
     def undo_detection_changes(self, successor: Roster, time: float) -> None:
         """Take the quarantines and settings that `successor` lists for `time`."""
@@ -151,9 +158,14 @@ def _undo_changes(
     has_unseen_change = any(
         start_time < change[0] <= end_time for change in successor.timeline.detection_changes
     )
-    if not (stations or has_unseen_change):
+    revoked_indexes = [
+        index
+        for index, revocation_time in successor.timeline.revocation_times
+        if start_time < revocation_time <= time
+    ]
+    if not (stations or has_unseen_change or revoked_indexes):
         return roster
-    amended = _AmendedRoster(roster, stations)
+    amended = _AmendedRoster(roster, stations, revoked_indexes)
     if has_unseen_change:
         amended.undo_detection_changes(successor, time)
     return amended
@@ -190,6 +202,16 @@ def select_quarantined_nodes(past_roster: Roster, current_roster: Roster, node_i
         if (past_roster if index < len(past_roster) else current_roster).get_member(index).station.site_id
         in site_ids
     }
+
+
+def list_later_nodes(past_roster: Roster, current_roster: Roster, node_indexes: Iterable[int]) -> list[int]:
+    """Return those that only `current_roster` has, unless `past_roster` quarantines their site."""
+    return sorted(
+        index
+        for index in set(node_indexes)
+        if len(past_roster) <= index < len(current_roster)
+        and current_roster.get_member(index).station.site_id not in past_roster.quarantined_site_ids
+    )
 
 
 def _select_newest_version(connection: sa.Connection) -> int:

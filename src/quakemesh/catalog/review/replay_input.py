@@ -24,6 +24,7 @@ from quakemesh.catalog.review.association import select_p_picks
 from quakemesh.catalog.review.overdue_reports import select_awaited_nodes
 from quakemesh.catalog.review.windows import REPLAY_LEAD_S, REPLAY_TAIL_S, Window
 from quakemesh.catalog.roster_archive import (
+    list_later_nodes,
     merge_stations,
     select_newest_roster,
     select_past_roster,
@@ -72,7 +73,8 @@ def select_replay_input(
 
     # A node with a trusted pick was a member then, even if no stored roster is old enough to show that.
     picking_nodes = {item.pick.node_index for item in picks if item.pick.node_index < len(stations.latitude)}
-    nodes = picking_nodes.union(roster.sensor_indexes.tolist())
+    nodes = {index for index in picking_nodes if index < len(roster)}
+    nodes.update(roster.sensor_indexes.tolist(), list_later_nodes(roster, current_roster, picking_nodes))
     nodes -= {*roster.gateway_indexes, *current_roster.gateway_indexes, *roster.quarantined_indexes.tolist()}
     # A later quarantine keeps a site's backlog from making events, but takes no pick from a known one.
     associated_ids = {
