@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from itertools import pairwise
 from pathlib import Path
@@ -18,7 +19,7 @@ from quakemesh.catalog.archive import archive_picks
 from quakemesh.catalog.database import open_database
 from quakemesh.catalog.event_store import select_epoch_changes
 from quakemesh.catalog.node_store import select_node_statuses
-from quakemesh.catalog.roster_archive import select_past_roster
+from quakemesh.catalog.roster_archive import select_past_roster, select_roster_version
 from quakemesh.catalog.roster_file import RosterFile
 from quakemesh.node.pick_log import PickLog
 from quakemesh.protocol.alerts import Epoch
@@ -336,6 +337,8 @@ async def test_records_of_an_index_do_not_pass_to_another_key(network, is_reused
     station, network.keys[11] = replace(network.members.pop().station, node_id="other"), SigningKey.generate()
     network.members += [Member(station, bytes(network.keys[11].verify_key))] * is_reused
     await network.publish_roster()
+    with open_database(network.config) as database:  # Until the commit, queries for the lost index get 503.
+        await wait_until(lambda: database.read(select_roster_version, math.inf) == network.roster.version)
     if is_reused:
         picks.append(network.build_pick(11, ORIGIN_TIME + 5, sequence=1))
         while (await network.upload_records(11, picks=picks[1:])).is_stale:

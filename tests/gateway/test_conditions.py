@@ -1,6 +1,7 @@
 """The operator's notices across restarts of a gateway."""
 
 import asyncio
+import secrets
 import time
 
 import pytest
@@ -14,17 +15,26 @@ def build_notice(key, is_failure):
     return OperatorNotice(key, "Title", "Body", is_failure, time.time())
 
 
+async def run_process(path, *notices):
+    """Return what is published for `notices`, which are the results of the checks."""
+    conditions = Conditions(path, (published := []).append)
+    task = asyncio.create_task(conditions.run())
+
+    async def wait_for_write():
+        conditions.publish_notice(build_notice(key := secrets.token_hex(8), True))
+        await wait_until(lambda: path.exists() and key in path.read_text())
+
+    await wait_for_write()
+    for notice in filter(conditions.is_change, notices):
+        conditions.publish_notice(notice)
+    await wait_for_write()
+    await cancel_task(task)
+    return [notice for notice in published if notice.key == "catalog"]
+
+
 @pytest.mark.parametrize("has_failed_again", [False, True])
-async def test_restart_offers_the_outputs_the_last_recovery_again(tmp_path, has_failed_again):
+async def test_restart_offers_the_outputs_the_last_recovery_if_it_still_holds(tmp_path, has_failed_again):
     path, recovery = tmp_path / "conditions.json", build_notice("catalog", False)
-    for notices in ([build_notice("catalog", True), recovery], []):
-        conditions = Conditions(path, (published := []).append)
-        if has_failed_again and not notices:
-            notices = [build_notice("catalog", True)]
-        for notice in [*notices, build_notice(marker_key := f"marker-{len(notices)}", True)]:
-            conditions.publish_notice(notice)
-        task = asyncio.create_task(conditions.run())
-        await wait_until(lambda key=marker_key: path.exists() and key in path.read_text())
-        await cancel_task(task)
-    assert (recovery in published) != has_failed_again
-    assert conditions.is_change(recovery) == has_failed_again
+    await run_process(path, build_notice("catalog", True), recovery)
+    notice = build_notice("catalog", has_failed_again)
+    assert await run_process(path, notice, notice) == [notice if has_failed_again else recovery]

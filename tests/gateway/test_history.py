@@ -413,3 +413,14 @@ async def test_history_files_with_one_stem_have_separate_sent_logs(tmp_path):
 
     await store_key("history.a")
     assert await store_key("history.b") == [b"history.b"]
+
+
+async def test_well_located_quake_sounds_after_a_restored_rough_one(network, gateway):
+    second = network.issue_alert("second", age_s=-TIMEOUT_S)
+    origin_time = second.certificate.alert.solution.origin_time - 13
+    rough = network.issue_alert("rough", age_s=45, origin_time=origin_time, horizontal_uncertainty_km=35.0)
+    async with open_stream(gateway.url) as read_alert:
+        gateway.publish(RestoredDelivery(rough.certificate, "rough"))
+        await read_alert()
+        gateway.publish(second)
+        assert (await read_alert())[1]["warning_id"] == "second"

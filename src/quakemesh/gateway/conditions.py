@@ -20,9 +20,9 @@ class Conditions:
         self._path = path
         self._publish = publish
         self._is_failing: dict[str, bool | None] = {}
-        """By key. None is a failure of an earlier process, whose notice may not have been sent."""
+        """By key. None is a state of an earlier process, whose notice may not have been sent."""
         self._recoveries: dict[str, OperatorNotice] = {}
-        """By key. The next process publishes them again, for the outputs that have not sent them."""
+        """By key. If one still holds, the next process offers it to the outputs that have not sent it."""
         self._has_changed = asyncio.Event()
 
     def is_change(self, notice: OperatorNotice) -> bool:
@@ -30,8 +30,10 @@ class Conditions:
 
     def publish_notice(self, notice: OperatorNotice) -> None:
         self._is_failing[notice.key] = notice.is_failure
-        if not notice.is_failure:
-            self._recoveries[notice.key] = notice
+        if notice.is_failure:
+            self._recoveries.pop(notice.key, None)
+        else:
+            notice = self._recoveries.setdefault(notice.key, notice)
         self._has_changed.set()
         self._publish(notice)
 
@@ -43,17 +45,14 @@ class Conditions:
                 if isinstance(entry, str):
                     self._is_failing.setdefault(entry, None)
                 elif entry.key not in self._is_failing:
-                    self.publish_notice(entry)
+                    self._is_failing[entry.key], self._recoveries[entry.key] = None, entry
         except FileNotFoundError:
             pass
         except (OSError, ValueError, msgspec.DecodeError) as error:
             _logger.warning("cannot read %s: %r", self._path, error)
         while await self._has_changed.wait():
             self._has_changed.clear()
-            entries = [
-                self._recoveries[key] if is_failing is False else key
-                for key, is_failing in self._is_failing.items()
-            ]
+            entries = [self._recoveries.get(key, key) for key in self._is_failing]
             try:
                 await run_in_daemon_thread(
                     partial(replace_file, self._path, msgspec.json.encode(entries), mode=0o600)

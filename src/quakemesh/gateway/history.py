@@ -9,7 +9,7 @@ from cachetools import FIFOCache
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.explanations import SignedExplanation
-from quakemesh.seismology.tracking.events import find_same_quake
+from quakemesh.seismology.tracking.events import are_separate_sources, find_same_quake
 
 EVENT_COUNT_MAX = 128
 """A stream can replay the newest version and the explanation of this many events."""
@@ -119,6 +119,7 @@ class History:
             if isinstance(item, PastDelivery)
             and not item.certificate.alert.drill
             and item.warning_id not in ended_ids
+            and not are_separate_sources(item.certificate.alert.solution, alert.solution)
         )
         return find_same_quake(alert.solution, candidates)
 
