@@ -6,8 +6,11 @@
 
 **Cause:** A review uses one roster, that of the median time of its picks, which the noise placed before the quarantine.
 
-**Fix:** If the roster changes among a review's picks, a node that picked while it was quarantined is left out, unless its picks already belong to an event.
+**Fix:** If the roster changes among a review's picks, those made in a quarantine are left out, unless they already belong to an event.
 
-**Cost:** That node's other picks in the same review are left out too.
+**Tried:** Leaving out the whole node. A tester of that fix (a model) showed that a quake soon after a release then lost its picks:
+`test_noise_in_a_quarantine_does_not_hide_a_quake_after_the_release`.
+
+**Cost:** A node that also picked outside the quarantine counts as silent during it.
 
 **Test:** `test_picks_from_a_quarantine_make_no_event_after_earlier_noise_and_a_release`

@@ -261,7 +261,7 @@ def test_report_of_a_power_cut_repeats_the_review(tmp_path, monkeypatch):
         network.ingest_records([network.build_pick(*arrival) for arrival in arrivals[::20]])
     assert review_events(network) == []
     report_health(3600, 1, build_report(60, (-900, -245)))
-    assert len(review_events(network)) == 1
+    assert review_events(network) == [WHOLE_EVENT]
 
 
 @pytest.fixture
@@ -370,3 +370,16 @@ def test_picks_from_a_quarantine_make_no_event_after_earlier_noise_and_a_release
         network.ingest_records()
     network.ingest_records(noise + picks)
     assert review_events(network) == []
+
+
+def test_noise_in_a_quarantine_does_not_hide_a_quake_after_the_release(network, monkeypatch):
+    members, start_time = list(network.members), ORIGIN_TIME // WINDOW_S * WINDOW_S
+    noise = [network.build_pick(index, start_time - 70 + 5 * index) for index in range(2, 12)]
+    picks = build_picks(network, start_time + 25 - ORIGIN_TIME)
+    for delay_s, change in ((-600, "quarantine"), (-5, None)):
+        monkeypatch.setattr(ingest, "time", Mock(time=Mock(return_value=start_time + delay_s)))
+        network.members[2:] = map(CHANGES[change], members[2:]) if change else members[2:]
+        network.write_roster()
+        network.ingest_records()
+    network.ingest_records(noise + picks)
+    assert review_events(network) == [WHOLE_EVENT]

@@ -82,7 +82,9 @@ def select_replay_input(
     }
     associated_nodes = {item.pick.node_index for item in picks if item.pick_id in associated_ids}
     nodes -= select_quarantined_nodes(roster, current_roster, nodes - associated_nodes)
-    nodes -= _select_quarantined_pickers(connection, roster, current_roster, picks) - associated_nodes
+    quarantined_ids = _select_quarantined_pick_ids(connection, roster, current_roster, picks) - associated_ids
+    picks = [item for item in picks if item.pick_id not in quarantined_ids]
+    nodes -= picking_nodes - {item.pick.node_index for item in picks}
     gaps = select_sensing_gaps(
         connection, nodes - select_awaited_nodes(connection, roster), start_time, end_time
     )
@@ -114,24 +116,29 @@ def select_replay_input(
     )
 
 
-def _select_quarantined_pickers(
+def _select_quarantined_pick_ids(
     connection: sa.Connection, roster: Roster, current_roster: Roster, picks: Sequence[StoredPick]
 ) -> set[int]:
-    """Return the nodes that made any of `picks` in a quarantine under another version than `roster`."""
-    nodes_by_second: defaultdict[int, set[int]] = defaultdict(set)
+    """Return those of `picks` that were made in a quarantine under another version than `roster`."""
+    picks_by_second: defaultdict[int, list[StoredPick]] = defaultdict(list)
     for item in picks:
-        nodes_by_second[item.pick.arrival_time_ms // 1000].add(item.pick.node_index)
-    seconds, nodes = sorted(nodes_by_second), set[int]()
+        picks_by_second[item.pick.arrival_time_ms // 1000].append(item)
+    seconds, pick_ids = sorted(picks_by_second), set[int]()
     select_version = partial(select_roster_version, connection)
     if all(select_version(second) == roster.version for second in (*seconds[:1], *seconds[-1:])):
-        return nodes
+        return pick_ids
     for version, group in groupby(seconds, select_version):
         if version != roster.version:
             version_seconds = list(group)
             past_roster = select_past_roster(connection, version_seconds[-1], current_roster)
-            pickers = set[int]().union(*(nodes_by_second[second] for second in version_seconds))
-            nodes |= pickers.intersection(past_roster.quarantined_indexes.tolist())
-    return nodes
+            quarantined_nodes = set(past_roster.quarantined_indexes.tolist())
+            pick_ids.update(
+                item.pick_id
+                for second in version_seconds
+                for item in picks_by_second[second]
+                if item.pick.node_index in quarantined_nodes
+            )
+    return pick_ids
 
 
 def _list_liveness_changes(
