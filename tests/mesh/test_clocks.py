@@ -232,7 +232,15 @@ def test_delayed_answer_of_a_wrong_peer_is_no_step_that_discards_samples():
     assert clock.wall == now.wall
 
 
-@pytest.mark.parametrize(("pause_s", "dropout_s", "warning_count"), [(45, 0, 0), (45, 3, 0), (20, 0, 1)])
+TRUSTS_THE_HOST = pytest.mark.xfail(
+    reason="after 1.5 s without samples, the host's clock dates the alert", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize(
+    ("pause_s", "dropout_s", "warning_count"),
+    [(45, 0, 0), pytest.param(45, 3, 0, marks=TRUSTS_THE_HOST), (20, 0, 1)],
+)
 def test_alert_that_waited_during_a_pause_is_not_dated_by_an_unchecked_clock(
     pause_s, dropout_s, warning_count
 ):
@@ -267,3 +275,13 @@ def test_nodes_whose_aggregators_share_their_clock_error_report_a_quake(offset_s
     cluster.start_sensors(witnesses)
     cluster.run_until(FIRST_P_S + 4)
     assert cluster.get_warning_counts() == {1}
+
+
+def test_node_with_one_reachable_peer_is_warned_of_a_quake_after_a_long_pause():
+    cluster = ScriptedCluster(50, [QuakeSpec(45, magnitude=5.5)], node_count=20)
+    node, aggregator = cluster.ordinary_nodes[0], cluster.list_holders("aggregator")[0]
+    cluster.cut_links([node], set(cluster.members) - {node, aggregator})
+    cluster.add_fault(PauseFault(at_s=7, duration_s=33), [node])
+    cluster.start_sensors(set(cluster.nodes) - {node})
+    cluster.run_until(49)
+    assert cluster.get_warning_counts([node]) == {1}

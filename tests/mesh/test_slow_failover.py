@@ -42,7 +42,7 @@ def test_both_sides_of_a_fresh_partition_alert_in_time_on_weak_boards(slowdown):
     assert check_timeliness(GroundTruth(cluster.history)).violations == []
 
 
-@pytest.mark.parametrize("slowdown", [1, pytest.param(12, marks=IS_LATE)])
+@pytest.mark.parametrize("slowdown", [1, pytest.param(6, marks=IS_LATE)])
 def test_last_node_is_warned_soon_after_the_first_without_the_committee_on_one_shared_core(slowdown):
     cluster = ScriptedCluster(30, node_count=30, hardware=Hardware(32, slowdown))
     cluster.add_fault(KillFault(at_s=FIRST_P_S), cluster.committee)

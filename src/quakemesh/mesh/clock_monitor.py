@@ -13,7 +13,6 @@ from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, LocalMember
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.mesh.transport.token_bucket import TokenBucket
 from quakemesh.protocol.messages import Heartbeat, Role
-from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 _PROBE_INTERVAL_S_MIN = HEARTBEAT_INTERVAL_S / 3
 _RETRY_INTERVAL_S = 0.5
@@ -65,12 +64,9 @@ class ClockMonitor:
     def handle_pause(self, duration_s: float) -> None:
         """Without samples, a slow clock would take an alert that expired during the pause for a live one."""
         now = self._clock.monotonic
-        can_have_expired = duration_s > PICK_AGE_S_MAX
         # A starved node pauses again and again, which must not prolong the wait.
-        is_due = can_have_expired or now - self._wait_end_time > _SAMPLE_WAIT_S_MAX
-        if is_due and self._clock.measured_offset_s is None:
-            wait_s = PICK_AGE_S_MAX if can_have_expired else min(duration_s, _SAMPLE_WAIT_S_MAX)
-            self._wait_end_time = now + wait_s
+        if self._clock.measured_offset_s is None and now - self._wait_end_time > _SAMPLE_WAIT_S_MAX:
+            self._wait_end_time = now + min(duration_s, _SAMPLE_WAIT_S_MAX)
             self._probe_timer.start()
 
     def schedule_review(self) -> None:
@@ -130,8 +126,6 @@ class ClockMonitor:
         if abs(clock.correction_s - self._correction_s) > CLOCK_TOLERANCE_S:
             self._correction_s = clock.correction_s
             self._on_corrected()
-        if self.is_awaiting_samples:
-            self._probe_timer.start_throttled(_SAMPLE_WAIT_S_MAX)
         if not clock.is_disputed():
             return
         elapsed_s = clock.monotonic - self._probe_timer.last_run_time
