@@ -278,10 +278,10 @@ def test_nodes_whose_aggregators_share_their_clock_error_report_a_quake(offset_s
 
 
 def test_node_with_one_reachable_peer_is_warned_of_a_quake_after_a_long_pause():
-    cluster = ScriptedCluster(50, [QuakeSpec(45, magnitude=5.5)], node_count=20)
+    cluster = ScriptedCluster(77, [QuakeSpec(72, magnitude=5.5)], node_count=20)
     node, aggregator = cluster.ordinary_nodes[0], cluster.list_holders("aggregator")[0]
     cluster.cut_links([node], set(cluster.members) - {node, aggregator})
-    cluster.add_fault(PauseFault(at_s=7, duration_s=33), [node])
+    cluster.add_fault(PauseFault(at_s=7, duration_s=60), [node])
     cluster.start_sensors(set(cluster.nodes) - {node})
-    cluster.run_until(49)
+    cluster.run_until(76)
     assert cluster.get_warning_counts([node]) == {1}
