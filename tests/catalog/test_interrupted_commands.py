@@ -35,7 +35,9 @@ class Trial:
     def __init__(self, directory, command, pick_count=20):
         self._directory, self._pick_count = directory, pick_count
         self.network = network = Network(directory)
-        picks = [network.build_pick(index % 12, ORIGIN_TIME - 1000) for index in range(pick_count)]
+        # The picks of an event's export are not archived.
+        arrival_time = ORIGIN_TIME - 1000 if command == "archive" else ORIGIN_TIME
+        picks = [network.build_pick(index % 12, arrival_time) for index in range(pick_count)]
         network.ingest_records(picks, [network.build_certificate("e1")])
         network.review_picks()
         with open_database(network.config) as database:

@@ -383,7 +383,8 @@ async def test_interrupted_false_alarm_has_taken_the_siren_over_from_a_real_one(
     await cancel_task(writer)
     async with open_siren(tmp_path) as siren:
         siren.handle_undelivered_certificate(network.issue_alert(status="cancelled").certificate)
-        assert await wait_for_commands(tmp_path, 1) == ["cancel a 0"]
+        async with asyncio.timeout(10):  # It waits 2 s for further past alerts.
+            assert await wait_for_commands(tmp_path, 1) == ["cancel a 0"]
 
 
 @pytest.mark.xfail(reason="only its parent learns how a process ended", strict=True, raises=AssertionError)
