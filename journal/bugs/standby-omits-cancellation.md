@@ -14,3 +14,5 @@
   `test_gateway_that_missed_a_stronger_version_cancels_where_that_sounded` is expected to fail.
 - **Limit:** Web Push and webhooks cannot be read, so there only the gateway's own history decides. An MQTT broker keeps the
   record of an alarm for 15 minutes.
+- **Open for MQTT** once that record is gone: 6 of 10 topics got no cancellation after a broker's restart.
+  `test_gateway_that_missed_an_alarm_cancels_it_although_the_broker_has_no_record` is expected to fail.

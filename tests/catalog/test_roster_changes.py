@@ -314,7 +314,7 @@ def test_catalog_that_starts_empty_undoes_the_changes_after_an_event(tmp_path):
     timeline = RosterTimeline(
         ORIGIN_TIME + 100,
         former_stations=((3, ORIGIN_TIME + 100, former_station),),
-        detection_changes=((ORIGIN_TIME + 100, ("site-2",), {"evidence_margin": 2.0}),),
+        detection_changes=((ORIGIN_TIME + 100, ("site-2",), {"evidence_margin": 2.0, "later_setting": 1}),),
     )
     network.write_roster(timeline=timeline)
     network.ingest_records(certificates=[network.build_certificate("e1")])

@@ -249,6 +249,21 @@ async def test_tags_in_the_url_do_not_filter_what_a_gateway_reads(network, serve
     assert await list_alarms_before_drills(network, server, gateways) == ["a"]
 
 
+@pytest.mark.xfail(reason="no record of the alarm remains", strict=True, raises=AssertionError)
+async def test_gateway_that_missed_an_alarm_cancels_it_although_the_broker_has_no_record(
+    network, start_program, start_gateway, tmp_path, exit_stack
+):
+    await (server := Mosquitto(start_program, tmp_path, exit_stack)).start("retain_available false\n")
+    sender = await start_gateway(**server.build_config())
+    sender.publish(network.issue_alert("quake"))
+    await wait_for_ids(server, 1)
+    await sender.stop()
+    gateway = await start_gateway(**server.build_config())
+    gateway.publish(network.issue_alert("quake", status="cancelled", magnitude=2.0))
+    gateway.publish(network.issue_alert("strong", status="cancelled"))
+    assert (await wait_for_ids(server, 2))[1] == "quake"
+
+
 async def test_refused_discovery_is_logged_and_blocks_no_alarm(
     network, start_program, start_gateways, tmp_path, exit_stack, caplog
 ):

@@ -372,6 +372,18 @@ async def test_recorded_alarms_cancellation_at_boot_does_not_stop_an_unrecorded_
         assert (await wait_for_commands(tmp_path, 3))[:2] == [f"cancel a {is_drill:d}", "cancel real 0"]
 
 
+@pytest.mark.xfail(reason="it waits only 2 s for further past alerts", raises=AssertionError)
+async def test_cancellation_at_boot_does_not_stop_an_unrecorded_alarm_whose_alert_is_slow(tmp_path):
+    network = Network()
+    await sound_and_stop(tmp_path, network.issue_alert(drill=True))
+    real = network.issue_alert("real", age_s=-100)
+    async with open_siren(tmp_path) as siren:
+        siren.handle_undelivered_certificate(network.issue_alert(drill=True, status="cancelled").certificate)
+        await asyncio.sleep(2 * CATCH_UP_WAIT_S)
+        siren.handle_undelivered_certificate(real.certificate)
+        assert await wait_for_commands(tmp_path, 1) == ["sound a 1"]
+
+
 async def test_interrupted_false_alarm_has_taken_the_siren_over_from_a_real_one(tmp_path):
     network, history = Network(), SirenHistory(tmp_path)
     network.clock_offset_s = -90

@@ -53,11 +53,13 @@ class _AmendedRoster(Roster):
 
     def undo_detection_changes(self, successor: Roster, time: float) -> None:
         """Take the quarantines and settings that `successor` lists for `time`."""
-        site_ids, self.detector_settings = successor.quarantined_site_ids, successor.detector_settings
+        site_ids, values = successor.quarantined_site_ids, msgspec.structs.asdict(successor.detector_settings)
         for change_time, changed_ids, settings in reversed(successor.timeline.detection_changes):
             if change_time > time:
                 site_ids ^= set(changed_ids)
-                self.detector_settings = msgspec.structs.replace(self.detector_settings, **settings)
+                values |= settings
+        header = msgspec.structs.replace(self._header, detector_settings=values)
+        self.detector_settings = header.build_detector_settings()
         self.quarantined_site_ids = site_ids
         self.quarantined_indexes = np.flatnonzero([station.site_id in site_ids for station in self._stations])
 
