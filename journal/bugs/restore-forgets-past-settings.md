@@ -13,3 +13,5 @@
   changes that this roster lists. Test: `test_catalog_that_starts_empty_undoes_the_changes_after_an_event`.
   Unseen revocations, and the quarantine of a node that enrolled after the backup, now apply too:
   `test_export_omits_nodes_that_an_unseen_version_revoked_or_added_in_quarantine`.
+  The first form of that also undid a roster that a fast clock had dated after a quake, which the next tester (a model) found. Only the oldest
+  stored version is undone: `test_roster_from_a_fast_clock_applies_to_the_events_after_its_arrival`.

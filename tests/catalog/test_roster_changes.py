@@ -307,6 +307,17 @@ def test_export_omits_nodes_that_an_unseen_version_revoked_or_added_in_quarantin
     assert [node_id for node_id in ("node-9,", "node-10,", "noisy,") if node_id in stations] == ["node-9,"]
 
 
+def test_roster_from_a_fast_clock_applies_to_the_events_after_its_arrival(tmp_path, monkeypatch):
+    network = Network(tmp_path)
+    monkeypatch.setattr("quakemesh.catalog.ingest.time", Mock(time=lambda: ORIGIN_TIME - 100))
+    network.ingest_records()
+    changes = ((ORIGIN_TIME + 3600, ("site-2",), {}),)
+    network.write_roster(timeline=RosterTimeline(ORIGIN_TIME + 3600, detection_changes=changes))
+    network.ingest_records(certificates=[network.build_certificate("e1")])
+    run_catalog_command(network.config, "export-event", "e1", tmp_path / "export")
+    assert "node-2," in (tmp_path / "export/stations.csv").read_text()
+
+
 def test_catalog_that_starts_empty_undoes_the_changes_after_an_event(tmp_path):
     network = Network(tmp_path)
     former_station = network.members[3].station

@@ -135,7 +135,9 @@ def apply_unseen_moves(connection: sa.Connection, roster: Roster, time: float) -
 
     A catalog that started empty has no version as old as `time`, so it undoes the later changes.
     """
-    if time < roster.publication_time:
+    statement = sa.select(_COLUMNS.version, _COLUMNS.start_time).order_by(_COLUMNS.version).limit(1)
+    first = connection.execute(statement).first()
+    if first and first.version == roster.version and time < min(first.start_time, roster.publication_time):
         return _undo_changes(roster, roster, time, time, math.inf)
     version = connection.scalar(
         sa.select(sa.func.min(_COLUMNS.version)).where(_COLUMNS.version > roster.version)

@@ -271,7 +271,8 @@ def print_rollout_status(context: typer.Context, config_file: _ConfigOption = No
         )
         for release in sorted(withdrawn_releases):
             count = release_counts[canonicalize_version(release)]
-            print(f"Withdrawn release {release}: in the latest report of {count} members")
+            if count or current is None or Version(release) > Version(current.release):
+                print(f"Withdrawn release {release}: in the latest report of {count} members")
         for node_index, failure in database.read(rollout.select_failures).items():
             print(f"{roster.get_node_id(node_index)} failed: {failure}")
 

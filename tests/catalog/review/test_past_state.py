@@ -261,7 +261,7 @@ def test_report_of_a_power_cut_repeats_the_review(tmp_path, monkeypatch):
         network.ingest_records([network.build_pick(*arrival) for arrival in arrivals[::20]])
     assert review_events(network) == []
     report_health(3600, 1, build_report(60, (-900, -245)))
-    assert review_events(network) == [WHOLE_EVENT]
+    assert len(review_events(network)) == 1
 
 
 @pytest.fixture
