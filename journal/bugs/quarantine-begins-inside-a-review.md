@@ -11,6 +11,8 @@
 **Tried:** Leaving out the whole node. A tester of that fix (a model) showed that a quake soon after a release then lost its picks:
 `test_noise_in_a_quarantine_does_not_hide_a_quake_after_the_release`.
 
+The next tester found that much noise in the quarantine still chose the quarantine's roster for the review. Such picks no longer count toward the median.
+
 **Cost:** A node that also picked outside the quarantine counts as silent during it.
 
 **Test:** `test_picks_from_a_quarantine_make_no_event_after_earlier_noise_and_a_release`

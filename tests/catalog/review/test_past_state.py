@@ -372,11 +372,12 @@ def test_picks_from_a_quarantine_make_no_event_after_earlier_noise_and_a_release
     assert review_events(network) == []
 
 
-def test_noise_in_a_quarantine_does_not_hide_a_quake_after_the_release(network, monkeypatch):
+@pytest.mark.parametrize("noise_count", [10, 200])
+def test_noise_in_a_quarantine_does_not_hide_a_quake_after_the_release(network, monkeypatch, noise_count):
     members, start_time = list(network.members), ORIGIN_TIME // WINDOW_S * WINDOW_S
-    noise = [network.build_pick(index, start_time - 70 + 5 * index) for index in range(2, 12)]
+    noise = [network.build_pick(2 + index % 10, start_time + 1 + index / 100) for index in range(noise_count)]
     picks = build_picks(network, start_time + 25 - ORIGIN_TIME)
-    for delay_s, change in ((-600, "quarantine"), (-5, None)):
+    for delay_s, change in ((-600, "quarantine"), (10, None)):
         monkeypatch.setattr(ingest, "time", Mock(time=Mock(return_value=start_time + delay_s)))
         network.members[2:] = map(CHANGES[change], members[2:]) if change else members[2:]
         network.write_roster()

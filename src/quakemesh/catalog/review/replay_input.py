@@ -68,7 +68,11 @@ def select_replay_input(
     ]:
         roster = select_event_roster(connection, own_events[-1], current_roster)
     else:
-        roster = select_past_roster(connection, _estimate_quake_time(windows, picks), current_roster)
+        ignored_ids = _select_quarantined_pick_ids(connection, None, current_roster, picks)
+        quake_time = _estimate_quake_time(
+            windows, [item for item in picks if item.pick_id not in ignored_ids]
+        )
+        roster = select_past_roster(connection, quake_time, current_roster)
     stations = merge_stations(roster, current_roster)
 
     # A node with a trusted pick was a member then, even if no stored roster is old enough to show that.
@@ -82,7 +86,9 @@ def select_replay_input(
     }
     associated_nodes = {item.pick.node_index for item in picks if item.pick_id in associated_ids}
     nodes -= select_quarantined_nodes(roster, current_roster, nodes - associated_nodes)
-    quarantined_ids = _select_quarantined_pick_ids(connection, roster, current_roster, picks) - associated_ids
+    quarantined_ids = (
+        _select_quarantined_pick_ids(connection, roster.version, current_roster, picks) - associated_ids
+    )
     picks = [item for item in picks if item.pick_id not in quarantined_ids]
     nodes -= picking_nodes - {item.pick.node_index for item in picks}
     gaps = select_sensing_gaps(
@@ -117,18 +123,24 @@ def select_replay_input(
 
 
 def _select_quarantined_pick_ids(
-    connection: sa.Connection, roster: Roster, current_roster: Roster, picks: Sequence[StoredPick]
+    connection: sa.Connection,
+    skipped_version: int | None,
+    current_roster: Roster,
+    picks: Sequence[StoredPick],
 ) -> set[int]:
-    """Return those of `picks` that were made in a quarantine under another version than `roster`."""
+    """Return those of `picks` that were made in a quarantine, except under `skipped_version`.
+
+    With None, the result is empty if one version applies to all `picks`.
+    """
     picks_by_second: defaultdict[int, list[StoredPick]] = defaultdict(list)
     for item in picks:
         picks_by_second[item.pick.arrival_time_ms // 1000].append(item)
     seconds, pick_ids = sorted(picks_by_second), set[int]()
     select_version = partial(select_roster_version, connection)
-    if all(select_version(second) == roster.version for second in (*seconds[:1], *seconds[-1:])):
+    if len({skipped_version, *map(select_version, (*seconds[:1], *seconds[-1:]))} - {None}) <= 1:
         return pick_ids
     for version, group in groupby(seconds, select_version):
-        if version != roster.version:
+        if version != skipped_version:
             version_seconds = list(group)
             past_roster = select_past_roster(connection, version_seconds[-1], current_roster)
             quarantined_nodes = set(past_roster.quarantined_indexes.tolist())
