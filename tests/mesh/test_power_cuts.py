@@ -35,3 +35,29 @@ def test_merge_starts_no_warning_after_clocks_have_stopped_during_a_power_cut():
     certificates = cluster.get_node(absent_node).list_trusted_certificates()
     assert {certificate.alert.status for certificate in certificates} == {"active", "merged"}
     assert cluster.list_receipts(absent_node) == []
+
+
+NO_PICK_RESTORE = pytest.mark.xfail(
+    reason="a restarted node does not report its saved picks again", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("is_first_node_killed", [False, pytest.param(True, marks=NO_PICK_RESTORE)])
+def test_pick_saved_before_a_restart_completes_a_quorum(is_first_node_killed):
+    """All role holders restart between the first of four picks and the delivery of the other three."""
+    cluster = ScriptedCluster(25, node_count=20)
+    first_node, *later_nodes = cluster.select_neighbors(4)
+    silent_nodes = [node for node in cluster.nodes if node not in (first_node, *later_nodes)]
+    kill_s = cluster.get_picker_outputs(first_node)[0].emitted_s + 0.2
+    killed_nodes = [*silent_nodes, first_node] if is_first_node_killed else silent_nodes
+    cluster.add_fault(KillFault(at_s=kill_s, duration_s=0.6), killed_nodes)
+    cluster.start_sensors([first_node])
+    cluster.start_sensors(later_nodes, release_s=kill_s + 2)
+    for node in silent_nodes:
+        for time_s in (0, kill_s + 0.61):
+            cluster.schedule_call(
+                time_s, cluster.hosts[node].apply_input, lambda node, now: node.set_sensing(False, now)
+            )
+    cluster.run_until(25)
+    assert len(cluster.history.picks) == 4
+    assert len(cluster.get_event_ids()) == 1

@@ -1,0 +1,34 @@
+# A restarted node does not report its saved pick again, so a quorum stays incomplete (open)
+
+- **Found by:** the last operations campaign, `mixed` 9412: "no alert left on the side of the qualifying pick of node-9". Traced from its history, logs and snapshots.
+- **Symptom:** an M4.2 warned nobody. All 26 nodes were killed as its P wave crossed the network, and 20 were running again within 1.4 s.
+- **Cause:** `Reporter` keeps its open picks in memory. At its start, a node restores certificates, but not the fresh picks of its pick log, which only reach
+  the catalog. The aggregators and associators had lost their copies in the same kill. The checker rightly counts a pick that was saved before a kill.
+- **Not the load:** no member waited over 0.24 s for a core during that quake, and each later pick reached all three associators within 0.5 s.
+- **Fix:** none was tried, because the source was frozen. At its start, a node should report the logged picks that are still fresh. Such a pick
+  has no amplitude updates, so the effect on false alerts must be measured.
+- **Test:** `test_pick_saved_before_a_restart_completes_a_quorum` in `tests/mesh/test_power_cuts.py` is expected to fail. It passes if the first node is not killed.
+
+| Seconds from the qualifying pick | Record |
+|--:|---|
+| -2.63 | node-10 picks the P wave, and saves the pick. |
+| -2.54, -2.36 | Six nodes are killed, and then the other 20, with node-10. |
+| -1.80 to -1.03 | Those 20 are running again, after the P wave has passed. |
+| -0.69, -0.08, 0 | node-12, node-11 and node-9 pick the S wave. The associators' snapshots have these three picks only, and there is no proposal. |
+| 0.84 | The catalog receives the pick of node-10. |
+
+Each associator's recorded inputs and liveness were replayed in the detector. All three refuse the quake with `NO_QUORUM`. With node-10 live and its pick added
+(assumed to be vertical, without updates), all three detect it 0.45 s after the qualifying pick. That depends on the restarted nodes not yet counting as
+witnesses, which lasted until about 2.3 s: with all 20 live from the start, the four picks are refused.
+
+The same seed [missed an M4.3 in an earlier campaign](../campaigns-after-0.2.0.md). That miss was not traced, and a seed does not fix the timing, so its cause may differ.
+
+## The same campaign's upgrade from 0.1.0 (seed 9406)
+
+Both failures are the [known misses of release 0.1.0](operations-campaign-misses.md): all three associators (node-12, node-22 and node-24) still ran it.
+No member waited over 0.2 s for a core.
+
+| Failure | Associators | Upgraded committee members |
+|---|---|---|
+| An M4.1 was missed, although 20 nodes picked its P wave within 0.5 s. | None proposed it. | 1 of 5 |
+| An alert took 9.0 s. | Only node-12 proposed in time. node-22 added the second proposal 8 s later, just after its restart with the new release. | 2 of 5 |
