@@ -81,3 +81,20 @@ All five have wrong clocks, and in the last four, 25 or 40% of the nodes are off
 
 `examples/city-storm.toml` with `share = 0.21` in place of `count = 8000`, at 3b62398 with `--nodes 500 --nodes-per-process 50 --site-delay 0.2 --seed 26002`, passed in 85 s.
 The alert left after 0.33 s, and all 2,243 picks were catalogued.
+
+## The final runs
+
+All at 589d6cd on 32 cores, except the virtual seeds, which ran at ea05696 with the same mesh, detector and checker. [The manual](../docs/fault-tests.md#results) has the totals.
+
+| Run | Beside it | Result |
+|---|---|---|
+| Operations at 746c897, 7 jobs | Virtual seeds on all cores | Stopped after 5 minutes without a verdict: members waited 2 to 3 s for a core |
+| Operations, `--seed 9406 --jobs 7`, and the upgrade from 0.1.0 | Virtual seeds: on all cores for the first 4 minutes (waits of 1.4 to 1.9 s), then on 10 to 18 (0.1 to 0.5 s when sampled) | 14 of 18. `mixed` 9410 and 9411 had three late alerts in those 4 minutes. 9412: [no alert after a restart](bugs/restart-drops-a-saved-pick-from-the-quorum.md). 9413: a restarted node logged a lower version. The upgrade from 0.1.0 failed, and that from 0.2.0 passed. |
+| Real processes, `--seed 26001 --jobs 8` | Virtual seeds: on 18 cores for the first 4 minutes, then on 5 | 142 of 149. Five failed in those 4 minutes: `partition/no-roles-before`, `partition/provider-before`, `no-quorum/three-nodes-before`, `committee-2/pause-45s-after` and `associator-3/pause-45s-after`. Later, `weak-boards/partition` and [`storm/catalog-killed`](bugs/dense-backlog-becomes-events.md) failed. |
+| Those five again, 3 jobs on 16 cores | Virtual seeds on the other 16 | All passed |
+| The storm with 3,000 nodes | Nothing | Passed. The alert left after 0.44 s, and all 13,203 picks were catalogued. No larger network was tried. |
+| The history tester's (a model) own load and checker: three networks of 18 nodes | The operations campaign | No violation outside the documented exceptions, and 22 of 22 mutations detected. It covers no NAT, PostgreSQL or mixed releases. |
+| The 424 regression seeds | | All passed |
+| New seeds at b2bc36c, before the last changes | | 1,150 of 1,154; [the four failures](bugs/four-seeds-with-several-faults.md) |
+| New seeds at c7abebb or just after, before a wait was undone | | 466 of 466 |
+| New seeds at ea05696 | | 2,989 of 3,000; [the 11 failures](bugs/eleven-new-seeds.md) |

@@ -3,6 +3,7 @@
 import time
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -384,3 +385,16 @@ def test_noise_in_a_quarantine_does_not_hide_a_quake_after_the_release(network, 
         network.ingest_records()
     network.ingest_records(noise + picks)
     assert review_events(network) == [WHOLE_EVENT]
+
+
+@pytest.mark.xfail(reason="dense noise fits a wave by chance", strict=True, raises=AssertionError)
+def test_backlog_of_a_few_very_noisy_nodes_makes_no_event(tmp_path):
+    """Each of 20 nodes picks every 3.6 s, and no other node was running."""
+    network, rng = Network(tmp_path, CITY.stations[:20]), np.random.default_rng(1)
+    network.ingest_records(
+        [
+            network.build_pick(int(rng.integers(20)), arrival_time, peak_amplitude=rng.uniform(0.02, 0.2))
+            for arrival_time in np.sort(ORIGIN_TIME - rng.uniform(0, 1800, 10_000)).tolist()
+        ]
+    )
+    assert review_events(network) == []
