@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from quakemesh.mesh.liveness.local_health import LocalHealth
 from quakemesh.protocol.messages import Announcement, Ping, Role
 from quakemesh.simulation.scenario import KillFault, OfflineFault
 from support.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
@@ -198,3 +199,19 @@ def test_announcement_for_a_returning_suspect_outlives_the_timeout_of_its_predec
             cluster.run_for(0.01)
             cluster.hosts[sender].apply_input(lambda node, now: node.run_timers(now))
     assert announcements[-1] in peer.received_messages
+
+
+def test_congested_aggregator_sends_no_digests_to_members_that_it_asked_for_no_acknowledgement(monkeypatch):
+    cluster = ScriptedCluster(quakes=(), links=LOSSLESS_LINKS)
+    cluster.run_until(5)
+    aggregator, sender = cluster.list_holders("aggregator")[0], Impostor(cluster, cluster.gateways[0])
+    datagrams = cluster.record_datagrams(aggregator)
+    for revision in (1, 2):
+        certificate = sign_as_committee(cluster, Signers(cluster).forge_alert(revision=revision))
+        sender.send_message([aggregator], Announcement(Role.AGGREGATOR, certificate))
+        cluster.run_for(0.2)
+        monkeypatch.setattr(LocalHealth, "is_congested", True)
+    cluster.run_for(6)
+    counts = Counter(item.message_type for item in datagrams if item.peer in cluster.ordinary_nodes)
+    assert counts["Announcement"] > len(cluster.ordinary_nodes)
+    assert counts["Heartbeat"] < len(cluster.ordinary_nodes) / 3

@@ -145,9 +145,9 @@ class CellRelay:
     def _send_update(self, entry: TableEntry, rotation: int) -> None:
         if (members := self._list_share(rotation)) and self._entries.get(entry.alert.event_id) is entry:
             # Any live update can be the first version that sounds at a member.
-            if is_live := entry.can_start_warning(self._clock.wall):
+            needs_ack = entry.can_start_warning(self._clock.wall) and not self._detector.health.is_congested
+            if needs_ack:
                 self._sent_times |= dict.fromkeys(members, self._clock.monotonic)
-            needs_ack = is_live and not self._detector.health.is_congested
             announce_entry(
                 self._channel, self._member.roster, self._clock, members, Role.MEMBER, entry, needs_ack
             )
