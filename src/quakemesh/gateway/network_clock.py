@@ -5,14 +5,10 @@ import statistics
 import time
 
 from quakemesh.gateway.api import HEARTBEAT_INTERVAL_S
+from quakemesh.protocol.alerts import Alert
+from quakemesh.uptime import get_uptime_s as get_uptime_s
 
 _DRIFT_RATE_MAX = 0.01
-# Setting the date does not move this clock, and it advances during suspend, as CLOCK_MONOTONIC does on macOS.
-_UPTIME_CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
-
-
-def get_uptime_s() -> float:
-    return time.clock_gettime(_UPTIME_CLOCK)
 
 
 class NetworkClock:
@@ -50,3 +46,7 @@ class NetworkClock:
         uptime_s = get_uptime_s()
         times = [uptime_s + offset_s for offset_s in self._offsets_s.values()]
         return statistics.median(times if len(times) % 2 else [*times, time.time()])
+
+    def compute_deadline(self, alert: Alert) -> float:
+        """Return the `get_uptime_s` at which `alert` expires. However slow the clock, it has been issued."""
+        return get_uptime_s() + alert.expiry_time - max(self.get_time(), alert.issued_time)

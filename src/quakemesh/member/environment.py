@@ -8,6 +8,7 @@ from pathlib import Path
 from quakemesh.mesh.effects import Datagram, Delivery
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Address, Roster, read_roster
+from quakemesh.uptime import get_uptime_s
 
 SendDatagram = Callable[[Datagram], None]
 ReceiveDatagram = Callable[[bytes, Address], None]
@@ -37,7 +38,7 @@ class Observer:
 @dataclass(frozen=True)
 class Environment:
     get_wall_time: Callable[[], float] = time.time
-    get_monotonic_time: Callable[[], float] = time.monotonic
+    get_monotonic_time: Callable[[], float] = get_uptime_s
     read_roster: Callable[[Path, str], Roster] = read_roster
     wrap_send: Callable[[SendDatagram], SendDatagram] = lambda send: send
     wrap_receive: Callable[[ReceiveDatagram], ReceiveDatagram] = lambda receive: receive
