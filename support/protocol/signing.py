@@ -65,15 +65,13 @@ def build_alert(event_id="a", revision=1, status="active", evidence=None, **fiel
     return replace(Alert(event_id, version, status, round(arrival_time * 1000), solution, evidence), **fields)
 
 
-def sign_votes(epoch, value, voters=None, ballot=BALLOT, get_key=derive_key, is_public=False):
+def sign_votes(epoch, value, voters=None, ballot=BALLOT, get_key=derive_key):
     voters = epoch.members[: epoch.majority] if voters is None else voters
-    return tuple(sign_vote(get_key(voter), voter, epoch, ballot, value, is_public) for voter in voters)
+    return tuple(sign_vote(get_key(voter), voter, epoch, ballot, value) for voter in voters)
 
 
-def sign_certificate(alert, epoch=INITIAL_EPOCH, voters=None, get_key=derive_key, is_public=False):
-    return Certificate(
-        alert, epoch, BALLOT, sign_votes(epoch, alert, voters, get_key=get_key, is_public=is_public)
-    )
+def sign_certificate(alert, epoch=INITIAL_EPOCH, voters=None, get_key=derive_key):
+    return Certificate(alert, epoch, BALLOT, sign_votes(epoch, alert, voters, get_key=get_key))
 
 
 def sign_epoch_change(epoch, successor, voters=None, ballot=BALLOT, get_key=derive_key):

@@ -15,10 +15,15 @@ from quakemesh.gateway.server import run_gateway
 from quakemesh.gateway.sources import build_keys_update
 from quakemesh.gateway.subscription import Subscription
 from quakemesh.mesh.effects import Delivery
+from quakemesh.protocol.redaction import redact_certificate
 from support.gateway.network import Client, Network
 from support.ports import find_free_port
 from support.protocol.signing import sign_certificate
 from support.waiting import TIMEOUT_S, cancel_task, wait_until
+
+
+def list_public_certificates(*deliveries):
+    return [redact_certificate(delivery.certificate) for delivery in deliveries]
 
 
 async def test_two_gateways_yield_each_version_once_and_never_a_lower_one(
@@ -32,7 +37,7 @@ async def test_two_gateways_yield_each_version_once_and_never_a_lower_one(
     for delivery in (first, second, third):
         lagging.publish(delivery)
         await asyncio.sleep(0.05)
-    assert await client.wait_for_alerts(2) == [second.certificate, third.certificate]
+    assert await client.wait_for_alerts(2) == list_public_certificates(second, third)
 
 
 async def test_invalid_certificates_are_dropped(network, gateway, connect_client):
@@ -44,7 +49,7 @@ async def test_invalid_certificates_are_dropped(network, gateway, connect_client
     gateway.publish(Network().issue_alert("foreign"))
     await asyncio.sleep(0.05)
     gateway.publish(valid := network.issue_alert("valid"))
-    assert await client.wait_for_alerts(1) == [valid.certificate]
+    assert await client.wait_for_alerts(1) == list_public_certificates(valid)
 
 
 async def test_expired_alert_continues_a_warning_but_does_not_start_one(network, gateway, connect_client):
@@ -115,7 +120,7 @@ async def test_slow_clock_of_a_gateway_does_not_revive_what_it_sends_as_expired(
     gateway.publish(PastDelivery(network.issue_alert("old", age_s=55).certificate, "old"))
     await asyncio.sleep(0.1)
     gateway.publish(live := network.issue_alert("new"))
-    assert await client.wait_for_alerts(1) == [live.certificate]
+    assert await client.wait_for_alerts(1) == list_public_certificates(live)
 
 
 async def test_old_time_of_a_lost_gateway_revives_no_alert(
@@ -131,7 +136,7 @@ async def test_old_time_of_a_lost_gateway_revives_no_alert(
     gateway.publish(PastDelivery(old.certificate, "old"))
     await asyncio.sleep(0.1)
     gateway.publish(live := network.issue_alert("new"))
-    assert await client.wait_for_alerts(1) == [live.certificate]
+    assert await client.wait_for_alerts(1) == list_public_certificates(live)
 
 
 async def assert_only_live_alert_arrives(network, gateway, client):
@@ -149,7 +154,7 @@ async def test_reconnecting_client_gets_the_current_version(network, gateway, co
     await gateway.start()
     gateway.publish(network.issue_alert())
     gateway.publish(cancellation := network.issue_alert(status="cancelled"))
-    assert await client.wait_for_alerts(2) == [first.certificate, cancellation.certificate]
+    assert await client.wait_for_alerts(2) == list_public_certificates(first, cancellation)
 
 
 async def test_client_that_was_away_for_an_hour_gets_the_cancellation(network, gateway, connect_client):
@@ -160,7 +165,7 @@ async def test_client_that_was_away_for_an_hour_gets_the_cancellation(network, g
     gateway.clock_offset_s = 3600
     await gateway.start()
     gateway.publish(cancellation := network.issue_alert(status="cancelled"))
-    assert await client.wait_for_alerts(2) == [first.certificate, cancellation.certificate]
+    assert await client.wait_for_alerts(2) == list_public_certificates(first, cancellation)
 
 
 CANNOT_TELL_A_RESTART = pytest.mark.xfail(
@@ -180,7 +185,7 @@ async def test_restarted_client_gets_the_cancellation(network, gateway, connect_
     gateway.publish(cancellation := network.issue_alert(status="cancelled"))
     client = await connect_client(gateway.url, **options)
     gateway.publish(network.issue_alert("drill", drill=True))
-    assert (await client.wait_for_alerts(1))[0] == cancellation.certificate
+    assert (await client.wait_for_alerts(1))[:1] == list_public_certificates(cancellation)
 
 
 async def test_first_alert_of_a_new_client_is_live(network, gateway, connect_client):
@@ -234,7 +239,7 @@ async def test_keys_and_epochs_are_loaded_before_the_alert(network, gateway, con
     client = await connect_client(gateway.url)
     monkeypatch.delattr(Subscription, "_download")
     gateway.publish(delivery := network.issue_alert())
-    assert await client.wait_for_alerts(1) == [delivery.certificate]
+    assert await client.wait_for_alerts(1) == list_public_certificates(delivery)
 
 
 async def test_alert_right_after_an_epoch_change_is_verified(network, gateway, connect_client):
@@ -242,7 +247,7 @@ async def test_alert_right_after_an_epoch_change_is_verified(network, gateway, c
     network.change_epoch((5, 4, 3, 2, 1))
     gateway.publish(EpochsUpdate(tuple(network.epoch_changes)))
     gateway.publish(delivery := network.issue_alert())
-    assert await client.wait_for_alerts(1) == [delivery.certificate]
+    assert await client.wait_for_alerts(1) == list_public_certificates(delivery)
 
 
 async def test_alert_right_after_a_roster_change_is_verified(network, gateway, connect_client):
@@ -252,7 +257,7 @@ async def test_alert_right_after_a_roster_change_is_verified(network, gateway, c
     gateway.publish(build_keys_update(network.roster))
     gateway.publish(EpochsUpdate(tuple(network.epoch_changes)))
     gateway.publish(delivery := network.issue_alert())
-    assert await client.wait_for_alerts(1) == [delivery.certificate]
+    assert await client.wait_for_alerts(1) == list_public_certificates(delivery)
 
 
 @pytest.mark.parametrize("is_chained", [False, True])
@@ -272,7 +277,7 @@ async def test_subscriber_that_starts_after_a_reset_verifies_the_previous_commit
         exit_stack.push_async_callback(cancel_task, task)
     client = await connect_client(f"http://127.0.0.1:{port}")
     gateway.publish(delivery := network.issue_alert())
-    assert await client.wait_for_alerts(1) == [delivery.certificate]
+    assert await client.wait_for_alerts(1) == list_public_certificates(delivery)
 
 
 def test_gateway_reports_the_epoch_of_a_reset(network):
@@ -284,7 +289,7 @@ def test_gateway_reports_the_epoch_of_a_reset(network):
 
 async def test_subscriber_verifies_an_alert_without_receiving_its_evidence(network, gateway, connect_client):
     client, alert = await connect_client(gateway.url), network.issue_alert().certificate.alert
-    certificate = sign_certificate(alert, network.epoch, get_key=network.keys.__getitem__, is_public=True)
+    certificate = sign_certificate(alert, network.epoch, get_key=network.keys.__getitem__)
     gateway.publish(Delivery(certificate, alert.event_id))
     (received,) = await client.wait_for_alerts(1)
     assert (received.alert.version, received.alert.evidence) == (alert.version, ())

@@ -6,6 +6,7 @@ import time
 
 import pytest
 from hypothesis import given, settings, strategies
+from msgspec.structs import replace
 
 from quakemesh.gateway.api import REPLAY_DURATION_S, Area
 from quakemesh.gateway.batch import BATCH_SIZE, Audience, Subscriber
@@ -245,7 +246,10 @@ def test_subscriber_that_resumes_after_an_hour_gets_what_it_missed(harness):
 
 
 def test_signed_stream_replays_no_expired_picks_after_the_upgrade(harness):
-    harness.queue_alert(age_s=60)
+    delivery = harness.network.issue_alert(age_s=60)
+    votes = tuple(replace(vote, is_public=False) for vote in delivery.certificate.votes)
+    stored = replace(delivery, certificate=replace(delivery.certificate, votes=votes))
+    harness.fanout.queue_alert(AlertFrames(stored))
     harness.fanout.hides_evidence = True
     for stream_format in ("signed", "json"):
         harness.add_subscriber(stream_format, stream_format=stream_format)

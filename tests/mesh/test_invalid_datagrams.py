@@ -54,7 +54,7 @@ UNAUTHENTICATED_DATAGRAMS = {
     "truncated": [DATAGRAM[:length] for length in range(len(DATAGRAM))],
     "extended": [DATAGRAM + bytes(length) for length in (1, 1200, 64_000)],
     "changed": [DATAGRAM[:i] + bytes([DATAGRAM[i] ^ 1]) + DATAGRAM[i + 1 :] for i in range(len(DATAGRAM))],
-    "oversized with a valid tag": [encode_datagram(SENDER, RECEIVER, [0, bytes(1200)])],
+    "oversized with a valid tag": [encode_datagram(SENDER, RECEIVER, [0, bytes(1380)])],
     "key of another member": [encode_datagram(SENDER, RECEIVER, ANNOUNCEMENT, key=derive_key(3))],
     "unknown member": [encode_datagram(index, RECEIVER, ANNOUNCEMENT) for index in (12, 2**32 - 1)],
     "revoked member": [encode_datagram(REVOKED_MEMBER, RECEIVER, ANNOUNCEMENT)],

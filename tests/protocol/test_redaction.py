@@ -1,19 +1,23 @@
 import msgspec
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from quakemesh.errors import VerificationError
-from quakemesh.protocol.alerts import Certificate, Epoch
+from quakemesh.protocol.alerts import Certificate, Epoch, Vote
 from quakemesh.protocol.certificates import verify_certificate, verify_public_certificate
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.key_directory import KeyDirectory
+from quakemesh.protocol.keys import sign_value
 from quakemesh.protocol.redaction import redact_alert, redact_certificate
 from support.protocol.signing import (
+    BALLOT,
+    INITIAL_EPOCH,
     NETWORK_KEY,
     NOW,
     build_alert,
     build_members,
     build_solution,
+    derive_key,
     sign_certificate,
     sign_evidence,
     sign_roster,
@@ -25,7 +29,7 @@ SOLUTION = build_solution(onset_time=NOW + 0.123, onset_latitude=37.81, onset_lo
 ALERT = build_alert(
     evidence=sign_evidence(arrival_time=NOW + 0.123), solution=SOLUTION, issued_time_ms=round(NOW + 1) * 1000
 )
-CERTIFICATE = sign_certificate(ALERT, is_public=True)
+CERTIFICATE = sign_certificate(ALERT)
 REDACTED = redact_certificate(CERTIFICATE)
 
 
@@ -49,8 +53,20 @@ def test_public_certificate_verifies_without_any_value_of_a_pick():
         replace(ALERT, evidence=sign_evidence((1, 2, 3, 4), NOW + 0.123)),
         replace(ALERT, solution=replace(SOLUTION, onset_latitude=37.8)),
         replace(ALERT, redaction=replace(REDACTED.alert.redaction, arrival_time_ms=2**46)),
+        replace(REDACTED.alert, alarm_area=ALERT.get_alarm_area()),
+        replace(REDACTED.alert, is_shadow=True),
+        replace(REDACTED.alert, extension=b"x"),
     ],
-    ids=["expiry", "magnitude", "evidence", "onset", "expiry beside the evidence"],
+    ids=[
+        "expiry",
+        "magnitude",
+        "evidence",
+        "onset",
+        "expiry beside the evidence",
+        "area",
+        "shadow",
+        "extension",
+    ],
 )
 def test_public_vote_covers_every_field(alert):
     with pytest.raises(VerificationError):
@@ -59,7 +75,7 @@ def test_public_vote_covers_every_field(alert):
 
 def test_redacted_emergency_certificate_needs_three_voters():
     def verify_epoch(*members):
-        certificate = sign_certificate(ALERT, Epoch(0, members, emergency=True), is_public=True)
+        certificate = sign_certificate(ALERT, Epoch(0, members, emergency=True))
         verify_public_certificate(PUBLIC_CHAIN, redact_certificate(certificate))
 
     verify_epoch(5, 6, 7, 8)
@@ -73,10 +89,34 @@ def test_member_refuses_a_certificate_without_its_evidence():
 
 
 def test_certificate_of_the_first_release_is_public_only_with_its_evidence():
-    certificate = sign_certificate(ALERT)
+    content = (INITIAL_EPOCH, BALLOT, astuple(ALERT)[:9])
+    votes = tuple(Vote(voter, sign_value(derive_key(voter), "vote", content)) for voter in range(3))
+    certificate = replace(CERTIFICATE, votes=votes)
     verify_public_certificate(PUBLIC_CHAIN, redact_certificate(certificate))
-    with pytest.raises(VerificationError, match="needs public votes"):
-        verify_public_certificate(PUBLIC_CHAIN, replace(certificate, alert=redact_alert(ALERT)))
+    for alert in (redact_alert(ALERT), replace(ALERT, is_shadow=True)):
+        with pytest.raises(VerificationError, match="needs public votes"):
+            verify_public_certificate(PUBLIC_CHAIN, replace(certificate, alert=alert))
+
+
+def test_stored_certificate_of_protocol_1_verifies():
+    fields = astuple(redact_alert(ALERT))[:10]
+    content = (INITIAL_EPOCH, BALLOT, fields)
+    votes = [(voter, sign_value(derive_key(voter), "vote", content), True) for voter in range(3)]
+    stored = msgspec.msgpack.encode((fields, INITIAL_EPOCH, BALLOT, votes))
+    verify_public_certificate(PUBLIC_CHAIN, msgspec.msgpack.decode(stored, type=Certificate))
+
+
+def test_extension_of_a_later_release_is_forwarded_and_verifies():
+    certificate = sign_certificate(replace(ALERT, extension=b"later fields"))
+    content = msgspec.msgpack.encode(redact_certificate(certificate))
+    received = msgspec.msgpack.decode(content, type=Certificate)
+    verify_public_certificate(PUBLIC_CHAIN, received)
+    assert received.alert.extension == b"later fields"
+
+
+def test_signed_alert_with_a_malformed_area_is_refused():
+    with pytest.raises(VerificationError, match="malformed alarm_area"):
+        verify_certificate(EpochChain(ROSTER), sign_certificate(replace(ALERT, alarm_area=b"short")))
 
 
 @pytest.mark.parametrize("is_upgrade_finished", [True, False])

@@ -8,6 +8,8 @@ import msgspec
 from quakemesh.formats.timestamps import format_time
 from quakemesh.protocol.keys import Signature
 from quakemesh.protocol.picks import NodeIndex, Pick, SafeInteger, TimeMs
+from quakemesh.seismology.alarm_area import SIGNED_ZONE_COUNT_MAX, ZONE_BYTES, AlarmArea
+from quakemesh.seismology.alarm_rule import forecast_source_area
 from quakemesh.seismology.quorum import EVIDENCE_COUNT_MAX, QUORUM_NODE_COUNT
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Solution
 
@@ -18,6 +20,7 @@ DIGEST_BYTES = 32
 Status = Literal["active", "merged", "cancelled"]
 EventId = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-z]{1,16}\Z")]
 Evidence = Annotated[tuple[Pick, ...], msgspec.Meta(max_length=EVIDENCE_COUNT_MAX)]
+SignedArea = Annotated[AlarmArea, msgspec.Meta(max_length=SIGNED_ZONE_COUNT_MAX * ZONE_BYTES)]
 
 
 class Redaction(msgspec.Struct, frozen=True, array_like=True):
@@ -40,6 +43,16 @@ class Alert(msgspec.Struct, frozen=True, array_like=True):
     merged_into: EventId | None = None
     drill: bool = False
     redaction: Redaction | None = None
+    alarm_area: SignedArea | None = None
+    """It covers the areas of all earlier versions. Only the stored alerts of protocol 1 have none."""
+    is_shadow: bool = False
+    """The quake began in shadow mode, so the alert warns nobody."""
+    clock_step_count: SafeInteger = 0
+    extension: bytes = b""
+    """The fields of later releases, which this one signs, verifies and forwards without reading them."""
+
+    def get_alarm_area(self) -> AlarmArea:
+        return forecast_source_area(self.solution) if self.alarm_area is None else self.alarm_area
 
     @property
     def quorum(self) -> tuple[Pick, ...]:
@@ -86,7 +99,7 @@ class Ballot(msgspec.Struct, frozen=True, array_like=True, order=True):
 
 
 class Vote(msgspec.Struct, frozen=True, array_like=True):
-    """If `is_public`, the vote signs the redacted form of its alert."""
+    """A vote signs the redacted form of its alert. Stored votes of release 0.1 are not `is_public`."""
 
     node_index: NodeIndex
     signature: Signature

@@ -18,6 +18,7 @@ from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.versions import is_valid_version
 from quakemesh.protocol.votes import is_majority_revoked, verify_majority
+from quakemesh.seismology.alarm_area import is_valid_area
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, satisfies_quorum
 from quakemesh.seismology.types import Solution, StationTable
 
@@ -150,6 +151,8 @@ def _verify_fields(alert: Alert, epoch: Epoch) -> None:
     if (alert.status == "merged") != (alert.merged_into is not None):
         raise VerificationError(f"status {alert.status!r} contradicts merged_into={alert.merged_into!r}")
     verify_solution(alert.solution)
+    if alert.alarm_area is not None and not is_valid_area(alert.alarm_area):
+        raise VerificationError(f"malformed alarm_area {alert.alarm_area.hex()}")
 
 
 def _verify_picks(keys: KeySource, picks: Sequence[Pick]) -> None:

@@ -33,7 +33,7 @@ def redact_alert(alert: Alert) -> Alert:
 
 
 def redact_certificate(certificate: Certificate) -> Certificate:
-    """Return `certificate` without evidence, unless its votes predate `Roster.is_upgrade_finished`."""
+    """Return `certificate` without evidence, unless it is a stored one whose votes sign the evidence."""
     if not all(vote.is_public for vote in certificate.votes):
         return certificate
     return replace(certificate, alert=redact_alert(certificate.alert))

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from functools import lru_cache
 
 from msgspec.structs import astuple
+from msgspec.structs import fields as list_fields
 from nacl.signing import SigningKey
 
 from quakemesh.errors import VerificationError
@@ -15,28 +16,23 @@ from quakemesh.protocol.redaction import redact_alert
 NULL_BALLOT = Ballot(0, 0, 0)
 """Lower than any leader's ballot. A vote under it endorses a successor epoch, and decides nothing."""
 
+_PROTOCOL_1_FIELD_COUNT = Alert.__struct_fields__.index("alarm_area")
+_LATER_FIELD_DEFAULTS = tuple(field.default for field in list_fields(Alert)[_PROTOCOL_1_FIELD_COUNT:])
+
 # A committee member checks each vote when it arrives, and again in the certificate.
 _verify_signed_value = lru_cache(maxsize=16)(verify_value)
 
 
-def sign_vote(
-    key: SigningKey,
-    node_index: int,
-    epoch: Epoch,
-    ballot: Ballot,
-    value: Alert | Epoch,
-    is_public: bool = False,
-) -> Vote:
-    """For an alert, `is_public` is the roster's `is_upgrade_finished`."""
-    signature = sign_value(key, "vote", (epoch, ballot, _get_signed_value(value, is_public)))
-    return Vote(node_index, signature, is_public)
+def sign_vote(key: SigningKey, node_index: int, epoch: Epoch, ballot: Ballot, value: Alert | Epoch) -> Vote:
+    signature = sign_value(key, "vote", (epoch, ballot, get_signed_value(value)))
+    return Vote(node_index, signature, is_public=True)
 
 
 def verify_vote(keys: KeySource, vote: Vote, epoch: Epoch, ballot: Ballot, value: Alert | Epoch) -> None:
     if vote.node_index not in epoch.members:
         raise VerificationError(f"voter {vote.node_index} is not a member of epoch {epoch.number}")
     public_key = keys.get_public_key(vote.node_index, allow_revoked=True)
-    signed_value = _get_signed_value(value, vote.is_public)
+    signed_value = get_signed_value(value, vote.is_public)
     _verify_signed_value(public_key, "vote", (epoch, ballot, signed_value), vote.signature)
 
 
@@ -57,11 +53,14 @@ def is_majority_revoked(keys: KeySource, votes: Sequence[Vote], epoch: Epoch) ->
     return len(voters) < min(2, epoch.majority)
 
 
-def _get_signed_value(value: Alert | Epoch, is_public: bool) -> object:
+def get_signed_value(value: Alert | Epoch, is_public: bool = True) -> object:
+    """Return what a signature on `value` covers. A stored alert of protocol 1 has fewer signed fields."""
     if isinstance(value, Epoch):
         return value
+    fields = astuple(redact_alert(value) if is_public else value)
+    has_later_fields = fields[_PROTOCOL_1_FIELD_COUNT:] != _LATER_FIELD_DEFAULTS
     if is_public:
-        return redact_alert(value)
-    if value.redaction is not None:
-        raise VerificationError(f"a redacted alert of event {value.event_id} needs public votes")
-    return astuple(value)[:-1]
+        return fields if has_later_fields else fields[:_PROTOCOL_1_FIELD_COUNT]
+    if has_later_fields or value.redaction is not None:
+        raise VerificationError(f"this alert of event {value.event_id} needs public votes")
+    return fields[: _PROTOCOL_1_FIELD_COUNT - 1]

@@ -19,10 +19,10 @@ from quakemesh.errors import VerificationError
 from quakemesh.protocol.frames import Frame
 from quakemesh.protocol.messages import Message
 
-PROTOCOL_VERSION = 1
-MESSAGE_DATAGRAM_BYTES_MAX = 1200
-DATAGRAM_BYTES_MAX = 1252
-"""Leaves room for a relay's frame around a message. With the UDP and IP headers, this is 1,280 bytes."""
+PROTOCOL_VERSION = 2
+MESSAGE_DATAGRAM_BYTES_MAX = 1380
+DATAGRAM_BYTES_MAX = 1432
+"""Leaves room for a relay's frame around a message. With the UDP and IPv6 headers, this is 1,480 bytes."""
 
 _HEADER = struct.Struct("<BBIQ")
 _TAG_BYTES = 16

@@ -10,7 +10,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
-from quakemesh.seismology.types import FloatArray
+from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, AlarmArea, build_zone
+from quakemesh.seismology.ground_motion import S_HORIZONTAL_SOIL, compute_intensity, compute_peak_acceleration
+from quakemesh.seismology.types import FloatArray, Solution
 
 # Residents with a low threshold still hear of a quake that may be this small.
 _SMALL_MAGNITUDE = 3.0
@@ -43,3 +45,10 @@ def compute_alarm_magnitude(
     amplified = rule.pivot_magnitude + rule.gain * (lower - rule.pivot_magnitude)
     alarm_magnitude: FloatArray = np.minimum(np.maximum(amplified, _SMALL_MAGNITUDE), upper)
     return alarm_magnitude
+
+
+def forecast_source_area(solution: Solution) -> AlarmArea:
+    """Return the zone around the epicenter, with the intensities of the alarm magnitude on soil."""
+    magnitude = compute_alarm_magnitude(solution.magnitude, solution.magnitude_uncertainty)
+    peak_accelerations = compute_peak_acceleration(S_HORIZONTAL_SOIL, magnitude, ZONE_DISTANCES_KM)
+    return build_zone(solution.latitude, solution.longitude, compute_intensity(peak_accelerations))

@@ -222,5 +222,7 @@ def merge_group(group: list[KnownEvent], is_emergency: bool) -> list[Alert]:
         if alert is not survivor and alert.status != "cancelled":
             draft = replace(draft, status="merged", merged_into=survivor.event_id)
         if draft != alert or not event.is_published(is_emergency):
-            drafts.append(replace(draft, solution=best.solution, evidence=best.evidence))
+            drafts.append(
+                replace(draft, solution=best.solution, evidence=best.evidence, alarm_area=best.alarm_area)
+            )
     return drafts

@@ -20,6 +20,7 @@ from quakemesh.protocol.event_ids import build_event_id
 from quakemesh.protocol.messages import EventRecord
 from quakemesh.protocol.orders import ORDER_AGE_S_MAX, Cancellation, Drill
 from quakemesh.protocol.picks import Pick
+from quakemesh.seismology.alarm_rule import forecast_source_area
 from quakemesh.seismology.tracking.events import is_same_quake
 from quakemesh.seismology.tracking.joint_solution import refine_solution, select_best_solution
 from quakemesh.seismology.tracking.versions import is_significant_change, widens_warning
@@ -195,7 +196,9 @@ class EventPlanner:
             solution = first.detection.solution
             if len(reports) > 1:
                 solution = self._refine_solution(solution, reports)
-            yield Alert(event_id, 0, "active", 0, solution, first.evidence)
+            yield Alert(
+                event_id, 0, "active", 0, solution, first.evidence, alarm_area=forecast_source_area(solution)
+            )
 
     def _plan_update(self, alert: Alert, reports: list[Report], now: float) -> Iterator[Alert]:
         # Every version costs every node a verification, so updates slow down as the estimate settles.
@@ -215,7 +218,7 @@ class EventPlanner:
         self._refined_times[alert.event_id] = now
         solution = self._refine_solution(alert.solution, reports)
         if alert.status == "active" and is_significant_change(alert.solution, solution):
-            yield replace(alert, solution=solution)
+            yield replace(alert, solution=solution, alarm_area=forecast_source_area(solution))
 
     def _refine_solution(self, previous: Solution, reports: list[Report]) -> Solution:
         for report in reports:

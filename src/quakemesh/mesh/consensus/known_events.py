@@ -9,6 +9,7 @@ from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.protocol.alerts import Alert, Epoch, has_regular_majority
 from quakemesh.protocol.messages import EventRecord
 from quakemesh.protocol.versions import compute_next_version, get_version_status
+from quakemesh.seismology.alarm_area import limit_area, merge_areas
 
 
 def build_known_event(entry: TableEntry, regular_epoch: Epoch) -> KnownEvent:
@@ -40,14 +41,20 @@ class KnownEvents(dict[str, KnownEvent]):
     def assign_version(
         self, draft: Alert, now: float, issuer_id: int, records: Sequence[EventRecord]
     ) -> Alert:
-        """Return `draft` with a version above the certified ones and those in `records`."""
+        """Return `draft` with a version above the certified ones and those in `records`.
+
+        Its area covers those of the trusted versions of all its IDs.
+        """
         known = self.get(draft.event_id)
         adds_links = known is not None and draft.linked_event_ids != known.alert.linked_event_ids
         versions = self._versions + [(record.event_id, record.version) for record in records]
         version = compute_next_version(
             _find_highest_version(versions, draft), draft.status, issuer_id, adds_links
         )
-        return replace(draft, version=version, issued_time_ms=round(now * 1000))
+        related = [self[event_id] for event_id in draft.related_event_ids if event_id in self]
+        areas = [event.alert.get_alarm_area() for event in related if event.is_trusted]
+        alarm_area = limit_area(merge_areas(draft.get_alarm_area(), *areas))
+        return replace(draft, version=version, issued_time_ms=round(now * 1000), alarm_area=alarm_area)
 
 
 def _find_highest_version(versions: Iterable[tuple[str, int]], alert: Alert) -> int:

@@ -60,10 +60,8 @@ class Tally:
         return [member for member in request.epoch.members if member not in votes]
 
     def sign_request(self, request: VoteRequest) -> Vote:
-        member, value, is_public = self._member, _get_value(request), self._member.roster.is_upgrade_finished
-        return _sign_vote_cached(
-            member.key, member.node_index, request.epoch, request.ballot, value, is_public
-        )
+        member, value = self._member, _get_value(request)
+        return _sign_vote_cached(member.key, member.node_index, request.epoch, request.ballot, value)
 
     def cast_vote(self, request: VoteRequest) -> None:
         vote = self.sign_request(request)

@@ -1,0 +1,132 @@
+"""The forecast intensity at every position, in a form that a receiver evaluates without a source model.
+
+An *area* is a set of *zones*. A zone has a center, and an intensity at each of `ZONE_DISTANCES_KM` that does
+not increase with the distance. The area's intensity at a position is the highest of its zones' there.
+
+A zone is encoded as its latitude and longitude in `CENTER_STEP_DEGREES` (big-endian, signed, 16 bits each),
+and one byte for each intensity, in `INTENSITY_STEP`. An area is its zones, sorted by center and concatenated.
+"""
+
+import itertools
+import math
+import struct
+from collections.abc import Mapping
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.seismology.types import FloatArray
+
+AlarmArea = bytes
+
+ZONE_DISTANCES_KM = np.array([0, 3, 6, 10, 15, 22, 32, 46, 66, 94, 135, 200, 380, 1000], dtype=np.float64)
+CENTER_STEP_DEGREES = 0.02
+INTENSITY_STEP = 0.04
+INTENSITY_MIN, INTENSITY_MAX = 1.0, 10.0
+SIGNED_ZONE_COUNT_MAX = 8
+
+_ZONE = struct.Struct(f">hh{len(ZONE_DISTANCES_KM)}s")
+ZONE_BYTES = _ZONE.size
+_CODE_MIN, _CODE_MAX = round(INTENSITY_MIN / INTENSITY_STEP), round(INTENSITY_MAX / INTENSITY_STEP)
+
+_Center = tuple[int, int]
+
+
+def build_zone(latitude: float, longitude: float, intensities: ArrayLike) -> AlarmArea:
+    """Return the area of one zone. `intensities` has a value for each of `ZONE_DISTANCES_KM`."""
+    center = (
+        round(latitude / CENTER_STEP_DEGREES),
+        round(math.remainder(longitude, 360) / CENTER_STEP_DEGREES),
+    )
+    return _encode_area({center: np.round(np.asarray(intensities, np.float64) / INTENSITY_STEP)})
+
+
+def is_valid_area(area: bytes) -> bool:
+    """Return whether `area` is in the canonical form that the functions of this module produce."""
+    return (
+        len(area) % ZONE_BYTES == 0
+        and merge_areas(area) == area
+        and all(abs(latitude) <= 90 and abs(longitude) <= 180 for latitude, longitude, _ in list_zones(area))
+    )
+
+
+def list_zones(area: AlarmArea) -> list[tuple[float, float, FloatArray]]:
+    """Return the latitude, longitude and intensities of each zone."""
+    return [(*_get_position(center), codes * INTENSITY_STEP) for center, codes in _decode_area(area).items()]
+
+
+def compute_area_intensity(
+    area: AlarmArea, latitude: ArrayLike, longitude: ArrayLike, radius_km: float = 0.0
+) -> FloatArray:
+    """Return the highest intensity within `radius_km` of each position. The positions broadcast."""
+    intensity: FloatArray = np.full(np.broadcast(latitude, longitude).shape, INTENSITY_MIN)
+    for center_latitude, center_longitude, intensities in list_zones(area):
+        distance_km = compute_distance_km(center_latitude, center_longitude, latitude, longitude) - radius_km
+        intensity = np.maximum(intensity, np.interp(distance_km, ZONE_DISTANCES_KM, intensities, right=0.0))
+    return intensity
+
+
+def merge_areas(*areas: AlarmArea) -> AlarmArea:
+    """Return an area that covers all `areas`. The operation is commutative, associative and idempotent."""
+    return _encode_area(_decode_area(b"".join(areas)))
+
+
+def limit_area(area: AlarmArea, zone_count_max: int = SIGNED_ZONE_COUNT_MAX) -> AlarmArea:
+    """Return an area that covers `area`, with at most `zone_count_max` zones and none that another covers.
+
+    Each step removes the zone that another can cover with the least growth.
+    """
+    zones = _decode_area(area)
+    covers: dict[tuple[_Center, _Center], tuple[float, FloatArray]] = {}
+    while len(zones) > 1:
+        for pair in itertools.permutations(zones, 2):
+            if pair not in covers:
+                codes = _cover_zone(zones, *pair)
+                covers[pair] = float((codes - zones[pair[0]]).sum()), codes
+        (kept, removed), (growth, codes) = min(covers.items(), key=lambda item: item[1][0])
+        if growth > 0 and len(zones) <= zone_count_max:
+            break
+        zones[kept] = codes
+        del zones[removed]
+        changed = {removed, kept} if growth > 0 else {removed}
+        covers = {pair: cover for pair, cover in covers.items() if changed.isdisjoint(pair)}
+    return _encode_area(zones)
+
+
+def _cover_zone(zones: Mapping[_Center, FloatArray], kept: _Center, removed: _Center) -> FloatArray:
+    """Return the codes with which the zone `kept` also covers the zone `removed`."""
+    knots_km = ZONE_DISTANCES_KM + compute_distance_km(*_get_position(kept), *_get_position(removed))
+    codes = np.maximum(zones[kept], np.interp(ZONE_DISTANCES_KM, knots_km, zones[removed]))
+    # Both profiles are piecewise linear, so a deficit is greatest at a knot of the shifted one. Raising the
+    # far end of that knot's segment removes it.
+    is_inside = (knots_km > 0) & (knots_km <= ZONE_DISTANCES_KM[-1])
+    knots_km, targets = knots_km[is_inside], zones[removed][is_inside]
+    ends = np.searchsorted(ZONE_DISTANCES_KM, knots_km)
+    shares = (knots_km - ZONE_DISTANCES_KM[ends - 1]) / np.diff(ZONE_DISTANCES_KM)[ends - 1]
+    np.maximum.at(codes, ends, codes[ends - 1] + (targets - codes[ends - 1]) / shares)
+    return _normalize_codes(np.ceil(codes - 1e-9))
+
+
+def _normalize_codes(codes: FloatArray) -> FloatArray:
+    normalized: FloatArray = np.maximum.accumulate(codes[::-1])[::-1].clip(_CODE_MIN, _CODE_MAX)
+    return normalized
+
+
+def _get_position(center: _Center) -> tuple[float, float]:
+    return center[0] * CENTER_STEP_DEGREES, center[1] * CENTER_STEP_DEGREES
+
+
+def _decode_area(area: AlarmArea) -> dict[_Center, FloatArray]:
+    zones: dict[_Center, FloatArray] = {}
+    for latitude_code, longitude_code, content in _ZONE.iter_unpack(area):
+        center, codes = (latitude_code, longitude_code), np.frombuffer(content, np.uint8).astype(np.float64)
+        zones[center] = np.maximum(zones[center], codes) if center in zones else codes
+    return zones
+
+
+def _encode_area(zones: Mapping[_Center, FloatArray]) -> AlarmArea:
+    return b"".join(
+        _ZONE.pack(*center, _normalize_codes(zones[center]).astype(np.uint8).tobytes())
+        for center in sorted(zones)
+    )
