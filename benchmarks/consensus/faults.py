@@ -7,7 +7,7 @@ a quarter of a run of virtual_campaign.py, and is far harder on the committee.
 import random
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
-from functools import cache, partial
+from functools import cache
 from itertools import chain
 from pathlib import Path
 from typing import Annotated
@@ -16,7 +16,6 @@ import msgspec
 import numpy as np
 import typer
 
-from benchmarks.consensus.mixed_release import MixedCluster
 from quakemesh.simulation.checker.uniqueness import measure_merge_delays
 from quakemesh.simulation.scenario import KillFault, PartitionFault, PauseFault
 from quakemesh.simulation.virtual.network import Anomalies, Impairment
@@ -76,16 +75,14 @@ def draw_impairments(rng, alert_s, committee):
     )
 
 
-def build_cluster(seed, released_source=None):
+def build_cluster(seed):
     rng, world = random.Random(f"committee {seed}"), 1 + seed % WORLD_COUNT
     alert_s, committee = measure_alert_time(world)
     names = rng.sample(FAULT_NAMES, rng.randint(1, 3), counts=[3, 2, 2, 1, 1])
     impairments = draw_impairments(rng, alert_s, committee) if "impairment" in names else ()
     anomalies = Anomalies(rng.choice([0.0, 0.05]), rng.choice([0.0, 0.02]), 2.0, impairments)
     links = msgspec.structs.replace(LINKS, loss=rng.choice([0.01, 0.05]))
-    mixed_type = partial(MixedCluster, released_source, random.Random(seed))
-    cluster_type = mixed_type if released_source else ScriptedCluster
-    cluster = cluster_type(DURATION_S, node_count=NODE_COUNT, seed=world, links=links, anomalies=anomalies)
+    cluster = ScriptedCluster(DURATION_S, node_count=NODE_COUNT, seed=world, links=links, anomalies=anomalies)
     cluster.network.rng.seed(seed)
     for name in names:
         if name in ("crash", "pause"):
@@ -107,8 +104,8 @@ def measure_latencies(truth):
     ]
 
 
-def run_seed(released_source, seed):
-    cluster, names = build_cluster(seed, released_source)
+def run_seed(seed):
+    cluster, names = build_cluster(seed)
     cluster.run_until(DURATION_S)
     counters = cluster.sum_counters()
     result = cluster.run_to_convergence()
@@ -153,12 +150,9 @@ def main(
     seed_count: int,
     workers: int | None = None,
     output: Annotated[Path | None, typer.Option(help="Receives one JSON line for each seed.")] = None,
-    released_source: Annotated[Path | None, typer.Option(help="Half of the members run this src/.")] = None,
 ):
     with ProcessPoolExecutor(workers) as pool:
-        outcomes = list(
-            pool.map(partial(run_seed, released_source), range(first_seed, first_seed + seed_count))
-        )
+        outcomes = list(pool.map(run_seed, range(first_seed, first_seed + seed_count)))
     if output is not None:
         output.write_bytes(msgspec.json.Encoder().encode_lines(outcomes))
     print_summary(outcomes)

@@ -126,7 +126,6 @@ async def upgrade_release(pilot):
         if index == len(groups) // 2:
             await procedures.change_settings(pilot)
             await procedures.send_drill(pilot)
-    await pilot.run_command("network", "finish-upgrade", "--yes")
     await pilot.run_command("network", "publish")
     pilot.upgrade_time = time.time()
     await procedures.enroll_nodes(pilot)

@@ -4,7 +4,6 @@ import asyncio
 
 import msgspec
 import pytest
-from aiohttp import test_utils, web
 
 from quakemesh.catalog import schema
 from quakemesh.catalog.config import CatalogConfig
@@ -112,27 +111,6 @@ async def test_fresh_verifier_reaches_the_committee_if_the_catalog_lacks_a_chang
 
     assert fresh_chain.current == running_chain.current
     assert fresh_chain.current.members[:3] == epoch.members[2:]
-
-
-async def test_revocation_uses_the_changes_that_only_a_gateway_has(organizer, changes):
-    async def get_epochs(_request):
-        return web.Response(body=msgspec.msgpack.encode(changes))
-
-    with open_database(read_toml(organizer.directory / "catalog.toml", CatalogConfig)) as database:
-        database.write(lambda connection: connection.execute(schema.epoch_changes.delete()).rowcount)
-    gateway, settings_file = web.Application(), organizer.directory / "network.toml"
-    gateway.router.add_get("/v1/epochs", get_epochs)
-    async with test_utils.TestServer(gateway) as server:
-        settings = msgspec.toml.decode(settings_file.read_bytes())
-        settings_file.write_bytes(
-            msgspec.toml.encode(settings | {"gateway_urls": [str(server.make_url("/"))]})
-        )
-        organizer.run_command("revoke", "home-1", "home-2")
-        chain = EpochChain(await asyncio.to_thread(organizer.publish_roster))
-
-    for change in changes:
-        chain.add_change(change)
-    assert chain.current == changes[-1].successor
 
 
 @pytest.mark.xfail(

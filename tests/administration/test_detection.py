@@ -5,7 +5,6 @@ import shutil
 import pytest
 
 from quakemesh.errors import InputError
-from quakemesh.protocol.roster import build_roster
 from quakemesh.seismology.settings import DEFAULT_SETTINGS, SETTING_RANGES
 from support.administration.organizer import NODE_IDS, PASSPHRASE_INPUT
 
@@ -30,15 +29,6 @@ def test_shadow_mode_is_signed_and_survives_the_restoration_of_an_earlier_backup
     assert all("Shadow mode" in organizer.run_command(name) for name in ("mode", "list"))
     organizer.run_command("mode", "live", standard_input="y\n")
     assert not organizer.publish_roster().is_shadow_mode
-
-
-def test_shadow_mode_is_refused_while_members_may_run_a_release_that_ignores_it(organizer):
-    organizer.register_members(*NODE_IDS)
-    members = list(map(organizer.publish_roster().get_member, range(len(NODE_IDS))))
-    network = organizer.network
-    network.write_roster(build_roster(network.read_signing_key(), members, is_upgrade_finished=False))
-    with pytest.raises(InputError, match="finish-upgrade"):
-        organizer.run_command("mode", "shadow", "--yes")
 
 
 def test_quarantine_covers_later_nodes_of_the_site_and_is_reversible(organizer):

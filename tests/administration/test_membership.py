@@ -13,7 +13,6 @@ from quakemesh.formats.toml_file import read_toml
 from quakemesh.gateway.config import GatewayConfig
 from quakemesh.node.config import NodeConfig
 from quakemesh.protocol.keys import read_signing_key
-from quakemesh.protocol.roster import build_roster
 from quakemesh.seismology.coverage import CoverageModel
 from quakemesh.seismology.types import Station, StationTable
 from support.administration.organizer import MEMBERS_CSV, NODE_IDS, PASSPHRASE_INPUT, run_command, run_server
@@ -62,33 +61,6 @@ def test_roster_has_rounded_positions(organizer):
     assert organizer.publish_roster().get_member(0).station == Station(
         "home-0", "school", 37.812, -122.235, 20
     )
-
-
-def test_positions_and_committee_stay_while_members_may_run_the_first_release(organizer):
-    organizer.register_members("home-0")
-    position = ("--latitude", "37.812345", "--longitude", "-122.2", "--elevation-m", "0")
-    organizer.run_command("move", "home-0", "--site", "school", *position)
-    member, key = organizer.publish_roster().get_member(0), organizer.network.read_signing_key()
-    organizer.network.write_roster(build_roster(key, [member], is_upgrade_finished=False))
-    organizer.register_members("home-1")
-    assert organizer.publish_roster().get_member(0).station.latitude == 37.812345
-    with pytest.raises(InputError, match="finish-upgrade"):
-        organizer.publish_roster("--reset-committee")
-    organizer.run_command("finish-upgrade", "--yes")
-    assert organizer.read_roster().get_member(0).station.latitude == 37.812
-
-
-def test_upgrade_is_finished_only_by_the_organizer(organizer):
-    organizer.register_members("home-0")
-    roster, key = organizer.publish_roster(), organizer.network.read_signing_key()
-    assert roster.is_upgrade_finished
-    organizer.network.write_roster(build_roster(key, [roster.get_member(0)], is_upgrade_finished=False))
-    organizer.register_members("home-1")
-    assert "network finish-upgrade" in organizer.run_command("publish")
-    assert not organizer.read_roster().is_upgrade_finished
-    organizer.run_command("finish-upgrade", "--yes")
-    organizer.register_members("home-2")
-    assert organizer.publish_roster().is_upgrade_finished
 
 
 def test_outdated_spreadsheet_undoes_neither_a_move_nor_a_replacement(organizer):

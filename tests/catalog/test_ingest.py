@@ -134,14 +134,6 @@ async def test_flooding_node_is_limited_and_others_are_not(sqlite_network, monke
     assert len(await network.fetch_pick_keys()) == 201
 
 
-async def test_node_of_the_first_release_still_uploads_in_clear_text(sqlite_network):
-    pick = sqlite_network.build_pick(0)
-    _, body = await sqlite_network.send_request("/v1/uploads", sqlite_network.encode_records(0, picks=[pick]))
-    assert UPLOADS.decode_response(body).cursor.upload_count == 1
-    assert await sqlite_network.fetch_pick_keys() == sqlite_network.get_pick_keys([pick])
-    assert await sqlite_network.fetch_ingest_count("upload", "clear_text") == 1
-
-
 async def test_stale_receipt_tells_when_the_cursor_last_advanced(tmp_path):
     network = Network(tmp_path)
     upload, receipts = network.encode_records(0), []

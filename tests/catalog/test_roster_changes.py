@@ -424,7 +424,7 @@ async def test_alert_of_a_committee_that_a_recovered_member_appointed_is_stored(
         await network.upload_records(1, epoch_changes=changes[:1], certificates=[certificate])
         # The registrar has one key for each index, and would refuse the change.
         assert (await asyncio.to_thread(fetch_epoch_chain, network.url, network.roster)).current == root
-        # It resets the committee with the recovery, or else after `finish-upgrade`.
+        # It resets the committee with the recovery.
         reset = Epoch(2 * EPOCHS_PER_ROOT, (0, 1, 2, 3, 4))
         await network.publish_roster(reset, is_reset=True, timeline=network.roster.timeline)
         async with start_node(network.create_uploader(0), tmp_path / "node") as recorder:

@@ -83,14 +83,14 @@ def test_fork_on_disk_converges_and_stays_resolved_after_a_restart(node_count, f
     assert get_current_epochs(cluster) == {epoch}
 
 
-@pytest.mark.parametrize(("node_count", "earlier_release_count"), [(40, 0), (40, 27), (28, 9)])
-def test_keys_of_a_past_epoch_cannot_make_members_follow_a_longer_branch(node_count, earlier_release_count):
+@pytest.mark.parametrize(("node_count", "unreported_count"), [(40, 0), (40, 27), (28, 9)])
+def test_keys_of_a_past_epoch_cannot_make_members_follow_a_longer_branch(node_count, unreported_count):
     cluster = ScriptedCluster(node_count=node_count)
     for host in cluster.hosts:
         host.stored_changes = changes = build_branch(cluster, cluster.committee, 1)
     cluster.run_until(8)
     keys = StolenKeys(cluster)
-    for _ in range(earlier_release_count):
+    for _ in range(unreported_count):
         Impostor(cluster, keys.honest_members.pop(0))  # It acknowledges without an epoch.
     forged_changes = build_branch(cluster, keys.members[:5], 4)
     epoch = forged_changes[-1].successor

@@ -4,7 +4,7 @@ from quakemesh.administration.enrollment_protocol import ENROLLMENT_PATH
 from quakemesh.administration.registrar import run_registrar
 from quakemesh.protocol.reachability import ADDRESS_REPORT_PATH, PORT_PROBE_PATH
 from quakemesh.protocol.roster_transfer import ROSTER_PATH
-from quakemesh.protocol.upload import CLEAR_TEXT_UPLOAD_PATH, UPLOAD_PATH
+from quakemesh.protocol.upload import UPLOAD_PATH
 from support.administration.organizer import Organizer, run_server
 from support.catalog.network import Network
 
@@ -28,7 +28,7 @@ async def assert_bodies_are_refused(url):
 
 async def test_catalog_refuses_malformed_bodies(tmp_path):
     async with Network(tmp_path).serve_catalog() as network:
-        for path in (UPLOAD_PATH, CLEAR_TEXT_UPLOAD_PATH, ROSTER_PATH):
+        for path in (UPLOAD_PATH, ROSTER_PATH):
             await assert_bodies_are_refused(network.url + path)
 
 

@@ -1,5 +1,7 @@
 """Members that exchange a message end up with the same roster, and nobody else learns or changes it."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 from nacl.signing import SigningKey
@@ -24,6 +26,7 @@ from tests.protocol.rotation import sign_rotated_roster
 INSTANT = Instant(0.0, NOW)
 SOURCE = ("127.0.0.1", 9)
 MEMBER_COUNT = 1000
+COUNTERS = itertools.count(1)
 RECEIVER, REVOKED, NEWCOMER = 7, 8, MEMBER_COUNT
 MEMBERS = build_members(MEMBER_COUNT + 1, revoked={REVOKED})
 FIRST, SECOND = sign_roster(MEMBERS[:-1]), sign_roster(MEMBERS, version=2)
@@ -39,6 +42,7 @@ def start_node(roster, node_index):
 def send_message(node, sender, message, key=None):
     key = key or derive_key(sender)
     link_key = derive_link_key(key, derive_key(node.node_index))
+    message = replace(message, counter=next(COUNTERS))
     payload = roster_datagrams.encode_datagram(link_key, sender, bytes(key.verify_key), message)
     return node.receive_datagram(payload, SOURCE, INSTANT)
 

@@ -2,8 +2,6 @@
 
 import pytest
 
-from quakemesh.mesh.consensus import tally
-from quakemesh.mesh.dissemination import announcements
 from quakemesh.protocol.messages import Announcement, Role
 from quakemesh.protocol.roster import Roster, build_roster
 from quakemesh.protocol.roster_header import RosterTimeline
@@ -43,13 +41,6 @@ def test_member_that_missed_the_start_of_shadow_mode_delivers_only_with_the_new_
     host.replace_roster(cluster.get_node(cluster.gateways[1]).roster)
     cluster.run_for(5)
     assert cluster.get_warning_counts() == {2}
-
-
-@pytest.mark.xfail(reason="senders of release 0.2 name no roster version", raises=AssertionError, strict=True)
-def test_member_that_missed_the_start_of_shadow_mode_among_peers_of_release_0_2(monkeypatch):
-    for module in (announcements, tally):
-        monkeypatch.setattr(module, "compute_roster_version_min", lambda *_arguments: 0)
-    test_member_that_missed_the_start_of_shadow_mode_delivers_only_with_the_new_roster("ordinary")
 
 
 def test_peers_that_missed_the_end_of_shadow_mode_withhold_no_warning():

@@ -119,8 +119,7 @@ def test_signed_alert_with_a_malformed_area_is_refused():
         verify_certificate(EpochChain(ROSTER), sign_certificate(replace(ALERT, alarm_area=b"short")))
 
 
-@pytest.mark.parametrize("is_upgrade_finished", [True, False])
-def test_key_directory_has_node_ids_only_for_subscribers_of_the_first_release(is_upgrade_finished):
-    data = sign_roster(build_members(), is_upgrade_finished=is_upgrade_finished).export_key_directory()
+def test_key_directory_has_no_node_ids():
+    data = sign_roster(build_members()).export_key_directory()
     assert len(KeyDirectory.from_bytes(data, NETWORK_KEY)) == 12
-    assert (b"node-0" in data) != is_upgrade_finished
+    assert b"node-0" not in data

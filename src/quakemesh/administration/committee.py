@@ -10,7 +10,6 @@ from quakemesh.administration.network import Network
 from quakemesh.administration.registry import Registry
 from quakemesh.administration.roster_query import extend_chain_from_members, find_running_witnesses
 from quakemesh.errors import InputError, VerificationError
-from quakemesh.gateway.api import EPOCHS_PATH
 from quakemesh.http.client import send_request
 from quakemesh.protocol.alerts import COMMITTEE_SIZE, Epoch, EpochChange
 from quakemesh.protocol.decoding import decode_untrusted
@@ -33,7 +32,7 @@ def select_epochs(
     has_lost_reset = any(
         epoch.number % EPOCHS_PER_ROOT == 0 for epoch in root_epochs.keys() - previous.root_epochs
     )
-    if is_reset or ((has_lost_reset or registry.is_reset_pending()) and candidate.is_upgrade_finished):
+    if is_reset or has_lost_reset or registry.is_reset_pending():
         latest = max(predecessors, key=lambda item: item.initial_epoch.number)
         preferred_members = _list_running_candidates(network, previous, candidate)
         if is_reset:
@@ -56,25 +55,21 @@ def select_initial_epoch(network: Network, previous: Roster, candidate: Roster) 
     that of a network too small to alert, which may never have the majority that fills its vacancies.
     """
     old_indexes, new_indexes = previous.sensor_indexes.tolist(), candidate.sensor_indexes.tolist()
-    if len(old_indexes) < QUORUM_NODE_COUNT and old_indexes != new_indexes and previous.is_upgrade_finished:
+    if len(old_indexes) < QUORUM_NODE_COUNT and old_indexes != new_indexes:
         return select_new_committee(previous, candidate)
     revoked_indexes = set(filter(candidate.is_revoked, range(len(candidate))))
     if revoked_indexes.isdisjoint(old_indexes):
         return previous.initial_epoch
     chain = fetch_epoch_chain(network.settings.catalog_url, previous)
     # A gateway learns of a change at once, and the catalog only with a node's next upload.
-    # One of release 0.2 serves its changes only by HTTP.
-    for url in network.settings.gateway_urls:
-        with contextlib.suppress(OSError, VerificationError):
-            _fetch_changes(f"{url.rstrip('/')}{EPOCHS_PATH}?after={previous.initial_epoch.number}", chain)
     extend_chain_from_members(chain, previous, network.read_signing_key())
     kept_members = [member for member in chain.current.members if member not in revoked_indexes]
-    if chain.is_forked and previous.is_upgrade_finished:
+    if chain.is_forked:
         # Only the members know which branch they follow.
         return select_new_committee(
             previous, candidate, _list_running_candidates(network, previous, candidate)
         )
-    if len(chain.current.members) - len(kept_members) >= 2 and previous.is_upgrade_finished:
+    if len(chain.current.members) - len(kept_members) >= 2:
         running_members = _list_running_candidates(network, previous, candidate)
         return select_new_committee(previous, candidate, kept_members + running_members)
     for change in reversed(chain.changes):
@@ -107,16 +102,12 @@ def _list_spare_candidates(network: Network, previous: Roster, candidate: Roster
 def fetch_epoch_chain(catalog_url: str, roster: Roster) -> EpochChain:
     chain = EpochChain(roster)
     try:
-        _fetch_changes(catalog_url.rstrip("/") + ROSTER_EPOCHS_PATH, chain)
+        response = send_request(catalog_url.rstrip("/") + ROSTER_EPOCHS_PATH, None, ROSTER_BYTES_MAX)
+        for change in decode_untrusted(response, list[EpochChange], "list of epoch changes"):
+            chain.add_change(change)
     except (OSError, VerificationError) as error:
         raise InputError(
             f"a revocation needs the committee's history from the catalog at "
             f"{catalog_url}: {error}; start the catalog and publish again"
         ) from error
     return chain
-
-
-def _fetch_changes(url: str, chain: EpochChain) -> None:
-    response = send_request(url, None, ROSTER_BYTES_MAX)
-    for change in decode_untrusted(response, list[EpochChange], "list of epoch changes"):
-        chain.add_change(change)

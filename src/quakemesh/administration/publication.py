@@ -19,28 +19,25 @@ from quakemesh.errors import InputError
 from quakemesh.protocol.alerts import COMMITTEE_SIZE
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.roster import Member, Roster, build_roster
-from quakemesh.protocol.roster_header import RosterTimeline
+from quakemesh.protocol.roster_header import FORMAT_VERSION, RosterTimeline
 
 _FORMER_STATION_LIFETIME_S = 30 * 86_400
 
 
-def publish_roster(
-    network: Network, registry: Registry, reset_committee: bool = False, finish_upgrade: bool = False
-) -> int | None:
+def publish_roster(network: Network, registry: Registry, reset_committee: bool = False) -> int | None:
     """Replace the roster file and return its version, or return None if nothing has changed.
 
+    A roster of an earlier release is replaced even without a change.
     `registry` must have no uncommitted enrollment: a rollback would free indexes that are already published.
     """
     previous = _read_previous_roster(network, registry)
-    is_changed = reset_committee or finish_upgrade or registry.has_unpublished_changes()
-    if previous is not None and previous.catalog_key is not None and not is_changed:
+    is_changed = reset_committee or registry.has_unpublished_changes()
+    if previous is not None and previous.format_version >= FORMAT_VERSION and not is_changed:
         return None
     previous = catch_up_after_restore(network, registry)
     key = network.read_signing_key()
     key_chain = KeyChain(bytes(key.verify_key)) if previous is None else previous.key_chain
-    version, content = _build_next_roster(
-        network, registry, previous, key, key_chain, reset_committee, finish_upgrade
-    )
+    version, content = _build_next_roster(network, registry, previous, key, key_chain, reset_committee)
     # The registry comes first, so that a disk without room for its journal publishes nothing.
     registry.record_publication(version, key_chain.current_key)
     suffix = " with a new committee" if reset_committee else ""
@@ -109,23 +106,11 @@ def _build_next_roster(
     key: SigningKey,
     key_chain: KeyChain,
     reset_committee: bool = False,
-    finish_upgrade: bool = False,
 ) -> tuple[int, bytes]:
     predecessors = [] if previous is None else [previous]
     if previous is not None and registry.get_version_min():
         predecessors.insert(0, Roster(registry.get_restored_state().roster_content, previous.network_key))
-    is_upgrade_finished = (
-        previous is None or finish_upgrade or any(roster.is_upgrade_finished for roster in predecessors)
-    )
-    members = registry.list_roster_members()
-    # Rounding changes the cells, and members with release 0.1 would switch to them minutes apart.
-    if is_upgrade_finished:
-        members = _round_positions(members)
-    elif reset_committee:
-        raise InputError(
-            "members with release 0.1 would miss alerts after a committee reset; "
-            "upgrade them all, and then run `quakemesh network finish-upgrade`"
-        )
+    members = _round_positions(registry.list_roster_members())
     version_min = max(
         key_chain.roster_versions.start, registry.get_version_min(), registry.get_recovered_version() + 1
     )
@@ -138,7 +123,6 @@ def _build_next_roster(
         key_chain=key_chain,
         detector_settings=registry.get_detector_settings(),
         is_shadow_mode=registry.is_shadow_mode(),
-        is_upgrade_finished=is_upgrade_finished,
         quarantined_site_ids=tuple(sorted(registry.get_quarantined_sites())),
         renewed_explanations=renew_explanations(registry, previous, key),
         timeline=replace(

@@ -37,7 +37,7 @@ from quakemesh.catalog.roster_file import RosterFile
 from quakemesh.catalog.roster_history import record_roster
 from quakemesh.http.server import serve_application
 from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
-from quakemesh.protocol.upload import CLEAR_TEXT_UPLOAD_PATH, UPLOAD_PATH
+from quakemesh.protocol.upload import UPLOAD_PATH
 
 _ROSTER_POLL_INTERVAL_S = 2.0
 _RESERVE_INTERVAL_S = 3600.0
@@ -59,7 +59,6 @@ async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef
         uploads = UploadService(catalog)
         upload_routes = [
             web.post(UPLOAD_PATH, uploads.post_upload),
-            web.post(CLEAR_TEXT_UPLOAD_PATH, uploads.post_clear_text_upload),
         ]
         app = build_app(catalog, [*upload_routes, *extra_routes])
         async with serve_application(app, config.host, config.port), asyncio.TaskGroup() as tasks:

@@ -142,7 +142,7 @@ class MeshSource(Source):
                     clock_offset_s or 0.0,
                     roster.is_shadow_mode,
                     coverage,
-                    roster.is_upgrade_finished,
+                    True,
                 )
             )
             unexpired = [item for item in (*unexpired, *self._deliveries) if not item.is_expired]

@@ -125,7 +125,7 @@ class Subscription:
             self.clock.get_time() - time.time(),
             self._roster_heartbeat.shadow_mode,
             self._roster_heartbeat.coverage,
-            self._trust.is_upgrade_finished,
+            True,
         )
 
     async def __aenter__(self) -> None:

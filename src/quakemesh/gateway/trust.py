@@ -35,10 +35,6 @@ class TrustStore:
         return self._directory.roster_version if self._directory else -1
 
     @property
-    def is_upgrade_finished(self) -> bool:
-        return self._directory is not None and not self._directory.node_ids
-
-    @property
     def epoch_number(self) -> int:
         return self._chain.current.number if self._chain else -1
 

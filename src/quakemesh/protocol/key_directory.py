@@ -28,7 +28,7 @@ class KeySource(Protocol):
 
 
 class KeyDirectory(msgspec.Struct, frozen=True, array_like=True):
-    """Both lists are indexed by node index. For release 0.1, it has `node_ids` instead of `root_epochs`."""
+    """Both lists are indexed by node index. Only a roster in the format of release 0.1 has `node_ids`."""
 
     roster_version: int
     initial_epoch: Epoch
@@ -40,20 +40,16 @@ class KeyDirectory(msgspec.Struct, frozen=True, array_like=True):
 
     @classmethod
     def from_bytes(cls, data: bytes, network_key: bytes) -> Self:
-        """Decode and verify the output of `Roster.export_key_directory`."""
+        """Decode and verify the output of `Roster.export_key_directory`. Later fields are ignored."""
         try:
-            directory, signature = msgspec.msgpack.decode(data, type=tuple[KeyDirectory, Signature])
+            content, signature = msgspec.msgpack.decode(data, type=tuple[msgspec.Raw, Signature])
+            directory = msgspec.msgpack.decode(content, type=cls)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise VerificationError(f"malformed key directory: {error}") from error
         directory.key_chain.verify_publication(
-            network_key, directory.roster_version, "key directory", directory.signed_fields, signature
+            network_key, directory.roster_version, "key directory", content, signature
         )
-        return cls(*msgspec.structs.astuple(directory))
-
-    @property
-    def signed_fields(self) -> tuple[object, ...]:
-        fields = msgspec.structs.astuple(self)
-        return fields if self.root_epochs else fields[:-1]
+        return directory
 
     def __len__(self) -> int:
         return len(self.public_keys)

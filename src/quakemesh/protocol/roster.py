@@ -30,7 +30,13 @@ from quakemesh.protocol.alerts import COMMITTEE_SIZE, Epoch
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.key_directory import KeyDirectory
 from quakemesh.protocol.keys import SIGNATURE_BYTES, sign_value
-from quakemesh.protocol.roster_header import RosterHeader, RosterTimeline, decode_header, encode_header
+from quakemesh.protocol.roster_header import (
+    FORMAT_VERSION,
+    RosterHeader,
+    RosterTimeline,
+    decode_header,
+    encode_header,
+)
 from quakemesh.protocol.topology import CELL_SIZE_MAX, DISTRICT_SIZE_MAX, Topology
 from quakemesh.protocol.upload_encryption import derive_catalog_key
 from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
@@ -105,8 +111,7 @@ class Roster:
         """The latest epoch that the network's key vouches for. The current one descends from it."""
         self.root_epochs = header.root_epochs or (header.initial_epoch,)
         """The `initial_epoch` of this version and of every earlier one."""
-        self.is_upgrade_finished = header.is_upgrade_finished
-        """False while members may run release 0.1, which cannot verify public votes."""
+        self.format_version = header.format_version
         self.detector_settings = header.build_detector_settings()
         self.is_shadow_mode = header.is_shadow_mode
         """Quakes are detected and recorded, but no siren or resident is warned of them."""
@@ -257,7 +262,6 @@ def build_roster(
     key_chain: KeyChain | None = None,
     detector_settings: DetectorSettings = DEFAULT_SETTINGS,
     root_epochs: tuple[Epoch, ...] = (),
-    is_upgrade_finished: bool = True,
     is_shadow_mode: bool = False,
     quarantined_site_ids: tuple[str, ...] | None = None,
     timeline: RosterTimeline | None = None,
@@ -291,14 +295,14 @@ def build_roster(
         msgspec.structs.asdict(detector_settings),
         is_shadow_mode=is_shadow_mode,
         root_epochs=root_epochs,
-        is_upgrade_finished=is_upgrade_finished,
+        format_version=FORMAT_VERSION,
         catalog_key=bytes(derive_catalog_key(network_signing_key).public_key),
         quarantined_site_ids=quarantined_site_ids,
         timeline=timeline,
         renewed_explanations=renewed_explanations,
     )
     directory = _build_key_directory(records, ids, header)
-    directory_signature = sign_value(network_signing_key, "key directory", directory.signed_fields)
+    directory_signature = sign_value(network_signing_key, "key directory", directory)
     header = msgspec.structs.replace(header, key_directory_signature=directory_signature)
     content = encode_header(header) + records.tobytes() + ids.tobytes()
     return content + sign_value(network_signing_key, "roster", hashlib.blake2b(content).digest())
@@ -361,13 +365,17 @@ def _build_topology(
 
 def _build_key_directory(
     records: NDArray[np.void], ids: NDArray[np.void], header: RosterHeader
-) -> KeyDirectory:
-    return KeyDirectory(
+) -> tuple[object, ...]:
+    """Return the fields of the `KeyDirectory`, as the release that wrote `header` signed them."""
+    has_node_ids = not (header.format_version or header.is_upgrade_finished)
+    directory = KeyDirectory(
         header.version,
         header.initial_epoch,
-        [] if header.is_upgrade_finished else [node_id.decode() for node_id in ids["node_id"].tolist()],
+        [node_id.decode() for node_id in ids["node_id"].tolist()] if has_node_ids else [],
         records["public_key"].tolist(),
         tuple(np.flatnonzero(records["kind"] == _REVOKED).tolist()),
         header.key_chain,
-        header.root_epochs if header.is_upgrade_finished else (),
+        header.root_epochs,
     )
+    fields = msgspec.structs.astuple(directory)
+    return fields if header.format_version else fields[: 7 if header.root_epochs and not has_node_ids else 6]

@@ -46,7 +46,7 @@ _BlockIndex = Annotated[int, Meta(ge=MANIFEST_INDEX, lt=BLOCK_COUNT_MAX)]
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     counter: Annotated[int, Meta(ge=0)] | None = None
-    """The last field, for the replay window. Release 0.2 and a restored server send none."""
+    """The last field, for the replay window. Only the server sends none: its requests change no state."""
 
 
 class RosterOffer(_Message, frozen=True, tag=0):

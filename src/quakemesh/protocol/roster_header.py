@@ -13,6 +13,9 @@ from quakemesh.protocol.keys import PublicKey
 from quakemesh.seismology.settings import DetectorSettings
 from quakemesh.seismology.types import Station
 
+FORMAT_VERSION = 1
+"""The registrar replaces a roster of an earlier format at its start."""
+
 _MAGIC = b"QMROSTR1"
 _PREFIX = struct.Struct("<8sI")
 
@@ -42,16 +45,16 @@ class RosterHeader(msgspec.Struct, frozen=True):
     key_chain: KeyChain
     record_bytes: int
     detector_settings: dict[str, Any]
-    layout_time: float = 0.0
-    """Unused, but required by the readers of the first release."""
     is_shadow_mode: bool = False
     root_epochs: tuple[Epoch, ...] = ()
     is_upgrade_finished: bool = False
+    """In format 0, whether the signed key directory omits the node IDs."""
     catalog_key: PublicKey | None = None
     quarantined_site_ids: tuple[str, ...] | None = None
     timeline: RosterTimeline | None = None
     renewed_explanations: tuple[bytes, ...] = ()
     """See `list_renewed_explanations`."""
+    format_version: int = 0
 
     def build_detector_settings(self) -> DetectorSettings:
         """Ignore the settings of later releases."""

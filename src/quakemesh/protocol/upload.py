@@ -20,8 +20,6 @@ from quakemesh.protocol.picks import NodeIndex, Pick, SafeInteger, TimeMs
 from quakemesh.seismology.types import Observation
 
 UPLOAD_PATH = "/v2/uploads"
-CLEAR_TEXT_UPLOAD_PATH = "/v1/uploads"
-"""For members of release 0.1, during a rolling upgrade."""
 COVERAGE_PATH = "/v1/coverage"
 RECORD_COUNT_MAX = 256
 EPOCH_CHANGE_COUNT_MAX = 16

@@ -18,7 +18,6 @@ from quakemesh.catalog.context import Catalog
 from quakemesh.catalog.database import DATABASE_ERRORS
 from quakemesh.catalog.ingest import ingest_uploads
 from quakemesh.catalog.node_store import select_node_statuses
-from quakemesh.errors import VerificationError
 from quakemesh.protocol.upload import HEALTH_INTERVAL_S, UPLOADS, Receipt, Upload
 
 # A cost is work in units of one signature verification.
@@ -87,16 +86,6 @@ class UploadService:
             return await answer_member(request, UPLOADS, self._apply_upload)
         except web.HTTPForbidden as error:
             raise self._count_refusal("invalid", error) from None
-
-    async def post_clear_text_upload(self, request: web.Request) -> web.Response:
-        self._require_capacity()
-        try:
-            node_index, upload = UPLOADS.decode_request(self._catalog.roster, await request.read())
-        except VerificationError as error:
-            raise self._count_refusal("invalid", web.HTTPForbidden(text=str(error))) from error
-        self._outcomes.labels("upload", "clear_text").inc()
-        receipt = await self._apply_upload(self._catalog, node_index, upload)
-        return web.Response(body=msgspec.msgpack.encode(receipt))
 
     def request_commit(self) -> None:
         """Even without an upload, a commit records the roster and retries the unverified certificates."""

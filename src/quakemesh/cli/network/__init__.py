@@ -12,7 +12,6 @@ _PANELS: dict[str, dict[str, Callable[..., None]]] = {
         "create": setup.create_directory,
         "serve": setup.start_registrar,
         "publish": setup.publish_changes,
-        "finish-upgrade": setup.finish_upgrade,
         "history": setup.print_history,
         "backup": keys.back_up_directory,
         "restore": keys.restore_directory,

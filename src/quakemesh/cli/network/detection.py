@@ -61,11 +61,6 @@ def select_mode(
 ) -> None:
     """In shadow mode the network detects and records quakes, but warns no resident and sounds no siren."""
     network = Network(directory)
-    if mode is Mode.SHADOW and network.roster_file.exists() and not network.read_roster().is_upgrade_finished:
-        raise InputError(
-            "members that run release 0.1 would still warn; "
-            "upgrade them all, and then run `quakemesh network finish-upgrade`"
-        )
     if mode is not None and not is_confirmed:
         typer.confirm(f"{_MODE_DESCRIPTIONS[mode]} Switch to it?", abort=True)
     with network.open_registry() as registry:

@@ -7,7 +7,7 @@ import typer
 
 from quakemesh.administration.network import Network, create_network
 from quakemesh.administration.publication import catch_up_after_restore, publish_roster
-from quakemesh.cli.network.options import Directory, IsConfirmed
+from quakemesh.cli.network.options import Directory
 from quakemesh.formats.timestamps import format_time
 from quakemesh.service import run_service
 
@@ -51,23 +51,6 @@ def publish_changes(
             return
     print(f"Published roster version {version} as {network.roster_file}")
     print("Running members switch to it within 6 minutes.")
-    if not network.read_roster().is_upgrade_finished:
-        print("Signed alerts still show which nodes picked. Next: `quakemesh network finish-upgrade`.")
-
-
-def finish_upgrade(is_confirmed: IsConfirmed = False, directory: Directory = Path()) -> None:
-    """Once no member runs release 0.1, remove the hosts' picks from the signed public alerts."""
-    network = Network(directory)
-    if network.read_roster().is_upgrade_finished:
-        print("There is no upgrade to finish.")
-        return
-    if not is_confirmed:
-        question = "Nodes, gateways and subscribers with release 0.1 will get no more alerts. Continue?"
-        typer.confirm(question, abort=True)
-    with network.open_registry() as registry:
-        registry.log_action("finish the upgrade from release 0.1")
-        version = publish_roster(network, registry, finish_upgrade=True)
-    print(f"Published roster version {version}. Within 6 minutes, no public alert will show a pick.")
 
 
 def print_history(directory: Directory = Path()) -> None:

@@ -68,11 +68,7 @@ class ArchiveMerger:
     def fetch_unknown_event(self, request: Accept) -> None:
         """A member that has restarted or joined since an event votes only once it has a certificate of it."""
         alert = request.alert
-        if (
-            self._member.roster.is_upgrade_finished
-            and is_long_expired(alert, self._clock.wall)
-            and not self._events.list_entries(alert.event_id)
-        ):
+        if is_long_expired(alert, self._clock.wall) and not self._events.list_entries(alert.event_id):
             self._channel.send(request.ballot.leader, ArchiveQuery((alert.event_id,)))
 
     def plan_alerts(

@@ -48,8 +48,6 @@ from quakemesh.protocol.versions import compute_issuer_id
 RETENTION_S = 120.0
 """Longer than one quake can be proposed: its onsets span at most 75 s, and each is proposed for 30 s."""
 
-# A receiver of release 0.1 refuses every emergency certificate while the regular majority answers it.
-_UPGRADE_RECOVERY_S = 4.0
 _BALLOT_TICK_MS = 50
 # These are multiples of the timeout, counted from the latest answer to a request.
 _EXCLUSION_RATIO = 0.5
@@ -142,9 +140,6 @@ class Driver:
                     self._execute_outputs(self._replica.handle_promise(sender, promise))
             case ReconfigurationAccepted() if reply.ballot == leader.ballot and leader.reconfiguration_round:
                 self._tally.add_votes(leader.reconfiguration_round, (reply.vote,))
-            case Reject() if reply.ballot == leader.ballot and not self._member.roster.is_upgrade_finished:
-                # A restarted member of release 0.1 promises only in answer to a Prepare.
-                self._start_ballot(leader.epoch)
 
     def run_step(self, is_quake_waiting: bool) -> None:
         self._quake_time = min(self._quake_time, self._clock.monotonic) if is_quake_waiting else math.inf
@@ -208,23 +203,15 @@ class Driver:
             replica.change_epoch(self._member.chain.current)
             self._election.forget_leader()
             self._epoch_time = now
-        if not replica.acceptor.is_voter and replica.node_index in replica.acceptor.epoch.members:
-            self._execute_outputs(self._continue_recovery(now - self._epoch_time))
+        is_recovering = not replica.acceptor.is_voter and replica.node_index in replica.acceptor.epoch.members
+        if is_recovering and now - self._epoch_time >= RETENTION_S:
+            self._execute_outputs(replica.end_recovery(self._witnesses.poll_confirmations()))
         if now - self._expiry_time >= RETENTION_S:
             replica.acceptor.records.expire_records()
             self._expiry_time = now
         for request in list(replica.leader.rounds.values()) if replica.leader else ():
             if self._events.has_certificate(request):
                 replica.finish_round(request.alert.event_id)
-
-    def _continue_recovery(self, elapsed_s: float) -> list[Output]:
-        if not self._member.roster.is_upgrade_finished:
-            return self._replica.end_recovery([True]) if elapsed_s >= _UPGRADE_RECOVERY_S else []
-        return (
-            self._replica.end_recovery(self._witnesses.poll_confirmations())
-            if elapsed_s >= RETENTION_S
-            else []
-        )
 
     def _update_leadership(self, is_quake_waiting: bool) -> None:
         leader = self._replica.leader

@@ -45,9 +45,7 @@ class Witnesses:
         return list(map(self.has_confirmed_epoch, witnesses))
 
     def has_confirmed_epoch(self, peer: int) -> bool:
-        # Earlier releases report no epoch in an acknowledgement, but do answer with the later changes.
-        confirming_reports = (None, compute_epoch_id(self._member.chain.current))
-        return (
+        return peer == self._member.node_index or (
             self._detector.has_answered_since(peer, self._clock.monotonic - _ANSWER_AGE_S_MAX)
-            and self._channel.get_peer_epoch(peer) in confirming_reports
+            and self._channel.get_peer_epoch(peer) == compute_epoch_id(self._member.chain.current)
         )

@@ -98,7 +98,7 @@ class ForkResolver:
         for epoch in sorted(first_rivals, key=counts.__getitem__, reverse=True):
             rival = first_rivals[epoch]
             rival_count = sum(counts[other] for other in first_rivals if first_rivals[other] == rival)
-            # A peer of an earlier release reports no epoch, and must not leave the poll to a few stolen keys.
+            # A peer whose epoch is not known yet must not leave the poll to a few stolen keys.
             own_count = unreported_count + sum(
                 count
                 for other, count in counts.items()

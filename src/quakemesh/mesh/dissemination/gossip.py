@@ -211,10 +211,8 @@ class Gossip:
     def _synchronize_archive(self) -> None:
         if self._events.archive.last_sequence:
             self._archive_timer.start(POLL_INTERVAL_S)
-        # Release 0.1 does not know these messages.
-        if self._member.roster.is_upgrade_finished:
-            self._archive_server.notify_committee()
-            self._archive_reader.poll_sources()
+        self._archive_server.notify_committee()
+        self._archive_reader.poll_sources()
 
     def _add_epoch_changes(self, sender: int, changes: Sequence[EpochChange]) -> None:
         """Extend the chain, and ask `sender` for the changes that precede or follow `changes`."""

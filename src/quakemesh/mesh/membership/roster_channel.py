@@ -75,12 +75,12 @@ class RosterChannel:
         )
         message = roster_datagrams.decode_message(link.key, payload)
         links[public_key] = link
-        if message.counter is not None and not link.register_counter(message.counter):
+        network_key = public_key if public_key in roster.key_chain.keys else None
+        if network_key is None and (message.counter is None or not link.register_counter(message.counter)):
             self._table.counters["dropped.replayed"] += 1
             return None
         if not self._table.take_token(link):
             return None
-        network_key = public_key if public_key in roster.key_chain.keys else None
         return Contact(sender, link.key, source, network_key), replace(message, counter=None)
 
     def _derive_key(self, public_key: bytes) -> bytes:

@@ -79,9 +79,8 @@ class RosterExchange:
         self._request_timer = Timer(scheduler, self._handle_timeout)
 
     def handle_peer_version(self, peer: int, roster_version: int) -> None:
-        """A `roster_version` of 0 comes from a release that exchanges no rosters."""
         self.peer_version_max = max(self.peer_version_max, roster_version)
-        if roster_version and roster_version != self._table.roster.version:
+        if roster_version != self._table.roster.version:
             self._send_offer(peer)
 
     def handle_roster_changed(self) -> None:

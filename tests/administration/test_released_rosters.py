@@ -1,0 +1,30 @@
+"""The rosters of earlier releases stay valid, and the next publication replaces them."""
+
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from quakemesh.administration.network import Network
+from quakemesh.administration.positions import round_position
+from quakemesh.protocol.key_directory import KeyDirectory
+from support.administration.organizer import run_command
+
+ARCHIVES = sorted((Path(__file__).parents[1] / "released").glob("*.tar.xz"))
+
+
+@pytest.mark.parametrize("archive_path", ARCHIVES, ids=lambda path: path.name)
+def test_released_roster_serves_subscribers_until_a_publication_replaces_it(archive_path, tmp_path):
+    with tarfile.open(archive_path) as archive:
+        archive.extractall(tmp_path, filter="data")
+    network = Network(tmp_path / "network")
+    released = network.read_roster()
+    directory = KeyDirectory.from_bytes(released.export_key_directory(), released.network_key)
+    assert (len(directory), directory.initial_epoch) == (len(released), released.initial_epoch)
+    run_command("network", "publish", "--directory", network.directory)
+    roster = network.read_roster()
+    assert roster.version > released.version
+    assert KeyDirectory.from_bytes(roster.export_key_directory(), roster.network_key).node_ids == []
+    for index in range(len(released)):
+        assert roster.get_member(index).station == round_position(released.get_member(index).station)
+    assert "Nothing has changed" in run_command("network", "publish", "--directory", network.directory)
