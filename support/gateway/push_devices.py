@@ -14,6 +14,7 @@ from jwt.utils import base64url_decode, base64url_encode
 from yarl import URL
 
 from quakemesh.gateway.config import PushConfig
+from quakemesh.gateway.push.subscriptions import SubscriptionStore
 from support.catalog.network import Network as CatalogNetwork
 from support.gateway.network import LATITUDE, LONGITUDE
 
@@ -52,6 +53,11 @@ def verify_token(authorization, origin):
     token, public_key = authorization.removeprefix("vapid t=").split(", k=")
     key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), base64url_decode(public_key))
     return jwt.decode(token, jwt.Key.load(key, "ES256"), ["ES256"], audience=origin)
+
+
+async def read_subscriptions(config, shard_index=0, shard_count=1):
+    pages = SubscriptionStore(config).read_pages(shard_index, shard_count)
+    return [json.loads(data) async for page in pages for data in page]
 
 
 def create_push_setup(directory, *service_origins):

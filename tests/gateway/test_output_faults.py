@@ -264,6 +264,35 @@ async def test_gateway_that_missed_an_alarm_cancels_it_although_the_broker_has_n
     assert (await wait_for_ids(server, 2))[1] == "quake"
 
 
+@pytest.mark.parametrize("setting", ["max_qos 0", "allow_zero_length_clientid false"])
+async def test_restrictive_broker_gets_one_alarm(
+    network, start_program, start_gateways, tmp_path, exit_stack, setting
+):
+    await (server := Mosquitto(start_program, tmp_path, exit_stack)).start(f"{setting}\n")
+    gateways, delivery = (
+        await start_gateways(server.build_config(), server.build_config()),
+        network.issue_alert(),
+    )
+    for gateway in gateways:
+        gateway.publish(delivery)
+    assert await list_alarms_before_drills(network, server, gateways) == ["a"]
+
+
+@pytest.mark.parametrize("server", [Mosquitto], indirect=True)
+async def test_position_far_from_the_network_is_reported(server, start_gateway, caplog):
+    async def fetch_problems():
+        async with aiohttp.request("GET", f"{gateway.url}/health") as response:
+            return (await response.json())["output_problems"]
+
+    (config,) = server.build_config()["mqtt"]
+    nearby = replace(config, latitude=LATITUDE + 1, topic="nearby")
+    gateway = await start_gateway(mqtt=(nearby, replace(config, longitude=-LONGITUDE)))
+    assert list(await wait_until(fetch_problems)) == ["mqtt 2"]
+    assert "9,300 km from the network; check their signs" in caplog.text
+    for topic, expected in (("nearby", b"online"), ("quakemesh", b"offline")):
+        assert await wait_until(lambda topic=topic: server.read_payloads(f"{topic}/status")) == [expected]
+
+
 async def test_refused_discovery_is_logged_and_blocks_no_alarm(
     network, start_program, start_gateways, tmp_path, exit_stack, caplog
 ):
@@ -491,7 +520,7 @@ async def test_default_limit_of_ntfy_lasts_for_a_quake_just_after_a_start(
     await (server := Ntfy(start_program, tmp_path)).start(exempts_gateways=False)
     topics = [f"area{index}" for index in range(topic_count)]
     outputs = ntfy.create_ntfy_outputs((config := server.build_config(topics))["ntfy"])
-    monkeypatch.setattr("quakemesh.gateway.server.create_ntfy_outputs", lambda _configs: outputs)
+    monkeypatch.setattr("quakemesh.gateway.outputs.group.create_ntfy_outputs", lambda _configs: outputs)
     gateway = await start_gateway(**config)
     await wait_until(lambda: all(item._standby.has_history.is_set() for item in outputs))
     await asyncio.sleep(0.5)

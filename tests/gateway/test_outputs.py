@@ -537,13 +537,9 @@ async def test_slow_receiver_gets_only_one_speculative_request(network, stalled_
     assert b"aftershock" in (await receiver.wait_for_requests(3))[2].body
 
 
-@pytest.mark.xfail(
-    reason="until it answers, a receiver with two stalled requests looks like one with a backlog",
-    strict=True,
-    raises=AssertionError,
-)
-async def test_second_stalled_request_does_not_delay_the_next_version(network, stalled_webhook):
+async def test_stalled_requests_of_a_concurrent_receiver_delay_no_version(network, stalled_webhook):
     receiver, webhook = stalled_webhook
+    webhook._config = msgspec.structs.replace(webhook._config, is_concurrent=True)
     for count in (1, 2, 2):
         webhook.publish_update(network.issue_alert(age_s=-2 * TIMEOUT_S))
         await receiver.wait_for_requests(count)

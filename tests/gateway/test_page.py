@@ -18,12 +18,11 @@ from quakemesh.gateway.config import PageConfig
 from quakemesh.gateway.notices import build_explanation_notice
 from quakemesh.gateway.outputs.output import Message
 from quakemesh.gateway.push.notifications import build_alert_notification, build_explanation_notification
-from quakemesh.gateway.push.subscriptions import SubscriptionStore
 from quakemesh.gateway.texts import load_locales
 from quakemesh.seismology.ground_motion import predict_shaking
 from support.browser import open_page
 from support.gateway.https_proxy import NGINX, run_https_proxy
-from support.gateway.push_devices import Device, create_push_setup
+from support.gateway.push_devices import Device, create_push_setup, read_subscriptions
 from support.waiting import TIMEOUT_S, wait_until
 
 HOME = {"latitude": 38.31234, "longitude": -122.21234}
@@ -566,13 +565,13 @@ async def test_push_message_from_two_gateways_sounds_once(
     await page.get_by_role("button", name="Dismiss").click()
     await page.get_by_role("button", name="Turn off notifications").click()
     await expect(page.get_by_text("Notifications are off.")).to_be_visible()
-    assert [row async for row in SubscriptionStore(config).read_shard(0, 1)] == []
+    assert await read_subscriptions(config) == []
 
     await page.get_by_role("button", name="Turn on notifications").click()
     await expect(page.get_by_text("Notifications are on.")).to_be_visible()
     await worker.evaluate(USE_SUBSCRIPTION, renewed := Device(f"{service.url}/renewed", 38.3).subscription)
     await worker.evaluate(CHANGE_SUBSCRIPTION)
-    assert renewed in [json.loads(row) async for row in SubscriptionStore(config).read_shard(0, 1)]
+    assert renewed in await read_subscriptions(config)
 
 
 async def open_service_worker(page, url):
@@ -768,7 +767,7 @@ async def test_replaced_subscription_is_registered_after_an_outage(
     page, start_gateway, start_receiver, tmp_path, exit_stack, is_page_open
 ):
     async def is_registered():
-        return renewed in [json.loads(row) async for row in SubscriptionStore(config).read_shard(0, 1)]
+        return renewed in await read_subscriptions(config)
 
     async def has_notifications(expected):
         return await worker.evaluate(LIST_NOTIFICATIONS) == expected

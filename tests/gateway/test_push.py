@@ -1,5 +1,6 @@
 import asyncio
 import base64
+import contextlib
 import itertools
 import json
 import logging
@@ -13,17 +14,18 @@ from msgspec.structs import replace
 from yarl import URL
 
 from quakemesh.errors import InputError
-from quakemesh.gateway.config import PushConfig
+from quakemesh.gateway.config import PushConfig, WebhookConfig
 from quakemesh.gateway.history import PastDelivery, RestoredExplanation
-from quakemesh.gateway.push import connection, routes, sender
+from quakemesh.gateway.outputs import monitor
+from quakemesh.gateway.push import connection, routes, sender, shard
+from quakemesh.gateway.push.shard_file import ShardFile
 from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore, find_push_service
 from quakemesh.gateway.push.vapid import VapidSigner
-from quakemesh.gateway.sent_log import SentKeys
 from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY, predict_upper_intensity
 from quakemesh.protocol.explanations import RenewedExplanation
 from support.gateway.https_proxy import NGINX, run_https_proxy
-from support.gateway.network import LATITUDE
-from support.gateway.push_devices import Device, create_push_setup
+from support.gateway.network import LATITUDE, WEBHOOK_SECRET
+from support.gateway.push_devices import Device, create_push_setup, read_subscriptions
 from support.gateway.tcp_proxy import open_tcp_proxy
 from support.waiting import TIMEOUT_S, cancel_task, wait_until
 
@@ -31,10 +33,6 @@ from support.waiting import TIMEOUT_S, cancel_task, wait_until
 async def send_subscription(gateway, body, method="PUT", headers=None):
     async with aiohttp.request(method, f"{gateway.url}/v1/push", json=body, headers=headers) as response:
         return response.status
-
-
-async def read_subscriptions(config, shard_index=0, shard_count=1):
-    return [json.loads(data) async for data in SubscriptionStore(config).read_shard(shard_index, shard_count)]
 
 
 async def save_devices(config, devices):
@@ -48,11 +46,12 @@ async def save_devices(config, devices):
 def start_sender(exit_stack, tmp_path, caplog, monkeypatch):
     """Start a sender that has one request open per service, so that their order is fixed."""
 
-    async def start(services, devices, history=(), stream_count=1, timeout_s=2 * TIMEOUT_S):
+    async def start(services, devices, history=(), stream_count=1, timeout_s=2 * TIMEOUT_S, **fields):
         caplog.set_level(logging.INFO)
         monkeypatch.setattr(connection, "STREAM_COUNT", stream_count)
         monkeypatch.setattr(connection, "REQUEST_TIMEOUT_S", timeout_s)
         catalog, config = create_push_setup(tmp_path, *(service.url for service in services))
+        config = replace(config, **fields)
         await exit_stack.enter_async_context(catalog.serve_catalog())
         await save_devices(config, devices)
         push_sender = sender.PushSender(replace(config, refresh_interval_s=0.1), 0)
@@ -132,18 +131,22 @@ async def test_nearest_area_is_first_and_a_stalled_service_delays_no_other(
     ]
 
 
-@pytest.mark.xfail(
-    reason="bulk subscriptions from many networks look like residents'", strict=True, raises=AssertionError
-)
-async def test_later_bulk_subscriptions_do_not_delay_a_resident(
-    network, start_receiver, start_sender, caplog
+async def test_resident_with_a_priority_code_precedes_nearer_subscriptions_from_many_networks(
+    network, start_gateway, start_receiver, start_sender, caplog
 ):
     service = await start_receiver()
-    push_sender, config = await start_sender([service], [Device(f"{service.url}/resident", LATITUDE + 0.1)])
-    await save_devices(config, [Device(f"{service.url}/{index}") for index in range(10)])
-    await wait_until(lambda: "has 11 subscriptions" in caplog.text)
+    devices = [Device(f"{service.url}/{index}") for index in range(10)]
+    devices[0].subscription["priority_code"] = "withdrawn-code"
+    push_sender, config = await start_sender([service], devices, priority_codes=("resident-code",))
+    gateway = await start_gateway(push=replace(config, shard_indexes=()))
+    for name, offset_degrees in (("resident", 0.1), ("guessed", 0.15)):
+        body = Device(f"{service.url}/{name}", LATITUDE + offset_degrees).subscription
+        assert await send_subscription(gateway, body | {"priority_code": f"{name}-code"}) == 204
+    await wait_until(lambda: "has 12 subscriptions" in caplog.text)
+    service.requests.clear()
     push_sender.publish_update(network.issue_alert())
-    assert (await service.wait_for_requests(11))[-1].path != "/resident"
+    paths = [request.path for request in await service.wait_for_requests(12)]
+    assert (paths[0], paths[-1]) == ("/resident", "/guessed")
 
 
 @pytest.mark.parametrize("address_format", ["192.0.2.1", "2001:db8:0:{}::1"])
@@ -408,48 +411,219 @@ async def test_restarted_sender_sends_a_stored_explanation_that_was_never_sent(
 ):
     service, signed = await start_receiver(), network.explain_alert(age_s=1, en="Thunder.")
     restored = RestoredExplanation(signed.explanation, signed.signature)
-    history = [network.issue_alert(status="cancelled"), SentKeys(()), restored]
+    history = [network.issue_alert(status="cancelled"), restored]
     await start_sender([service], [device := Device(service.url)], history=history)
     await wait_until(lambda: len(service.requests) == 2)
     assert device.receive_request(service.requests[-1])["body"] == "Thunder."
 
 
-async def test_restart_pushes_only_what_a_service_has_not_accepted(
-    network, start_gateway, start_receiver, tmp_path, exit_stack
-):
-    def list_texts(service, device):
-        return [device.receive_request(request)["body"] for request in service.requests]
+async def fetch_health(gateway):
+    async with aiohttp.request("GET", f"{gateway.url}/health") as response:
+        return await response.json()
 
-    healthy, stalled = await start_receiver(), await start_receiver()
-    stalled.is_responsive.clear()
-    catalog, config = create_push_setup(tmp_path, healthy.url, stalled.url)
-    await exit_stack.enter_async_context(catalog.serve_catalog())
-    await save_devices(config, devices := [Device(healthy.url), Device(stalled.url)])
+
+async def wait_for_health(gateway, condition):
+    async def fetch_matching_health():
+        return condition(health := await fetch_health(gateway)) and health
+
+    return await wait_until(fetch_matching_health)
+
+
+@contextlib.asynccontextmanager
+async def run_sender(config, shard_file, *updates):
+    push_sender = sender.PushSender(config, 0, shard_file)
+    for update in updates:
+        push_sender.publish_update(update)
+    task = asyncio.create_task(push_sender.run(lambda: None))
+    try:
+        yield push_sender
+    finally:
+        await cancel_task(task)
+
+
+async def wait_for_copy(shard_file, key, condition):
+    async def has_value():
+        return condition(await ShardFile(shard_file).read_value(key, object) or {})
+
+    await wait_until(has_value)
+
+
+def has_agreements(count):
+    return lambda page: len(page) == count and all(agreement for _, _, agreement, _ in page)
+
+
+async def test_gateway_is_not_ready_until_it_has_its_subscriptions_and_then_needs_no_catalog(
+    network, start_gateway, start_receiver, tmp_path
+):
+    service = await start_receiver()
+    catalog, config = create_push_setup(tmp_path, service.url)
+    async with catalog.serve_catalog():
+        await save_devices(config, [device := Device(service.url)])
     gateway = await start_gateway(push=config, history_file=tmp_path / "history")
-    gateway.publish(network.issue_alert(age_s=60, status="cancelled"))
-    gateway.publish(network.explain_alert(en="Thunder."))
-    await healthy.wait_for_requests(2)
-    await gateway.wait_for_storage("Thunder.", sent_count=2)
+    assert not (await fetch_health(gateway))["can_warn"]
+    health = await wait_for_health(gateway, lambda health: "catalog" in str(health["output_problems"]))
+    assert not health["can_warn"]
+    async with catalog.serve_catalog():
+        assert not (await wait_for_health(gateway, lambda health: health["can_warn"]))["output_problems"]
+    await wait_for_copy(shard_file := tmp_path / "history.push-0.sqlite", "page 0", has_agreements(1))
+    assert shard_file.stat().st_mode & 0o077 == 0
     await gateway.stop()
-    for service in (healthy, stalled):
-        service.requests.clear()
-        service.is_responsive.set()
     await gateway.start()
-    await wait_until(lambda: "Thunder." in list_texts(stalled, devices[1]))
-    gateway.publish(network.explain_alert(en="A blast."))
-    await wait_until(lambda: "A blast." in list_texts(healthy, devices[0]))
-    assert list_texts(healthy, devices[0]) == ["A blast."]
+    gateway.publish(network.issue_alert(age_s=-TIMEOUT_S))
+    assert device.receive_request((await service.wait_for_requests(1))[0])["event_id"] == "a"
+    await wait_for_health(gateway, lambda health: health["can_warn"])
 
 
-@pytest.mark.parametrize("explanation_type", [RestoredExplanation, RenewedExplanation])
-async def test_explanation_from_release_0_2_or_from_a_rotation_is_not_pushed_again(
-    network, start_receiver, start_sender, explanation_type
+async def test_loaded_recipients_are_alarmed_while_the_others_load(
+    network, start_receiver, tmp_path, monkeypatch
 ):
+    async def read_pages(*_arguments):
+        for index in range(2):
+            yield [json.dumps(Device(f"{service.url}/{index}").subscription)]
+            await may_continue.wait()
+
+    monkeypatch.setattr(SubscriptionStore, "read_pages", read_pages)
+    service, may_continue = await start_receiver(), asyncio.Event()
+    _, config = create_push_setup(tmp_path, service.url)
+    async with run_sender(config, None, network.issue_alert(age_s=-TIMEOUT_S)) as push_sender:
+        await service.wait_for_requests(1)
+        assert not push_sender.build_status().is_ready
+        may_continue.set()
+        await wait_until(lambda: push_sender.build_status().is_ready)
+        assert [request.path for request in await service.wait_for_requests(2)] == ["/0", "/1"]
+
+
+@pytest.mark.parametrize("fault", ["damaged", "stalled", "unwritable"])
+async def test_faulty_copy_loses_no_alarm(network, start_receiver, tmp_path, exit_stack, monkeypatch, fault):
+    service, shard_file = await start_receiver(), tmp_path / "shard"
+    catalog, config = create_push_setup(tmp_path, service.url)
+    await exit_stack.enter_async_context(catalog.serve_catalog())
+    await save_devices(config, [Device(service.url)])
+    if fault == "damaged":
+        shard_file.write_bytes(4096 * b"x")
+    elif fault == "stalled":
+        monkeypatch.setattr(shard, "READ_TIMEOUT_S", 0.1)
+        monkeypatch.setattr(ShardFile, "read_value", lambda *_arguments: asyncio.Future())
+    else:
+        shard_file = tmp_path / "missing" / "shard"
+    async with run_sender(config, shard_file, network.issue_alert(age_s=-TIMEOUT_S)) as push_sender:
+        await service.wait_for_requests(1)
+        if fault == "damaged":
+            await wait_until(lambda: shard_file.exists() and service.url.encode() in shard_file.read_bytes())
+        elif fault == "unwritable":
+            await wait_until(lambda: "cannot write" in (push_sender.build_status().problem or ""))
+
+
+async def test_copy_follows_removals_and_a_new_recipient_inherits_no_progress(
+    network, start_receiver, tmp_path
+):
+    service, shard_file, alert = await start_receiver(), tmp_path / "shard", network.issue_alert(age_s=-600)
+    catalog, config = create_push_setup(tmp_path, service.url)
+    config = replace(config, refresh_interval_s=0.1)
+    async with catalog.serve_catalog():
+        await save_devices(config, [Device(f"{service.url}/removed")])
+        async with run_sender(config, shard_file, alert):
+            await wait_for_copy(shard_file, "progress", bool)
+            await save_devices(config, [Device(f"{service.url}/kept")])
+            await wait_for_copy(
+                shard_file, "progress", lambda rows: [row[1] for row in rows.values()] == [b"\3"]
+            )
+            await SubscriptionStore(config).delete_subscription(f"{service.url}/removed")
+            await wait_for_copy(shard_file, "page 0", has_agreements(1))
+        await save_devices(config, [Device(f"{service.url}/new")])
+        async with run_sender(config, shard_file, alert):
+            await wait_for_copy(shard_file, "page 0", has_agreements(2))
+            assert [request.path for request in await service.wait_for_requests(3)] == [
+                "/removed",
+                "/kept",
+                "/new",
+            ]
+
+
+async def test_copy_of_another_shard_count_alarms_but_is_not_ready(network, start_receiver, tmp_path):
+    service, shard_file = await start_receiver(), tmp_path / "shard"
+    catalog, config = create_push_setup(tmp_path, service.url)
+    async with catalog.serve_catalog():
+        await save_devices(config, [Device(service.url)])
+        async with run_sender(config, shard_file):
+            await wait_for_copy(shard_file, "page 0", has_agreements(1))
+    async with run_sender(replace(config, shard_count=2), shard_file, network.issue_alert()) as push_sender:
+        await service.wait_for_requests(1)
+        await wait_until(lambda: "catalog" in push_sender.build_status().problem)
+        assert not push_sender.build_status().is_ready
+
+
+async def test_restart_pushes_only_to_the_recipients_whose_message_was_not_accepted(
+    network, start_receiver, tmp_path, exit_stack
+):
+    service, shard_file = await start_receiver(201, 429), tmp_path / "shard"
+    service.response_headers["Retry-After"] = "600"
+    catalog, config = create_push_setup(tmp_path, service.url)
+    await exit_stack.enter_async_context(catalog.serve_catalog())
+    devices = {f"/{index}": Device(f"{service.url}/{index}") for index in range(2)}
+    await save_devices(config, devices.values())
+    cancellation, explanation = network.issue_alert(status="cancelled"), network.explain_alert(en="Thunder.")
+    async with run_sender(config, shard_file, cancellation) as push_sender:
+        refused_path = (await service.wait_for_requests(2))[1].path
+        push_sender.publish_update(explanation)
+        await wait_for_copy(shard_file, "progress", lambda rows: b"\3" in [row[1] for row in rows.values()])
+    service.requests.clear()
+    async with run_sender(config, shard_file, cancellation, explanation) as push_sender:
+        await service.wait_for_requests(1)
+        push_sender.publish_update(network.explain_alert(en="A blast."))
+        first, *others = await service.wait_for_requests(3)
+    assert (first.path, devices[first.path].receive_request(first)["status"]) == (refused_path, "cancelled")
+    assert [devices[item.path].receive_request(item)["body"] for item in others] == 2 * ["A blast."]
+
+
+async def test_each_message_has_a_new_sender_key_once_the_sender_has_been_idle(
+    network, start_receiver, start_sender
+):
+    service = await start_receiver()
+    push_sender, _ = await start_sender([service], [Device(service.url)])
+    for count in (1, 2):
+        push_sender.publish_update(network.issue_alert(f"drill{count}", drill=True))
+        await service.wait_for_requests(count)
+        await wait_until(lambda: push_sender._shard._slots[0].has_unused_agreement)
+    assert len({request.body[21:86] for request in service.requests}) == 2
+
+
+@pytest.mark.parametrize("is_registered", [False, True])
+async def test_refused_vapid_token_reaches_the_operator(
+    network, start_gateway, start_receiver, tmp_path, exit_stack, monkeypatch, caplog, is_registered
+):
+    async def send_message(event_id):
+        if is_registered:
+            gateway.publish(network.issue_alert(event_id, drill=True, age_s=-TIMEOUT_S))
+        else:
+            await send_subscription(gateway, device.subscription)
+
+    def list_notices():
+        return [record for request in operator.requests if "failing" in (record := json.loads(request.body))]
+
+    monkeypatch.setattr(monitor, "CONFIRMATION_DELAY_S", 0.0)
+    service, operator = await start_receiver(403), await start_receiver()
+    catalog, config = create_push_setup(tmp_path, service.url)
+    await exit_stack.enter_async_context(catalog.serve_catalog())
+    await save_devices(config, [device := Device(service.url)])
+    gateway = await start_gateway(
+        push=replace(config, shard_indexes=(0,) if is_registered else ()),
+        webhook=(WebhookConfig(operator.url, WEBHOOK_SECRET, notifies_operator=True),),
+    )
+    await send_message("a")
+    await wait_until(lambda: any("status 403" in notice["body"] for notice in list_notices()))
+    assert "status 403" in (await fetch_health(gateway))["output_problems"][f"push service {service.url}"]
+    assert "status 403" in caplog.text
+    await send_message("b")
+    await wait_until(lambda: not list_notices()[-1]["failing"])
+
+
+async def test_explanation_from_a_rotation_is_not_pushed_again(network, start_receiver, start_sender):
     service, signed = await start_receiver(), network.explain_alert(age_s=1, en="Thunder.")
     history = [
         network.issue_alert(status="cancelled"),
         network.explain_alert(age_s=3600, en="Thunder."),
-        explanation_type(signed.explanation, signed.signature),
+        RenewedExplanation(signed.explanation, signed.signature),
     ]
     push_sender, _ = await start_sender([service], [device := Device(service.url)], history=history)
     await service.wait_for_requests(1)
@@ -462,10 +636,11 @@ async def test_renewal_of_an_unsent_explanation_does_not_count_as_sent(network, 
     service, renewed = await start_receiver(), network.explain_alert(en="Thunder.")
     service.is_responsive.clear()
     history = [network.issue_alert(status="cancelled"), network.explain_alert(age_s=1, en="Thunder.")]
-    push_sender, _ = await start_sender([service], [Device(service.url)], history=history)
+    push_sender, _ = await start_sender([service], [device := Device(service.url)], history=history)
     await service.wait_for_requests(1)
     push_sender.publish_update(RenewedExplanation(renewed.explanation, renewed.signature))
-    assert not push_sender.sent_log.keys
+    service.is_responsive.set()
+    assert device.receive_request((await service.wait_for_requests(2))[1])["body"] == "Thunder."
 
 
 async def test_explanation_that_overtakes_its_warning_is_sent(network, start_receiver, start_sender):

@@ -33,7 +33,7 @@ from quakemesh.gateway.config import (
 )
 from quakemesh.gateway.feed import StatusUpdate
 from quakemesh.gateway.history import PastDelivery
-from quakemesh.gateway.outputs import standby
+from quakemesh.gateway.outputs import group, standby
 from quakemesh.gateway.outputs.output import Output
 from quakemesh.gateway.push import notifications
 from quakemesh.gateway.push.sender import PushSender
@@ -86,8 +86,8 @@ DELIVER_PUSH = """async (data) => {
 class LocalPushSender(PushSender):
     """Takes the place of the child process, whose start would take most of the test's time."""
 
-    def __init__(self, jobs, _submit_order):
-        super().__init__(jobs[0].config, 0)
+    def __init__(self, jobs, report_status):
+        super().__init__(jobs[0].config, 0, jobs[0].shard_file, report_status)
         self._sender_id = secrets.token_hex(4)
 
     def _queue_message(self, message, area):
@@ -296,7 +296,7 @@ async def system(
     if shutil.which("chromium") is None:
         pytest.skip("chromium is not installed")
     monkeypatch.setattr(Output, "run", run_output)
-    monkeypatch.setattr(server, "WorkerPool", LocalPushSender)
+    monkeypatch.setattr(group, "WorkerPool", LocalPushSender)
     monkeypatch.setattr(standby, "DELAY_RANGE_S", (3.0, 3.0))
     monkeypatch.setattr(subscription, "_RETRY_DELAY_S_MAX", 0.5)
     network.clock_offset_s = (0, 3600, -3600)[seed % 3]

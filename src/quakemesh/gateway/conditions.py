@@ -16,7 +16,7 @@ _logger = logging.getLogger(__name__)
 
 
 class Conditions:
-    def __init__(self, path: Path, publish: PublishUpdate) -> None:
+    def __init__(self, path: Path | None, publish: PublishUpdate) -> None:
         self._path = path
         self._publish = publish
         self._is_failing: dict[str, bool | None] = {}
@@ -39,6 +39,8 @@ class Conditions:
 
     async def run(self) -> None:
         """Restore the failing keys and the recoveries, and then save them after each change."""
+        if self._path is None:
+            return
         try:
             content = await run_in_daemon_thread(self._path.read_bytes)
             for entry in msgspec.json.decode(content, type=list[str | OperatorNotice]):

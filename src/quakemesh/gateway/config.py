@@ -77,6 +77,9 @@ class WebhookConfig(OutputConfig, frozen=True):
         str, msgspec.Meta(pattern=r"\A(whsec_)?([A-Za-z0-9+/]{4}){8,}([A-Za-z0-9+/]{2,3}=*)?\Z")
     ]
     format: Literal["json", "cap"] = "json"
+    is_concurrent: bool = False
+    """Lets each live version start at once, beside unanswered requests. It is off because they would queue at
+    a receiver that handles one at a time (journal/bugs/stalled-webhook-request.md)."""
 
     def __post_init__(self) -> None:
         if self.notifies_operator and self.format != "json":
@@ -132,6 +135,8 @@ class PushConfig(Table, frozen=True):
     shard_indexes: tuple[int, ...] | None = None
     refresh_interval_s: Annotated[float, msgspec.Meta(gt=0)] = 60.0
     service_origins: tuple[ServiceOrigin, ...] = _BROWSER_PUSH_SERVICES
+    priority_codes: tuple[Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9-]{12,64}\Z")], ...] = ()
+    """A resident who subscribes with one of them gets each message before those who did not."""
 
     def __post_init__(self) -> None:
         if not set(self.shard_indexes or ()) <= set(range(self.shard_count)):

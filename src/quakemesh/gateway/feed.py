@@ -9,7 +9,7 @@ from quakemesh.gateway.api import Coverage
 from quakemesh.gateway.history import History, WithheldAlert
 from quakemesh.gateway.network_clock import get_uptime_s
 from quakemesh.gateway.notices import OperatorNotice
-from quakemesh.gateway.sent_log import SentKeys
+from quakemesh.gateway.outputs.status import OutputStatus
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import EpochChange
@@ -69,10 +69,10 @@ class SilentTestState(msgspec.Struct, frozen=True):
 
 
 _QuietUpdate = SignedExplanation | SilentTestProof | SilentTestState | OperatorNotice | WithheldAlert
-Update = KeysUpdate | EpochsUpdate | StatusUpdate | LoadUpdate | SentKeys | Delivery | _QuietUpdate
+Update = KeysUpdate | EpochsUpdate | StatusUpdate | LoadUpdate | OutputStatus | Delivery | _QuietUpdate
 PublishUpdate = Callable[[Update], None]
-SubmitOrder = Callable[[SignedOrder | SignedExplanation], None]
-"""The operator's orders and explanations are the only traffic in the other direction."""
+SubmitOrder = Callable[[SignedOrder | SignedExplanation | OutputStatus], None]
+"""The only traffic in the other direction: the operator's orders and explanations, and outputs' problems."""
 
 
 class FeedState:
@@ -85,6 +85,7 @@ class FeedState:
         self.epoch_changes: tuple[EpochChange, ...] = ()
         self.rival_changes: tuple[EpochChange, ...] = ()
         self.history = History()
+        self.output_problems: dict[str, OutputStatus] = {}
         self._can_warn_until = 0.0
 
     @property
@@ -123,6 +124,10 @@ class FeedState:
                 self.load = update
             case SilentTestState():
                 self.silent_test = update
+            case OutputStatus(problem=None):
+                self.output_problems.pop(update.name, None)
+            case OutputStatus():
+                self.output_problems[update.name] = update
             case SignedExplanation():
                 self.history.explanations[update.explanation.event_id] = update
             case WithheldAlert():
@@ -136,6 +141,7 @@ class FeedState:
             *(update for update in (self.keys, self.silent_test) if update is not None),
             EpochsUpdate(self.epoch_changes, self.rival_changes),
             msgspec.structs.replace(self.status, can_warn=self.can_warn),
+            *self.output_problems.values(),
             *self.history.deliveries,
             *self.history.explanations.values(),
             *self.history.withheld.values(),

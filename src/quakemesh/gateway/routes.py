@@ -16,6 +16,7 @@ from quakemesh.gateway.cap import add_cap_routes
 from quakemesh.gateway.config import GatewayConfig
 from quakemesh.gateway.feed import FeedState, KeysUpdate, SubmitOrder
 from quakemesh.gateway.page import add_page_routes
+from quakemesh.gateway.push.refusals import RefusalMonitor
 from quakemesh.gateway.push.routes import add_push_routes
 from quakemesh.gateway.shaking_maps import add_shaking_routes
 from quakemesh.protocol.decoding import decode_untrusted
@@ -51,7 +52,7 @@ def build_application(
     add_shaking_routes(application, config, state.history)
     add_page_routes(application, config, state)
     if config.push is not None:
-        add_push_routes(application, config.push)
+        add_push_routes(application, config.push, RefusalMonitor(config.push, state, submit_order))
     return application
 
 
@@ -90,13 +91,14 @@ class _Handlers:
     async def get_health(self, _request: web.Request) -> web.Response:
         return web.json_response(
             {
-                "can_warn": self._state.can_warn,
+                "can_warn": self._can_warn_everyone(),
                 "shadow_mode": self._state.status.is_shadow_mode,
                 "network_key": self._state.network_key,
                 "roster_version": self._state.roster_version,
                 "epoch_number": self._state.epoch_number,
                 "stream_count": self._count_streams(),
                 "silent_test": msgspec.to_builtins(self._state.silent_test),
+                "output_problems": {name: item.problem for name, item in self._state.output_problems.items()},
             }
         )
 
@@ -104,7 +106,8 @@ class _Handlers:
         registry, test = CollectorRegistry(), self._state.silent_test
         success_time = (test.success_time if test else None) or 0
         for name, description, value in (
-            ("can_warn", "1 while the gateway's source reaches the committee.", self._state.can_warn),
+            ("can_warn", "1 while the source can warn and push is loaded.", self._can_warn_everyone()),
+            ("output_problems", "Outputs that have a problem.", len(self._state.output_problems)),
             ("streams", "Open alert streams on all workers.", self._count_streams()),
             ("roster_version", "The version of the roster in use.", self._state.roster_version),
             ("silent_test_success_timestamp_seconds", "When the silent test last passed.", success_time),
@@ -161,6 +164,9 @@ class _Handlers:
             raise web.HTTPNotFound(text=f"no recent event has the ID {event_id}")
         self._submit_order(explanation)
         return web.Response(status=web.HTTPAccepted.status_code)
+
+    def _can_warn_everyone(self) -> bool:
+        return self._state.can_warn and all(item.is_ready for item in self._state.output_problems.values())
 
     def _build_receipt(self, event_id: str) -> api.OrderReceipt:
         for withheld in self._state.history.withheld.values():

@@ -36,9 +36,6 @@ class SentLog:
         self.keys[key] = None
         self.has_changed.set()
 
-    def export_keys(self) -> SentKeys:
-        return SentKeys(tuple(self.keys), self.is_restored)
-
     def restore_keys(self, sent: SentKeys) -> None:
         self.keys.update(dict.fromkeys(sent.keys))
         self.is_restored = sent.is_restored

@@ -5,24 +5,21 @@ import contextlib
 import logging
 import socket
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 
 from quakemesh.gateway.catalog_watch import CatalogWatch
 from quakemesh.gateway.conditions import Conditions
 from quakemesh.gateway.config import GatewayConfig
-from quakemesh.gateway.feed import FeedState, PublishUpdate, StatusUpdate, SubmitOrder, Update
+from quakemesh.gateway.feed import FeedState, PublishUpdate, StatusUpdate, Update
 from quakemesh.gateway.history import WithheldAlert
 from quakemesh.gateway.history_file import HistoryFile
-from quakemesh.gateway.outputs.mqtt import MqttOutput
-from quakemesh.gateway.outputs.ntfy import create_ntfy_outputs
-from quakemesh.gateway.outputs.output import Output
-from quakemesh.gateway.outputs.webhook import WebhookOutput
+from quakemesh.gateway.outputs.group import OutputGroup
+from quakemesh.gateway.outputs.status import OutputStatus
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.gateway.silent_test import SilentTester
 from quakemesh.gateway.sources import MeshSource, Source, UpstreamSource
 from quakemesh.gateway.tls import load_tls_context
 from quakemesh.gateway.worker import Worker
-from quakemesh.gateway.worker_pool import PushJob, StreamJob, WorkerPool
+from quakemesh.gateway.worker_pool import StreamJob, WorkerPool
 from quakemesh.http.listener import bind_socket
 from quakemesh.member.environment import Environment
 from quakemesh.mesh.effects import Delivery
@@ -34,7 +31,6 @@ _logger = logging.getLogger(__name__)
 
 
 _DEFAULT_ENVIRONMENT = Environment()
-_SPARE_THREAD_COUNT = 8
 
 
 async def run_gateway(config: GatewayConfig, environment: Environment = _DEFAULT_ENVIRONMENT) -> None:
@@ -88,23 +84,19 @@ async def serve_source(
             # As callbacks, so that the workers' pipes are written first and an exception stops nothing else.
             asyncio.get_running_loop().call_soon(output.publish_update, update)
 
-    def submit_order(order: SignedOrder | SignedExplanation) -> None:
-        if isinstance(order, SignedExplanation):
+    def submit_order(order: SignedOrder | SignedExplanation | OutputStatus) -> None:
+        if isinstance(order, SignedExplanation | OutputStatus):
             publish_update(order)
         else:
             source.submit_order(order)
 
     _validate_key_files(config)
-    if config.mqtt:
-        # aiomqtt connects in the default executor, where no broker may wait for another's thread.
-        executor = ThreadPoolExecutor(len(config.mqtt) + _SPARE_THREAD_COUNT)
-        asyncio.get_running_loop().set_default_executor(executor)
-    senders = _create_outputs(config, submit_order)
-    outputs: list[Output | WorkerPool | HistoryFile] = [*senders]
+    output_group = OutputGroup(config, source.history_file, publish_update)
+    outputs: list[OutputGroup | HistoryFile] = [output_group]
     if source.history_file is not None:
-        outputs.append(history_file := HistoryFile(source.history_file, state, restore_update))
-        for sender in senders:
-            sender.sent_log = history_file.sent_log
+        history_file = HistoryFile(source.history_file, state, restore_update)
+        output_group.share_sent_log(history_file.sent_log)
+        outputs.append(history_file)
     with _bind_sockets(config) as server_sockets:
         workers: Worker | WorkerPool
         if len(server_sockets) == 1:
@@ -154,18 +146,6 @@ def _validate_key_files(config: GatewayConfig) -> None:
         load_tls_context(config.tls)
     if config.push is not None:
         VapidSigner(config.push)
-
-
-def _create_outputs(config: GatewayConfig, submit_order: SubmitOrder) -> list[Output | WorkerPool]:
-    outputs: list[Output | WorkerPool] = [
-        *map(WebhookOutput, config.webhook),
-        *create_ntfy_outputs(config.ntfy),
-        *map(MqttOutput, config.mqtt),
-    ]
-    if (push := config.push) is not None:
-        shard_indexes = range(push.shard_count) if push.shard_indexes is None else push.shard_indexes
-        outputs.append(WorkerPool([PushJob(push, index) for index in shard_indexes], submit_order))
-    return outputs
 
 
 @contextlib.contextmanager

@@ -1,7 +1,7 @@
 """Runs stream workers and push senders in child processes, and replaces those that exit or stall.
 
 The parent writes length-prefixed pickles to a child's standard input: its job, then every update. The child
-writes back its stream count every second, any operator order and any key for the sent log. It exits at the
+writes back its stream count every second, any operator order and any output's status. It exits at the
 end of its input, so it never outlives the parent. No other process can write to these pipes, so the pickles
 are trusted.
 """
@@ -17,12 +17,13 @@ import struct
 import sys
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 from quakemesh.gateway.config import GatewayConfig, PushConfig
 from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, LoadUpdate, SubmitOrder, Update
-from quakemesh.gateway.push.sender import PushSender
-from quakemesh.gateway.sent_log import SentLog
+from quakemesh.gateway.outputs.status import OutputStatus
+from quakemesh.gateway.push.sender import PushSender, build_loading_status
 from quakemesh.gateway.worker import Worker
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.orders import SignedOrder
@@ -48,6 +49,7 @@ class StreamJob:
 class PushJob:
     config: PushConfig
     shard_index: int
+    shard_file: Path | None
 
 
 Job = StreamJob | PushJob
@@ -55,8 +57,6 @@ Job = StreamJob | PushJob
 
 class WorkerPool:
     def __init__(self, jobs: Sequence[Job], submit_order: SubmitOrder) -> None:
-        self.sent_log = SentLog()
-        self._has_shared_keys = False
         self._jobs = jobs
         self._submit_order = submit_order
         self._state = FeedState()
@@ -65,8 +65,6 @@ class WorkerPool:
     def publish_update(self, update: Update) -> None:
         self._state.apply_update(update)
         message = _encode_message(update)
-        if self.sent_log.is_restored and not self._has_shared_keys:
-            message, self._has_shared_keys = _encode_message(self.sent_log.export_keys()) + message, True
         for pipe in self._stream_counts:
             if not pipe.is_closing():
                 pipe.write(message)
@@ -101,6 +99,8 @@ class WorkerPool:
                 with contextlib.suppress(ProcessLookupError):
                     process.kill()
                 await process.wait()
+            if isinstance(job, PushJob):
+                self._submit_order(build_loading_status(job.shard_index))
             # A child that has not started may have stalled, or its host may be slow.
             start_timeout_s = (
                 STALL_TIMEOUT_S if has_started else min(2 * start_timeout_s, _START_TIMEOUT_S_MAX)
@@ -113,18 +113,14 @@ class WorkerPool:
     ) -> bool:
         """Once the child exits or stalls, return whether it had started. Timeouts bound its pipe."""
         assert process.stdin is not None and process.stdout is not None
-        process.stdin.write(
-            _encode_message((job, [self.sent_log.export_keys(), *self._state.build_snapshot()]))
-        )
+        process.stdin.write(_encode_message((job, self._state.build_snapshot())))
         self._stream_counts[process.stdin] = 0
         has_started, timeout_s = False, start_timeout_s
         try:
             while True:
                 message = await _wait_for_message(process.stdout, timeout_s)
-                if isinstance(message, SignedOrder | SignedExplanation):
+                if isinstance(message, SignedOrder | SignedExplanation | OutputStatus):
                     self._submit_order(message)
-                elif isinstance(message, bytes):
-                    self.sent_log.add_key(message)
                 else:
                     self._stream_counts[process.stdin] = message
                 is_ready.set()
@@ -170,10 +166,10 @@ def _create_worker(job: Job) -> Worker | PushSender:
     if isinstance(job, StreamJob):
         return Worker(job.config, socket.socket(fileno=job.socket_descriptor), _write_to_parent)
     os.nice(_PUSH_NICENESS)  # Push takes seconds of CPU, and must not slow the streams on the same core.
-    return PushSender(job.config, job.shard_index, _write_to_parent)
+    return PushSender(job.config, job.shard_index, job.shard_file, _write_to_parent)
 
 
-def _write_to_parent(message: SignedOrder | SignedExplanation | bytes | int) -> None:
+def _write_to_parent(message: SignedOrder | SignedExplanation | OutputStatus | int) -> None:
     os.write(sys.stdout.fileno(), _encode_message(message))
 
 

@@ -1,5 +1,6 @@
 """What the MQTT clients of gateways and sensors share."""
 
+import secrets
 import select
 import ssl
 from typing import Any
@@ -9,6 +10,10 @@ from paho.mqtt.client import Client
 
 
 class BaseMqttClient(aiomqtt.Client):
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        # A broker may refuse an empty client ID, but must accept up to 23 letters and digits.
+        super().__init__(*arguments, identifier=f"quakemesh{secrets.token_hex(7)}", **options)
+
     def _on_disconnect(self, *arguments: Any, **options: Any) -> None:
         """Before CONNACK, aiomqtt would ignore the loss of the connection, and wait for its timeout."""
         super()._on_disconnect(*arguments, **options)

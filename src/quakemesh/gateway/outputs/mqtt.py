@@ -179,6 +179,7 @@ class MqttOutput(Output):
         try:
             while True:
                 is_online = self._state.can_warn and not self._state.status.is_shadow_mode
+                is_online &= "position" not in self._problems
                 status = "online" if is_online else "offline"
                 if self._is_reported_offline.is_set():
                     self._is_reported_offline.clear()

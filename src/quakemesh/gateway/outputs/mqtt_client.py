@@ -25,10 +25,14 @@ class MqttClient(BaseMqttClient):
     handle_message: Callable[[str, bytes, bool], None]
     """Takes the topic, the payload, and whether the broker had retained the message."""
     _refusal: ReasonCode | None = None
+    _qos_max = 1
 
     async def publish_payload(self, topic: str, payload: str, qos: int = 0, **options: Any) -> None:
-        await self.publish(topic, payload, qos, **options)
+        """Where the broker allows only QoS 0, a probe shows that it has read a message of QoS 1."""
+        await self.publish(topic, payload, min(qos, self._qos_max), **options)
         _raise_lost_cancellation()
+        if qos > self._qos_max:
+            await self.probe_broker(topic + "/probe")
         if qos and (refusal := self._refusal) is not None:
             self._refusal = None
             error_type = (
@@ -54,6 +58,17 @@ class MqttClient(BaseMqttClient):
     def close(self) -> None:
         """aiomqtt leaves the socket open if the broker does not acknowledge the connection in time."""
         self._client._sock_close()
+
+    def _on_connect(
+        self,
+        client: Client,
+        userdata: Any,
+        flags: Any,
+        reason_code: ReasonCode,
+        properties: Properties | None = None,
+    ) -> None:
+        self._qos_max = getattr(properties, "MaximumQoS", 1)
+        super()._on_connect(client, userdata, flags, reason_code, properties)
 
     def _on_message(self, client: Client, userdata: Any, message: MQTTMessage) -> None:
         self.handle_message(message.topic, bytes(message.payload), message.retain)

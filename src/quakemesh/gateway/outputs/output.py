@@ -16,12 +16,13 @@ import aiohttp
 from cachetools import FIFOCache
 
 from quakemesh.gateway.api import REPLAY_DURATION_S
-from quakemesh.gateway.config import OutputConfig
+from quakemesh.gateway.config import MqttConfig, NtfyConfig, OutputConfig
 from quakemesh.gateway.connector import create_connector
-from quakemesh.gateway.feed import FeedState, Update
+from quakemesh.gateway.feed import FeedState, StatusUpdate, Update
 from quakemesh.gateway.frames import build_delivery_record
 from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery, RestoredDelivery
 from quakemesh.gateway.notices import Notice, OperatorNotice, build_explanation_notice, build_operator_notice
+from quakemesh.gateway.outputs.status import OutputStatus, ReportStatus, check_position
 from quakemesh.gateway.sent_log import SentLog, compute_sent_key
 from quakemesh.member.alarm import Alarm, AlarmAction
 from quakemesh.mesh.effects import Delivery
@@ -80,6 +81,13 @@ class Output(ABC):
         self, name: str, config: OutputConfig, *, sends_versions: bool, alarm: Alarm | None = None
     ) -> None:
         self.sent_log = SentLog()
+        self.label = ""
+        """Names the output in public: its table and number."""
+        self.report_status: ReportStatus = lambda _status: None
+        self._problems: dict[str, str] = {}
+        self._config_position = (
+            (config.latitude, config.longitude) if isinstance(config, NtfyConfig | MqttConfig) else None
+        )
         self._name = name
         self._destination = name
         """Identifies the receiver in `sent_log`."""
@@ -108,6 +116,8 @@ class Output(ABC):
             self._queue_explanation(update)
         elif isinstance(update, OperatorNotice) and self._notifies_operator:
             self._queue_notice(build_operator_notice(update))
+        elif isinstance(update, StatusUpdate) and self._config_position and update.coverage:
+            self._set_problem("position", check_position(update.coverage, *self._config_position))
         self._release_versions()
 
     async def run(self) -> None:
@@ -130,6 +140,12 @@ class Output(ABC):
             await wait_for_event(self._has_new_message, self._retry_delay_s)
             self._has_new_message.clear()
             self._retry_delay_s = min(2 * self._retry_delay_s, _RETRY_DELAY_S_MAX)
+
+    def _set_problem(self, kind: str, problem: str | None) -> None:
+        if self._problems.get(kind) != problem:
+            self._problems.pop(kind, None)
+            self._problems.update({} if problem is None else {kind: problem})
+            self.report_status(OutputStatus(self.label, "; ".join(self._problems.values()) or None))
 
     def _queue_action(self, cause: Delivery, action: AlarmAction) -> None:
         if action == "cancel":

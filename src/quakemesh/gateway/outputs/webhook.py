@@ -89,10 +89,12 @@ class WebhookOutput(HttpOutput):
         """The interval grows with the open requests for `key`, so that few queue at a slow server."""
         start_time = max((request.start_time for request in self._requests.values()), default=-math.inf)
         is_repeat = any(request.message is self._queue[key] for request in self._requests.values())
+        is_live = is_urgent(self._queue[key], now)
+        if self._config.is_concurrent and is_live and not is_repeat:
+            return 0.0
         may_overtake = (self._is_concurrent and not is_repeat) or not (
             self._count_requests(key) and self._may_be_overloaded()
         )
-        is_live = is_urgent(self._queue[key], now)
         if self._has_timed_out and (is_repeat or not is_live):
             interval_s = SLOW_REQUEST_TIMEOUT_S
         else:

@@ -1,5 +1,6 @@
 """Message encryption (RFC 8291), split so that the key agreement can precede the message."""
 
+import hmac
 import secrets
 import struct
 
@@ -8,42 +9,42 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from jwt.utils import base64url_decode
-from msgspec import Struct
 
 _AUTH_SECRET_BYTES = 16
 _SALT_BYTES = 16
-_RECORD_BYTES = 4096
+_SECRET_BYTES = 32
+_POINT_BYTES = 65
+_RECORD_HEADER = struct.pack("!IB", 4096, _POINT_BYTES)
+"""The record size and the length of the key ID."""
 _LAST_RECORD_DELIMITER = b"\x02"
 
 
-class MessageKey(Struct, frozen=True, gc=False):
-    """Encrypts one message only: a second would reuse the nonce."""
+def derive_agreement(p256dh: str, auth: str) -> bytes:
+    """Return the input keying material, followed by the public key of a new sender key pair.
 
-    header: bytes
-    key: bytes
-    nonce: bytes
-
-    def encrypt_payload(self, payload: bytes) -> bytes:
-        return self.header + AESGCM(self.key).encrypt(self.nonce, payload + _LAST_RECORD_DELIMITER, None)
-
-
-def derive_message_key(p256dh: str, auth: str) -> MessageKey:
-    """The arguments are a subscription's keys in base64url. Raises ValueError if one is invalid."""
+    The arguments are a subscription's keys in base64url. Raises ValueError if one is invalid.
+    """
     auth_secret, receiver_point = base64url_decode(auth), base64url_decode(p256dh)
     if len(auth_secret) != _AUTH_SECRET_BYTES:
         raise ValueError(f"auth: expected {_AUTH_SECRET_BYTES} bytes")
     receiver_key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), receiver_point)
     sender_key = ec.generate_private_key(ec.SECP256R1())
-    sender_point, salt = encode_public_key(sender_key), secrets.token_bytes(_SALT_BYTES)
-    key_info = b"WebPush: info\0" + receiver_point + sender_point
-    secret = HKDF(hashes.SHA256(), 32, auth_secret, key_info).derive(
-        sender_key.exchange(ec.ECDH(), receiver_key)
+    sender_point = encode_public_key(sender_key)
+    hkdf = HKDF(
+        hashes.SHA256(), _SECRET_BYTES, auth_secret, b"WebPush: info\0" + receiver_point + sender_point
     )
-    return MessageKey(
-        salt + struct.pack("!IB", _RECORD_BYTES, len(sender_point)) + sender_point,
-        HKDF(hashes.SHA256(), 16, salt, b"Content-Encoding: aes128gcm\0").derive(secret),
-        HKDF(hashes.SHA256(), 12, salt, b"Content-Encoding: nonce\0").derive(secret),
-    )
+    return hkdf.derive(sender_key.exchange(ec.ECDH(), receiver_key)) + sender_point
+
+
+def encrypt_payload(agreement: bytes, payload: bytes) -> bytes:
+    """Each call draws a new salt, and so a new key and nonce even if `agreement` has been used before."""
+    salt = secrets.token_bytes(_SALT_BYTES)
+    # HKDF as in section 3.4, with one extraction for both values.
+    pseudorandom_key = hmac.digest(salt, agreement[:_SECRET_BYTES], "sha256")
+    key = hmac.digest(pseudorandom_key, b"Content-Encoding: aes128gcm\0\1", "sha256")[:16]
+    nonce = hmac.digest(pseudorandom_key, b"Content-Encoding: nonce\0\1", "sha256")[:12]
+    ciphertext = AESGCM(key).encrypt(nonce, payload + _LAST_RECORD_DELIMITER, None)
+    return b"".join((salt, _RECORD_HEADER, agreement[_SECRET_BYTES:], ciphertext))
 
 
 def encode_public_key(key: ec.EllipticCurvePrivateKey) -> bytes:

@@ -2,7 +2,7 @@
 
 import hashlib
 import secrets
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum, auto
 
 import msgspec
@@ -10,6 +10,7 @@ import msgspec
 from quakemesh.gateway.frames import build_compact_record
 from quakemesh.gateway.notices import Notice
 from quakemesh.gateway.outputs.output import Message
+from quakemesh.gateway.push.recipients import Progress
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.gateway.texts import Wording, describe_alert, load_locales
 from quakemesh.seismology.ground_motion import predict_shaking
@@ -36,6 +37,7 @@ class Notification:
     """By language."""
     topic: str | None = None
     """The push service replaces an undelivered message that has the same one."""
+    progress: Progress = field(default_factory=lambda: Progress(""))
 
     def build_headers(self, signer: VapidSigner, origin: str, ttl_s: int) -> dict[str, str]:
         return {

@@ -1,37 +1,53 @@
-"""A subscription, with all that can be prepared before there is a message for it."""
+"""A subscription with its prepared key agreement, and the record of who has been sent a message."""
 
-import sys
 from collections.abc import Mapping
 
-from quakemesh.gateway.config import PushConfig
-from quakemesh.gateway.push.encryption import MessageKey, derive_message_key
-from quakemesh.gateway.push.subscriptions import PushSubscription, find_push_service
-from quakemesh.gateway.texts import validate_language
+import msgspec
 
-_PREPARED_KEY_COUNT = 2  # For an alarm, and for its cancellation or the next alarm.
+from quakemesh.gateway.push.encryption import derive_agreement, encrypt_payload
+from quakemesh.gateway.push.subscriptions import PushSubscription
 
 
-class Recipient:
-    __slots__ = ("_keys", "origin", "subscription")
+class Recipient(msgspec.Struct, gc=False, array_like=True):
+    """Its methods raise ValueError if the subscription's keys are invalid."""
 
-    def __init__(self, config: PushConfig, subscription: PushSubscription) -> None:
-        """Raises ValueError if `subscription` is invalid."""
-        validate_language(subscription.language)
-        self.subscription = subscription
-        self.origin = sys.intern(find_push_service(config, subscription.endpoint))
-        self._keys = [self._derive_key()]
+    subscription: PushSubscription
+    index: int = 0
+    """Unique within the shard, and stable across restarts."""
+    agreement: bytes = b""
+    has_unused_agreement: bool = False
+    """A used one is replaced when the sender is idle. No message waits for that."""
 
-    @property
-    def needs_key(self) -> bool:
-        return len(self._keys) < _PREPARED_KEY_COUNT
-
-    def prepare_key(self) -> None:
-        self._keys.append(self._derive_key())
+    def renew_agreement(self) -> None:
+        self.agreement = derive_agreement(self.subscription.p256dh, self.subscription.auth)
+        self.has_unused_agreement = True
 
     def encrypt_payload(self, payloads: Mapping[str, bytes]) -> bytes:
         """`payloads` has one for each language."""
-        key = self._keys.pop() if self._keys else self._derive_key()
-        return key.encrypt_payload(payloads[self.subscription.language])
+        if not self.agreement:
+            self.renew_agreement()
+        self.has_unused_agreement = False
+        return encrypt_payload(self.agreement, payloads[self.subscription.language])
 
-    def _derive_key(self) -> MessageKey:
-        return derive_message_key(self.subscription.p256dh, self.subscription.auth)
+
+class Progress(msgspec.Struct, array_like=True):
+    """The indexes of the recipients whose push service has accepted a message, or refused it for good."""
+
+    message_id: str
+    bitmap: bytearray = msgspec.field(default_factory=bytearray)
+    is_stored: bool = True
+
+    def has_index(self, index: int) -> bool:
+        return index >> 3 < len(self.bitmap) and bool(self.bitmap[index >> 3] & 1 << (index & 7))
+
+    def add_index(self, index: int) -> None:
+        if (missing_count := (index >> 3) + 1 - len(self.bitmap)) > 0:
+            self.bitmap += bytes(missing_count)
+        self.bitmap[index >> 3] |= 1 << (index & 7)
+        self.is_stored = False
+
+    def retain_indexes(self, other: "Progress") -> None:
+        mask = int.from_bytes(other.bitmap, "little")
+        bitmap = (int.from_bytes(self.bitmap, "little") & mask).to_bytes(len(self.bitmap), "little")
+        self.is_stored &= bitmap == self.bitmap
+        self.bitmap[:] = bitmap

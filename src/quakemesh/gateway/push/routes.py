@@ -25,10 +25,16 @@ from quakemesh.gateway.outputs.output import describe_error
 from quakemesh.gateway.push.connection import REQUEST_TIMEOUT_S
 from quakemesh.gateway.push.notifications import build_quiet_notification
 from quakemesh.gateway.push.recipients import Recipient
+from quakemesh.gateway.push.refusals import RefusalMonitor
 from quakemesh.gateway.push.service import TEMPORARY_PUSH_STATUSES
-from quakemesh.gateway.push.subscriptions import Endpoint, PushSubscription, SubscriptionStore
+from quakemesh.gateway.push.subscriptions import (
+    Endpoint,
+    PushSubscription,
+    SubscriptionStore,
+    find_push_service,
+)
 from quakemesh.gateway.push.vapid import VapidSigner
-from quakemesh.gateway.texts import Wording, load_locales
+from quakemesh.gateway.texts import Wording, load_locales, validate_language
 
 _logger = logging.getLogger(__name__)
 
@@ -47,8 +53,8 @@ class _Removal(msgspec.Struct):
     endpoint: Endpoint
 
 
-def add_push_routes(application: web.Application, config: PushConfig) -> None:
-    handler = _Registrar(config).change_subscription
+def add_push_routes(application: web.Application, config: PushConfig, refusals: RefusalMonitor) -> None:
+    handler = _Registrar(config, refusals).change_subscription
     application.add_routes([web.put(PUSH_PATH, handler), web.delete(PUSH_PATH, handler)])
 
 
@@ -69,8 +75,9 @@ def _get_client_network(request: web.Request) -> str:
 
 
 class _Registrar:
-    def __init__(self, config: PushConfig) -> None:
+    def __init__(self, config: PushConfig, refusals: RefusalMonitor) -> None:
         self._config = config
+        self._refusals = refusals
         self._store = SubscriptionStore(config)
         self._signer = VapidSigner(config)
         self._request_counters: TTLCache[str, Iterator[int]] = TTLCache(_ADDRESS_COUNT_MAX, _RATE_WINDOW_S)
@@ -111,12 +118,19 @@ class _Registrar:
         is_confirmed = has_ticket or has_bulk_ticket
         # Many phones can share an address, and each registers again whenever it loads the page.
         self._count_request(offered_ticket if is_confirmed else _get_client_address(request))
-        recipient, area = Recipient(self._config, subscription), Area.from_position(*subscription.area)
+        validate_language(subscription.language)
+        origin, area = (
+            find_push_service(self._config, subscription.endpoint),
+            Area.from_position(*subscription.area),
+        )
+        (recipient := Recipient(subscription)).renew_agreement()
         if not is_confirmed:
-            await self._send_confirmation(recipient)
+            await self._send_confirmation(recipient, origin)
         is_bulk = not has_ticket and not self._take_quota(_get_client_network(request))
+        # A withdrawn code must not keep a page from registering again.
+        code = subscription.priority_code if subscription.priority_code in self._config.priority_codes else ""
         await self._store.save_subscription(
-            msgspec.structs.replace(subscription, area=area.center, is_bulk=is_bulk)
+            msgspec.structs.replace(subscription, area=area.center, is_bulk=is_bulk, priority_code=code)
         )
         return tickets[is_bulk]
 
@@ -125,15 +139,16 @@ class _Registrar:
             next(self._quota_counters.setdefault(network, itertools.count())) < DAILY_SUBSCRIPTION_COUNT_MAX
         )
 
-    async def _send_confirmation(self, recipient: Recipient) -> None:
+    async def _send_confirmation(self, recipient: Recipient, origin: str) -> None:
         async with aiohttp.request(
             "POST",
             URL(recipient.subscription.endpoint, encoded=True),
             data=recipient.encrypt_payload(self._confirmation.payloads),
-            headers=self._confirmation.build_headers(self._signer, recipient.origin, _CONFIRMATION_TTL_S),
+            headers=self._confirmation.build_headers(self._signer, origin, _CONFIRMATION_TTL_S),
             timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_S),
             allow_redirects=False,
         ) as response:
+            self._refusals.record_response(origin, response.status)
             if response.status in TEMPORARY_PUSH_STATUSES:
                 response.raise_for_status()
             if response.status >= HTTPStatus.MULTIPLE_CHOICES:

@@ -16,6 +16,8 @@ from quakemesh.gateway.outputs.output import TEMPORARY_STATUSES
 from quakemesh.gateway.push.connection import KEEPALIVE_INTERVAL_S, STREAM_COUNT, Connection
 from quakemesh.gateway.push.notifications import Notification
 from quakemesh.gateway.push.recipients import Recipient
+from quakemesh.gateway.push.refusals import RefusalMonitor
+from quakemesh.gateway.push.subscriptions import Tier
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.waiting import wait_for_event
 
@@ -32,14 +34,12 @@ class _Job(NamedTuple):
     """The first five fields order the queue. `sequence` is unique."""
 
     rank: int
-    is_bulk: bool
+    tier: Tier
     failure_count: int
     s_arrival_time: float
     sequence: int
     notification: Notification
     recipients: Iterator[Recipient]
-    on_answer: Callable[[], None] | None
-    """Called once for each recipient whose message the service has accepted, or refused for good."""
 
 
 _Connection = Connection[tuple[_Job, Recipient]]
@@ -47,7 +47,12 @@ _Connection = Connection[tuple[_Job, Recipient]]
 
 class PushService:
     def __init__(
-        self, origin: str, signer: VapidSigner, get_time: Callable[[], float], tasks: asyncio.TaskGroup
+        self,
+        origin: str,
+        signer: VapidSigner,
+        get_time: Callable[[], float],
+        tasks: asyncio.TaskGroup,
+        refusals: RefusalMonitor,
     ) -> None:
         self.outcome_counts: Counter[int | str] = Counter()
         self.gone_endpoints: set[str] = set()
@@ -58,6 +63,7 @@ class PushService:
         self._signer = signer
         self._get_time = get_time
         self._tasks = tasks
+        self._refusals = refusals
         self._connection_tasks: list[asyncio.Task[None]] = []
         self._jobs: list[_Job] = []
         self._sequence = itertools.count()
@@ -72,21 +78,12 @@ class PushService:
             self._connection_tasks.pop().cancel()
 
     def queue_notification(
-        self,
-        notification: Notification,
-        recipients: Iterable[Recipient],
-        is_bulk: bool,
-        failure_count: int = 0,
-        on_answer: Callable[[], None] | None = None,
+        self, notification: Notification, recipients: Iterable[Recipient], tier: Tier, failure_count: int = 0
     ) -> None:
-        priority = (
-            notification.rank,
-            is_bulk,
-            failure_count,
-            notification.s_arrival_time,
-            next(self._sequence),
-        )
-        heapq.heappush(self._jobs, _Job(*priority, notification, iter(recipients), on_answer))
+        """Skips the recipients that `notification.progress` has."""
+        priority = (notification.rank, tier, failure_count, notification.s_arrival_time, next(self._sequence))
+        pending = (item for item in recipients if not notification.progress.has_index(item.index))
+        heapq.heappush(self._jobs, _Job(*priority, notification, pending))
         self._has_jobs.set()
 
     async def _run_connection(self) -> None:
@@ -131,7 +128,11 @@ class PushService:
         headers = job.notification.build_headers(self._signer, self._origin, ttl_s)
         header_lines = [f"{name}: {value}".encode() for name, value in headers.items()]
         for recipient in job.recipients:
-            body = recipient.encrypt_payload(job.notification.payloads)
+            try:
+                body = recipient.encrypt_payload(job.notification.payloads)
+            except ValueError:
+                self.outcome_counts["invalid keys"] += 1
+                continue
             connection.add_request(recipient.subscription.endpoint, header_lines, body, (job, recipient))
             if not connection.has_free_stream:
                 return
@@ -145,9 +146,10 @@ class PushService:
             backoff_s = min(_RETRY_DELAY_S_MIN * 2**job.failure_count, _RETRY_DELAY_S_MAX)
             delay_s = retry_after_s + backoff_s * random.uniform(0.5, 1.0)
             if self._get_time() + delay_s < job.notification.deadline:
-                retry = (job.notification, [recipient], job.is_bulk, job.failure_count + 1, job.on_answer)
+                retry = (job.notification, [recipient], job.tier, job.failure_count + 1)
                 asyncio.get_running_loop().call_later(delay_s, self.queue_notification, *retry)
             else:
                 self.outcome_counts["expired or cancelled"] += 1
-        elif job.on_answer is not None:
-            job.on_answer()
+        else:
+            job.notification.progress.add_index(recipient.index)
+            self._refusals.record_response(self._origin, status)

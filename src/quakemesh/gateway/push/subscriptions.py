@@ -1,5 +1,6 @@
 """Push subscriptions, and their durable store in the catalog."""
 
+import enum
 import functools
 import hashlib
 import re
@@ -30,15 +31,35 @@ class PushSubscription(msgspec.Struct, frozen=True, gc=False, omit_defaults=True
     language: str
     is_bulk: bool = False
     """Whether its network had exceeded its daily quota when it was registered. It is then served last."""
+    priority_code: str = ""
+    """One of `PushConfig.priority_codes`, when it was registered."""
+
+
+class Tier(enum.IntEnum):
+    """The lowest gets each message first."""
+
+    PRIORITY = enum.auto()
+    DEFAULT = enum.auto()
+    BULK = enum.auto()
+
+
+def get_tier(config: PushConfig, subscription: PushSubscription) -> Tier:
+    if subscription.priority_code in config.priority_codes:
+        return Tier.PRIORITY
+    return Tier.BULK if subscription.is_bulk else Tier.DEFAULT
 
 
 def compute_subscription_id(endpoint: str) -> str:
     return hashlib.sha256(endpoint.encode()).hexdigest()[:_ID_DIGIT_COUNT]
 
 
-@functools.cache
-def _compile_service_pattern(service_origin: str) -> re.Pattern[str]:
-    return re.compile(re.escape(service_origin.lower().rstrip("/")).replace(r"\*", "[a-z0-9-]+"))
+@functools.lru_cache(256)
+def find_service_origin(service_origins: tuple[str, ...], origin: str) -> str | None:
+    """Return the first of `service_origins` that matches `origin`."""
+    for item in service_origins:
+        if re.fullmatch(re.escape(item.lower().rstrip("/")).replace(r"\*", "[a-z0-9-]+"), origin):
+            return item
+    return None
 
 
 def find_push_service(config: PushConfig, endpoint: str) -> str:
@@ -47,7 +68,7 @@ def find_push_service(config: PushConfig, endpoint: str) -> str:
     Anyone can register an endpoint, so without this check a gateway would post to any address on request.
     """
     match = _ORIGIN_PATTERN.match(endpoint)
-    if match and any(_compile_service_pattern(item).fullmatch(match[0]) for item in config.service_origins):
+    if match and find_service_origin(config.service_origins, match[0]):
         return match[0]
     raise ValueError("endpoint: not at a known push service")
 
@@ -67,15 +88,14 @@ class SubscriptionStore:
     async def delete_subscription(self, endpoint: str) -> None:
         await self._send_request("DELETE", f"/{compute_subscription_id(endpoint)}")
 
-    async def read_shard(self, shard_index: int, shard_count: int) -> AsyncIterator[str]:
-        """Yield the JSON of each subscription in one of `shard_count` equal ranges of IDs."""
+    async def read_pages(self, shard_index: int, shard_count: int) -> AsyncIterator[list[str]]:
+        """Yield the JSON of the subscriptions in one of `shard_count` equal ranges of IDs."""
         start, end = (16**_ID_DIGIT_COUNT * index // shard_count for index in (shard_index, shard_index + 1))
         query = f"?after={start - 1:0{_ID_DIGIT_COUNT}x}" if start else ""
         while rows := msgspec.json.decode(await self._send_request("GET", query), type=list[tuple[str, str]]):
-            for subscription_id, data in rows:
-                if int(subscription_id, 16) >= end:
-                    return
-                yield data
+            yield [data for subscription_id, data in rows if int(subscription_id, 16) < end]
+            if int(rows[-1][0], 16) >= end:
+                return
             query = f"?after={rows[-1][0]}"
 
     async def _send_request(self, method: str, suffix: str, body: bytes | None = None) -> bytes:

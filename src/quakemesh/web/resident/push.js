@@ -21,10 +21,11 @@ async function loadPreferences() {
 }
 
 async function registerSubscription(registration, preferences) {
-  const { applicationServerKey, area, language, ticket = "" } = preferences;
+  const { applicationServerKey, area, language, ticket = "", priorityCode } = preferences;
   const subscription = await registration.pushManager.subscribe({ userVisibleOnly: true, applicationServerKey });
   const { endpoint, keys } = subscription.toJSON();
-  const response = await sendSubscription("PUT", { endpoint, ...keys, area, language }, { [TICKET_HEADER]: ticket });
+  const body = { endpoint, ...keys, area, language, priority_code: priorityCode };
+  const response = await sendSubscription("PUT", body, { [TICKET_HEADER]: ticket });
   const saved = JSON.stringify({ ...preferences, ticket: response.headers.get(TICKET_HEADER) });
   await (await caches.open(CACHE_NAME)).put(PREFERENCES_KEY, new Response(saved));
   for (const notification of await registration.getNotifications({ tag: FAILURE_TAG })) notification.close();
@@ -32,6 +33,7 @@ async function registerSubscription(registration, preferences) {
 
 export async function subscribeToPush(applicationServerKey, position, language) {
   const preferences = { ...(await loadPreferences()), applicationServerKey, area: roundToArea(position), language };
+  preferences.priorityCode = new URLSearchParams(location.search).get("code") ?? preferences.priorityCode;
   await registerSubscription(await navigator.serviceWorker.ready, preferences);
 }
 

@@ -1,0 +1,260 @@
+"""One shard's recipients: loaded from the sender's own file, then kept equal to the catalog's."""
+
+import asyncio
+import itertools
+import logging
+import math
+import sqlite3
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable, Iterable
+from pathlib import Path
+
+import aiohttp
+import msgspec
+
+from quakemesh.gateway.config import PushConfig
+from quakemesh.gateway.outputs.output import describe_error
+from quakemesh.gateway.push.recipients import Progress, Recipient
+from quakemesh.gateway.push.shard_file import ShardFile
+from quakemesh.gateway.push.subscriptions import (
+    PushSubscription,
+    SubscriptionStore,
+    Tier,
+    find_push_service,
+    get_tier,
+)
+from quakemesh.gateway.texts import validate_language
+
+_logger = logging.getLogger(__name__)
+
+PAGE_SIZE = 1024
+READ_TIMEOUT_S = 5.0
+
+_WRITE_INTERVAL_S = 0.5
+_WRITE_RETRY_DELAY_S = 30.0
+_TRANSACTION_PAGE_COUNT_MAX = 8
+_MESSAGE_COUNT_MAX = 256
+_FILE_ERRORS = (OSError, sqlite3.Error, msgspec.DecodeError)
+_decode_subscription = msgspec.json.Decoder(PushSubscription).decode
+
+
+GroupKey = tuple[tuple[float, float], str, Tier]
+"""The area, the origin of the push service, and the tier."""
+
+Groups = dict[GroupKey, dict[int, Recipient]]
+"""The inner keys are the recipients' indexes."""
+
+
+class _Header(msgspec.Struct):
+    page_count: int = 0
+    shard_count: int = 0
+    """That of the configuration under which the file last had the whole shard, or 0."""
+
+
+class Shard:
+    """Calls `on_added` with each page of recipients as it arrives, so that no alarm waits for the rest."""
+
+    def __init__(
+        self, config: PushConfig, shard_index: int, path: Path | None, on_added: Callable[[Groups], None]
+    ) -> None:
+        self.groups: Groups = defaultdict(dict)
+        self.is_complete = False
+        """Whether the whole shard has been loaded, from either source."""
+        self.catalog_error: str | None = None
+        self.file_error: str | None = None
+        self._config = config
+        self._shard_index = shard_index
+        self._file = None if path is None else ShardFile(path)
+        self._on_added = on_added
+        self._store = SubscriptionStore(config)
+        self._slots: list[Recipient | None] = []
+        """By index."""
+        self._recipients: dict[str, Recipient] = {}
+        """By endpoint."""
+        self._free_indexes: list[int] = []
+        """Only those that were free at the start, since no request for their former owner can be open."""
+        self._progress: dict[str, Progress] = {}
+        self._changed_pages: set[int] = set()
+        self._stored_header = _Header()
+        self._must_replace_file = False
+
+    @property
+    def recipient_count(self) -> int:
+        return len(self._recipients)
+
+    def get_progress(self, key: str, message_id: str) -> Progress:
+        """A new `message_id` under the same `key` starts with no recipient."""
+        if (progress := self._progress.get(key)) is None or progress.message_id != message_id:
+            progress = self._progress[key] = Progress(message_id)
+            if len(self._progress) > _MESSAGE_COUNT_MAX:
+                del self._progress[next(iter(self._progress))]
+        return progress
+
+    def has_all_agreements(self) -> bool:
+        return all(recipient.agreement for recipient in self._recipients.values())
+
+    async def load_file(self) -> None:
+        if self._file is None:
+            return
+        try:
+            await self._read_file(self._file)
+        except _FILE_ERRORS as error:
+            _logger.warning("cannot read %s: %s", self._file.path, describe_error(error))
+            self._must_replace_file = True
+        self._free_indexes = [index for index, recipient in enumerate(self._slots) if recipient is None]
+        # The next owner of a free index has been sent nothing.
+        loaded = Progress("")
+        for recipient in self._recipients.values():
+            loaded.add_index(recipient.index)
+        for progress in self._progress.values():
+            progress.retain_indexes(loaded)
+
+    async def synchronize(self, gone_endpoints: Iterable[set[str]]) -> None:
+        """Delete `gone_endpoints` from the catalog, and apply its changes. Sets `catalog_error`."""
+        is_listed = bytearray(len(self._slots))
+        try:
+            for endpoints in gone_endpoints:
+                while endpoints:
+                    await self._store.delete_subscription(endpoints.pop())
+            async for rows in self._store.read_pages(self._shard_index, self._config.shard_count):
+                for index in self._merge_rows(rows):
+                    is_listed += bytes(max(0, index + 1 - len(is_listed)))
+                    is_listed[index] = True
+        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+            self.catalog_error = describe_error(error)
+            _logger.warning("cannot refresh the push subscriptions: %s", self.catalog_error)
+            return
+        for recipient, is_kept in zip(self._slots, is_listed, strict=False):
+            if recipient is not None and not is_kept:
+                self._remove_recipient(recipient)
+        self.catalog_error, self.is_complete = None, True
+
+    async def renew_agreements(self, wait_until_idle: Callable[[], Awaitable[None]]) -> None:
+        """Give every recipient an unused key agreement, each of which takes about 0.2 ms."""
+        for recipient in self._slots:
+            if recipient is not None and not recipient.has_unused_agreement:
+                await wait_until_idle()
+                try:
+                    recipient.renew_agreement()
+                except ValueError as error:
+                    _logger.warning("push shard %d ignores a subscription: %s", self._shard_index, error)
+                    recipient.has_unused_agreement = True  # It is not tried again.
+                self._changed_pages.add(recipient.index // PAGE_SIZE)
+
+    async def save_changes(self) -> None:
+        """Write until cancelled. Sets `file_error`."""
+        while self._file is not None:
+            await asyncio.sleep(_WRITE_INTERVAL_S if self.file_error is None else _WRITE_RETRY_DELAY_S)
+            try:
+                await self._write_file(self._file)
+                self.file_error = None
+            except _FILE_ERRORS as error:
+                self.file_error = describe_error(error)
+                _logger.warning("cannot write %s: %s", self._file.path, self.file_error)
+                # A full or locked disk leaves the file valid, and an outdated copy is better than none.
+                self._must_replace_file |= not isinstance(error, OSError | sqlite3.OperationalError)
+
+    async def _read_file(self, file: ShardFile) -> None:
+        async with asyncio.timeout(READ_TIMEOUT_S):
+            header = self._stored_header = await file.read_value("header", _Header) or _Header()
+            self._progress.update(await file.read_value("progress", dict[str, Progress]) or {})
+        is_complete = header.shard_count == self._config.shard_count
+        for page_index in range(header.page_count):
+            async with asyncio.timeout(READ_TIMEOUT_S):
+                recipients = await file.read_value(f"page {page_index}", list[Recipient])
+            is_complete &= recipients is not None
+            self._add_recipients(recipients or [])
+        self.is_complete = is_complete
+
+    async def _write_file(self, file: ShardFile) -> None:
+        if self._must_replace_file:
+            await file.delete_file()
+            self._must_replace_file, self._stored_header = False, _Header()
+            self._changed_pages.update(range(self._count_pages()))
+        while True:
+            pages = list(itertools.islice(self._changed_pages, _TRANSACTION_PAGE_COUNT_MAX))
+            self._changed_pages.difference_update(pages)
+            is_complete = self.is_complete and not self._changed_pages
+            shard_count = self._config.shard_count if is_complete else self._stored_header.shard_count
+            header = _Header(self._count_pages(), shard_count)
+            changed_progress = [item for item in self._progress.values() if not item.is_stored]
+            if not (pages or changed_progress or header != self._stored_header):
+                return
+            values: dict[str, object] = {"header": header}
+            for index in pages:
+                slots = self._slots[index * PAGE_SIZE : (index + 1) * PAGE_SIZE]
+                values[f"page {index}"] = [recipient for recipient in slots if recipient is not None]
+            for progress in changed_progress:
+                progress.is_stored, values["progress"] = True, self._progress
+            try:
+                await file.write_values(values)
+            except _FILE_ERRORS:
+                self._changed_pages.update(pages)
+                for progress in changed_progress:
+                    progress.is_stored = False
+                raise
+            self._stored_header = header
+            if not self._changed_pages:
+                return
+
+    def _count_pages(self) -> int:
+        return math.ceil(len(self._slots) / PAGE_SIZE)
+
+    def _merge_rows(self, rows: list[str]) -> list[int]:
+        """Add the new and changed subscriptions, and return the indexes of all valid ones."""
+        indexes, added, error_counts = [], [], Counter[str]()
+        for row in rows:
+            try:
+                subscription = _decode_subscription(row)
+                known = self._recipients.get(subscription.endpoint)
+                if known is None or known.subscription != subscription:
+                    self._compute_group_key(subscription)
+                    added.append(known := self._create_recipient(subscription, known))
+                indexes.append(known.index)
+            except (msgspec.DecodeError, ValueError) as error:
+                error_counts[str(error)] += 1
+        if error_counts:
+            _logger.warning("push shard %d ignores subscriptions: %s", self._shard_index, dict(error_counts))
+        self._changed_pages.update(recipient.index // PAGE_SIZE for recipient in added)
+        self._add_recipients(added)
+        return indexes
+
+    def _create_recipient(self, subscription: PushSubscription, previous: Recipient | None) -> Recipient:
+        if previous is not None:
+            self._remove_recipient(previous)
+            return Recipient(subscription, previous.index)
+        if self._free_indexes:
+            index = self._free_indexes.pop()
+        else:
+            index = len(self._slots)
+            self._slots.append(None)
+        return Recipient(subscription, index)
+
+    def _add_recipients(self, recipients: list[Recipient]) -> None:
+        added: Groups = defaultdict(dict)
+        for recipient in recipients:
+            self._slots += [None] * (recipient.index + 1 - len(self._slots))
+            try:
+                key = self._compute_group_key(recipient.subscription)
+            except ValueError:
+                continue  # The configuration has changed since the file was written.
+            if self._recipients.setdefault(recipient.subscription.endpoint, recipient) is recipient:
+                self._slots[recipient.index] = added[key][recipient.index] = recipient
+        for key, group in added.items():
+            self.groups[key].update(group)
+        if added:
+            self._on_added(added)
+
+    def _remove_recipient(self, recipient: Recipient) -> None:
+        key = self._compute_group_key(recipient.subscription)
+        del self._recipients[recipient.subscription.endpoint], self.groups[key][recipient.index]
+        if not self.groups[key]:
+            del self.groups[key]
+        self._slots[recipient.index] = None
+        self._changed_pages.add(recipient.index // PAGE_SIZE)
+
+    def _compute_group_key(self, subscription: PushSubscription) -> GroupKey:
+        """Raises ValueError if the configuration does not allow `subscription`."""
+        validate_language(subscription.language)
+        origin = find_push_service(self._config, subscription.endpoint)
+        return subscription.area, origin, get_tier(self._config, subscription)
