@@ -4,7 +4,7 @@ It runs a pilot of real processes with the release's own code and test harness. 
 
     PYTHONPATH=. ./run python PATH/TO/record_files.py OUTPUT.tar.xz
 
-This version is for release 0.2.0. The commit that added an earlier archive has the version that made it.
+This version is for 0.2.0 and 07bd3b8. The commit that added an earlier archive has the version that made it.
 The keys in the archive belong to that pilot alone.
 """
 

@@ -43,7 +43,7 @@ EVENTS_PATH = "/v1/events?include_drills=true&include_merged=true"
 WAVEFORMS_PATH = "/fdsnws/dataselect/1/query?start=2020-01-01&end=2100-01-01"
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "07bd3b8"])
 def expected(tmp_path, request):
     """Unpack the files in `tmp_path`, and return what the release read from them."""
     with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as archive:
@@ -179,7 +179,7 @@ async def test_pick_log_refills_an_empty_catalog(expected, tmp_path):
             assert version in [item["version"] for item in event["versions"]]
 
 
-@pytest.mark.parametrize("expected", ["0.2.0"], indirect=True)
+@pytest.mark.parametrize("expected", ["0.2.0", "07bd3b8"], indirect=True)
 def test_node_reads_its_recordings(expected, tmp_path):
     files = RecordingFiles(tmp_path / "node/data")
     files.mark_all_pending()
