@@ -101,6 +101,10 @@ class ProcessTable:
     def has_pending(self) -> bool:
         return bool(self._pending)
 
+    def get_process_ids(self) -> dict[int, int]:
+        """Return the ID of each running process, by its first member."""
+        return {process.members[0]: process_id for process_id, process in self._running.items()}
+
     def find_processes(self, members: Iterable[int]) -> list[Process]:
         """Return the processes of those `members` that are on this host."""
         local_members = filter(self._member_processes.__contains__, members)

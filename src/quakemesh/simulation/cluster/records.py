@@ -166,6 +166,19 @@ class Load(BaseRecord, frozen=True):
     memory_share: float = 0.0
 
 
+class TimeSamples(BaseRecord, frozen=True):
+    """Cumulative counters in the first seconds of a quake. All times are milliseconds.
+
+    A row of `host` has the Unix time; the cores' user, kernel, disk wait, stolen and idle time; and the TCP
+    segments sent and retransmitted. A row of `processes` has the first member, the Unix time, the user and
+    kernel time, and the main thread's wait for a core.
+    """
+
+    host_index: int
+    host: Columns
+    processes: Columns
+
+
 class Control(BaseRecord, frozen=True):
     """The user pressed one of the demo's controls."""
 
@@ -216,6 +229,7 @@ Record = (
     | Failure
     | Usage
     | Load
+    | TimeSamples
     | Control
     | CatalogMerge
     | CatalogRead

@@ -19,6 +19,7 @@ from quakemesh.simulation.cluster.members import run_members
 from quakemesh.simulation.cluster.process_table import Process, ProcessTable
 from quakemesh.simulation.cluster.record_files import RecordFile
 from quakemesh.simulation.cluster.run_files import create_directory
+from quakemesh.simulation.cluster.time_sampler import TimeSampler
 from quakemesh.simulation.plan import Plan
 
 _POLL_INTERVAL_S = 0.01
@@ -40,6 +41,7 @@ class Supervisor:
         self.record_file = RecordFile(host.options.output_directory)
         self.table = ProcessTable(host, run_members)
         self.injector = FaultInjector(host, self.table)
+        self._time_sampler = TimeSampler(host.options.host_index, host.first_p_times_s)
         self.ready_members: set[int] = set()
         self.failures: list[str] = []
         self.on_poll: Callable[[list[records.Record]], None] = lambda _records: None
@@ -78,6 +80,7 @@ class Supervisor:
         if not self._is_stopping:
             self.table.start_pending()
         new_records += self.host.pipe.read_records() + self._collect_exits() + self._measure_load()
+        new_records += self._time_sampler.poll(self.get_elapsed_s(), self.table.get_process_ids)
         self.record_file.append_records(new_records)
         for record in new_records:
             match record:
