@@ -17,3 +17,24 @@ the second reported 7.7 m/s² (east axis) for the first, which had shaken it wit
 intensity IX there. The peak now runs from the origin to the next alerted origin. Ending it at every later alert was
 rejected: a duplicate alert or an aftershock a few seconds after a main shock would then cut off its S wave. Only an
 origin over 30 s later ends it, so closer quakes can share a peak.
+
+## When a recording is written
+
+A recording was first saved on a 30 s timer, which lost all of it in a power cut. It was then replaced atomically at the alert and
+every 28 s. That put 1.5 ms of CPU, two syncs and a thread start into the moment of the first alert, and the activity log added
+0.8 ms and another thread. `Thread.start` blocks the event loop until the new thread is scheduled, which took 0.3 to 0.5 s in a
+simulator process of 50 nodes on shared cores. And the save at the alert precedes the S wave, so a power cut still lost the strong shaking.
+
+| Option | Result |
+|---|---|
+| Delay both writes by 5 to 10 s | Removes the cost, but loses everything at the sites that the quake cuts off. Rejected. |
+| A ring buffer on disk, always | 104 MB a day on a memory card, and a permanent record of the household. Rejected on paper. |
+| Append each second from the alert on | 90 syncs per node and quake, the first of them while the alarm area still grows. Rejected on paper. |
+| Append within 0.5 s of shaking of 0.5 m/s², and otherwise every 5 s, but not in the warning's first 4 s | Chosen. Only strong shaking is irreplaceable and likely to be followed by a cut. |
+
+An append is one `pwrite` of the new samples with `O_DSYNC`. All blocking calls now go to a pool that always has an idle thread, and
+its threads start their own successors. A pick's upload, which followed the pick by 1 to 3 s, also waits for the end of those 4 s.
+The log line and the bookkeeping of an alert run after the datagrams that forward it.
+
+The console colored a node without a complete recording by the amplitude at its pick's onset, which showed sites that had lost their
+power in an M6.9 as "Under 0.03 m/s²". Such a node is now gray.

@@ -19,6 +19,12 @@ def test_uploads_after_an_alert_arrive_at_a_constant_rate(tmp_path):
     assert np.allclose(counts_by_second, NETWORK_UPLOADS_PER_S, rtol=0.25)
 
 
+def test_no_slot_lies_within_the_hold(tmp_path):
+    slot = UploadSlot()
+    slot.handle_effects(Effects(deliveries=[Delivery(Network(tmp_path).build_certificate("e1"), "e1")]))
+    assert 4 <= slot.get_delay_s(1000, hold_s=4) < 5
+
+
 def test_nobody_waits_without_a_quake_and_a_committee_member_never_does(tmp_path):
     network = Network(tmp_path)
     certificate, drill = network.build_certificate("e1"), network.build_certificate("d1", drill=True)

@@ -11,7 +11,9 @@ from msgspec.structs import replace
 
 from quakemesh.mesh.effects import Delivery
 from quakemesh.node import recording_files, waveform_service
+from quakemesh.node.peak_attribution import Arrival
 from quakemesh.node.recording_files import RecordingFiles
+from quakemesh.node.recording_journal import JournalEntry, read_entries
 from quakemesh.node.waveform_buffer import WaveformBuffer
 from quakemesh.node.waveform_service import WaveformService
 from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
@@ -161,7 +163,7 @@ async def capture_quakes(directory, buffer, now, quakes):
         )
         service.handle_delivery(Delivery(sign_certificate(alert), event_id), STATION)
     task = asyncio.create_task(service.run_capture(lambda: now))
-    yield
+    yield service
     await cancel_task(task)
 
 
@@ -176,17 +178,27 @@ async def wait_for_recording(directory, event_id, end_time):
     return files.read_recording(event_id)
 
 
+def measure_journal_s(directory):
+    entries = [entry for path in directory.glob("recordings/*.journal") for entry in read_entries(path)[0]]
+    return sum(segment.duration_s for entry in entries for segment in entry.segments)
+
+
+@pytest.mark.parametrize("torn_tail", [b"", bytes(40), b"\x10\x00\x00\x00 half an entry"])
 @pytest.mark.parametrize("is_alerted_again", [False, True])
-async def test_recording_is_saved_at_the_alert_and_continued_after_a_power_cut(
-    tmp_path, monkeypatch, is_alerted_again
+async def test_recording_is_appended_on_request_and_continued_after_two_power_cuts(
+    tmp_path, monkeypatch, is_alerted_again, torn_tail
 ):
-    quakes = {"a": (15, 5.0)}
-    monkeypatch.setattr(waveform_service, "SAVE_INTERVAL_S", 600)
-    async with capture_quakes(tmp_path / "running", fill_buffer(range(19)), 19, quakes):
-        await wait_for_recording(tmp_path / "running", "a", 19)
-        # The writer removes its empty staging directory just after the recording appears.
-        ignore_staging = shutil.ignore_patterns(".*")
-        directory = shutil.copytree(tmp_path / "running", tmp_path / "crashed", ignore=ignore_staging)
+    quakes, directory = {"a": (15, 5.0)}, tmp_path / "running"
+    for boot_time, cut_time in ((0, 10), (10, 19)):
+        async with capture_quakes(directory, WaveformBuffer(), boot_time, quakes) as service:
+            await asyncio.sleep(0.05)
+            for end_time in (cut_time - 1, cut_time):
+                service.buffer = fill_buffer(range(boot_time, end_time))
+                service.request_save()
+                await wait_until(lambda path=directory, end=end_time: measure_journal_s(path) == end)
+            directory = shutil.copytree(directory, tmp_path / f"cut-at-{cut_time}")
+        with (directory / "recordings/a.journal").open("ab") as journal:
+            journal.write(torn_tail)
     monkeypatch.setattr(waveform_service, "SAVE_INTERVAL_S", 0.01)
     async with capture_quakes(
         directory, fill_buffer(range(20, 110)), 110, quakes if is_alerted_again else {}
@@ -194,6 +206,22 @@ async def test_recording_is_saved_at_the_alert_and_continued_after_a_power_cut(
         recording = await wait_for_recording(directory, "a", 90)
     assert sum(segment.duration_s for segment in recording.segments) == 89
     assert recording.peak_acceleration == pytest.approx(2, abs=0.001)
+    assert [path.name for path in directory.glob("recordings/[!.]*")] == ["a.pending"]
+
+
+async def test_recording_that_a_power_cut_ended_has_its_samples_and_no_peak(tmp_path):
+    async with capture_quakes(tmp_path, fill_buffer(range(19)), 19, {"a": (15, 5.0)}):
+        await wait_until(lambda: measure_journal_s(tmp_path))
+    async with capture_quakes(tmp_path, WaveformBuffer(), 3600, {}):
+        assert (await wait_for_recording(tmp_path, "a", 19)).peak_acceleration is None
+
+
+def test_journal_that_a_crash_left_beside_the_finished_recording_is_deleted(tmp_path):
+    files, recording = RecordingFiles(tmp_path), build_recording("a")
+    files.save_recording(recording)
+    files.append_to_journal("a", 0, JournalEntry(15, Arrival(15, 20, 5), recording.segments))
+    assert files.read_journals() == {}
+    assert not measure_journal_s(tmp_path)
 
 
 @pytest.mark.parametrize(

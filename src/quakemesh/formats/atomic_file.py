@@ -36,9 +36,9 @@ def stage_replacement(path: Path, mode: int) -> Iterator[Path]:
 
 def move_file(source: Path, destination: Path) -> None:
     """Rename within one file system. Both the content and the new name are durable on return."""
-    _sync_path(source)
+    sync_path(source)
     source.replace(destination)
-    _sync_path(destination.parent)
+    sync_path(destination.parent)
 
 
 @contextlib.contextmanager
@@ -57,7 +57,7 @@ def replace_file(path: Path, content: bytes, mode: int) -> None:
         temporary_path.write_bytes(content)
 
 
-def _sync_path(path: Path) -> None:
+def sync_path(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

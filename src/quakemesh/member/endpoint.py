@@ -118,6 +118,9 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         self._schedule_timer()
         for delivery in effects.deliveries:
             self._environment.observer.on_delivery(delivery)
+        # First, because other members' warnings wait for them, and starting a siren takes milliseconds.
+        for datagram in effects.datagrams:
+            self._send(datagram)
         if (
             effects.deliveries
             or effects.certificates_to_upload
@@ -128,8 +131,6 @@ class MeshEndpoint(asyncio.DatagramProtocol):
             self._handle_effects(effects)
         if effects.roster_blocks and not self.received_rosters.full():
             self.received_rosters.put_nowait(effects.roster_blocks)
-        for datagram in effects.datagrams:
-            self._send(datagram)
 
     def _receive_datagram(self, payload: bytes, source: Address) -> None:
         self.execute_effects(self.node.receive_datagram(payload, source, self.read_clock()))

@@ -27,13 +27,18 @@ class ActivityLog:
     def __init__(self, data_directory: Path) -> None:
         self.activity = Activity()
         self._path = data_directory / _FILE_NAME
-        self._warning_added = asyncio.Event()
+        self._has_unsaved_warning = False
+        self._is_write_due = asyncio.Event()
 
     def add_warning(self, warning_id: str, received_time: float) -> None:
         if warning_id not in dict(self.activity.warnings):
             warnings = (*self.activity.warnings, (warning_id, round(received_time * 1000)))
             self.activity = Activity(self.activity.earlier_runs, warnings[-ACTIVITY_ENTRY_COUNT_MAX:])
-            self._warning_added.set()
+            self._has_unsaved_warning = True
+
+    def request_save(self) -> None:
+        if self._has_unsaved_warning:
+            self._is_write_due.set()
 
     async def run_writer(self, get_network_time: Callable[[], float]) -> None:
         start_time = time.monotonic()
@@ -41,7 +46,8 @@ class ActivityLog:
         warnings = (*stored.warnings, *self.activity.warnings)
         self.activity = Activity(stored.earlier_runs, warnings[-ACTIVITY_ENTRY_COUNT_MAX:])
         while True:
-            self._warning_added.clear()
+            self._has_unsaved_warning = False
+            self._is_write_due.clear()
             # The start is dated again each time, because a clock is often wrong at boot.
             now_ms = round(get_network_time() * 1000)
             run = (max(0, now_ms - round((time.monotonic() - start_time) * 1000)), now_ms)
@@ -50,7 +56,7 @@ class ActivityLog:
                 await run_in_daemon_thread(
                     partial(_write_activity, self._path, Activity(runs, self.activity.warnings))
                 )
-            await wait_for_event(self._warning_added, ACTIVITY_INTERVAL_S)
+            await wait_for_event(self._is_write_due, ACTIVITY_INTERVAL_S)
 
 
 def _read_activity(path: Path) -> Activity:

@@ -108,10 +108,10 @@ class _Session:
             else:
                 self._is_catalog_restored = True  # The reports sent meanwhile may have hidden a restore.
         # A stored revocation is checked at once, because the directory may have been enrolled again.
-        if stored_receipt.is_revoked or await recorder.count_backlog():
+        was_idle = not (stored_receipt.is_revoked or await recorder.count_backlog())
+        if not was_idle:
             recorder.entry_saved.set()
         await wait_for_event(recorder.entry_saved, random.uniform(0, schedule.health_interval_s / 10))
-        was_idle = False
         while True:
             if recorder.entry_saved.is_set():
                 await asyncio.sleep(schedule.draw_pick_delay())

@@ -8,23 +8,15 @@ import msgspec
 
 from quakemesh.errors import VerificationError
 from quakemesh.formats.atomic_file import replace_file
-from quakemesh.node.peak_attribution import Arrival
+from quakemesh.node.recording_journal import JournalEntry, append_entry, read_entries
 from quakemesh.protocol.decoding import decode_untrusted
 from quakemesh.protocol.waveforms import Recording
 
 FILE_COUNT_MAX = 256
 
-_UNFINISHED_COUNT_MAX = 16
-_PENDING, _DELIVERED = ".pending", ".delivered"
+_JOURNAL, _PENDING, _DELIVERED = ".journal", ".pending", ".delivered"
 
 logger = logging.getLogger(__name__)
-
-
-class UnfinishedRecording(Recording, frozen=True):
-    """Has what a node needs to continue it after a restart."""
-
-    origin_time: float | None = None
-    arrival: Arrival | None = None
 
 
 class RecordingFiles:
@@ -39,9 +31,10 @@ class RecordingFiles:
         content = msgspec.msgpack.encode(recording)
         saved = _read_file(path) if path.exists() else None
         if saved is not None and saved.segments[-1].end_time < recording.segments[0].start_time:
-            return  # The node has restarted since, and the saved part has the onset.
+            content = path.read_bytes()  # The node has restarted since, and the saved part has the onset.
         if saved is None or path.read_bytes() != content:
             replace_file(path, content, 0o600)
+        path.with_suffix(_JOURNAL).unlink(missing_ok=True)
         pending, delivered = self._list_files(_PENDING), self._list_files(_DELIVERED)
         if len(pending) + len(delivered) > FILE_COUNT_MAX:
             # Not the oldest pending one: during a long outage, that is the main shock's.
@@ -57,12 +50,20 @@ class RecordingFiles:
         path = self._directory / (event_id + _PENDING)
         return _read_file(path if path.exists() else path.with_suffix(_DELIVERED))
 
-    def read_unfinished_recordings(self) -> list[UnfinishedRecording]:
-        recordings = []
-        for path in self._list_files(_PENDING)[-_UNFINISHED_COUNT_MAX:]:
-            with contextlib.suppress(OSError, VerificationError):
-                recordings.append(decode_untrusted(path.read_bytes(), UnfinishedRecording, "recording"))
-        return [recording for recording in recordings if recording.origin_time is not None]
+    def append_to_journal(self, event_id: str, offset: int, entry: JournalEntry) -> int:
+        return append_entry(self._directory / (event_id + _JOURNAL), offset, entry)
+
+    def read_journals(self) -> dict[str, tuple[list[JournalEntry], int]]:
+        """Return the entries and the next offset by event ID. Delete empty journals and finished ones."""
+        journals = {}
+        for path in self._list_files(_JOURNAL):
+            with contextlib.suppress(OSError):
+                entries, offset = read_entries(path)
+                if not entries or any(path.with_suffix(name).exists() for name in (_PENDING, _DELIVERED)):
+                    path.unlink()
+                else:
+                    journals[path.stem] = entries, offset
+        return journals
 
     def mark_delivered(self, event_id: str) -> None:
         (self._directory / (event_id + _PENDING)).replace(self._directory / (event_id + _DELIVERED))

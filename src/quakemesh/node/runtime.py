@@ -23,6 +23,7 @@ from quakemesh.node.forwarder import UploadSchedule, run_forwarder
 from quakemesh.node.pick_log import PickLog
 from quakemesh.node.recorder import Recorder, open_recorder
 from quakemesh.node.revoked_backlog import save_upload_identity
+from quakemesh.node.save_schedule import SaveSchedule
 from quakemesh.node.sensing import Sensing
 from quakemesh.node.siren import Siren
 from quakemesh.node.siren_history import SirenHistory
@@ -61,6 +62,7 @@ class NodeRuntime:
         self._upload_slot = UploadSlot()
         self.activity_log = ActivityLog(config.data_directory)
         self.waveforms = WaveformService(config.data_directory)
+        self.save_schedule = SaveSchedule(self._request_saves)
 
     def attach_endpoint(self, endpoint: MeshEndpoint, siren_history: SirenHistory) -> None:
         self.endpoint = endpoint
@@ -101,28 +103,13 @@ class NodeRuntime:
         self.endpoint.node.set_revoked(receipt.is_revoked)
 
     def get_slot_delay_s(self) -> float:
-        return self._upload_slot.get_delay_s(len(self.endpoint.node.roster))
+        return self._upload_slot.get_delay_s(len(self.endpoint.node.roster), self.save_schedule.get_hold_s())
 
     def handle_effects(self, effects: Effects) -> None:
         for delivery in effects.deliveries:
-            node = self.endpoint.node
             if self.siren is not None:
                 self._pass_to_siren(self.siren, delivery)
-            self.waveforms.handle_delivery(delivery, node.roster.get_member(node.node_index).station)
-            alert = delivery.certificate.alert
-            if alert.status == "active" and not delivery.is_expired:
-                self.activity_log.add_warning(delivery.warning_id, self.sensing.get_network_time())
-            _logger.info(
-                "received an alert",
-                extra={
-                    "event_id": alert.event_id,
-                    "version": alert.version,
-                    "status": alert.status,
-                    "magnitude": round(alert.solution.magnitude, 1),
-                    "drill": alert.drill,
-                    "warning_id": delivery.warning_id,
-                },
-            )
+            self._record_delivery(delivery)
         if self.siren is not None:
             for certificate in effects.undelivered_certificates:
                 alert = certificate.alert
@@ -140,9 +127,32 @@ class NodeRuntime:
         self._upload_slot.handle_effects(effects)
 
     def record_block(self, block: SampleBlock) -> None:
+        self.save_schedule.add_block(block)
         if self.config.records_waveforms:
             correction_s, now = self.sensing.get_sample_correction_s(), self.endpoint.read_clock()
             self.waveforms.buffer.add_block(block, correction_s, now.wall - now.monotonic)
+
+    def _record_delivery(self, delivery: Delivery) -> None:
+        node, alert = self.endpoint.node, delivery.certificate.alert
+        self.save_schedule.handle_warning(delivery.warning_id)
+        self.waveforms.handle_delivery(delivery, node.roster.get_member(node.node_index).station)
+        if alert.status == "active" and not delivery.is_expired:
+            self.activity_log.add_warning(delivery.warning_id, self.sensing.get_network_time())
+        _logger.info(
+            "received an alert",
+            extra={
+                "event_id": alert.event_id,
+                "version": alert.version,
+                "status": alert.status,
+                "magnitude": round(alert.solution.magnitude, 1),
+                "drill": alert.drill,
+                "warning_id": delivery.warning_id,
+            },
+        )
+
+    def _request_saves(self) -> None:
+        self.waveforms.request_save()
+        self.activity_log.request_save()
 
     def _began_after_boot(self, alert: Alert) -> bool:
         """Return False until the peers have checked the host's clock."""
@@ -199,13 +209,14 @@ async def run_node(
             endpoint.execute_effects(endpoint.node.set_sensing(False, endpoint.read_clock()))
         coroutines = [sensing.run_checks(), *(service(runtime) for service in services)]
         coroutines.append(runtime.activity_log.run_writer(sensing.get_network_time))
+        coroutines += [
+            runtime.waveforms.run_capture(sensing.get_network_time),
+            runtime.save_schedule.run_saves(),
+        ]
         if config.siren is not None:
             coroutines.append(siren_history.run_writer())
         if blocks is not None:
-            coroutines += [
-                sensing.process_samples(blocks, runtime.record_block),
-                runtime.waveforms.run_capture(sensing.get_network_time),
-            ]
+            coroutines.append(sensing.process_samples(blocks, runtime.record_block))
         if config.catalog_url is not None:
             coroutines += _create_upload_coroutines(runtime, config.catalog_url, environment)
         async with open_task_group() as tasks:

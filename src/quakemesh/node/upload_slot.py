@@ -26,9 +26,12 @@ class UploadSlot:
         if effects.certificates_to_upload:
             self._certificate_time = time.monotonic()
 
-    def get_delay_s(self, node_count: int) -> float:
-        """A committee member does not wait, because the catalog learns of the event from its certificates."""
+    def get_delay_s(self, node_count: int, hold_s: float = 0.0) -> float:
+        """Return the time to the first slot after `hold_s`.
+
+        A committee member does not wait, because the catalog learns of the event from its certificates.
+        """
         now, period_s = time.monotonic(), node_count / NETWORK_UPLOADS_PER_S
         if now - self._alert_time > _QUAKE_DURATION_S or now - self._certificate_time < _QUAKE_DURATION_S:
             return 0.0
-        return (self._phase * period_s - now) % period_s
+        return hold_s + (self._phase * period_s - now - hold_s) % period_s

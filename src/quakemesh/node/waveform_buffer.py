@@ -57,6 +57,17 @@ class WaveformBuffer:
         while self._duration_s - self._segments[0][0].duration_s > _DURATION_S:
             self._duration_s -= self._segments.popleft()[0].duration_s
 
+    def select_segments(self, start_time: float, end_time: float) -> list[Segment]:
+        """Return the samples of the interval, in the network's time."""
+        parts = (
+            Segment(item.start_time + clock.correction_s, item.sample_rate_hz, item.data).select_interval(
+                start_time, end_time
+            )
+            for item, clock in self._segments
+            if item.end_time + clock.correction_s > start_time
+        )
+        return [part for part in parts if part.data]
+
     def build_recording(
         self,
         event_id: str,
@@ -66,13 +77,8 @@ class WaveformBuffer:
         saved_segments: Sequence[Segment] = (),
     ) -> Recording | None:
         """Return None if there is no sample. The result continues `saved_segments`, from before a restart."""
-        corrected = (
-            Segment(item.start_time + clock.correction_s, item.sample_rate_hz, item.data)
-            for item, clock in self._segments
-        )
         resume_time = max((item.end_time for item in saved_segments), default=start_time)
-        parts = (item.select_interval(resume_time, end_time) for item in corrected)
-        segments = [*saved_segments, *(part for part in parts if part.data)]
+        segments = [*saved_segments, *self.select_segments(resume_time, end_time)]
         missing_s = end_time - start_time - sum(item.duration_s for item in segments)
         # Jitter of the blocks' times can look like drift, so either figure suffices.
         is_complete = min(abs(missing_s), abs(missing_s - self._measure_drift_s(segments))) <= _GAP_S_MAX

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import random
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -10,7 +11,6 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-import msgspec
 from cachetools import FIFOCache
 
 from quakemesh.daemon_thread import run_in_daemon_thread
@@ -18,16 +18,17 @@ from quakemesh.errors import VerificationError
 from quakemesh.member.uploader import Uploader
 from quakemesh.mesh.effects import Delivery
 from quakemesh.node.peak_attribution import Arrival, find_peak_interval
-from quakemesh.node.recording_files import RecordingFiles, UnfinishedRecording
+from quakemesh.node.recording_files import RecordingFiles
+from quakemesh.node.recording_journal import JournalEntry
 from quakemesh.node.waveform_buffer import WaveformBuffer
 from quakemesh.protocol.waveforms import RECORDING_PARTS, RECORDINGS, Recording, Segment, split_recording
-from quakemesh.seismology.types import Station
+from quakemesh.seismology.types import Solution, Station
 from quakemesh.waiting import wait_for_event
 
 LEAD_S, TAIL_S = 15.0, 75.0
 """A recording starts and ends this long before and after the origin time."""
 SAVE_INTERVAL_S = 28.0
-"""An unfinished recording is saved too, because a power cut often follows strong shaking."""
+"""The longest time without a call of `request_save`, and so the retry interval after a disk fault."""
 NETWORK_UPLOADS_PER_S = 10
 UPLOAD_INTERVAL_S_MIN = 30.0
 
@@ -45,11 +46,19 @@ class _Quake:
     """`origin_time` is that of the first version, and fixes the interval of the recording."""
 
     origin_time: float
-    arrival: Arrival
+    source: Arrival | tuple[Solution, Station]
+    """The latest version's solution, until its arrival is needed."""
     is_active: bool = True
     is_finished: bool = False
     saved_segments: tuple[Segment, ...] = ()
     """Those from before a restart."""
+    journal_offset: int = 0
+    journal_end_time: float = -math.inf
+
+    def compute_arrival(self) -> Arrival:
+        if not isinstance(self.source, Arrival):
+            self.source = Arrival.from_solution(*self.source)
+        return self.source
 
 
 class WaveformService:
@@ -59,7 +68,7 @@ class WaveformService:
         self._event_ids: FIFOCache[str, str] = FIFOCache(_RECENT_WARNING_COUNT)
         """The ID under which each warning is recorded."""
         self._quakes: FIFOCache[str, _Quake] = FIFOCache(_RECENT_WARNING_COUNT)
-        self._has_new_quake = asyncio.Event()
+        self._is_save_requested = asyncio.Event()
         self._unsaved_recordings: dict[str, Recording] = {}
         self._is_save_due = asyncio.Event()
         self._file_lock = asyncio.Lock()
@@ -72,14 +81,15 @@ class WaveformService:
         if alert.drill:
             return
         event_id = self._event_ids.setdefault(delivery.warning_id, alert.event_id)
-        arrival = Arrival.from_solution(alert.solution, station)
         if event_id not in self._quakes:
-            self._quakes[event_id] = _Quake(arrival.origin_time, arrival)
-            self._has_new_quake.set()
-        self._quakes[event_id].arrival = arrival
+            self._quakes[event_id] = _Quake(alert.solution.origin_time, (alert.solution, station))
+        self._quakes[event_id].source = alert.solution, station
         for linked_id in delivery.event_ids & self._quakes.keys():
             self._quakes[linked_id].is_active = False
         self._quakes[event_id].is_active = alert.status != "cancelled"
+
+    def request_save(self) -> None:
+        self._is_save_requested.set()
 
     async def request_refill(self) -> None:
         """Mark all recordings as pending on the disk, so that a restart does not forget the request."""
@@ -94,9 +104,9 @@ class WaveformService:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._run_writer())
                 while True:
-                    await wait_for_event(self._has_new_quake, SAVE_INTERVAL_S)
-                    self._has_new_quake.clear()
                     self._queue_recordings(get_time())
+                    await wait_for_event(self._is_save_requested, SAVE_INTERVAL_S)
+                    self._is_save_requested.clear()
         finally:
             self._queue_recordings(get_time())
             with contextlib.suppress(TimeoutError):
@@ -113,9 +123,8 @@ class WaveformService:
             interval_s = max(UPLOAD_INTERVAL_S_MIN, count_nodes() / NETWORK_UPLOADS_PER_S)
             await asyncio.sleep(interval_s * random.uniform(0, 2))
             event_ids = await self._access_files(self._list_undelivered_ids, "cannot list the recordings")
-            unfinished_ids = {event_id for event_id, quake in self._quakes.items() if not quake.is_finished}
             event_ids = (event_ids or set()) | self._unsaved_recordings.keys()
-            if not (candidates := event_ids - unfinished_ids - self._uploaded_ids):
+            if not (candidates := event_ids - self._uploaded_ids):
                 continue
             # At random, so that one whose event the catalog lacks does not block the others.
             self._uploaded_ids.add(event_id := random.choice(sorted(candidates)))
@@ -128,14 +137,16 @@ class WaveformService:
                 self._uploaded_ids.discard(event_id)
 
     async def _resume_recordings(self) -> None:
-        recordings = await self._access_files(
-            self._files.read_unfinished_recordings, "cannot read the recordings"
-        )
-        for recording in recordings or ():
-            if recording.origin_time is not None and recording.arrival is not None:
-                self._quakes[recording.event_id] = _Quake(
-                    recording.origin_time, recording.arrival, saved_segments=recording.segments
-                )
+        journals = await self._access_files(self._files.read_journals, "cannot read the recordings")
+        for event_id, (entries, offset) in (journals or {}).items():
+            segments = tuple(segment for entry in entries for segment in entry.segments)
+            self._quakes[event_id] = _Quake(
+                entries[-1].origin_time,
+                entries[-1].arrival,
+                saved_segments=segments,
+                journal_offset=offset,
+                journal_end_time=max(segment.end_time for segment in segments),
+            )
 
     async def _run_writer(self) -> None:
         while await self._is_save_due.wait():
@@ -147,36 +158,40 @@ class WaveformService:
             self._files.save_recording(recording)
             return True
 
+        for event_id, quake in list(self._quakes.items()):
+            if not quake.is_finished:
+                await self._extend_journal(event_id, quake)
         for event_id, recording in list(self._unsaved_recordings.items()):
             is_saved = await self._access_files(partial(save_recording, recording), "cannot save a recording")
             if is_saved and self._unsaved_recordings.get(event_id) is recording:
                 del self._unsaved_recordings[event_id]
                 self._uploaded_ids.discard(event_id)  # The next upload marks the file as delivered.
 
+    async def _extend_journal(self, event_id: str, quake: _Quake) -> None:
+        start_time = max(quake.origin_time - LEAD_S, quake.journal_end_time)
+        if segments := self.buffer.select_segments(start_time, quake.origin_time + TAIL_S):
+            entry = JournalEntry(quake.origin_time, quake.compute_arrival(), tuple(segments))
+            append = partial(self._files.append_to_journal, event_id, quake.journal_offset, entry)
+            if offset := await self._access_files(append, "cannot save a recording"):
+                quake.journal_offset = offset
+                quake.journal_end_time = max(segment.end_time for segment in segments)
+
     def _queue_recordings(self, now: float) -> None:
         unsaved = self._unsaved_recordings
         while len(unsaved) > _UNSAVED_COUNT_MAX:
             del unsaved[min(unsaved.values(), key=Recording.measure_strength).event_id]
         for event_id, quake in list(self._quakes.items()):
-            if quake.is_finished:
-                continue
             # The sensor's last samples arrive some seconds late. After a boot, the clock can be far behind.
-            is_finished = abs(now - quake.origin_time) > TAIL_S + LEAD_S
-            if (recording := self._build_recording(event_id, quake)) is not None:
-                if not is_finished:
-                    fields = msgspec.structs.asdict(recording)
-                    recording = UnfinishedRecording(
-                        **fields, origin_time=quake.origin_time, arrival=quake.arrival
-                    )
-                unsaved[event_id] = recording
-            if is_finished:
+            if not quake.is_finished and abs(now - quake.origin_time) > TAIL_S + LEAD_S:
+                if (recording := self._build_recording(event_id, quake)) is not None:
+                    unsaved[event_id] = recording
                 quake.is_finished, quake.saved_segments = True, ()
         self._is_save_due.set()
 
     def _build_recording(self, event_id: str, quake: _Quake) -> Recording | None:
         start_time, end_time = quake.origin_time - LEAD_S, quake.origin_time + TAIL_S
-        others = (other.arrival for other in self._quakes.values() if other.is_active)
-        peak_interval = find_peak_interval(quake.arrival, others, end_time)
+        others = (other.compute_arrival() for other in self._quakes.values() if other.is_active)
+        peak_interval = find_peak_interval(quake.compute_arrival(), others, end_time)
         return self.buffer.build_recording(
             event_id, start_time, end_time, peak_interval, quake.saved_segments
         )

@@ -59,7 +59,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
         return Segment(
             self.start_time + start / self.sample_rate_hz,
             self.sample_rate_hz,
-            self.samples[start:end].tobytes(),
+            self.data[start * SAMPLE_TYPE.itemsize : end * SAMPLE_TYPE.itemsize],
         )
 
 

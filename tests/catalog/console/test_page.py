@@ -80,6 +80,22 @@ async def test_open_event_page_shows_uploads_that_arrive_minutes_after_the_quake
     await wait_until(lambda: has_pixels(page, ".leaflet-picks-pane canvas"))
 
 
+async def test_node_without_a_complete_recording_is_not_shown_as_weak_shaking(page, sqlite_network):
+    network = sqlite_network
+    await network.upload_records(0, certificates=(network.build_certificate("first"),))
+    arrival = {"node_index": 3, "distance_km": 1, "travel_time_s": 1, "peak_amplitude": 0.02}
+    body = {"arrivals": [arrival | {"role": "associated"}], "peaks": {}}
+    await page.route("**/arrivals", lambda route: route.fulfill(json=body))
+    await page.goto(f"{network.url}/#token={OPERATOR_TOKEN}")
+    await page.locator(".event-row").click()
+    await page.get_by_role("button", name="Observed shaking").click()
+    script = """canvases => canvases.some(canvas => new Uint32Array(
+        canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data.buffer
+    ).includes(0xffada298))"""
+    await wait_until(lambda: page.locator(".leaflet-picks-pane canvas").evaluate_all(script))
+    await expect(page.locator("#legend")).to_contain_text("Peak unknown")
+
+
 async def test_event_page_shows_a_moved_node_at_its_site_during_the_event(page, sqlite_network):
     network = sqlite_network
     await upload_current_event(network, "first")

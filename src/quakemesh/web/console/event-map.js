@@ -37,8 +37,9 @@ const INTENSITY_MODE = {
 };
 const OBSERVED_MODE = {
   label: "Observed shaking",
-  note: "Each node's peak acceleration. A small dot is only that at a pick's onset: its recording has not arrived.",
+  note: "Each node's peak acceleration. A gray node picked, but its recording has not arrived or is incomplete.",
   classes: [
+    { limit: 0, label: "Peak unknown", color: "#98a2ad" },
     { limit: 0.03, label: "Under 0.03 m/s²", color: "#5f5aa2" },
     { limit: 0.1, label: "0.03 to 0.1 m/s²", color: "#a14fa8" },
     { limit: 0.3, label: "0.1 to 0.3 m/s²", color: "#e8597a" },
@@ -105,10 +106,11 @@ export class EventMap {
   }
 
   #groupNodesByAmplitude() {
-    const onsets = this.#arrivals
+    // The amplitude at a pick's onset can be a hundredth of the peak, so it is not shown.
+    const unknownPeaks = this.#arrivals
       .filter(({ node_index, role }) => role !== "other" && !(node_index in this.#peaks))
-      .map(({ node_index, peak_amplitude }) => [node_index, peak_amplitude]);
-    return [...this.#groupNodes(onsets, 1), ...this.#groupNodes(Object.entries(this.#peaks), 1.8)];
+      .map(({ node_index }) => [node_index, -Infinity]);
+    return [...this.#groupNodes(unknownPeaks, 1), ...this.#groupNodes(Object.entries(this.#peaks), 1.8)];
   }
 
   /** `amplitudes` are pairs of a node index and an acceleration. */
