@@ -10,6 +10,7 @@ PACKAGE_LAYERS = [
     {"web", "http", "seismology"},
     {"formats"},
     {"protocol"},
+    {"warning"},
     {"mesh"},
     {"member", "replay"},
     {"node", "upgrade", "catalog", "gateway"},

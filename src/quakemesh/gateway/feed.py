@@ -16,6 +16,8 @@ from quakemesh.protocol.alerts import EpochChange
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.orders import SignedOrder
 from quakemesh.protocol.silent_test import SilentTestProof
+from quakemesh.warning.state import WarningState
+from quakemesh.warning.tables import WarningTable
 
 STATUS_INTERVAL_S = 1.0
 STATUS_TIMEOUT_S = 10.0
@@ -69,7 +71,16 @@ class SilentTestState(msgspec.Struct, frozen=True):
 
 
 _QuietUpdate = SignedExplanation | SilentTestProof | SilentTestState | OperatorNotice | WithheldAlert
-Update = KeysUpdate | EpochsUpdate | StatusUpdate | LoadUpdate | OutputStatus | Delivery | _QuietUpdate
+Update = (
+    KeysUpdate
+    | EpochsUpdate
+    | StatusUpdate
+    | LoadUpdate
+    | OutputStatus
+    | Delivery
+    | WarningState
+    | _QuietUpdate
+)
 PublishUpdate = Callable[[Update], None]
 SubmitOrder = Callable[[SignedOrder | SignedExplanation | OutputStatus], None]
 """The only traffic in the other direction: the operator's orders and explanations, and outputs' problems."""
@@ -85,6 +96,7 @@ class FeedState:
         self.epoch_changes: tuple[EpochChange, ...] = ()
         self.rival_changes: tuple[EpochChange, ...] = ()
         self.history = History()
+        self.warnings = WarningTable()
         self.output_problems: dict[str, OutputStatus] = {}
         self._can_warn_until = 0.0
 
@@ -132,6 +144,8 @@ class FeedState:
                 self.history.explanations[update.explanation.event_id] = update
             case WithheldAlert():
                 self.history.withheld[update.certificate.alert.event_id] = update
+            case WarningState():
+                self.warnings.set_state(update, get_uptime_s())
             case Delivery():
                 self.history.add_delivery(update)
 
@@ -142,6 +156,7 @@ class FeedState:
             EpochsUpdate(self.epoch_changes, self.rival_changes),
             msgspec.structs.replace(self.status, can_warn=self.can_warn),
             *self.output_problems.values(),
+            *self.warnings,
             *self.history.deliveries,
             *self.history.explanations.values(),
             *self.history.withheld.values(),

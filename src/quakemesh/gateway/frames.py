@@ -10,13 +10,15 @@ import msgspec
 from quakemesh.gateway.api import REPLAY_DURATION_S, Heartbeat, StreamFormat
 from quakemesh.member.alarm import predict_upper_intensity
 from quakemesh.mesh.effects import Delivery
-from quakemesh.protocol.alerts import build_alert_record
+from quakemesh.protocol.alerts import Alert, build_alert_record
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.redaction import redact_alert, redact_certificate
 from quakemesh.protocol.silent_test import SilentTestProof
+from quakemesh.seismology.alarm_area import list_zones
 from quakemesh.seismology.geometry import KM_PER_DEGREE
 from quakemesh.seismology.ground_motion import predict_shaking
 from quakemesh.seismology.types import Solution
+from quakemesh.warning.state import AlertVersion, WarningState
 
 _PROFILE_DISTANCES_KM = (0, 3, 6, 10, 15, 25, 40, 65, 100, 200, 400, 1000)
 
@@ -41,7 +43,19 @@ def encode_test_proof(proof: SilentTestProof) -> bytes:
 
 
 def build_delivery_record(delivery: Delivery) -> dict[str, Any]:
-    return build_alert_record(redact_alert(delivery.certificate.alert)) | {"warning_id": delivery.warning_id}
+    return build_public_record(delivery.certificate.alert, delivery.warning_id)
+
+
+def build_public_record(alert: Alert, warning_id: str) -> dict[str, Any]:
+    zones = [
+        {
+            "latitude": round(latitude, 2),
+            "longitude": round(longitude, 2),
+            "intensities": values.round(2).tolist(),
+        }
+        for latitude, longitude, values in list_zones(alert.get_alarm_area())
+    ]
+    return build_alert_record(redact_alert(alert)) | {"warning_id": warning_id, "alarm_area": zones}
 
 
 class AlertFrames:
@@ -91,21 +105,28 @@ def _encode_event(event_type: bytes, data: bytes) -> bytes:
 
 
 def build_compact_record(delivery: Delivery) -> dict[str, Any]:
-    """Return what a phone needs: no evidence or signatures, and Unix times."""
-    alert = redact_alert(delivery.certificate.alert)
+    version = AlertVersion(delivery.certificate)
+    return build_phone_record(version.alert, WarningState(delivery.warning_id, (version,)))
+
+
+def build_phone_record(alert: Alert, state: WarningState) -> dict[str, Any]:
+    """Return the compact form of `alert`, a version in `state`: no evidence or signatures, and Unix times."""
+    alert = redact_alert(alert)
     solution = alert.solution
-    related_ids = alert.related_event_ids | {delivery.warning_id}
     return {
         "event_id": alert.event_id,
         "version": alert.version,
         "status": alert.status,
         "drill": alert.drill,
-        "related_ids": sorted(related_ids - {alert.event_id}),
+        "related_ids": sorted(state.event_ids - {alert.event_id}),
+        "linked_ids": sorted(alert.related_event_ids - {alert.event_id}),
+        "issued_time": round(alert.issued_time, 2),
         "origin_time": round(solution.origin_time, 2),
         "expiry_time": round(alert.expiry_time, 2),
         "latitude": round(solution.latitude, 3),
         "longitude": round(solution.longitude, 3),
         "magnitude": round(solution.magnitude, 1),
+        "alarm_area": base64.b64encode(alert.get_alarm_area()).decode(),
     }
 
 

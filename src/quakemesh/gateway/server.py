@@ -26,6 +26,8 @@ from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.orders import SignedOrder
 from quakemesh.service import open_task_group
+from quakemesh.uptime import get_uptime_s
+from quakemesh.warning.state import AlertVersion
 
 _logger = logging.getLogger(__name__)
 
@@ -83,6 +85,15 @@ async def serve_source(
         for output in outputs:
             # As callbacks, so that the workers' pipes are written first and an exception stops nothing else.
             asyncio.get_running_loop().call_soon(output.publish_update, update)
+        warning = None
+        if isinstance(update, Delivery):
+            warning = state.warnings.add_version(
+                AlertVersion(update.certificate, update.deadline), get_uptime_s()
+            )
+        elif isinstance(update, SignedExplanation):
+            warning = state.warnings.add_explanation(update, get_uptime_s())
+        if warning is not None:
+            distribute_update(warning)
 
     def submit_order(order: SignedOrder | SignedExplanation | OutputStatus) -> None:
         if isinstance(order, SignedExplanation | OutputStatus):

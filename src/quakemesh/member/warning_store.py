@@ -1,0 +1,129 @@
+"""Keeps a receiver's warnings across restarts. A failed or stalled disk delays no alarm."""
+
+import asyncio
+import contextlib
+import logging
+import queue
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from pathlib import Path
+from typing import Generic, TypeVar
+
+import msgspec
+
+from quakemesh.daemon_thread import run_in_daemon_thread
+from quakemesh.formats.atomic_file import replace_file
+from quakemesh.waiting import wait_for_event
+from quakemesh.warning.policy import AppliedState
+from quakemesh.warning.state import WarningState
+
+LOAD_TIMEOUT_S = 0.5
+
+_WRITE_RETRY_DELAY_S = 30.0
+_FINAL_WRITE_TIMEOUT_S = 2.0
+
+_logger = logging.getLogger(__name__)
+
+
+class StoredWarnings(msgspec.Struct, kw_only=True, omit_defaults=True):
+    """The content of every receiver's file. `states` must have no deadlines."""
+
+    states: list[WarningState] = []
+    applied: dict[str, list[AppliedState]] = {}
+    """By the name of the receiver, since a gateway has many."""
+
+
+_ContentT = TypeVar("_ContentT", bound=StoredWarnings)
+
+
+def decode_warnings(data: bytes) -> StoredWarnings:
+    return msgspec.msgpack.decode(data, type=StoredWarnings)
+
+
+class WarningStore(Generic[_ContentT]):
+    """While `run` runs, it passes the file to `on_loaded`, and then saves `get_content()` after each change.
+
+    The read can end at any time, so `on_loaded` must merge. A write begins `write_delay_s` after a change, in
+    a thread that exists from the start.
+    """
+
+    def __init__(
+        self,
+        path: Path,
+        decode: Callable[[bytes], _ContentT],
+        on_loaded: Callable[[_ContentT], None],
+        get_content: Callable[[], _ContentT],
+        write_delay_s: float = 0.0,
+    ) -> None:
+        self.path = path
+        self.is_loaded = asyncio.Event()
+        """Also set if the file is absent or invalid."""
+        self._decode = decode
+        self._on_loaded = on_loaded
+        self._get_content = get_content
+        self._write_delay_s = write_delay_s
+        self._has_changed = asyncio.Event()
+        self._requests: queue.SimpleQueue[tuple[bytes, Future[bool]] | None] = queue.SimpleQueue()
+        self._last_write: Future[bool] | None = None
+
+    def mark_changed(self) -> None:
+        self._has_changed.set()
+
+    async def wait_until_loaded(self) -> None:
+        """Return after at most `LOAD_TIMEOUT_S`. The read then continues."""
+        if not await wait_for_event(self.is_loaded, LOAD_TIMEOUT_S):
+            _logger.warning("cannot read %s within %g s", self.path, LOAD_TIMEOUT_S)
+
+    async def save_changes(self, timeout_s: float | None = None) -> bool:
+        """Write at once, and return whether all changes were durable within `timeout_s`."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while self._last_write is not None and not self._last_write.done():
+                    await asyncio.wrap_future(self._last_write)
+                if not self._has_changed.is_set() or not self.is_loaded.is_set():
+                    return not self._has_changed.is_set()
+                self._has_changed.clear()
+                write = self._last_write = Future()
+                write.set_running_or_notify_cancel()
+                self._requests.put((msgspec.msgpack.encode(self._get_content()), write))
+                return await asyncio.wrap_future(write)
+        return False
+
+    async def run(self) -> None:
+        """Once cancelled, write the last changes, for at most `_FINAL_WRITE_TIMEOUT_S`."""
+        threading.Thread(target=self._write_requests, daemon=True).start()
+        try:
+            await self._load_file()
+            while await self._has_changed.wait():
+                await asyncio.sleep(self._write_delay_s)
+                if not await self.save_changes():
+                    await wait_for_event(self._has_changed, _WRITE_RETRY_DELAY_S)
+                    self._has_changed.set()
+        finally:
+            try:
+                await self.save_changes(_FINAL_WRITE_TIMEOUT_S)
+            finally:
+                self._requests.put(None)
+
+    async def _load_file(self) -> None:
+        try:
+            content = self._decode(await run_in_daemon_thread(self.path.read_bytes))
+        except FileNotFoundError:
+            pass
+        except (OSError, ValueError, msgspec.DecodeError) as error:
+            _logger.warning("cannot read %s: %r", self.path, error)
+        else:
+            self._on_loaded(content)
+        self.is_loaded.set()
+
+    def _write_requests(self) -> None:
+        for content, write in iter(self._requests.get, None):
+            try:
+                self.path.parent.mkdir(parents=True, exist_ok=True)
+                replace_file(self.path, content, mode=0o600)
+            except OSError as error:
+                _logger.warning("cannot write %s: %s", self.path, error)
+                write.set_result(False)
+            else:
+                write.set_result(True)
