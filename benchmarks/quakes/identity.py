@@ -1,6 +1,6 @@
 """Whether each quake gets exactly one warning in time: picker, detector, event planner and delivery filter.
 
-The families are those of `cases`, `swarms` and `faulty_sensors`.
+The families are those of `cases`, `swarms`, `foreshocks`, `damage` and `faulty_sensors`.
 A quake is due if a quorum picked its P wave within 1 s.
 """
 
@@ -11,10 +11,12 @@ import typer
 
 from benchmarks.detection.common import FIRST_SEED, map_seeds
 from benchmarks.quakes.cases import draw_network, find_qualifying_time, generate_quake_case
+from benchmarks.quakes.damage import DAMAGE_FAMILIES, DamagedCase, generate_damage_case
 from benchmarks.quakes.faulty_sensors import SENSOR_FAMILIES, generate_sensor_case
+from benchmarks.quakes.foreshocks import FORESHOCK_FAMILIES, generate_foreshock_case
 from benchmarks.quakes.swarms import SWARM_FAMILIES, generate_swarm_case
 from quakemesh.protocol.delivery import DeliveryFilter
-from quakemesh.replay.engine import replay_picks
+from quakemesh.replay.engine import Replay
 from quakemesh.seismology.quorum import fits_one_footprint
 
 FAULTS = ("missed", "late", "doubled", "merged", "drifted", "cancelled")
@@ -29,7 +31,16 @@ def generate_case(family, node_counts, seed):
         return generate_swarm_case(family, seed, city)
     if family in SENSOR_FAMILIES:
         return generate_sensor_case(family, seed, city)
+    if family in FORESHOCK_FAMILIES:
+        return generate_foreshock_case(family, seed, city)
+    if family in DAMAGE_FAMILIES:
+        return generate_damage_case(family, seed, city)
     return generate_quake_case(family, "test" if seed >= FIRST_SEED else "train", seed, city)
+
+
+def replay_case(case):
+    liveness = case.liveness if isinstance(case, DamagedCase) else ()
+    return list(Replay(case.stations).process_picks(case.picks, liveness))
 
 
 def is_p_pick(truth, pick):
@@ -84,7 +95,7 @@ def list_faults(case, alerts):
 
 def run_seed(family, node_counts, seed):
     case = generate_case(family, node_counts, seed)
-    return len(case.quakes), list_faults(case, replay_picks(case.stations, case.picks))
+    return len(case.quakes), list_faults(case, replay_case(case))
 
 
 def main(

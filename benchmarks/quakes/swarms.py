@@ -11,6 +11,7 @@ import numpy as np
 
 from quakemesh.seismology.picking.picker import Picker
 from quakemesh.seismology.types import StationTable
+from quakemesh.simulation.accelerogram_quake import AccelerogramQuake
 from quakemesh.simulation.accelerograms.cases import QuakeCase, TrueQuake, build_quake
 from quakemesh.simulation.accelerograms.picking import BLOCK_SAMPLE_COUNT, convert_outputs, sort_picks
 from quakemesh.simulation.city import generate_city_in_area
@@ -44,27 +45,37 @@ def generate_swarm_case(family, seed, city):
 
 
 def build_waveform_case(family, seed, city, quakes, distort_block=lambda _, block: block):
-    """`distort_block(node_index, block)` returns what the sensor of that node delivers."""
-    truths = [
-        TrueQuake(
-            family, item, compute_p_arrival_times(city, item), compute_s_arrival_times(city, item), None, []
-        )
-        for item in quakes
-    ]
+    """`distort_block(node_index, block)` returns what the sensor of that node delivers.
+
+    Each of `quakes` is a point source or an `AccelerogramQuake`.
+    """
+    truths = [_build_truth(family, city, quake) for quake in quakes]
     picks = (
         pick
         for node in range(len(city.stations))
-        for pick in _pick_node(city, node, truths, seed, distort_block)
+        for pick in _pick_node(city, node, quakes, truths, seed, distort_block)
     )
     return QuakeCase(StationTable.from_stations(city.stations), city, sort_picks(picks), truths)
 
 
-def _pick_node(city, node_index, truths, seed, distort_block):
+def _build_truth(family, city, quake):
+    if isinstance(quake, AccelerogramQuake):
+        return TrueQuake(family, quake.quake, quake.p_arrival_times, quake.s_arrival_times, None, [])
+    p_times, s_times = compute_p_arrival_times(city, quake), compute_s_arrival_times(city, quake)
+    return TrueQuake(family, quake, p_times, s_times, None, [])
+
+
+def _pick_node(city, node_index, quakes, truths, seed, distort_block):
     start, end = (
         round(SAMPLE_RATE_HZ * time)
-        for time in (truths[0].p_times[node_index] - _WARM_UP_S, truths[-1].s_times.max() + _TAIL_S)
+        for time in (
+            min(truth.p_times[node_index] for truth in truths) - _WARM_UP_S,
+            truths[-1].s_times.max() + _TAIL_S,
+        )
     )
-    generator = WaveformGenerator(city, node_index, [truth.quake for truth in truths], [], seed)
+    point_quakes = [quake for quake in quakes if not isinstance(quake, AccelerogramQuake)]
+    signals = [quake.get_accelerogram(node_index) for quake in quakes if isinstance(quake, AccelerogramQuake)]
+    generator = WaveformGenerator(city, node_index, point_quakes, [], seed, signals)
     block = distort_block(node_index, generator.generate_block(start, end - start))
     outputs = (
         ((start + count + -count % BLOCK_SAMPLE_COUNT) / SAMPLE_RATE_HZ, output)
