@@ -9,9 +9,9 @@ counted as missed.
 
 **Fix:** Only types of earthquake are read, and depth below the crust adds to the distance of a quake that confirms an alert.
 
-**Open:** A small deep quake still counts as missed (`test_small_deep_quake_is_not_missed`, expected to fail). Adding the depth beyond 15 km, and then
-beyond 70 km, removed that, but the second also excused an M5.0 at 150 km. No data supports either limit, so the report errs toward a miss.
+**Second fix:** A small deep quake still counted as missed. Adding the depth beyond 15 km, and then beyond 70 km, to the distance removed that, but the second also
+excused an M5.0 at 150 km. The report now uses the [relation with a depth term](../depth-term.md), with a margin of two standard deviations.
 
 **Cost:** None known.
 
-**Test:** `test_only_earthquakes_are_references`, `test_alerts_are_scored_against_the_reference`
+**Test:** `test_only_earthquakes_are_references`, `test_small_deep_quake_is_not_missed`, `test_alerts_are_scored_against_the_reference`

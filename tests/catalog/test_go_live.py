@@ -141,7 +141,6 @@ async def test_missed_quake_is_judged_by_a_move_that_the_catalog_never_saw(tmp_p
     assert "missed: 1" in page
 
 
-@pytest.mark.xfail(reason="no attenuation relation for deep quakes", raises=AssertionError, strict=True)
 async def test_small_deep_quake_is_not_missed(sqlite_network, tmp_path):
     network, start_time = sqlite_network, time.time() - 9000
     picks = tuple(network.build_pick(0, start_time + delay_s) for delay_s in (2, 6000))

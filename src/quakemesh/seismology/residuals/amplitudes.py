@@ -27,7 +27,8 @@ def measure_log_ratios(
     )[:2]
     distances_km = np.hypot(np.hypot(*positions_km), solution.depth_km)
     residuals = np.log(
-        peaks_m_s2 / compute_peak_acceleration(S_HORIZONTAL_SOIL, solution.magnitude, distances_km)
+        peaks_m_s2
+        / compute_peak_acceleration(S_HORIZONTAL_SOIL, solution.magnitude, distances_km, solution.depth_km)
     )
     log_ratios: dict[int, float] = {}
     for group in group_neighbors(positions_km, np.arange(len(peaks))):

@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 
 from quakemesh.seismology.ground_motion import (
+    CRUSTAL_DEPTH_KM_MAX,
     P_VERTICAL_SOIL,
     S_HORIZONTAL_SOIL,
     S_MINUS_P_S_PER_KM,
@@ -120,10 +121,16 @@ def predict_records(
     `distances_km` are epicentral. The records begin with P, unless `is_s_wave`.
     """
     paths_km = np.hypot(distances_km, depths_km)
-    effective_km = np.hypot(distances_km, model.depth_weight * depths_km)
+    effective_km = np.hypot(distances_km, model.depth_weight * np.minimum(depths_km, CRUSTAL_DEPTH_KM_MAX))
     gain = model.gain_ratio_per_magnitude ** (magnitudes - 5)
-    p_peaks = gain * model.p_gain * compute_peak_acceleration(P_VERTICAL_SOIL, magnitudes, effective_km)
-    s_peaks = gain * model.s_gain * compute_peak_acceleration(S_HORIZONTAL_SOIL, magnitudes, effective_km)
+    p_peaks = (
+        gain * model.p_gain * compute_peak_acceleration(P_VERTICAL_SOIL, magnitudes, effective_km, depths_km)
+    )
+    s_peaks = (
+        gain
+        * model.s_gain
+        * compute_peak_acceleration(S_HORIZONTAL_SOIL, magnitudes, effective_km, depths_km)
+    )
     rise_s = model.rise_s_at_m5 * 10 ** (model.rise_decades_per_magnitude * (magnitudes - 5))
     rise_s = rise_s + model.rise_s_per_km * paths_km
     s_durations_s = np.maximum(durations_s - (0.0 if is_s_wave else S_MINUS_P_S_PER_KM) * paths_km, 1e-3)

@@ -191,6 +191,8 @@ def _invert_file_peaks(hypocenter: FloatArray, records: Records) -> float:
     """Return the median site's magnitude. With a prior, errors this wide would never show a large quake."""
     distances_km = np.hypot(*(records.positions[:2] - hypocenter[:2, None]))
     log_peaks = records.log_peaks + np.interp(records.log_peaks, _FILE_LOG_PEAKS, _FILE_LOG_SHORTFALLS)
-    predicted = np.log10(compute_peak_acceleration(P_VERTICAL_SOIL, MAGNITUDES[:, None], distances_km))
+    predicted = np.log10(
+        compute_peak_acceleration(P_VERTICAL_SOIL, MAGNITUDES[:, None], distances_km, hypocenter[2])
+    )
     excess = np.sort(predicted - log_peaks)[:, len(log_peaks) // 2]
     return float(np.interp(0.0, excess, MAGNITUDES))

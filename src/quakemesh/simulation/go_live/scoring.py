@@ -18,8 +18,8 @@ FELT_ACCELERATION_M_S2 = 0.06
 _DETECTABLE_ACCELERATION_M_S2 = 0.001
 _VELOCITY_KM_S_MAX, _VELOCITY_KM_S_MIN = 8.0, 3.0
 _TIME_TOLERANCE_S = 3.0
-# The attenuation relation describes crustal quakes, so only a greater depth adds distance.
-_CRUSTAL_DEPTH_KM_MAX = 15.0
+# Few records support the depth term, so it excuses a missing alert only by two standard deviations.
+_DEPTH_MARGIN_RATIO = 10 ** (2 * S_HORIZONTAL_SOIL.sigma)
 
 
 class Comparison(NamedTuple):
@@ -37,7 +37,7 @@ class Comparison(NamedTuple):
 
 def compare_events(record: NetworkRecord, quakes: Sequence[ReferenceQuake]) -> list[Comparison]:
     """Return every event, and each quake without one that should have been felt at a node, oldest first."""
-    accelerations = {quake: _predict_acceleration(record, quake, _CRUSTAL_DEPTH_KM_MAX) for quake in quakes}
+    accelerations = {quake: _predict_acceleration(record, quake, quake.depth_km) for quake in quakes}
     remaining = list(accelerations)
     comparisons = []
     for event in record.events:
@@ -55,17 +55,17 @@ def compare_events(record: NetworkRecord, quakes: Sequence[ReferenceQuake]) -> l
         Comparison(None, quake)
         for quake in remaining
         if record.start_time <= quake.origin_time <= record.end_time
-        # A deep quake can shake harder than that relation predicts, so depth excuses no missing alert.
-        and _predict_acceleration(record, quake, ignored_depth_km=math.inf) >= FELT_ACCELERATION_M_S2
+        and _predict_acceleration(record, quake, depth_km=0.0) >= FELT_ACCELERATION_M_S2
+        and _DEPTH_MARGIN_RATIO * accelerations[quake] >= FELT_ACCELERATION_M_S2
     )
     return sorted(comparisons, key=lambda comparison: comparison.origin_time)
 
 
-def _predict_acceleration(record: NetworkRecord, quake: ReferenceQuake, ignored_depth_km: float) -> float:
+def _predict_acceleration(record: NetworkRecord, quake: ReferenceQuake, depth_km: float) -> float:
     latitudes, longitudes = record.past_positions[quake.origin_time]
     distances_km = compute_distance_km(quake.latitude, quake.longitude, latitudes, longitudes)
-    distance_km = math.hypot(distances_km.min(initial=math.inf), max(quake.depth_km - ignored_depth_km, 0.0))
-    return float(compute_peak_acceleration(S_HORIZONTAL_SOIL, quake.magnitude, distance_km))
+    distance_km = distances_km.min(initial=math.inf)
+    return float(compute_peak_acceleration(S_HORIZONTAL_SOIL, quake.magnitude, distance_km, depth_km))
 
 
 def _can_cause_event(quake: ReferenceQuake, event: Event) -> bool:
