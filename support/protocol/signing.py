@@ -78,6 +78,16 @@ def sign_epoch_change(epoch, successor, voters=None, ballot=BALLOT, get_key=deri
     return EpochChange(successor, ballot, sign_votes(epoch, successor, voters, ballot, get_key))
 
 
+def build_epoch_history(epoch, spare, change_count, get_key=derive_key):
+    """Each change replaces the oldest member with the spare node, so the members repeat every six changes."""
+    changes = []
+    for _ in range(change_count):
+        successor, spare = Epoch(epoch.number + 1, (*epoch.members[1:], spare)), epoch.members[0]
+        changes.append(sign_epoch_change(epoch, successor, epoch.members[1:4], get_key=get_key))
+        epoch = successor
+    return changes
+
+
 @cache
 def derive_link_key(key, peer_key):
     return wire.derive_link_key(key.to_curve25519_private_key(), bytes(peer_key.verify_key))

@@ -6,6 +6,8 @@ import random
 import shutil
 import time
 import zlib
+from functools import partial
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -13,6 +15,7 @@ from msgspec.structs import replace
 from nacl.public import SealedBox
 from nacl.signing import VerifyKey
 
+from quakemesh.administration import committee
 from quakemesh.administration.registrar import run_registrar
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.catalog.server import run_catalog
@@ -190,6 +193,18 @@ async def test_resets_before_and_after_a_restore_have_different_numbers(organize
         organizer.root / "home-0/roster.bin", organizer.network.settings.network_key
     ).initial_epoch
     assert organizer.publish_roster("--reset-committee").initial_epoch.number > lost_epoch.number
+
+
+def test_reset_after_a_second_restore_outranks_that_after_the_first(organizer, restore_server, monkeypatch):
+    numbers = []
+    for day, skipped_count in enumerate((1999, 1000)):
+        monkeypatch.setattr(committee, "_SKIPPED_ROOT_COUNTS", [skipped_count])
+        monkeypatch.setattr(
+            committee, "time", SimpleNamespace(time=partial(float, time.time() + day * 86_400))
+        )
+        restore_server(resets_committee=False)
+        numbers.append(organizer.publish_roster("--reset-committee").initial_epoch.number)
+    assert numbers[0] < numbers[1]
 
 
 async def test_committee_is_reset_once_after_a_member_changes_its_index(organizer, restore_server):

@@ -1,7 +1,7 @@
 """Builds and signs the next roster version from the registry."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Any
 
@@ -16,7 +16,7 @@ from quakemesh.administration.registry import Registry
 from quakemesh.administration.roster_adoption import adopt_roster
 from quakemesh.administration.roster_query import fetch_newest_roster
 from quakemesh.errors import InputError
-from quakemesh.protocol.alerts import COMMITTEE_SIZE
+from quakemesh.protocol.alerts import COMMITTEE_SIZE, Epoch
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.roster import Member, Roster, build_roster
 from quakemesh.protocol.roster_header import FORMAT_VERSION, RosterTimeline
@@ -24,23 +24,28 @@ from quakemesh.protocol.roster_header import FORMAT_VERSION, RosterTimeline
 _FORMER_STATION_LIFETIME_S = 30 * 86_400
 
 
-def publish_roster(network: Network, registry: Registry, reset_committee: bool = False) -> int | None:
+def publish_roster(
+    network: Network, registry: Registry, reset_committee: bool = False, checkpoints: Sequence[Epoch] = ()
+) -> int | None:
     """Replace the roster file and return its version, or return None if nothing has changed.
 
     A roster of an earlier release is replaced even without a change.
     `registry` must have no uncommitted enrollment: a rollback would free indexes that are already published.
     """
     previous = _read_previous_roster(network, registry)
-    is_changed = reset_committee or registry.has_unpublished_changes()
+    is_changed = reset_committee or checkpoints or registry.has_unpublished_changes()
     if previous is not None and previous.format_version >= FORMAT_VERSION and not is_changed:
         return None
     previous = catch_up_after_restore(network, registry)
     key = network.read_signing_key()
     key_chain = KeyChain(bytes(key.verify_key)) if previous is None else previous.key_chain
-    version, content = _build_next_roster(network, registry, previous, key, key_chain, reset_committee)
+    version, content = _build_next_roster(
+        network, registry, previous, key, key_chain, reset_committee, checkpoints
+    )
     # The registry comes first, so that a disk without room for its journal publishes nothing.
     registry.record_publication(version, key_chain.current_key)
     suffix = " with a new committee" if reset_committee else ""
+    suffix += f" with a checkpoint at epoch {checkpoints[-1].number}" if checkpoints else ""
     registry.log_action(describe_publication(version, key_chain) + suffix)
     network.write_roster(content)
     return version
@@ -106,6 +111,7 @@ def _build_next_roster(
     key: SigningKey,
     key_chain: KeyChain,
     reset_committee: bool = False,
+    checkpoints: Sequence[Epoch] = (),
 ) -> tuple[int, bytes]:
     predecessors = [] if previous is None else [previous]
     if previous is not None and registry.get_version_min():
@@ -135,7 +141,9 @@ def _build_next_roster(
         return version, build()
     _validate_successor(network, previous, members)
     candidate = Roster(build(previous.initial_epoch), previous.network_key)
-    epoch, root_epochs = select_epochs(network, registry, predecessors, candidate, reset_committee)
+    epoch, root_epochs = select_epochs(
+        network, registry, predecessors, candidate, reset_committee, checkpoints
+    )
     return version, build(epoch, root_epochs=root_epochs)
 
 

@@ -15,6 +15,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from cachetools.func import ttl_cache
 
+from quakemesh.administration.checkpoints import fetch_checkpoints
 from quakemesh.administration.enrollment_protocol import ENROLLMENT_PATH, MESSAGE_BYTES_MAX
 from quakemesh.administration.invitations import redeem_code
 from quakemesh.administration.monitoring import add_monitoring
@@ -34,6 +35,7 @@ from quakemesh.protocol.roster_transfer import LOST_ROSTER_PATH
 _ACTOR = "registrar"
 _POLL_INTERVAL_S = 2.0
 _POLLS_PER_CATCH_UP = 10
+_POLLS_PER_CHECKPOINT = 30
 _DNS_CACHE_S = 300.0
 _ROSTER_DELTA_BYTES_MAX = 4 * 1024 * 1024
 _NETWORK = web.AppKey("network", Network)
@@ -137,9 +139,10 @@ async def _wait_for_interval(network: Network) -> None:
 
 def _publish_changes(network: Network, poll_index: int) -> int | None:
     network.reload_settings()
+    checkpoints = fetch_checkpoints(network) if poll_index % _POLLS_PER_CHECKPOINT == 0 else []
     with network.open_registry(_ACTOR) as registry:
         if is_awaiting_first_committee(registry):
             return None
         if poll_index % _POLLS_PER_CATCH_UP == 0 and not registry.has_unpublished_changes():
             catch_up_after_restore(network, registry)
-        return publish_roster(network, registry)
+        return publish_roster(network, registry, checkpoints=checkpoints)

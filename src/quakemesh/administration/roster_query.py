@@ -4,6 +4,7 @@ import contextlib
 import random
 import socket
 import time
+from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from nacl.signing import SigningKey
@@ -12,6 +13,7 @@ from quakemesh.errors import InputError, VerificationError
 from quakemesh.http.client import send_request
 from quakemesh.mesh.membership.roster_download import RosterDownload
 from quakemesh.protocol import roster_datagrams
+from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.roster import Roster
@@ -63,15 +65,38 @@ def fetch_newest_roster(roster: Roster, keys: Sequence[SigningKey], catalog_url:
     return roster
 
 
-def extend_chain_from_members(chain: EpochChain, roster: Roster, key: SigningKey) -> None:
-    """Add the changes of the gateways and witnesses that answer. A committee tells those of each at once."""
+def extend_chain_from_members(chain: EpochChain, roster: Roster, key: SigningKey) -> bool:
+    """Add the changes of the gateways and witnesses, and return whether any of them has supplied all its own.
+
+    A committee tells those members of each change at once.
+    """
     with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
-        _MemberQuery(roster, [key], udp_socket).extend_chain(chain)
+        return _MemberQuery(roster, [key], udp_socket).extend_chain(chain)
 
 
 def find_running_witnesses(roster: Roster, key: SigningKey) -> set[int]:
     with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
-        return _MemberQuery(roster, [key], udp_socket).find_running_witnesses()
+        query = _MemberQuery(roster, [key], udp_socket)
+        return set(query.fetch_pages(_list_reachable_witnesses(roster), roster.initial_epoch.number))
+
+
+def fetch_followed_epoch(epoch_number: int, roster: Roster, key: SigningKey) -> Epoch | None:
+    """Return the epoch that most of the gateways and reachable witnesses, silent ones included, follow."""
+    members = _list_informed_members(roster)
+    with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
+        pages = _MemberQuery(roster, [key], udp_socket).fetch_pages(members, epoch_number - 1)
+    counts = Counter(page.changes[0].successor for page in pages.values() if page.changes)
+    epochs = (epoch for epoch, count in counts.items() if 2 * count > len(members))
+    return next((epoch for epoch in epochs if epoch.number == epoch_number), None)
+
+
+def _list_reachable_witnesses(roster: Roster) -> set[int]:
+    witnesses = roster.topology.witnesses
+    return {index for index in witnesses if roster.is_reachable[index] and roster.get_address(index)}
+
+
+def _list_informed_members(roster: Roster) -> set[int]:
+    return {*filter(roster.get_address, roster.gateway_indexes), *_list_reachable_witnesses(roster)}
 
 
 class _MemberQuery:
@@ -96,9 +121,9 @@ class _MemberQuery:
                 f"whose download failed: {error}; try again, or restore with that member's roster.bin"
             ) from error
 
-    def extend_chain(self, chain: EpochChain) -> None:
-        roster, attempt_count = self._roster, 0
-        pending = {*filter(roster.get_address, roster.gateway_indexes), *self._list_reachable_witnesses()}
+    def extend_chain(self, chain: EpochChain) -> bool:
+        members, attempt_count = _list_informed_members(self._roster), 0
+        pending = members.copy()
         while pending and attempt_count < _QUERY_ATTEMPT_COUNT:
             number = chain.current.number
             for node_index in pending:
@@ -113,25 +138,20 @@ class _MemberQuery:
                 if not pending or chain.current.number > number:
                     break
             attempt_count = 0 if chain.current.number > number else attempt_count + 1
+        return pending != members
 
-    def find_running_witnesses(self) -> set[int]:
-        witnesses = set(self._list_reachable_witnesses())
-        pending = witnesses.copy()
+    def fetch_pages(self, members: set[int], epoch_number: int) -> dict[int, EpochPage]:
+        """Return the first changes after `epoch_number` from each of `members` that answers."""
+        pages: dict[int, EpochPage] = {}
         for _ in range(_QUERY_ATTEMPT_COUNT):
-            for node_index in pending:
-                self._send_message(node_index, EpochRequest(self._roster.initial_epoch.number))
+            for node_index in members - pages.keys():
+                self._send_message(node_index, EpochRequest(epoch_number))
             messages = self._receive_messages()
-            while pending and (received := next(messages, None)):
-                pending.discard(received[0])
-        return witnesses - pending
-
-    def _list_reachable_witnesses(self) -> list[int]:
-        roster = self._roster
-        return [
-            index
-            for index in roster.topology.witnesses
-            if roster.is_reachable[index] and roster.get_address(index)
-        ]
+            while len(pages) < len(members) and (received := next(messages, None)):
+                sender, message = received
+                if sender in members and isinstance(message, EpochPage):
+                    pages[sender] = message
+        return pages
 
     def _collect_later_offers(self) -> dict[int, RosterOffer]:
         roster, offers = self._roster, {}

@@ -1,6 +1,7 @@
 """Verifies and stores what committees have signed: epoch changes and certificates."""
 
 import contextlib
+from bisect import bisect_right
 from functools import cached_property, partial
 
 import sqlalchemy as sa
@@ -34,6 +35,10 @@ class CommitteeRecords:
         self._roster = roster
         self._change_numbers = event_store.select_epoch_numbers(connection)
         self._unknown_epochs: set[Epoch] = set()
+        self._appointed_numbers = sorted(
+            {epoch.number for epoch in (*roster.root_epochs, roster.initial_epoch)}
+        )
+        self._loaded_segments: set[int] = set()
 
     @property
     def trust_version(self) -> int:
@@ -42,9 +47,8 @@ class CommitteeRecords:
 
     def list_chain_ends(self) -> tuple[int, ...]:
         """Return the number of each known epoch for whose successor no change is stored."""
-        appointed_epochs = (*self._roster.root_epochs, self._roster.initial_epoch)
         change_numbers = set(self._change_numbers)
-        numbers = change_numbers | {epoch.number for epoch in appointed_epochs}
+        numbers = change_numbers | set(self._appointed_numbers)
         return tuple(sorted(number for number in numbers if number + 1 not in change_numbers))
 
     def find_branch_end(self, upload: Upload) -> int | None:
@@ -84,28 +88,37 @@ class CommitteeRecords:
 
     @cached_property
     def _chain(self) -> EpochChain:
-        return self._build_chain(self._roster)
+        return EpochChain(self._roster, keeps_history=True)
 
     @cached_property
     def _former_state(self) -> tuple[FormerRoster, EpochChain]:
-        return (roster := FormerRoster(self._roster)), self._build_chain(roster)
+        return (roster := FormerRoster(self._roster)), EpochChain(roster, keeps_history=True)
 
-    def _build_chain(self, roster: Roster) -> EpochChain:
-        chain = EpochChain(roster)
-        chain.restore_changes(event_store.select_epoch_changes(self._connection, 0))
-        return chain
+    def _load_segment(self, epoch_number: int) -> None:
+        """Restore the stored changes between the two appointed epochs that enclose `epoch_number`."""
+        index = bisect_right(self._appointed_numbers, epoch_number - 1)
+        if index == 0 or index in self._loaded_segments:
+            return
+        self._loaded_segments.add(index)
+        bounds = self._appointed_numbers[index - 1 : index + 1]
+        changes = event_store.select_epoch_changes(self._connection, *bounds)
+        self._chain.restore_changes(changes)
+        if self._roster.timeline.former_indexes:
+            self._former_state[1].restore_changes(changes)
 
     def _may_have_former_indexes(self, epoch: Epoch) -> bool:
         """Later changes are served to the registrar, which verifies them under the present indexes."""
         return bool(self._roster.timeline.former_indexes) and epoch.number < self._roster.initial_epoch.number
 
     def _is_known(self, epoch: Epoch) -> bool:
+        self._load_segment(epoch.number)
         return epoch in self._chain or (
             self._may_have_former_indexes(epoch) and epoch in self._former_state[1]
         )
 
     def _extend_chains(self, change: EpochChange) -> bool:
         """Like `EpochChain.add_change`, under the present indexes or the former ones."""
+        self._load_segment(change.successor.number)
         with contextlib.suppress(VerificationError):
             if self._may_have_former_indexes(change.successor) and self._former_state[1].add_change(change):
                 self._chain.restore_changes([change])

@@ -157,9 +157,15 @@ def link_events(connection: sa.Connection, ids: Collection[str], now: float) -> 
     return all_ids
 
 
-def select_epoch_changes(connection: sa.Connection, after_number: int) -> list[EpochChange]:
+def select_epoch_changes(
+    connection: sa.Connection, after_number: int, last_number: int = 2**53
+) -> list[EpochChange]:
     table = schema.epoch_changes
-    statement = sa.select(table.c.change).where(table.c.number > after_number).order_by(*table.primary_key)
+    statement = (
+        sa.select(table.c.change)
+        .where(table.c.number.between(after_number + 1, last_number))
+        .order_by(*table.primary_key)
+    )
     return [msgspec.msgpack.decode(data, type=EpochChange) for data in connection.scalars(statement)]
 
 

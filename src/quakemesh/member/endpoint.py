@@ -17,6 +17,7 @@ from quakemesh.errors import InputError
 from quakemesh.http.listener import build_bind_error
 from quakemesh.member.address_store import maintain_addresses, read_peer_addresses
 from quakemesh.member.environment import Environment
+from quakemesh.member.epoch_store import read_epoch_changes, store_epoch_changes
 from quakemesh.member.reachability_monitor import ReachabilityMonitor
 from quakemesh.mesh.clock import STEP_CHECK_INTERVAL_S, Instant
 from quakemesh.mesh.effects import Datagram, Effects
@@ -52,6 +53,10 @@ class MeshConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     @property
     def peers_file(self) -> Path:
         return self.key_file.with_suffix(".peers.json")
+
+    @property
+    def epochs_file(self) -> Path:
+        return self.key_file.with_suffix(".epochs.msgpack")
 
 
 class RevokedKeyError(InputError):
@@ -197,6 +202,8 @@ async def open_endpoint(
         raise RevokedKeyError(message, node_index, roster.catalog_key)
     _, roster_port = roster.get_address(node_index) or ("", 0)
     address = (config.host, roster_port if config.port is None else config.port)
+    if is_gateway := node_index in roster.gateway_indexes:
+        epoch_changes = read_epoch_changes(config.epochs_file)
     node = MeshNode(roster, node_index, key, secrets.randbits(64), epoch_changes)
     node.paths.restore_addresses(read_peer_addresses(config.peers_file))
     del roster  # This frame would keep the first version mapped after its replacement.
@@ -206,7 +213,9 @@ async def open_endpoint(
     )
     bound_address = transport.get_extra_info("sockname")
     jobs = [partial(maintain_addresses, node, config.peers_file, bound_address)]
-    if config.registrar_url is not None and node_index not in node.roster.gateway_indexes:
+    if is_gateway:
+        jobs.append(partial(store_epoch_changes, node.chain, config.epochs_file))
+    elif config.registrar_url is not None:
         jobs.append(partial(endpoint.reachability_monitor.run_checks, config.registrar_url, bound_address[1]))
     tasks = [asyncio.create_task(_run_with_restart(job)) for job in jobs]
     try:

@@ -156,10 +156,17 @@ class MeshNode:
         return len(self._detector.list_reachable(IDLE_TIMEOUT_S))
 
     def is_committee_reachable(self) -> bool:
-        """Return whether a regular or emergency committee answers. Only a gateway keeps this current."""
+        """Return whether a regular or emergency committee answers, from no later epoch.
+
+        Only a gateway keeps this current.
+        """
         start_time = self._clock.monotonic - HEARTBEAT_INTERVAL_S
         replicas = self._routes.get_committee_route().get_replicas()
-        answered_count = sum(self._detector.is_reachable(replica, start_time) for replica in replicas)
+        answered_count = sum(
+            self._detector.is_reachable(replica, start_time)
+            and self.chain.has_reached(self._channel.get_peer_epoch(replica))
+            for replica in replicas
+        )
         return answered_count >= self.chain.current.majority
 
     def list_upstream_peers(self) -> tuple[int, ...]:

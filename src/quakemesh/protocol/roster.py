@@ -110,7 +110,7 @@ class Roster:
         self.initial_epoch = header.initial_epoch
         """The latest epoch that the network's key vouches for. The current one descends from it."""
         self.root_epochs = header.root_epochs or (header.initial_epoch,)
-        """The `initial_epoch` of this version and of every earlier one."""
+        """Every root that this version or an earlier one has appointed, and the latest checkpoints."""
         self.format_version = header.format_version
         self.detector_settings = header.build_detector_settings()
         self.is_shadow_mode = header.is_shadow_mode

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from quakemesh.administration.checkpoints import fetch_checkpoints
 from quakemesh.administration.network import Network, create_network
 from quakemesh.administration.publication import catch_up_after_restore, publish_roster
 from quakemesh.cli.network.options import Directory
@@ -42,10 +43,11 @@ def publish_changes(
 ) -> None:
     """Sign the next roster version now, without waiting for the registrar."""
     network = Network(directory)
+    checkpoints = [] if reset_committee else fetch_checkpoints(network)
     with network.open_registry() as registry:
         if not (reset_committee or registry.has_unpublished_changes()):
             catch_up_after_restore(network, registry)
-        version = publish_roster(network, registry, reset_committee)
+        version = publish_roster(network, registry, reset_committee, checkpoints)
         if version is None:
             print(f"Nothing has changed since roster version {registry.get_published_version()}.")
             return

@@ -190,6 +190,7 @@ class CommitteeMember(RoleMachine):
         route.check_replicas()
         route.recheck_suspects()
         self._driver.send_lead()
+        self._endorsements.record_outages()
         if self._driver.has_regular_leader() and (endorsement := self._endorsements.build_endorsement()):
             self._channel.send(self._driver.leader_index, endorsement)
         self._step_timer.start()

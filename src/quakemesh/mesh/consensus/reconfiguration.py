@@ -2,18 +2,22 @@
 
 from quakemesh.mesh.clock import Clock
 from quakemesh.mesh.consensus.core.quorum import is_known_to_every_majority, may_replace_member
-from quakemesh.mesh.consensus.witnesses import Witnesses
+from quakemesh.mesh.consensus.witnesses import ANSWER_AGE_S_MAX, Witnesses
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.protocol.alerts import COMMITTEE_SIZE, Epoch
+from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT
 from quakemesh.protocol.messages import Endorsement, Reconfiguration
 from quakemesh.protocol.votes import NULL_BALLOT, sign_vote, verify_vote
 
 REPLACEMENT_OUTAGE_S = 60.0
-"""Longer than a reboot or a typical Wi-Fi dropout, because every change lengthens the epoch chain."""
+"""Longer than a reboot, because every member and subscriber must fetch each change."""
 
+# While the others work, an outage must also be this many times longer than any from which a member returned.
+_DROPOUT_RATIO = 6.0
+_REPLACEMENT_OUTAGE_S_MAX = 900.0
 _ENDORSEMENT_AGE_S_MAX = 3.0
 
 
@@ -34,17 +38,27 @@ class EndorsementTable:
         self._routes = routes
         self._witnesses = witnesses
         self._endorsements: dict[int, tuple[float, Endorsement]] = {}
+        self._outages_s: dict[int, float] = {}
+        self._dropout_s_max = 0.0
+
+    def record_outages(self) -> None:
+        """Call this every second, to measure the dropouts of the members."""
+        members = self._member.chain.current.members
+        outages_s = {member: self._detector.get_outage_s(member) for member in members}
+        ended_s = (self._outages_s.get(member, 0.0) for member in members if not outages_s[member])
+        self._dropout_s_max, self._outages_s = max(self._dropout_s_max, *ended_s, 0.0), outages_s
 
     def build_endorsement(self) -> Endorsement | None:
         """Return this member's vote to fill a vacancy, or to replace a failed or unreachable member."""
         epoch = self._member.chain.current
         members = list(epoch.members)
-        failed = [member for member in members if self._detector.get_outage_s(member) >= REPLACEMENT_OUTAGE_S]
-        if failed and len(members) == COMMITTEE_SIZE:
-            members.remove(failed[0])
+        if len(members) == COMMITTEE_SIZE and (failed := self._find_failed_member()) is not None:
+            members.remove(failed)
         route = self._routes.get_committee_route()
-        candidates = [replica for replica in route.get_replicas() if replica not in epoch.members]
-        if len(members) == COMMITTEE_SIZE:
+        if len(members) < COMMITTEE_SIZE:
+            standbys = [replica for replica in route.get_replicas() if replica not in epoch.members]
+            candidates = standbys and (self._rank_witnesses(members) or standbys)
+        else:
             # The roster of a restored server can lack a member, which is then replaced as a failed one.
             if max(members) >= len(self._member.roster):
                 return None
@@ -85,6 +99,42 @@ class EndorsementTable:
         if len(votes) < epoch.majority:
             return None
         return Reconfiguration(endorsement.successor, tuple(votes[: epoch.majority]))
+
+    def _find_failed_member(self) -> int | None:
+        """Return the member to replace. A possible dropout is awaited while that risks nothing."""
+        roster, outages_s = self._member.roster, self._outages_s
+        if max(outages_s.values(), default=0.0) < REPLACEMENT_OUTAGE_S - ANSWER_AGE_S_MAX:
+            return None
+        # With these, the committee can still replace two members if another fails meanwhile.
+        has_witnesses = may_replace_member(self._witnesses.poll_confirmations())
+        failed = [member for member, outage_s in outages_s.items() if outage_s >= REPLACEMENT_OUTAGE_S]
+        if not failed:
+            return None
+        member, timeout_s = failed[0], min(_DROPOUT_RATIO * self._dropout_s_max, _REPLACEMENT_OUTAGE_S_MAX)
+        may_return = member < len(roster) and not roster.is_revoked(member) and outages_s[member] < timeout_s
+        return None if may_return and has_witnesses and len(failed) == 1 else member
+
+    def _rank_witnesses(self, members: list[int]) -> list[int]:
+        """Return the witnesses that can join `members`, best first.
+
+        Equals take turns from epoch to epoch. An unstable node therefore does not return with the next
+        change, and the committee ends up with the nodes that stay online.
+        """
+        roster, epoch = self._member.roster, self._member.chain.current
+        topology, sites = roster.topology, roster.stations.site_index
+        known_members = [member for member in members if member < len(roster)]
+        others = [node for node in topology.witnesses if node not in epoch.members]
+
+        def get_rank(node: int) -> tuple[int, ...]:
+            return (
+                int(sum(sites[known_members] == sites[node])),
+                not roster.is_reachable[node],
+                sum(topology.get_district(member) == topology.get_district(node) for member in members),
+                sum(topology.get_cell(member) == topology.get_cell(node) for member in members),
+                (others.index(node) - epoch.number % EPOCHS_PER_ROOT) % len(others),
+            )
+
+        return sorted(filter(self._witnesses.has_confirmed_epoch, others), key=get_rank)
 
     def _probe_reachable_candidates(self, members: list[int]) -> list[int]:
         """Return the best reachable nodes that answer and that share no site with `members`."""

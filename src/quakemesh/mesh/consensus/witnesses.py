@@ -14,7 +14,7 @@ from quakemesh.protocol.epoch_chain import compute_epoch_id
 from quakemesh.protocol.messages import Inventory
 
 _QUERY_INTERVAL_S = 2.0
-_ANSWER_AGE_S_MAX = 3 * _QUERY_INTERVAL_S
+ANSWER_AGE_S_MAX = 3 * _QUERY_INTERVAL_S
 
 
 class Witnesses:
@@ -46,6 +46,6 @@ class Witnesses:
 
     def has_confirmed_epoch(self, peer: int) -> bool:
         return peer == self._member.node_index or (
-            self._detector.has_answered_since(peer, self._clock.monotonic - _ANSWER_AGE_S_MAX)
+            self._detector.has_answered_since(peer, self._clock.monotonic - ANSWER_AGE_S_MAX)
             and self._channel.get_peer_epoch(peer) == compute_epoch_id(self._member.chain.current)
         )

@@ -169,9 +169,9 @@ class Gossip:
     @contextlib.contextmanager
     def track_chain(self) -> Iterator[None]:
         """Store and apply the changes that the chain begins to follow within this context."""
-        previous_changes = set(self._member.chain.changes)
-        yield
-        if changes := [change for change in self._member.chain.changes if change not in previous_changes]:
+        with self._member.chain.record_changes() as changes:
+            yield
+        if changes:
             self._effects.pending.epoch_changes += changes
             self._on_epoch_changed()
 

@@ -82,7 +82,7 @@ class Repair:
             self.request_epochs(peer, epoch.number - 1 - EPOCH_CHANGE_COUNT_MAX)
 
     def handle_inventory(self, sender: int, inventory: Inventory) -> None:
-        if changes := self._member.chain.get_changes_after(inventory.epoch_number)[:EPOCH_CHANGE_COUNT_MAX]:
+        if changes := self._member.chain.get_changes_after(inventory.epoch_number, EPOCH_CHANGE_COUNT_MAX):
             # The sender answers with a new inventory, and can then verify the certificates.
             self._channel.send_reliably(sender, EpochUpdate, EpochUpdate(tuple(changes)))
         elif self._get_elapsed_s(self._response_times.get(sender)) >= _EXCHANGE_INTERVAL_S:

@@ -122,7 +122,7 @@ class RosterExchange:
                 case BlockFragment():
                     self._handle_fragment(contact, message)
                 case EpochRequest() if contact.network_key is not None:
-                    changes = self._chain.get_changes_after(message.epoch_number)[:EPOCH_PAGE_SIZE]
+                    changes = self._chain.get_changes_after(message.epoch_number, EPOCH_PAGE_SIZE)
                     self._channel.send_reply(contact, EpochPage(message.epoch_number, tuple(changes)))
         except VerificationError:
             self._table.counters["dropped.unauthenticated"] += 1
