@@ -1,13 +1,14 @@
-# A restarted node does not report its saved pick again, so a quorum stays incomplete (open)
+# A restarted node does not report its saved pick again, so a quorum stays incomplete
 
 - **Found by:** the last operations campaign, `mixed` 9412: "no alert left on the side of the qualifying pick of node-9". Traced from its history, logs and snapshots.
 - **Symptom:** an M4.2 warned nobody. All 26 nodes were killed as its P wave crossed the network, and 20 were running again within 1.4 s.
 - **Cause:** `Reporter` keeps its open picks in memory. At its start, a node restores certificates, but not the fresh picks of its pick log, which only reach
   the catalog. The aggregators and associators had lost their copies in the same kill. The checker rightly counts a pick that was saved before a kill.
 - **Not the load:** no member waited over 0.24 s for a core during that quake, and each later pick reached all three associators within 0.5 s.
-- **Fix:** none was tried, because the source was frozen. At its start, a node should report the logged picks that are still fresh. Such a pick
-  has no amplitude updates, so the effect on false alerts must be measured.
-- **Test:** `test_pick_saved_before_a_restart_completes_a_quorum` in `tests/mesh/test_power_cuts.py` is expected to fail. It passes if the first node is not killed.
+- **Fix:** The pick log's thread also writes the last three picks to `fresh-picks.bin`, with the host's boot ID and both clocks. The next process reports
+  them again, unless the host has rebooted or its wall clock has stepped. Reading the pick log and trusting the wall clock would be wrong: a board without a
+  real-time clock resumes at the time of its power cut, so a whole network's picks of any age look fresh together, and alert.
+- **Test:** `test_pick_saved_before_a_restart_completes_a_quorum` and `test_saved_picks_of_unknown_or_excessive_age_are_not_reported`.
 
 | Seconds from the qualifying pick | Record |
 |--:|---|

@@ -37,12 +37,23 @@ def test_merge_starts_no_warning_after_clocks_have_stopped_during_a_power_cut():
     assert cluster.list_receipts(absent_node) == []
 
 
-NO_PICK_RESTORE = pytest.mark.xfail(
-    reason="a restarted node does not report its saved picks again", raises=AssertionError, strict=True
-)
+@pytest.mark.parametrize(("outage_s", "step_s"), [(40, -40), (20, -20), (40, 0)])
+def test_saved_picks_of_unknown_or_excessive_age_are_not_reported(outage_s, step_s):
+    """The nodes pick while they are offline. Their clocks stand still during the outage, or keep running."""
+    kill_s = FIRST_P_S + 5
+    cluster = ScriptedCluster(kill_s + outage_s + 8, node_count=14)
+    cluster.add_fault(OfflineFault(at_s=3, duration_s=kill_s), cluster.nodes)
+    cluster.add_fault(KillFault(at_s=kill_s, duration_s=outage_s), cluster.nodes)
+    cluster.add_fault(ClockFault(at_s=kill_s + 1, offset_s=step_s), cluster.members)
+    for node in cluster.nodes:
+        outputs = [item for item in cluster.get_picker_outputs(node) if item.emitted_s < kill_s]
+        cluster.schedule_picker_outputs(node, outputs)
+    cluster.run_until(kill_s + outage_s + 7)
+    assert len(cluster.history.picks) >= 10
+    assert not cluster.get_event_ids()
 
 
-@pytest.mark.parametrize("is_first_node_killed", [False, pytest.param(True, marks=NO_PICK_RESTORE)])
+@pytest.mark.parametrize("is_first_node_killed", [False, True])
 def test_pick_saved_before_a_restart_completes_a_quorum(is_first_node_killed):
     """All role holders restart between the first of four picks and the delivery of the other three."""
     cluster = ScriptedCluster(25, node_count=20)

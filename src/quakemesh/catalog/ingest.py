@@ -7,7 +7,7 @@ import dataclasses
 import logging
 import time
 from collections import Counter
-from collections.abc import Mapping, Set
+from collections.abc import Mapping, Sequence, Set
 
 import msgspec
 import sqlalchemy as sa
@@ -31,6 +31,7 @@ from quakemesh.catalog.node_store import (
     select_witnessed_times,
     upsert_node_statuses,
 )
+from quakemesh.catalog.pick_copies import verify_new_copies
 from quakemesh.catalog.pick_store import insert_picks
 from quakemesh.catalog.review.windows import queue_windows
 from quakemesh.catalog.roster_history import charge_revoked_upload, record_roster, select_revocation_time
@@ -43,7 +44,7 @@ from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.upload import Cursor, LivenessSnapshot, Receipt, Record, Upload
 
 OutcomeCounts = Counter[tuple[str, str]]
-"""Counts by kind ("upload" or one of `RECORD_KINDS`) and outcome."""
+"""Counts by kind ("upload", "pick_copy" or one of `RECORD_KINDS`) and outcome."""
 
 logger = logging.getLogger(__name__)
 
@@ -60,9 +61,10 @@ def ingest_uploads(
         node_index: {pick for pick in upload.picks if not _is_valid_pick(roster, node_index, pick)}
         for node_index, upload in uploads.items()
     }
+    new_copies = verify_new_copies(database, roster, uploads.values())
 
     def apply_uploads(connection: sa.Connection) -> tuple[dict[int, Receipt], OutcomeCounts]:
-        transaction = _Transaction(connection, roster, reachable_time)
+        transaction = _Transaction(connection, roster, reachable_time, new_copies)
         return transaction.apply_uploads(uploads, invalid_picks), transaction.counts
 
     return database.write(apply_uploads)
@@ -77,7 +79,14 @@ def _is_valid_pick(roster: Roster, sender_index: int, pick: Pick) -> bool:
 
 
 class _Transaction:
-    def __init__(self, connection: sa.Connection, roster: Roster, reachable_time: float) -> None:
+    def __init__(
+        self,
+        connection: sa.Connection,
+        roster: Roster,
+        reachable_time: float,
+        new_copies: Mapping[Pick, bool],
+    ) -> None:
+        self._new_copies = dict(new_copies)
         self._reachable_time_ms = round(reachable_time * 1000)
         self.counts: OutcomeCounts = Counter()
         self._connection = connection
@@ -152,11 +161,19 @@ class _Transaction:
             self._warnings += list_new_warnings(status, updated)
             status = updated
         elif self._charge_quota(node_index, upload):
-            upload = self._separate_later_picks(node_index, upload)
+            upload = replace(
+                upload,
+                picks=tuple(
+                    pick
+                    for pick in upload.picks
+                    if pick in invalid_picks or not self._separate_if_later(pick)
+                ),
+            )
         else:
             self.counts["upload", "revoked"] += 1
             return status
         self._picks += [pick for pick in upload.picks if pick not in invalid_picks]
+        self._apply_copies(node_index, upload.pick_copies)
         records: list[Record] = [
             *invalid_picks,
             *upload.snapshots,
@@ -168,25 +185,35 @@ class _Transaction:
         self.counts["upload", "stored"] += 1
         return replace(status, cursor=Cursor(upload.cursor.upload_count + 1, upload.last_entry_id))
 
+    def _apply_copies(self, sender_index: int, copies: Sequence[Pick]) -> None:
+        for pick in copies:
+            is_valid = self._new_copies.pop(pick, None)
+            if is_valid is None:
+                self.counts["pick_copy", "duplicate"] += 1
+            elif not is_valid:
+                reason = f"it is a copy that node_index {pick.node_index} has not signed"
+                item = UnverifiedRecord(sender_index, pick, reason, self._time_ms)
+                unverified_store.insert_unverified_record(self._connection, item, 0)
+                self.counts["pick_copy", "invalid"] += 1
+            elif not (self._roster.is_revoked(pick.node_index) and self._separate_if_later(pick)):
+                self._picks.append(pick)
+                self.counts["pick_copy", "stored"] += 1
+
     def _charge_quota(self, node_index: int, upload: Upload) -> bool:
         """Return False if `upload` exceeds the quota of its revoked sender."""
-        records = (*upload.picks, *upload.certificates, *upload.snapshots)
+        records = (*upload.picks, *upload.pick_copies, *upload.certificates, *upload.snapshots)
         byte_count = sum(len(msgspec.msgpack.encode(record)) for record in records)
         return charge_revoked_upload(self._connection, node_index, byte_count, self._time_ms)
 
-    def _separate_later_picks(self, node_index: int, upload: Upload) -> Upload:
-        """Return `upload` without the picks from after the revocation, which stay unverified for good."""
-        revocation_time = select_revocation_time(self._connection, self._roster, node_index)
-        for pick in upload.picks:
-            if pick.arrival_time > revocation_time:
-                item = UnverifiedRecord(
-                    node_index, pick, "it was made after its node's revocation", self._time_ms
-                )
-                unverified_store.insert_unverified_record(self._connection, item, 0)
-                self.counts["pick", "revoked"] += 1
-        return replace(
-            upload, picks=tuple(pick for pick in upload.picks if pick.arrival_time <= revocation_time)
-        )
+    def _separate_if_later(self, pick: Pick) -> bool:
+        """Return whether a revoked node made `pick` after its revocation. Such a pick stays unverified."""
+        if pick.arrival_time <= select_revocation_time(self._connection, self._roster, pick.node_index):
+            return False
+        reason = "it was made after its node's revocation"
+        item = UnverifiedRecord(pick.node_index, pick, reason, self._time_ms)
+        unverified_store.insert_unverified_record(self._connection, item, 0)
+        self.counts["pick", "revoked"] += 1
+        return True
 
     def _apply_record(self, sender_index: int, record: Record, received_time_ms: int) -> None:
         try:

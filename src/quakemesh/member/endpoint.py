@@ -132,6 +132,7 @@ class MeshEndpoint(asyncio.DatagramProtocol):
             or effects.undelivered_certificates
             or effects.epoch_changes
             or effects.liveness_snapshots
+            or effects.peer_picks
         ):
             self._handle_effects(effects)
         if effects.roster_blocks and not self.received_rosters.full():

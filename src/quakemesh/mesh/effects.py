@@ -6,6 +6,7 @@ import time
 from msgspec import Struct, field
 
 from quakemesh.protocol.alerts import Certificate, EpochChange
+from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Address
 from quakemesh.protocol.roster_transfer import Block
 from quakemesh.protocol.upload import LivenessSnapshot
@@ -57,6 +58,8 @@ class Effects(Struct):
     """A later roster from a peer. Verify it, store it, and pass it to `MeshNode.replace_roster`."""
     liveness_snapshots: list[LivenessSnapshot] = field(default_factory=list)
     """The input to this node's proposals as an associator. Log them and forward them to the catalog."""
+    peer_picks: list[Pick] = field(default_factory=list)
+    """Picks that their nodes reported to this one, repeated with each update. Keep copies for the catalog."""
 
 
 class EffectQueue:

@@ -28,6 +28,7 @@ from quakemesh.mesh.roles.role_table import RoleTable
 from quakemesh.mesh.roles.route import Route
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.roles.silent_test import SilentTestOrigin, SilentTestRelay
+from quakemesh.mesh.saved_pick import SavedPick
 from quakemesh.mesh.timers import Scheduler, Timer
 from quakemesh.mesh.transport.links import Links
 from quakemesh.protocol import messages, roster_datagrams
@@ -207,6 +208,14 @@ class MeshNode:
         self._gossip.restore_certificates(certificates)
         return self._finish_input()
 
+    def restore_picks(self, saved_picks: Sequence[SavedPick], now: Instant) -> Effects:
+        """Report an earlier process's fresh picks again, since their aggregators may have restarted too."""
+        self._begin_input(now)
+        for saved in saved_picks:
+            if saved.has_known_age(now) and saved.pick.node_index == self.node_index:
+                self._reporter.report_pick(saved.pick, saved.trigger, saved.emitted.monotonic)
+        return self._finish_input()
+
     def run_timers(self, now: Instant, has_unread_datagrams: bool = False) -> Effects:
         """`has_unread_datagrams` means that answers may be waiting in the socket."""
         self._begin_input(now)
@@ -348,6 +357,10 @@ class MeshNode:
                     if sender != self.node_index:
                         self._gossip.compare_digest(sender, message)
                     self._roles.handle_message(sender, message)
+                case messages.PickReport():
+                    self._roles.handle_message(sender, message)
+                    if sender != self.node_index and message.pick.node_index == sender:
+                        self._effects.pending.peer_picks.append(message.pick)
                 case messages.SilentTest():
                     self._test_relay.handle_test(message)
                 case messages.SilentTestReply():

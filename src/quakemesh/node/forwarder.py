@@ -12,10 +12,13 @@ import msgspec
 
 from quakemesh.errors import VerificationError
 from quakemesh.member.uploader import Uploader
+from quakemesh.node.pick_copies import PickCopies
+from quakemesh.node.pick_copy_files import CopyBatch
 from quakemesh.node.pick_log import BATCH_BYTES_MAX, Batch
 from quakemesh.node.recorder import Recorder
 from quakemesh.protocol.alerts import EpochChange
 from quakemesh.protocol.health import Health
+from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.upload import (
     EPOCH_CHANGE_COUNT_MAX,
     HEALTH_INTERVAL_S,
@@ -67,14 +70,16 @@ async def run_forwarder(
     on_foreign_upload: Callable[[], None] = lambda: None,
     on_catalog_restored: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0),
     on_receipt: Callable[[Receipt], None] = lambda _receipt: None,
+    copies: PickCopies | None = None,
 ) -> None:
     """Upload new entries, backlog and health reports until cancelled. Backlog does not wait for a slot.
 
     `on_foreign_upload` is called when a receipt proves that another process uploads with the same key.
     `on_catalog_restored` returns before the receipt that shows the restore is saved, so a node that stops
     in between notices the restore again. `on_receipt` also gets the receipt that an earlier boot has stored.
+    `copies` are added to the uploads of the log.
     """
-    session = _Session(recorder, uploader, get_health, schedule, on_foreign_upload, on_receipt)
+    session = _Session(recorder, uploader, get_health, schedule, on_foreign_upload, on_receipt, copies)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(session.report_unresponsive_disk())
         await session.forward_log(get_slot_delay_s, on_catalog_restored)
@@ -88,6 +93,7 @@ class _Session:
     schedule: UploadSchedule
     on_foreign_upload: Callable[[], None]
     on_receipt: Callable[[Receipt], None]
+    copies: PickCopies | None
 
     def __post_init__(self) -> None:
         self._receipt = INITIAL_RECEIPT
@@ -120,17 +126,22 @@ class _Session:
             was_idle = False
             recorder.entry_saved.clear()
             batch = await reader.read_batch(entry_id := self._receipt.cursor.entry_id)
+            # A node's own backlog goes first.
+            copy_bytes_max = 0 if batch.remaining_count else reader.byte_count_max // 2
+            copy_batch = await self.copies.read_batch(copy_bytes_max) if self.copies else CopyBatch()
             try:
                 async with self._upload_lock:
                     if entry_id != self._receipt.cursor.entry_id:
                         continue
                     start_time = time.monotonic()
-                    upload, receipt = await self._send_batch(batch)
+                    upload, receipt = await self._send_batch(batch, copy_batch.picks)
             except (OSError, VerificationError) as error:
                 reader.record_failure(batch, error)
                 await asyncio.sleep(self._draw_retry_delay(error))
                 continue
             reader.record_receipt(receipt, time.monotonic() - start_time)
+            if self.copies and not receipt.is_stale:
+                await self.copies.mark_delivered(copy_batch)
             if self._is_catalog_restored:
                 self._is_catalog_restored = False
                 await on_catalog_restored()
@@ -140,7 +151,7 @@ class _Session:
             changes = _select_missing_changes(recorder, receipt)
             has_further_changes = changes and changes[0] not in upload.epoch_changes
             if not (receipt.is_stale or batch.remaining_count or has_further_changes):
-                await _wait_for_next_report(recorder, schedule, self._reported_health, self._build_health)
+                await self._wait_for_next_report()
                 was_idle = True
 
     async def report_unresponsive_disk(self) -> None:
@@ -158,7 +169,7 @@ class _Session:
                 else:
                     delay_s = 0.0 if receipt.is_stale else self.schedule.draw_idle_delay()
 
-    async def _send_batch(self, batch: Batch) -> tuple[Upload, Receipt]:
+    async def _send_batch(self, batch: Batch, pick_copies: tuple[Pick, ...] = ()) -> tuple[Upload, Receipt]:
         previous, health = self._receipt, self._build_health()
         is_backlog_known = health.is_disk_ok or batch.byte_count
         upload = Upload(
@@ -171,6 +182,7 @@ class _Session:
                 health, backlog_count=batch.remaining_count if is_backlog_known else None
             ),
             batch.snapshots,
+            pick_copies,
         )
         was_answered, self._was_answered = self._was_answered, False
         self.on_receipt(receipt := await self.uploader.send_upload(upload))
@@ -181,6 +193,17 @@ class _Session:
             self.on_foreign_upload()
         self._outage_start, self._was_answered, self._reported_health = None, True, health
         return upload, receipt
+
+    async def _wait_for_next_report(self) -> None:
+        """Wait for a new entry, the next health report, a change of the node's state, or urgent copies."""
+        check_interval_s = self.schedule.draw_idle_delay() / _HEALTH_CHECKS_PER_REPORT
+        for _ in range(_HEALTH_CHECKS_PER_REPORT):
+            if (
+                await wait_for_event(self.recorder.entry_saved, check_interval_s)
+                or self._build_health().summarize_state() != self._reported_health.summarize_state()
+                or (self.copies and self.copies.is_upload_due)
+            ):
+                return
 
     def _build_health(self) -> Health:
         return msgspec.structs.replace(self.get_health(), is_disk_ok=self.recorder.is_disk_ok)
@@ -201,7 +224,7 @@ class _BatchReader:
 
     def __init__(self, recorder: Recorder) -> None:
         self._recorder = recorder
-        self._byte_count_max = BATCH_BYTES_MAX
+        self.byte_count_max = BATCH_BYTES_MAX
         self._is_reading_ahead = False
         self._latest_batch = Batch(None)
         self._sent_ahead_entry_id: int | None = None
@@ -209,7 +232,7 @@ class _BatchReader:
 
     async def read_batch(self, cursor_entry_id: int | None) -> Batch:
         after_entry_id = self._sent_ahead_entry_id if self._is_reading_ahead else cursor_entry_id
-        self._latest_batch = batch = await self._recorder.read_batch(after_entry_id, self._byte_count_max)
+        self._latest_batch = batch = await self._recorder.read_batch(after_entry_id, self.byte_count_max)
         if not self._is_reading_ahead:
             return batch
         backlog_count = await self._recorder.count_backlog() or 1
@@ -223,7 +246,7 @@ class _BatchReader:
     def record_failure(self, batch: Batch, error: Exception) -> None:
         if _get_retry_after(error) or isinstance(getattr(error, "reason", None), ConnectionRefusedError):
             return  # The size was not the cause.
-        self._byte_count_max = max(_BATCH_BYTES_MIN, batch.byte_count // 2)
+        self.byte_count_max = max(_BATCH_BYTES_MIN, batch.byte_count // 2)
         if len(batch.snapshots) == 1 and not (batch.picks or batch.certificates):
             self._is_reading_ahead = True
             if self._sent_ahead_entry_id is None:
@@ -231,7 +254,7 @@ class _BatchReader:
 
     def record_receipt(self, receipt: Receipt, duration_s: float) -> None:
         growth = max(1.0, _UPLOAD_DURATION_S_MAX / max(duration_s, _UPLOAD_DURATION_S_MAX / 2))
-        self._byte_count_max = min(BATCH_BYTES_MAX, round(growth * self._byte_count_max))
+        self.byte_count_max = min(BATCH_BYTES_MAX, round(growth * self.byte_count_max))
         was_sent_ahead = self._is_reading_ahead and not receipt.is_stale
         self._sent_ahead_entry_id = self._latest_batch.last_entry_id if was_sent_ahead else None
         self._is_reading_ahead = was_sent_ahead and self._latest_batch.remaining_count > 0
@@ -262,14 +285,3 @@ def _require_progress(receipt: Receipt, previous: Receipt) -> Receipt:
 def _get_retry_after(error: Exception) -> float:
     value = error.headers.get("Retry-After", "") if isinstance(error, urllib.error.HTTPError) else ""
     return float(value) if value.isdecimal() else 0.0
-
-
-async def _wait_for_next_report(
-    recorder: Recorder, schedule: UploadSchedule, reported: Health, get_health: Callable[[], Health]
-) -> None:
-    """Wait for a new entry, the next health report, or a change of the sensor or of the reachable peers."""
-    check_interval_s = schedule.draw_idle_delay() / _HEALTH_CHECKS_PER_REPORT
-    for _ in range(_HEALTH_CHECKS_PER_REPORT):
-        has_entry = await wait_for_event(recorder.entry_saved, check_interval_s)
-        if has_entry or get_health().summarize_state() != reported.summarize_state():
-            return

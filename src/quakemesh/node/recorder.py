@@ -10,6 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
+from quakemesh.mesh.saved_pick import SAVED_PICK_COUNT_MAX, SavedPick
+from quakemesh.node.fresh_picks import read_fresh_picks, write_fresh_picks
 from quakemesh.node.pick_log import (
     BATCH_BYTES_MAX,
     LOG_ERRORS,
@@ -19,6 +21,7 @@ from quakemesh.node.pick_log import (
     is_corruption,
     quarantine_log,
 )
+from quakemesh.node.process_info import read_boot_id
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.upload import INITIAL_RECEIPT, LivenessSnapshot, Receipt, Record
@@ -54,6 +57,9 @@ class Recorder:
         """Set when a pick, certificate or snapshot becomes durable. The forwarder clears it."""
         self.stored_certificates: list[Certificate] = []
         """The latest certificates of earlier boots."""
+        self.fresh_picks: list[SavedPick] = []
+        """The latest picks since the host booted, also those of earlier processes."""
+        self._boot_id = read_boot_id()
         self._data_directory = data_directory
         self._on_pick_saved = on_pick_saved
         self._open_pick_log = open_pick_log
@@ -84,6 +90,11 @@ class Recorder:
     def save_pick(self, pick: Pick) -> None:
         """Queue `pick`. `on_pick_saved` is called on the event loop once it is durable."""
         self._queue_record(pick)
+
+    def save_fresh_pick(self, saved: SavedPick) -> None:
+        """Like `save_pick`, but the next process also finds `saved` in `fresh_picks`."""
+        self.fresh_picks = [*self.fresh_picks, saved][-SAVED_PICK_COUNT_MAX:]
+        self.save_pick(saved.pick)
 
     def save_certificate(self, certificate: Certificate) -> None:
         self._queue_record(certificate)
@@ -141,6 +152,9 @@ class Recorder:
                 changes = await self._call_log(PickLog.read_epoch_changes)
                 self._epoch_changes = {change.successor.number: change for change in changes}
                 self.stored_certificates = await self._call_log(PickLog.read_latest_certificates)
+                self.fresh_picks = await self._call_log(
+                    lambda _log: read_fresh_picks(self._data_directory, self._boot_id)
+                )
 
     async def close(self) -> None:
         self._closing.set()
@@ -163,7 +177,7 @@ class Recorder:
     async def _write_unsaved(self) -> None:
         while records := self._unsaved.copy():
             try:
-                await self._call_log(PickLog.append_records, records)
+                await self._call_log(self._append_records, records, self.fresh_picks)
             except LOG_ERRORS:
                 if self._closing.is_set():
                     return
@@ -176,6 +190,11 @@ class Recorder:
                     self.entry_saved.set()
                 if isinstance(record, Pick):
                     self._on_pick_saved(record)
+
+    def _append_records(self, log: PickLog, records: list[Record], fresh_picks: list[SavedPick]) -> None:
+        if fresh_picks and fresh_picks[-1].pick in records:
+            write_fresh_picks(self._data_directory, self._boot_id, fresh_picks)
+        log.append_records(records)
 
     async def _call_log(
         self, method: Callable[[PickLog, *_ArgumentsT], _ResultT], *arguments: *_ArgumentsT

@@ -20,6 +20,7 @@ from quakemesh.mesh.effects import Delivery, Effects
 from quakemesh.node.activity_log import ActivityLog
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.forwarder import UploadSchedule, run_forwarder
+from quakemesh.node.pick_copies import PickCopies
 from quakemesh.node.pick_log import PickLog
 from quakemesh.node.recorder import Recorder, open_recorder
 from quakemesh.node.revoked_backlog import save_upload_identity
@@ -62,6 +63,7 @@ class NodeRuntime:
         self._upload_slot = UploadSlot()
         self.activity_log = ActivityLog(config.data_directory)
         self.waveforms = WaveformService(config.data_directory)
+        self.pick_copies = PickCopies(config.data_directory)
         self.save_schedule = SaveSchedule(self._request_saves)
 
     def attach_endpoint(self, endpoint: MeshEndpoint, siren_history: SirenHistory) -> None:
@@ -102,6 +104,11 @@ class NodeRuntime:
         self.is_revoked = receipt.is_revoked
         self.endpoint.node.set_revoked(receipt.is_revoked)
 
+    async def request_refill(self) -> None:
+        """Upload the recordings and the copies of picks again, to a catalog that was restored."""
+        await self.waveforms.request_refill()
+        await self.pick_copies.request_refill()
+
     def get_slot_delay_s(self) -> float:
         return self._upload_slot.get_delay_s(len(self.endpoint.node.roster), self.save_schedule.get_hold_s())
 
@@ -124,6 +131,8 @@ class NodeRuntime:
             self.recorder.save_certificate(certificate)
         for snapshot in effects.liveness_snapshots:
             self.recorder.save_snapshot(snapshot)
+        for pick in effects.peer_picks:
+            self.pick_copies.add_pick(pick, self.endpoint.node.roster, self.endpoint.node.node_index)
         self._upload_slot.handle_effects(effects)
 
     def record_block(self, block: SampleBlock) -> None:
@@ -153,6 +162,7 @@ class NodeRuntime:
     def _request_saves(self) -> None:
         self.waveforms.request_save()
         self.activity_log.request_save()
+        self.pick_copies.request_save()
 
     def _began_after_boot(self, alert: Alert) -> bool:
         """Return False until the peers have checked the host's clock."""
@@ -207,8 +217,10 @@ async def run_node(
         if blocks is None or config.sensor is not None:
             # Before the first heartbeat, because the picker is not ready until its warm-up has ended.
             endpoint.execute_effects(endpoint.node.set_sensing(False, endpoint.read_clock()))
+        endpoint.execute_effects(endpoint.node.restore_picks(recorder.fresh_picks, endpoint.read_clock()))
         coroutines = [sensing.run_checks(), *(service(runtime) for service in services)]
         coroutines.append(runtime.activity_log.run_writer(sensing.get_network_time))
+        coroutines.append(runtime.pick_copies.run_writer(sensing.get_network_time))
         coroutines += [
             runtime.waveforms.run_capture(sensing.get_network_time),
             runtime.save_schedule.run_saves(),
@@ -236,8 +248,9 @@ def _create_upload_coroutines(
         UploadSchedule(health_interval_s=runtime.config.health_interval_s),
         runtime.get_slot_delay_s,
         runtime.sensing.record_foreign_upload,
-        runtime.waveforms.request_refill,
+        runtime.request_refill,
         runtime.handle_receipt,
+        runtime.pick_copies,
     )
     identity = node.node_index, node.roster.catalog_key
     coroutines = [forwarder, save_upload_identity(runtime.config.data_directory, identity)]

@@ -12,6 +12,7 @@ import msgspec
 from quakemesh.member.endpoint import MeshEndpoint
 from quakemesh.member.environment import Observer
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S, Instant
+from quakemesh.mesh.saved_pick import SavedPick
 from quakemesh.node.recorder import Recorder
 from quakemesh.node.sensors.checks import Finding
 from quakemesh.node.sensors.config import MiniseedConfig, SensorConfig
@@ -133,6 +134,6 @@ class Sensing:
         pick, effects = self._endpoint.node.report_trigger(trigger, sequence, now, is_host_time)
         self._observer.on_pick_emitted(pick)
         self._endpoint.execute_effects(effects)
-        self._recorder.save_pick(pick)
+        self._recorder.save_fresh_pick(SavedPick(pick, trigger, now))
         self._pick_time = now.monotonic
         self._set_sensing(self._is_witness, is_late=True)

@@ -102,6 +102,8 @@ class Upload(msgspec.Struct, frozen=True, omit_defaults=True):
     epoch_changes: Annotated[tuple[EpochChange, ...], msgspec.Meta(max_length=EPOCH_CHANGE_COUNT_MAX)] = ()
     health: Health | None = None
     snapshots: Annotated[tuple[LivenessSnapshot, ...], msgspec.Meta(max_length=SNAPSHOT_COUNT_MAX)] = ()
+    pick_copies: Annotated[tuple[Pick, ...], msgspec.Meta(max_length=RECORD_COUNT_MAX)] = ()
+    """Other nodes' picks that the sender received as their aggregator. They are not entries of its log."""
 
 
 class Receipt(msgspec.Struct, frozen=True):

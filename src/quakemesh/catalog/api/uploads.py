@@ -165,7 +165,9 @@ class UploadService:
 
     async def _commit_upload(self, node_index: int, sender: _Sender, upload: Upload) -> Receipt:
         certificate_count = len(upload.certificates) + len(upload.epoch_changes)
-        cost = _UPLOAD_COST + len(upload.picks) + _CERTIFICATE_COST * certificate_count
+        cost = (
+            _UPLOAD_COST + len(upload.picks) + len(upload.pick_copies) + _CERTIFICATE_COST * certificate_count
+        )
         cost += len(msgspec.msgpack.encode(upload.snapshots)) // _STORED_PICK_BYTES
         if delay_s := 1.0 if sender.pending_receipt is not None else sender.charge_cost(cost):
             headers = {"Retry-After": str(math.ceil(delay_s))}

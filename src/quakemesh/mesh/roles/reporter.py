@@ -42,10 +42,13 @@ class Reporter:
         arrival_time = trigger.arrival_time + (self._clock.correction_s if is_host_time else 0.0)
         corrected = msgspec.structs.replace(trigger, arrival_time=arrival_time)
         pick = sign_pick(self._member.key, self._member.node_index, sequence, corrected)
-        report = PickReport(pick, pick.peak_amplitude, trigger.frequency_hz, phase_hint=trigger.phase_hint)
-        self._open_picks[trigger.arrival_time] = _OpenPick(report, self._clock.monotonic)
-        self._send_report(report, needs_ack=True)
+        self.report_pick(pick, trigger, self._clock.monotonic)
         return pick
+
+    def report_pick(self, pick: Pick, trigger: Trigger, created_time: float) -> None:
+        report = PickReport(pick, pick.peak_amplitude, trigger.frequency_hz, phase_hint=trigger.phase_hint)
+        self._open_picks[trigger.arrival_time] = _OpenPick(report, created_time)
+        self._send_report(report, needs_ack=True)
 
     def report_amplitude(self, update: AmplitudeUpdate) -> None:
         if (open_pick := self._open_picks.get(update.arrival_time)) is None:

@@ -217,6 +217,7 @@ class VirtualCluster:
             if spec.disk != "intact":
                 host.stored_changes.clear()
                 host.stored_certificates.clear()
+                host.saved_picks.clear()
                 loss = DiskLoss(self.plan.member_ids[member], -math.inf, START_TIME + self.network.now)
                 self.history.disk_losses.append(loss)
             if not self._kill_counts[member]:

@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable
 from functools import lru_cache, partial
 
@@ -13,6 +13,7 @@ from quakemesh.errors import VerificationError
 from quakemesh.mesh.clock import STEP_CHECK_INTERVAL_S, Instant
 from quakemesh.mesh.effects import Datagram, Effects
 from quakemesh.mesh.mesh_node import MeshNode
+from quakemesh.mesh.saved_pick import SAVED_PICK_COUNT_MAX, SavedPick
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.roster import Address, Roster
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
@@ -58,6 +59,7 @@ class VirtualHost:
         """The sum of the counters of the killed processes."""
         self.stored_changes: list[EpochChange] = []
         self.stored_certificates: dict[str, Certificate] = {}
+        self.saved_picks: deque[SavedPick] = deque(maxlen=SAVED_PICK_COUNT_MAX)
         self.send_hooks: list[Callable[[Datagram], None]] = []
         network.receivers[member] = self.receive_datagram
 
@@ -71,6 +73,8 @@ class VirtualHost:
         self.apply_input(MeshNode.start)
         if certificates := list(self.stored_certificates.values()):
             self.apply_input(lambda node, now: node.restore_certificates(certificates, now))
+        if picks := list(self.saved_picks):
+            self.apply_input(lambda node, now: node.restore_picks(picks, now))
 
     def kill(self) -> None:
         self.earlier_counters.update(self.node.counters if self.node else {})
@@ -110,6 +114,7 @@ class VirtualHost:
                 return node.report_amplitude(stamped, now)
             self._pick_count += 1
             pick, effects = node.report_trigger(stamped, self._pick_count, now)
+            self.saved_picks.append(SavedPick(pick, stamped, now))
             record, emitted_time = convert_pick(pick, self._get_member_id), START_TIME + now.monotonic
             self._history.picks.append(ObservedPick(record, true_time, emitted_time, emitted_time))
             return effects

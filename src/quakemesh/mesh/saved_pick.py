@@ -1,0 +1,23 @@
+"""What a node needs to report a pick again after a restart of its process."""
+
+from msgspec import Struct
+
+from quakemesh.mesh.clock import CLOCK_TOLERANCE_S, Instant
+from quakemesh.protocol.picks import Pick
+from quakemesh.seismology.types import Trigger
+
+SAVED_PICK_COUNT_MAX = 3
+"""An aggregator keeps no more picks of one node."""
+
+
+class SavedPick(Struct, frozen=True):
+    """`emitted` has the host's clocks, and so is valid only until the host reboots."""
+
+    pick: Pick
+    trigger: Trigger
+    emitted: Instant
+
+    def has_known_age(self, now: Instant) -> bool:
+        """Return False if the wall clock has stepped since, which could make an old pick look fresh."""
+        step_s = (now.wall - now.monotonic) - (self.emitted.wall - self.emitted.monotonic)
+        return abs(step_s) <= CLOCK_TOLERANCE_S
