@@ -156,21 +156,6 @@ async def test_shadow_mode_confirms_a_quake_but_sounds_no_siren(tmp_path, monkey
 
 
 @pytest.mark.parametrize(
-    ("modes", "expected_ids"), [((True, False), ["later"]), ((False, True), ["first", "first"])]
-)
-def test_mode_at_the_first_version_applies_to_the_whole_warning(tmp_path, modes, expected_ids):
-    network, runtime = Network(), NodeRuntime(write_network(tmp_path)[0], Environment(), Mock())
-    runtime.endpoint, runtime.siren, runtime.waveforms = Mock(), Mock(), Mock()
-    runtime.sensing = Mock(get_network_time=time.time)
-    for is_shadow_mode, event_ids in zip(modes, (["first"], ["first", "later"]), strict=True):
-        runtime.endpoint.node.roster.publication_time = 0.0
-        runtime.endpoint.node.roster.timeline.mode_change_times = ()
-        runtime.endpoint.node.roster.was_shadow_mode.return_value = is_shadow_mode
-        runtime.handle_effects(Effects(deliveries=list(map(network.issue_alert, event_ids))))
-    assert [call.args[0].warning_id for call in runtime.siren.handle_delivery.mock_calls] == expected_ids
-
-
-@pytest.mark.parametrize(
     ("uptime_s", "clock_offset_s", "is_known_silent"),
     [(100, 0.0, True), (20, 0.0, False), (100, None, False)],
 )

@@ -152,7 +152,7 @@ def build_largest_messages():
     epoch = alerts.Epoch(2**32 - 1, (node,) * alerts.COMMITTEE_SIZE)
     alert = alerts.Alert(event_id, integer, "cancelled", time_ms, solution, evidence, links, event_id)
     alert = msgspec.structs.replace(alert, alarm_area=bytes(SIGNED_ZONE_COUNT_MAX * ZONE_BYTES))
-    live_alert = msgspec.structs.replace(alert, status="active", merged_into=None)
+    alert = msgspec.structs.replace(alert, first_issue=alerts.Issue(integer, 2**32 - 1))
     records = (
         messages.EventRecord(ballot, event_id, integer, solution, True),
     ) * messages.EVENT_RECORD_COUNT_MAX
@@ -178,14 +178,8 @@ def build_largest_messages():
         messages.Lead(epoch, ballot, (integer,) * alerts.COMMITTEE_SIZE, records),
         messages.Accept(epoch, ballot, alert),
         messages.Accepted(messages.Accept(epoch, ballot, alert), votes),
-        messages.Accepted(messages.Accept(epoch, ballot, live_alert), votes, integer),
         messages.Announcement(
-            messages.Role.MEMBER, alerts.Certificate(alert, epoch, ballot, votes), withholding_cause=None
-        ),
-        messages.Announcement(
-            messages.Role.MEMBER,
-            alerts.Certificate(live_alert, epoch, ballot, votes),
-            withholding_cause=integer,
+            messages.Role.MEMBER, alerts.Certificate(alert, epoch, ballot, votes), is_untrusted=True
         ),
         messages.Inventory(integer, table.list_inventory(), True),
         messages.ArchivePage(time_ms, integer, integer, table.list_inventory()[: messages.ARCHIVE_PAGE_SIZE]),

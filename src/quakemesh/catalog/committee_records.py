@@ -20,9 +20,9 @@ from quakemesh.protocol.certificates import (
     verify_certificate,
     verify_past_certificate,
 )
-from quakemesh.protocol.delivery import began_in_shadow_mode
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.roster import Roster
+from quakemesh.protocol.shadow_mode import is_shadow_alert
 from quakemesh.protocol.upload import EPOCH_CHANGE_COUNT_MAX, Upload
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 
@@ -78,7 +78,7 @@ class CommitteeRecords:
         if event_store.has_version(self._connection, alert):
             return False
         self._verify_certificate(certificate, sender_index)
-        is_shadow_mode = not alert.drill and began_in_shadow_mode(self._roster, alert, now)
+        is_shadow_mode = is_shadow_alert(self._roster, alert, now)
         event_store.insert_certificate(self._connection, certificate, now, is_shadow_mode)
         if not has_event_roster(self._connection, alert.event_id):
             roster = select_past_roster(self._connection, alert.solution.origin_time, self._roster)

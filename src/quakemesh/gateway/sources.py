@@ -26,10 +26,10 @@ from quakemesh.member.environment import Environment
 from quakemesh.member.roster_sync import ensure_roster, run_roster_sync, supply_roster
 from quakemesh.mesh.effects import Delivery, Effects
 from quakemesh.protocol.alerts import Alert, Certificate
-from quakemesh.protocol.delivery import began_after_shadow_mode, began_in_shadow_mode
 from quakemesh.protocol.explanations import list_renewed_explanations
 from quakemesh.protocol.orders import SignedOrder
 from quakemesh.protocol.roster import Roster
+from quakemesh.protocol.shadow_mode import is_shadow_alert
 from quakemesh.waiting import wait_for_event
 
 _logger = logging.getLogger(__name__)
@@ -108,10 +108,10 @@ class MeshSource(Source):
 
     def is_from_shadow_mode(self, alert: Alert, state: FeedState) -> bool:
         assert self.endpoint is not None
-        return began_in_shadow_mode(self.endpoint.node.roster, alert, state.get_time())
+        return is_shadow_alert(self.endpoint.node.roster, alert, state.get_time())
 
     def is_from_live_mode(self, alert: Alert) -> bool:
-        return self.endpoint is not None and began_after_shadow_mode(self.endpoint.node.roster, alert)
+        return not alert.is_shadow
 
     def _handle_effects(self, effects: Effects) -> None:
         # Effects can arrive before `open_endpoint` returns, so a task publishes them.

@@ -342,11 +342,6 @@ class MeshNode:
     def _handle_message(self, sender: int, message: messages.Message) -> None:
         try:
             match message:
-                case messages.Announcement() | messages.Accepted() if (
-                    message.roster_version_min > self.roster.version
-                ):
-                    # A false claim withholds only the sender's own message.
-                    self._roster_exchange.handle_peer_version(sender, message.roster_version_min)
                 case messages.Announcement() | messages.Inventory() | messages.EpochUpdate():
                     self._gossip.handle_message(sender, message)
                 case messages.ArchiveNotice() | messages.ArchiveQuery() | messages.ArchivePage():

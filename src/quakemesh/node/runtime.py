@@ -8,8 +8,6 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any
 
-from cachetools import FIFOCache
-
 import quakemesh
 from quakemesh.errors import InputError
 from quakemesh.http.client import send_request
@@ -31,12 +29,8 @@ from quakemesh.node.siren_history import SirenHistory
 from quakemesh.node.upload_slot import UploadSlot
 from quakemesh.node.waveform_service import WaveformService
 from quakemesh.protocol.alerts import Alert
-from quakemesh.protocol.delivery import (
-    REMEMBERED_EVENT_COUNT_MAX,
-    began_after_shadow_mode,
-    began_in_shadow_mode,
-)
 from quakemesh.protocol.health import NOISE_M_S2_LIMIT, UPSTREAM_PEER_COUNT_MAX, Health
+from quakemesh.protocol.shadow_mode import is_shadow_alert
 from quakemesh.protocol.upload import Receipt
 from quakemesh.seismology.types import PICK_AGE_S_MAX, SampleBlock
 from quakemesh.service import open_task_group
@@ -57,8 +51,6 @@ class NodeRuntime:
         self.siren: Siren | None = None
         self.is_revoked = False
         """From the catalog's receipts, because a revoked node cannot download the roster that says so."""
-        self._is_warning_withheld: FIFOCache[str, bool] = FIFOCache(REMEMBERED_EVENT_COUNT_MAX)
-        """The mode at a warning's first version applies to all its versions, as it does for gateways."""
         self._start_time = time.monotonic()
         self._upload_slot = UploadSlot()
         self.activity_log = ActivityLog(config.data_directory)
@@ -120,10 +112,8 @@ class NodeRuntime:
         if self.siren is not None:
             for certificate in effects.undelivered_certificates:
                 alert = certificate.alert
-                is_shadow_quake = began_in_shadow_mode(
-                    self.endpoint.node.roster, alert, now=alert.expiry_time
-                )
-                is_known_silent = (is_shadow_quake and not alert.drill) or self._began_after_boot(alert)
+                is_shadow = is_shadow_alert(self.endpoint.node.roster, alert, now=alert.expiry_time)
+                is_known_silent = is_shadow or self._began_after_boot(alert)
                 self.siren.handle_undelivered_certificate(certificate, is_known_silent)
         for change in effects.epoch_changes:
             self.recorder.save_epoch_change(change)
@@ -172,16 +162,9 @@ class NodeRuntime:
 
     def _pass_to_siren(self, siren: Siren, delivery: Delivery) -> None:
         node, alert = self.endpoint.node, delivery.certificate.alert
-        # A warning's first version is live, so the time is at most its expiry.
-        is_shadow_quake = began_in_shadow_mode(node.roster, alert, now=alert.expiry_time)
-        is_withheld = self._is_warning_withheld.setdefault(delivery.warning_id, is_shadow_quake)
-        is_withheld = is_withheld and not began_after_shadow_mode(node.roster, alert)
-        if not is_withheld or alert.drill or alert.status == "cancelled":
+        if not alert.is_shadow or alert.status == "cancelled":
             siren.set_station(node.roster.get_member(node.node_index).station)
             siren.handle_delivery(delivery)
-        else:
-            # The roster may be outdated, and its successor on the way.
-            siren.withhold_delivery(delivery, lambda: began_after_shadow_mode(node.roster, alert))
 
 
 NodeService = Callable[[NodeRuntime], Coroutine[Any, Any, None]]

@@ -30,6 +30,13 @@ class Redaction(msgspec.Struct, frozen=True, array_like=True):
     arrival_time_ms: TimeMs
 
 
+class Issue(msgspec.Struct, frozen=True, array_like=True):
+    """The number of a version, and the Unix second in which it was issued."""
+
+    version: SafeInteger
+    time_s: Annotated[int, msgspec.Meta(ge=0, lt=2**38)]
+
+
 class Alert(msgspec.Struct, frozen=True, array_like=True):
     """One version of one event. Versions increase but are not consecutive; the highest is current."""
 
@@ -48,8 +55,13 @@ class Alert(msgspec.Struct, frozen=True, array_like=True):
     is_shadow: bool = False
     """The quake began in shadow mode, so the alert warns nobody."""
     clock_step_count: SafeInteger = 0
+    first_issue: Issue | None = None
+    """This ID's first version, which every later CAP message references. None in that version."""
     extension: bytes = b""
     """The fields of later releases, which this one signs, verifies and forwards without reading them."""
+
+    def get_first_issue(self) -> Issue:
+        return self.first_issue or Issue(self.version, self.issued_time_ms // 1000)
 
     def get_alarm_area(self) -> AlarmArea:
         return forecast_source_area(self.solution) if self.alarm_area is None else self.alarm_area

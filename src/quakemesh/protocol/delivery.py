@@ -3,32 +3,11 @@
 from typing import NamedTuple
 
 from quakemesh.protocol.alerts import Alert
-from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.tracking.events import are_separate_sources, find_same_quake, is_same_p_wave
 
 REMEMBERED_EVENT_COUNT_MAX = 4096
 # Each new ID is compared with all of these.
 _COMPARED_EVENT_COUNT_MAX = 128
-
-
-def began_in_shadow_mode(roster: Roster, alert: Alert, now: float) -> bool:
-    # A roster from a host with a fast clock must not prolong shadow mode after the network has gone live.
-    if roster.publication_time > now:
-        return roster.is_shadow_mode
-    return roster.was_shadow_mode(alert.solution.origin_time)
-
-
-def compute_roster_version_min(roster: Roster, alert: Alert, now: float) -> int:
-    """Return the roster version that a receiver needs to withhold `alert`, or 0 if it needs none."""
-    is_withheld = alert.is_live(now) and not alert.drill and began_in_shadow_mode(roster, alert, now)
-    return roster.version if is_withheld else 0
-
-
-def began_after_shadow_mode(roster: Roster, alert: Alert) -> bool:
-    """If so, only a receiver with an outdated roster has withheld it. Release 0.2 recorded no such times."""
-    origin_time = alert.solution.origin_time
-    has_changed = any(change_time <= origin_time for change_time in roster.timeline.mode_change_times)
-    return has_changed and not roster.was_shadow_mode(origin_time)
 
 
 class _Entry(NamedTuple):

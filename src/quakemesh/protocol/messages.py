@@ -202,8 +202,6 @@ class Accepted(_Record, frozen=True, tag=12):
 
     request: Accept
     votes: Votes
-    roster_version_min: SafeInteger = 0
-    """A receiver with an earlier roster ignores the message, because the quake began in shadow mode."""
 
 
 class ReconfigurationAccepted(_Record, frozen=True, tag=19):
@@ -233,17 +231,7 @@ class Announcement(_Record, frozen=True, tag=15):
     certificate: Certificate
     is_expired: bool = False
     is_archived: bool = False
-    withholding_cause: SafeInteger | None = 0
-    """Encodes `is_untrusted` and `roster_version_min`: the largest datagram has room for one more byte."""
-
-    @property
-    def is_untrusted(self) -> bool:
-        return self.withholding_cause is None
-
-    @property
-    def roster_version_min(self) -> int:
-        """As in `Accepted`."""
-        return self.withholding_cause or 0
+    is_untrusted: bool = False
 
 
 class InventoryEntry(_Record, frozen=True, order=True):

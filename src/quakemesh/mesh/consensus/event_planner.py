@@ -5,7 +5,7 @@ leader's alerts and take over; `replay` runs one alone and passes each planned a
 """
 
 import math
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 
 from cachetools import LRUCache
 from msgspec.structs import replace
@@ -42,6 +42,7 @@ class EventPlanner:
     def __init__(self, stations: StationTable) -> None:
         self.stations = stations
         self.may_merge = True
+        self.began_in_shadow_mode: Callable[[Alert, float], bool] = lambda _alert, _now: False
         self._events = KnownEvents()
         self._reports = ReportTable()
         self._refined_times: LRUCache[str, float] = LRUCache(_REFINED_EVENT_COUNT_MAX)
@@ -103,6 +104,8 @@ class EventPlanner:
     def is_justified(self, alert: Alert, now: float) -> bool:
         """Return whether this member has its own reason to sign `alert`, apart from the leader's word."""
         self._remove_expired(now)
+        if alert.is_shadow and alert.is_live(now) and not self.began_in_shadow_mode(alert, now):
+            return False  # A leader with an outdated roster must not silence a warning.
         known = self._events.get(alert.event_id)
         if alert.drill or alert.status == "cancelled":
             drafts = [
@@ -156,6 +159,7 @@ class EventPlanner:
         alerts: dict[str, Alert] = {}
         for draft in drafts:
             if draft.event_id not in busy_event_ids and draft.event_id not in alerts:
+                draft = replace(draft, is_shadow=self.began_in_shadow_mode(draft, now))
                 alerts[draft.event_id] = self._events.assign_version(draft, now, issuer_id, records)
         return list(alerts.values())
 

@@ -43,7 +43,7 @@ class KnownEvents(dict[str, KnownEvent]):
     ) -> Alert:
         """Return `draft` with a version above the certified ones and those in `records`.
 
-        Its area covers those of the trusted versions of all its IDs.
+        Its area covers those of the trusted versions of all its IDs. It is a shadow alert only if they are.
         """
         known = self.get(draft.event_id)
         adds_links = known is not None and draft.linked_event_ids != known.alert.linked_event_ids
@@ -54,6 +54,11 @@ class KnownEvents(dict[str, KnownEvent]):
         related = [self[event_id] for event_id in draft.related_event_ids if event_id in self]
         areas = [event.alert.get_alarm_area() for event in related if event.is_trusted]
         alarm_area = limit_area(merge_areas(draft.get_alarm_area(), *areas))
+        is_shadow = draft.is_shadow and all(
+            event.alert.is_shadow or event.alert.alarm_area is None for event in related if event.is_trusted
+        )
+        first_issue = known.alert.get_first_issue() if known is not None and known.is_trusted else None
+        draft = replace(draft, is_shadow=is_shadow, first_issue=first_issue)
         return replace(draft, version=version, issued_time_ms=round(now * 1000), alarm_area=alarm_area)
 
 

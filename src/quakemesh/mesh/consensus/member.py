@@ -34,6 +34,7 @@ from quakemesh.protocol.messages import (
     Role,
 )
 from quakemesh.protocol.orders import verify_order
+from quakemesh.protocol.shadow_mode import began_in_shadow_mode
 
 _HEARTBEAT_INTERVAL_S = 1.0
 _BUSY_INTERVAL_S = 0.04
@@ -67,6 +68,9 @@ class CommitteeMember(RoleMachine):
         self._events = events
         self._routes = routes
         self._planner = EventPlanner(member.roster.stations)
+        self._planner.began_in_shadow_mode = lambda alert, now: began_in_shadow_mode(
+            member.roster, alert, now
+        )
         witnesses = Witnesses(member, activation.clock, channel, detector, events)
         self._endorsements = EndorsementTable(member, activation.clock, detector, probes, routes, witnesses)
         self._driver = Driver(

@@ -14,7 +14,6 @@ from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.protocol.alerts import COMMITTEE_SIZE, Alert, Certificate, Epoch, EpochChange, Vote
-from quakemesh.protocol.delivery import compute_roster_version_min
 from quakemesh.protocol.messages import (
     Accept,
     Accepted,
@@ -93,8 +92,7 @@ class Tally:
         return tuple(sorted(votes, key=lambda vote: vote.node_index != self._member.node_index)[:count])
 
     def _share_votes(self, request: Accept) -> None:
-        version_min = compute_roster_version_min(self._member.roster, request.alert, self._clock.wall)
-        accepted = Accepted(request, self._select_votes(request), version_min)
+        accepted = Accepted(request, self._select_votes(request))
         key = (Accepted, request.alert.event_id)
         others = [member for member in request.epoch.members if member != self._member.node_index]
         has_spare_voter = sum(map(self._detector.is_answering, others)) >= request.epoch.majority

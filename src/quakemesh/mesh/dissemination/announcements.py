@@ -5,17 +5,15 @@ from collections.abc import Iterable
 from quakemesh.mesh.clock import Clock
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.liveness.channel import Channel
-from quakemesh.protocol.delivery import compute_roster_version_min
 from quakemesh.protocol.messages import Announcement, Role
 from quakemesh.protocol.roster import Roster
 
 
 def build_announcement(roster: Roster, clock: Clock, role: Role, entry: TableEntry) -> Announcement:
     is_expired = entry.is_expired or clock.wall > entry.alert.expiry_time
-    version_min = compute_roster_version_min(roster, entry.alert, clock.wall)
-    cause = version_min if version_min or entry.is_trusted or entry.relayed_roles else None
+    is_untrusted = not (entry.is_trusted or entry.relayed_roles)
     return Announcement(
-        role, entry.certificate, is_expired or entry.predates_clock_step, withholding_cause=cause
+        role, entry.certificate, is_expired or entry.predates_clock_step, is_untrusted=is_untrusted
     )
 
 
