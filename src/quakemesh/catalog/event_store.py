@@ -40,6 +40,7 @@ class EventQuery:
     include_merged: bool = False
     include_cancelled: bool = True
     include_drills: bool = True
+    include_provisional: bool = False
     predicate: Callable[[Event], bool] = lambda event: True
     """A further condition, applied before `offset` and `limit`."""
     order_by: RangeColumn = "origin_time"
@@ -63,7 +64,11 @@ def select_events(connection: sa.Connection, query: EventQuery) -> list[Event]:
         statement = statement.where(~events.c.drill)
     order = events.c[query.order_by].desc() if query.descending else events.c[query.order_by].asc()
     with connection.scalars(statement.order_by(order, events.c.event_id)) as states:
-        matches = filter(query.predicate, map(_EVENT_DECODER.decode, states))
+        matches = (
+            event
+            for event in map(_EVENT_DECODER.decode, states)
+            if (query.include_provisional or not event.is_provisional) and query.predicate(event)
+        )
         return list(islice(matches, query.offset, query.offset + query.limit))
 
 

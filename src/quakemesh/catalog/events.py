@@ -29,6 +29,8 @@ class Event(msgspec.Struct, frozen=True):
     refined_solution: Solution | None = None
     is_shadow_mode: bool = False
     """The quake began in shadow mode, so nobody was warned."""
+    is_provisional: bool = False
+    """The review finds this backlog event only if nodes whose state is unknown were off."""
 
     @property
     def event_id(self) -> str:
@@ -90,6 +92,7 @@ def build_event_record(event: Event, roster: Roster | None = None) -> dict[str, 
         "source": event.source,
         "refined": event.is_refined,
         "shadow_mode": event.is_shadow_mode,
+        "provisional": event.is_provisional,
         "updated_time": format_time(event.updated_time),
     }
 

@@ -62,6 +62,8 @@ class SensingGap(NamedTuple):
     node_index: int
     start_time_ms: int
     end_time_ms: int
+    is_certain: bool = True
+    """False if only the lack of a report or a record suggests the gap. The node may have been sensing."""
 
 
 class ReceivedWarning(NamedTuple):
@@ -80,10 +82,12 @@ def apply_report(
     )
     updated = replace(updated, warnings_start_time_ms=_find_warnings_start(status, updated, boot_time_ms))
     outages = []
-    if not status.is_sensing or not (status.contact_time_ms or updated.is_sensing):
+    if not status.is_sensing:
         start_time_ms = status.fault_time_ms
     elif outages := _list_outages(status, updated.activity or Activity(), boot_time_ms, reachable_time_ms):
         start_time_ms = boot_time_ms
+    elif not (status.contact_time_ms or updated.is_sensing):
+        start_time_ms = 0
     else:
         start_time_ms = max(status.contact_time_ms, boot_time_ms, time_ms - _FAULT_REPORT_DELAY_MS_MAX)
     if not updated.is_sensing:
@@ -98,17 +102,18 @@ def _list_outages(
 ) -> list[SensingGap]:
     """Return the intervals between the last contact and `boot_time_ms` in which the node was not running.
 
-    A gap that is too long lets noise pass as a quake. So if `activity` lacks the run of the last contact,
-    it lasts until a report was overdue although the catalog was reachable, as since `reachable_time_ms`.
+    Only a gap after a recorded run is certain. If `activity` lacks the run of the last contact, that run
+    lasts until a report was overdue although the catalog was reachable, as since `reachable_time_ms`.
     """
     time_ms, interval_ms = status.contact_time_ms, round(ACTIVITY_INTERVAL_S * 1000)
     runs = sorted(activity.earlier_runs)
     if time_ms and not any(start - interval_ms <= time_ms <= end + 2 * interval_ms for start, end in runs):
         time_ms = max(time_ms, reachable_time_ms) + round(HEALTH_INTERVAL_S * 1000)
-    outages = []
+    outages, is_certain = [], False
     for start_time_ms, end_time_ms in (*runs, (boot_time_ms, boot_time_ms)):
         if time_ms < (start_time_ms := min(start_time_ms, boot_time_ms)):
-            outages.append(SensingGap(status.node_index, time_ms, start_time_ms))
+            outages.append(SensingGap(status.node_index, time_ms, start_time_ms, is_certain))
+        is_certain |= time_ms <= end_time_ms + 2 * interval_ms
         # A run ends at any time in the interval after its last record.
         time_ms = max(time_ms, start_time_ms, end_time_ms + interval_ms // 2)
     return outages
@@ -170,7 +175,7 @@ def are_reports_awaited(connection: sa.Connection, now: float) -> bool:
 def select_witnessed_times(
     connection: sa.Connection, statuses: Collection[NodeStatus], gaps: Sequence[SensingGap], now: float
 ) -> list[float]:
-    """Return the origin times of the backlog events at which a node of `statuses` was wrongly taken as off.
+    """Return the origin times of the backlog events at which a node of `statuses` has ceased to be unknown.
 
     `statuses` are from before the reports at `now`, which have shown only `gaps`.
     """
@@ -186,7 +191,11 @@ def select_witnessed_times(
         time
         for time in connection.scalars(statement)
         if {index for index, due_time in due_times.items() if due_time < time}
-        - {gap.node_index for gap in gaps if gap.start_time_ms <= 1000 * time < gap.end_time_ms}
+        - {
+            gap.node_index
+            for gap in gaps
+            if not gap.is_certain and gap.start_time_ms <= 1000 * time < gap.end_time_ms
+        }
     ]
 
 
@@ -254,6 +263,11 @@ def select_sensing_gaps(
         SensingGap(*row)
         for row in connection.execute(statement.where(sensing_gaps.c.start_time_ms <= end_time_ms))
     ]
-    last_times_ms = {item.node_index: item.witness_end_time_ms for item in select_node_statuses(connection)}
-    gaps += [SensingGap(index, last_times_ms.get(index, 0), _TIME_MS_MAX) for index in node_indexes]
+    open_gaps = {
+        item.node_index: SensingGap(
+            item.node_index, item.witness_end_time_ms, _TIME_MS_MAX, not item.is_sensing
+        )
+        for item in select_node_statuses(connection)
+    }
+    gaps += [open_gaps.get(index) or SensingGap(index, 0, _TIME_MS_MAX, False) for index in node_indexes]
     return [gap for gap in gaps if gap.node_index in node_indexes and gap.start_time_ms <= end_time_ms]

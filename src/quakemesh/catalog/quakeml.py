@@ -47,6 +47,8 @@ def _add_event(parent: Element, detail: EventDetail, get_node_id: Callable[[int]
     _add_text(element, "preferredOriginID", f"{_ID_PREFIX}/origin/{preferred_name}")
     _add_text(element, "preferredMagnitudeID", f"{_ID_PREFIX}/magnitude/{preferred_name}")
     _add_text(element, "type", get_event_type(event))
+    if event.is_provisional:
+        _add_text(element, "typeCertainty", "suspected")
     _add_text(element, "comment/text", f"source: {event.source}")
     if event.linked_event_ids:
         _add_text(element, "comment/text", f"linked event IDs: {', '.join(event.linked_event_ids)}")

@@ -99,6 +99,7 @@ sensing_gaps = sa.Table(
     sa.Column("end_time_ms", sa.BigInteger, primary_key=True),
     sa.Column("node_index", sa.BigInteger, primary_key=True),
     sa.Column("start_time_ms", sa.BigInteger, nullable=False),
+    sa.Column("is_certain", sa.Boolean, nullable=False, server_default=sa.true()),
 )
 
 # At most one row: the latest interval for which the database has no uploads, as after a restart or a restore.

@@ -44,11 +44,18 @@ def build_picks(network, delay_s=0.0):
 
 
 def review_events(network, now=None):
-    """Return the status and the pick count of each event."""
+    """Return the status, or "provisional", and the pick count of each event."""
     network.review_picks(now)
     with open_database(network.config) as database:
-        events = database.read(select_events, EventQuery())
-        return [(event.alert.status, database.read(count_event_picks, event.event_id)) for event in events]
+        return [
+            (
+                "provisional"
+                if event.is_provisional and event.alert.status == "active"
+                else event.alert.status,
+                database.read(count_event_picks, event.event_id),
+            )
+            for event in database.read(select_events, EventQuery(include_provisional=True))
+        ]
 
 
 def change_members(network, change):
@@ -169,36 +176,42 @@ def build_report(uptime_s, *runs_s):
 
 
 @pytest.mark.parametrize(
-    ("reports", "expected_event_count"),
+    ("reports", "expected_statuses"),
     [
-        pytest.param({-600: Health(), 3600: Health(uptime_s=9000)}, 0, id="without Wi-Fi"),
-        pytest.param({-600: Health(), 3600: Health(uptime_s=60)}, 1, id="without power"),
-        pytest.param({-20: Health(), 90: Health(uptime_s=60)}, 0, id="restarted just after"),
+        pytest.param({-600: Health(), 3600: Health(uptime_s=9000)}, [], id="without Wi-Fi"),
+        pytest.param(
+            {-600: Health(), 3600: Health(uptime_s=60)}, ["provisional"], id="restarted without a record"
+        ),
+        pytest.param({-20: Health(), 90: Health(uptime_s=60)}, [], id="restarted just after"),
         pytest.param(
             {-20: Health(), 25: Health(uptime_s=1, sensor_state="absent"), 40: Health(uptime_s=16)},
-            0,
+            [],
             id="restarted just after, with a slow sensor",
         ),
-        pytest.param({-20: Health(), 3600: build_report(60, (-900, -15))}, 1, id="power lost just before"),
-        pytest.param({-20: Health(), 3600: build_report(60, (-900, 15))}, 0, id="power lost just after"),
         pytest.param(
-            {-20: Health(), 3600: build_report(60, (-900, -15), (900, 990))}, 1, id="power lost twice"
+            {-20: Health(), 3600: build_report(60, (-900, -15))}, ["active"], id="power lost just before"
+        ),
+        pytest.param({-20: Health(), 3600: build_report(60, (-900, 15))}, [], id="power lost just after"),
+        pytest.param(
+            {-20: Health(), 3600: build_report(60, (-900, -15), (900, 990))},
+            ["active"],
+            id="power lost twice",
         ),
         pytest.param(
-            {-600: Health(), 3600: build_report(60, (-900, -500), (-90, 90))}, 0, id="between two cuts"
+            {-600: Health(), 3600: build_report(60, (-900, -500), (-90, 90))}, [], id="between two cuts"
         ),
         pytest.param(
-            {-20: Health(), 90: build_report(60, (-900, -500))}, 0, id="activity log was not written"
+            {-20: Health(), 90: build_report(60, (-900, -500))}, [], id="activity log was not written"
         ),
-        pytest.param({3600: build_report(60, (-900, 900))}, 0, id="restarted before its first report"),
-        pytest.param({3600: build_report(60, (-900, -90))}, 1, id="off before its first report"),
-        pytest.param({-600: Health(), 90: Health(uptime_s=110)}, 0, id="just started"),
-        pytest.param({-600: Health(sensor_state="absent"), 3600: Health()}, 1, id="repaired later"),
-        pytest.param({200: Health(), 3600: Health(sensor_state="absent")}, 0, id="broken later"),
+        pytest.param({3600: build_report(60, (-900, 900))}, [], id="restarted before its first report"),
+        pytest.param({3600: build_report(60, (-900, -90))}, ["active"], id="off before its first report"),
+        pytest.param({-600: Health(), 90: Health(uptime_s=110)}, [], id="just started"),
+        pytest.param({-600: Health(sensor_state="absent"), 3600: Health()}, ["active"], id="repaired later"),
+        pytest.param({200: Health(), 3600: Health(sensor_state="absent")}, [], id="broken later"),
     ],
 )
 def test_silence_counts_only_if_the_node_was_sensing_during_the_quake(
-    tmp_path, monkeypatch, reports, expected_event_count
+    tmp_path, monkeypatch, reports, expected_statuses
 ):
     city = generate_city(300, "district", seed=1)
     network = Network(tmp_path, city.stations)
@@ -211,7 +224,7 @@ def test_silence_counts_only_if_the_node_was_sensing_during_the_quake(
             )
     arrivals = list(enumerate(compute_p_arrival_times(city, QUAKE).tolist()))
     network.ingest_records([network.build_pick(*arrival) for arrival in arrivals[::20]])
-    assert len(review_events(network)) == expected_event_count
+    assert [status for status, _ in review_events(network)] == expected_statuses
 
 
 @pytest.mark.parametrize("does_review_fail", [False, True])
@@ -262,7 +275,7 @@ def test_report_of_a_power_cut_repeats_the_review(tmp_path, monkeypatch):
         network.ingest_records([network.build_pick(*arrival) for arrival in arrivals[::20]])
     assert review_events(network) == []
     report_health(3600, 1, build_report(60, (-900, -245)))
-    assert len(review_events(network)) == 1
+    assert [status for status, _ in review_events(network)] == ["active"]
 
 
 @pytest.fixture
@@ -302,7 +315,7 @@ def test_node_that_does_not_return_is_no_witness_after_its_last_report(district,
     report_nodes(range(0, 300, 20), 20)
     assert review_statuses(200) == []
     report_nodes([0], 700, -5000 if was_catalog_reachable else 350)
-    assert review_statuses(710) == ["active"] * was_catalog_reachable
+    assert review_statuses(710) == ["provisional"] * was_catalog_reachable
 
 
 def test_archive_completes_the_reviews_that_await_first_reports(district, tmp_path):
@@ -313,7 +326,7 @@ def test_archive_completes_the_reviews_that_await_first_reports(district, tmp_pa
     network.ingest_records([network.build_pick(0, ORIGIN_TIME + 1000)])
     with open_database(network.config) as database:
         list(archive_picks(database, network.roster, tmp_path / "archive", ORIGIN_TIME + 2 * 86_400))
-    assert review_statuses(2000) == ["active"]
+    assert review_statuses(2000) == ["provisional"]
 
 
 def test_archive_with_no_old_pick_does_not_end_the_wait_for_first_reports(district, tmp_path, monkeypatch):
@@ -332,15 +345,16 @@ def test_overdue_node_that_was_running_counts_again_when_it_returns(district):
     report_nodes(range(0, 300, 20), 700)
     review_statuses(710)
     report_nodes(range(300), 800)
-    assert "active" not in review_statuses(810)
+    assert set(review_statuses(810)) <= {"cancelled"}
 
 
-@pytest.mark.xfail(reason="lost Wi-Fi looks like a power cut", strict=True, raises=AssertionError)
 def test_noise_is_not_listed_while_its_silent_witnesses_are_offline(district):
     report_nodes, review_statuses = district
     report_nodes(range(300), -600)
-    report_nodes(range(0, 300, 20), 20)
-    assert review_statuses(200) == []
+    network = report_nodes(range(0, 300, 20), 20)
+    assert review_statuses(200) == ["provisional"]
+    with open_database(network.config) as database:
+        assert database.read(select_events, EventQuery()) == []
 
 
 @pytest.mark.parametrize("do_others_return", [True, False])
@@ -357,7 +371,7 @@ def test_nodes_that_have_yet_to_reach_a_restored_catalog_are_not_taken_as_off(
         report_nodes(range(300), 1060, 1010)
         assert review_statuses(1070) == []
     else:
-        assert review_statuses(1320) == ["active"]
+        assert review_statuses(1320) == ["provisional"]
 
 
 def test_picks_from_a_quarantine_make_no_event_after_earlier_noise_and_a_release(network, monkeypatch):

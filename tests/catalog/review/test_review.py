@@ -217,17 +217,17 @@ def test_picks_of_quarantined_nodes_make_no_backlog_event(network, database):
 
 
 @pytest.mark.parametrize(
-    ("health", "expected_event_count"),
+    ("health", "expected_provisional_flags"),
     [
-        (Health(sensor_state="ok"), 0),
-        (Health(sensor_state="ok", sensor_faults={"tilt": "89°"}), 0),
-        (Health(sensor_state="absent"), 1),
-        (Health(sensor_state="ok", sensor_faults={"scale": "gravity reads 0.1 m/s²"}), 1),
-        (Health(sensor_state="ok", is_cloned=True), 1),
-        pytest.param(None, 1, id="never started"),
+        (Health(sensor_state="ok"), []),
+        (Health(sensor_state="ok", sensor_faults={"tilt": "89°"}), []),
+        (Health(sensor_state="absent"), [False]),
+        (Health(sensor_state="ok", sensor_faults={"scale": "gravity reads 0.1 m/s²"}), [False]),
+        (Health(sensor_state="ok", is_cloned=True), [False]),
+        pytest.param(None, [True], id="never started"),
     ],
 )
-def test_only_the_silence_of_working_sensors_refutes_a_quake(tmp_path, health, expected_event_count):
+def test_only_the_silence_of_working_sensors_refutes_a_quake(tmp_path, health, expected_provisional_flags):
     city = generate_city(300, "district", seed=1)
     network = Network(tmp_path, city.stations)
     if health is not None:
@@ -236,7 +236,8 @@ def test_only_the_silence_of_working_sensors_refutes_a_quake(tmp_path, health, e
     network.ingest_records([network.build_pick(*arrival) for arrival in arrivals[::20]])
     network.review_picks()
     with open_database(network.config) as database:
-        assert len(database.read(select_events, EventQuery())) == expected_event_count
+        events = database.read(select_events, EventQuery(include_provisional=True))
+    assert [event.is_provisional for event in events] == expected_provisional_flags
 
 
 @pytest.mark.parametrize(("delay_s", "may_be_coda"), [(25, True), (90, False)])

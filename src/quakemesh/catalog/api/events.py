@@ -29,6 +29,7 @@ class _ListParameters(Parameters, frozen=True):
     end_time: Timestamp | None = None
     include_merged: bool = False
     include_drills: bool = False
+    include_provisional: bool = False
     offset: SafeInteger = 0
     limit: Annotated[int, msgspec.Meta(ge=1, le=EVENT_PAGE_SIZE_MAX)] = 100
 
@@ -44,6 +45,7 @@ async def list_events(request: web.Request) -> web.Response:
         {"origin_time": (parameters.start_time, parameters.end_time)},
         include_merged=parameters.include_merged,
         include_drills=parameters.include_drills,
+        include_provisional=parameters.include_provisional,
         offset=parameters.offset,
         limit=parameters.limit,
     )

@@ -20,19 +20,24 @@ _ORIGIN_MARGIN_S = 120.0
 
 
 def reconcile_events(
-    connection: sa.Connection, window: Window, solutions: Sequence[Solution], now: float
+    connection: sa.Connection,
+    window: Window,
+    solutions: Sequence[Solution],
+    now: float,
+    provisional_solutions: Sequence[Solution] = (),
 ) -> list[Event]:
     """Refine, create, link or withdraw the events of `window`, and return them.
 
-    `solutions` are all the quakes detected in `window` and its margins.
+    `solutions` are all the quakes detected in `window` and its margins. Those that are also in
+    `provisional_solutions` depend on the assumption that nodes whose state is unknown were off.
     """
     if window.is_settled(now):  # A link is permanent, so it waits for the final solutions.
         link_duplicate_events(connection, _select_nearby_events(connection, window), now)
     _link_backlog_events(connection, _select_nearby_events(connection, window), now)
     events = _select_nearby_events(connection, window)
     for solution in filter(window.contains_onset, solutions):
-        if window.is_settled(now) and not any(_explains_solution(event, solution) for event in events):
-            events.append(_insert_backlog_event(connection, solution, now))
+        if window.is_settled(now) and not any(explains_solution(event, solution) for event in events):
+            events.append(_insert_backlog_event(connection, solution, solution in provisional_solutions, now))
     # Each solution belongs to one event. An earlier refinement is not compared, so a wrong one cannot last.
     event_solutions = defaultdict(list)
     for solution in solutions:
@@ -40,14 +45,14 @@ def reconcile_events(
             solution
         )
     return [
-        _update_event(connection, event, event_solutions[index], now)
+        _update_event(connection, event, event_solutions[index], provisional_solutions, now)
         for index, event in enumerate(events)
         if window.contains_onset(event.alert.solution)
         and (event.source != "backlog" or window.is_settled(now))
     ]
 
 
-def _explains_solution(event: Event, solution: Solution) -> bool:
+def explains_solution(event: Event, solution: Solution) -> bool:
     """Stored picks lack amplitude updates and polarization, so they cannot split a certified rupture."""
     if is_same_quake(solution, event.alert.solution):
         return True
@@ -57,7 +62,9 @@ def _explains_solution(event: Event, solution: Solution) -> bool:
 
 def _select_nearby_events(connection: sa.Connection, window: Window) -> list[Event]:
     time_range = (window.start_time - _ORIGIN_MARGIN_S, window.end_time + _ORIGIN_MARGIN_S)
-    return select_events(connection, EventQuery({"origin_time": time_range}, include_drills=False))
+    return select_events(
+        connection, EventQuery({"origin_time": time_range}, include_drills=False, include_provisional=True)
+    )
 
 
 def _link_backlog_events(connection: sa.Connection, events: Sequence[Event], now: float) -> None:
@@ -75,10 +82,17 @@ def _find_same_quake(solution: Solution, candidates: Sequence[Solution]) -> int 
     return min(matches, key=lambda index: compute_onset_residual_s(candidates[index], solution), default=None)
 
 
-def _insert_backlog_event(connection: sa.Connection, solution: Solution, now: float) -> Event:
+def _insert_backlog_event(
+    connection: sa.Connection, solution: Solution, is_provisional: bool, now: float
+) -> Event:
     event_id = f"backlog{secrets.randbelow(16**9):09x}"
     event = Event(
-        Alert(event_id, 0, "active", round(now * 1000), solution, ()), "backlog", now, now, event_id
+        Alert(event_id, 0, "active", round(now * 1000), solution, ()),
+        "backlog",
+        now,
+        now,
+        event_id,
+        is_provisional=is_provisional,
     )
     upsert_event(connection, event)
     link_events(connection, (event_id,), now)
@@ -86,16 +100,22 @@ def _insert_backlog_event(connection: sa.Connection, solution: Solution, now: fl
 
 
 def _update_event(
-    connection: sa.Connection, event: Event, solutions: Sequence[Solution], now: float
+    connection: sa.Connection,
+    event: Event,
+    solutions: Sequence[Solution],
+    provisional_solutions: Sequence[Solution],
+    now: float,
 ) -> Event:
     index = _find_same_quake(event.alert.solution, solutions)
     solution = None if index is None else solutions[index]
     if event.source == "backlog":
         # Nodes that upload later can show that the first picks were no quake.
-        status: Status = "cancelled" if solution is None else "active"
-        updated = replace(
-            event, alert=replace(event.alert, status=status, solution=solution or event.alert.solution)
-        )
+        # A listed event never becomes provisional, because its readers must see its cancellation.
+        is_confirmed = solution is not None and solution not in provisional_solutions
+        is_provisional = event.is_provisional and not is_confirmed
+        status: Status = "active" if is_confirmed or (is_provisional and solution) else "cancelled"
+        alert = replace(event.alert, status=status, solution=solution or event.alert.solution)
+        updated = replace(event, alert=alert, is_provisional=is_provisional)
     else:
         # The alert had amplitude updates and phase hints, which can outweigh any number of further sites.
         uncertainty_km_max = event.alert.solution.horizontal_uncertainty_km

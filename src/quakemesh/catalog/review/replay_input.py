@@ -12,6 +12,7 @@ import sqlalchemy as sa
 
 from quakemesh.catalog.decision_store import select_event_roster
 from quakemesh.catalog.event_store import EventQuery, select_events
+from quakemesh.catalog.events import Event
 from quakemesh.catalog.node_store import SensingGap, select_sensing_gaps
 from quakemesh.catalog.pick_store import (
     PickQuery,
@@ -51,6 +52,21 @@ class ReplayInput:
     """Uploaded with a key that was already revoked. Only a certificate can associate one with an event."""
     p_pick_ids: set[int]
     """The picks on the P wave of a certified event. A stored pick has no phase hint of its own."""
+    certified_events: list[Event]
+    gaps: list[SensingGap]
+    member_indexes: set[int]
+    """The nodes that are evidence unless they have a gap."""
+    interval: tuple[float, float]
+
+    @property
+    def has_unknown_nodes(self) -> bool:
+        return not all(gap.is_certain for gap in self.gaps)
+
+    def include_unknown_nodes(self) -> "ReplayInput":
+        """Return the input in which every node is a witness unless it is known not to have been sensing."""
+        gaps = [gap for gap in self.gaps if gap.is_certain]
+        node_indexes, liveness = _select_witnesses(self.member_indexes, gaps, self.picks, *self.interval)
+        return dataclasses.replace(self, node_indexes=node_indexes, liveness=liveness)
 
 
 def select_replay_input(
@@ -61,7 +77,8 @@ def select_replay_input(
     query = PickQuery(0, round(start_time * 1000), round(end_time * 1000), limit=None, after_revocation=False)
     picks = select_picks(connection, query)
     events = select_events(
-        connection, EventQuery({"origin_time": (start_time, end_time)}, include_drills=False)
+        connection,
+        EventQuery({"origin_time": (start_time, end_time)}, include_drills=False, include_provisional=True),
     )
     if own_events := [
         item for item in events if any(window.contains_onset(item.solution) for window in windows)
@@ -94,20 +111,13 @@ def select_replay_input(
     gaps = select_sensing_gaps(
         connection, nodes - select_awaited_nodes(connection, roster), start_time, end_time
     )
-    nodes -= {
-        gap.node_index
-        for gap in gaps
-        if gap.start_time_ms <= start_time * 1000 and gap.end_time_ms >= end_time * 1000
-    } - picking_nodes
-    liveness = list(
-        _list_liveness_changes([gap for gap in gaps if gap.node_index in nodes], picks, start_time, end_time)
-    )
+    node_indexes, liveness = _select_witnesses(nodes, gaps, picks, start_time, end_time)
     untrusted_picks = select_picks(connection, dataclasses.replace(query, after_revocation=True))
-    node_indexes = np.array(sorted(nodes), np.int64)
+    certified_events = [event for event in events if event.source != "backlog"]
     p_pick_ids = {
         item.pick_id
-        for event in events
-        if event.source != "backlog" and event.alert.status == "active"
+        for event in certified_events
+        if event.alert.status == "active"
         for item in select_p_picks(stations, node_indexes, event.alert.solution, picks)
     }
     return ReplayInput(
@@ -119,7 +129,29 @@ def select_replay_input(
         picks,
         untrusted_picks,
         p_pick_ids,
+        certified_events,
+        gaps,
+        nodes,
+        (start_time, end_time),
     )
+
+
+def _select_witnesses(
+    nodes: set[int],
+    gaps: Sequence[SensingGap],
+    picks: Sequence[StoredPick],
+    start_time: float,
+    end_time: float,
+) -> tuple[IndexArray, list[LivenessChange]]:
+    """Return those of `nodes` that were live at any time of the interval, and their changes of liveness."""
+    absent_nodes = {
+        gap.node_index
+        for gap in gaps
+        if gap.start_time_ms <= start_time * 1000 and gap.end_time_ms >= end_time * 1000
+    } - {item.pick.node_index for item in picks}
+    gaps = [gap for gap in gaps if gap.node_index not in absent_nodes]
+    liveness = list(_list_liveness_changes(gaps, picks, start_time, end_time))
+    return np.array(sorted(nodes - absent_nodes), np.int64), liveness
 
 
 def _select_quarantined_pick_ids(

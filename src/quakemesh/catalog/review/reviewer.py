@@ -19,7 +19,7 @@ from quakemesh.catalog.pick_blocks import estimate_pick_count
 from quakemesh.catalog.pick_store import replace_event_picks
 from quakemesh.catalog.review.association import select_p_picks
 from quakemesh.catalog.review.overdue_reports import end_first_wait, is_first_wait_over, mark_overdue_nodes
-from quakemesh.catalog.review.reconciliation import reconcile_events
+from quakemesh.catalog.review.reconciliation import explains_solution, reconcile_events
 from quakemesh.catalog.review.rejected_clusters import replace_rejected_clusters
 from quakemesh.catalog.review.replay_input import ReplayInput, select_replay_input
 from quakemesh.catalog.review.station_findings import StationReview
@@ -37,6 +37,7 @@ from quakemesh.protocol.roster import Roster
 from quakemesh.replay.engine import ReceivedPick, Replay
 from quakemesh.seismology.detector import Rejection
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
+from quakemesh.seismology.tracking.events import is_same_quake
 from quakemesh.seismology.types import PhaseHint, Solution, StationTable
 
 _PASS_WINDOW_COUNT_MAX = 15
@@ -108,15 +109,18 @@ class Reviewer:
     def _review_windows(self, roster: Roster, windows: Sequence[Window], now: float) -> None:
         replay_input = self._database.read(select_replay_input, roster, windows)
         solutions, rejections = _replay_picks(replay_input)
+        is_settled = any(window.is_settled(now) for window in windows)
+        provisional_solutions = _select_provisional_solutions(replay_input, solutions) if is_settled else []
         for window in windows:
             with contextlib.suppress(_StaleReviewError):
-                self._store_results(replay_input, window, solutions, rejections, now)
+                self._store_results(replay_input, window, solutions, provisional_solutions, rejections, now)
 
     def _store_results(
         self,
         replay_input: ReplayInput,
         window: Window,
         solutions: Sequence[Solution],
+        provisional_solutions: Sequence[Solution],
         rejections: Sequence[Rejection],
         now: float,
     ) -> None:
@@ -133,7 +137,7 @@ class Reviewer:
             return self._database.write(run_function)
 
         picks = replay_input.picks
-        for event in write_if_current(reconcile_events, window, solutions, now):
+        for event in write_if_current(reconcile_events, window, solutions, now, provisional_solutions):
             associated = select_p_picks(
                 replay_input.stations, replay_input.node_indexes, event.solution, picks
             )
@@ -163,6 +167,21 @@ def _group_windows(connection: sa.Connection, descending_windows: Sequence[Windo
         else:
             groups.append([window])
     return groups
+
+
+def _select_provisional_solutions(replay_input: ReplayInput, solutions: Sequence[Solution]) -> list[Solution]:
+    """Return the uncertified `solutions` that the silence of nodes in an unknown state would refute."""
+    candidates = [
+        solution
+        for solution in solutions
+        if not any(explains_solution(event, solution) for event in replay_input.certified_events)
+    ]
+    if not (candidates and replay_input.has_unknown_nodes):
+        return []
+    confirmed_solutions, _ = _replay_picks(replay_input.include_unknown_nodes())
+    return [
+        item for item in candidates if not any(is_same_quake(item, other) for other in confirmed_solutions)
+    ]
 
 
 def _replay_picks(replay_input: ReplayInput) -> tuple[list[Solution], list[Rejection]]:
