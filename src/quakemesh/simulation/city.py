@@ -1,7 +1,7 @@
 """A synthetic hilly city: where the nodes are, and the properties of each that the network cannot see."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal
 
 import numpy as np
@@ -11,7 +11,9 @@ from quakemesh.seismology.geometry import LocalProjection
 from quakemesh.seismology.types import FloatArray, IndexArray, Station
 from quakemesh.simulation.random_streams import Stream, create_rng
 
-Layout = Literal["citywide", "district"]
+Layout = Literal["citywide", "district", "towns"]
+TOWN_DISTANCE_KM = 50.0
+_TOWN_AREA_KM2 = 36.0
 
 CITY_AREA_KM2 = 1400.0
 DISTRICT_NODES_PER_KM2 = 27.0
@@ -62,9 +64,11 @@ class City:
 
 def generate_city(node_count: int, layout: str, seed: int, site_delay_s: float = 0.0) -> City:
     """Return a city of `node_count` nodes. `site_delay_s` is the standard deviation of its site delays."""
+    if layout == "towns":
+        return _split_city(generate_city_in_area(node_count, _TOWN_AREA_KM2, seed, site_delay_s))
     areas_km2 = {"citywide": CITY_AREA_KM2, "district": node_count / DISTRICT_NODES_PER_KM2}
     if layout not in areas_km2:
-        raise InputError(f"layout must be citywide or district, not {layout!r}")
+        raise InputError(f"layout must be citywide, district or towns, not {layout!r}")
     return generate_city_in_area(node_count, areas_km2[layout], seed, site_delay_s)
 
 
@@ -97,6 +101,13 @@ def generate_city_in_area(node_count: int, area_km2: float, seed: int, site_dela
         disturbances_per_hour=DISTURBANCES_PER_HOUR * rate_factor,
         clock_offset_s=rng.normal(0.0, CLOCK_JITTER_S, node_count),
     )
+
+
+def _split_city(city: City) -> City:
+    """Move every other site to a second town, `TOWN_DISTANCE_KM` to the east."""
+    east_km = city.east_km + TOWN_DISTANCE_KM * (city.site_index % 2)
+    stations = _build_stations(city.site_index, east_km, city.north_km, city.elevation_m)
+    return replace(city, stations=stations, east_km=east_km)
 
 
 def _assign_sites(rng: np.random.Generator, node_count: int) -> IndexArray:

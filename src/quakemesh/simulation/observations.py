@@ -30,4 +30,5 @@ def convert_certificate(certificate: Certificate, get_node_id: Callable[[int], s
         alert.merged_into,
         alert.drill,
         certificate.epoch.emergency,
+        alert.get_alarm_area(),
     )

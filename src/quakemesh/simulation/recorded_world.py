@@ -42,10 +42,16 @@ class RecordedWorld:
     def compute_shaking(self, quake_index: int) -> tuple[FloatArray, FloatArray]:
         """Return each node's horizontal peak acceleration, and the S time that its P onset implies."""
         quake = self.true_quakes[quake_index]
-        traces = (np.hstack([(block.east, block.north) for block in blocks]) for blocks in self._blocks)
-        peak_accelerations = [np.abs(trace - trace.mean(axis=1, keepdims=True)).max() for trace in traces]
+        traces = (self.compute_ground_motion(quake_index, node)[1] for node in range(len(self.stations)))
+        peak_accelerations = [np.abs(trace).max() for trace in traces]
         paths_km = (np.array(quake.p_arrival_times) - quake.origin_time) * P_VELOCITY_KM_S
         return np.array(peak_accelerations), quake.origin_time + paths_km / S_VELOCITY_KM_S
+
+    def compute_ground_motion(self, _quake_index: int, node_index: int) -> tuple[FloatArray, FloatArray]:
+        """Return the sample times of one node, and the rows east and north."""
+        blocks = self._blocks[node_index]
+        trace = np.hstack([(block.east, block.north) for block in blocks])
+        return _list_sample_times(blocks), trace - trace.mean(axis=1, keepdims=True)
 
     def generate_blocks(
         self, node_index: int, start_s: float, block_s: float, _get_injected_times: GetInjectedTimes
@@ -77,6 +83,12 @@ def _read_shifted_blocks(spec: RecordingSpec, row: TableRow) -> list[SampleBlock
     return [msgspec.structs.replace(block, start_time=block.start_time + shift_s) for block in blocks]
 
 
+def _list_sample_times(blocks: Sequence[SampleBlock]) -> FloatArray:
+    return np.concatenate(
+        [block.start_time + np.arange(len(block.vertical)) / block.sample_rate_hz for block in blocks]
+    )
+
+
 def _find_p_onset(spec: RecordingSpec, station: Station, blocks: Sequence[SampleBlock]) -> float:
     """Return the minimum of the Akaike information criterion on the vertical axis, near the predicted time.
 
@@ -84,9 +96,7 @@ def _find_p_onset(spec: RecordingSpec, station: Station, blocks: Sequence[Sample
     """
     distance_km = compute_distance_km(spec.latitude, spec.longitude, station.latitude, station.longitude)
     predicted_s = spec.origin_s + math.hypot(distance_km, spec.depth_km) / P_VELOCITY_KM_S
-    times = np.concatenate(
-        [block.start_time + np.arange(len(block.vertical)) / block.sample_rate_hz for block in blocks]
-    )
+    times = _list_sample_times(blocks)
     is_inside = (times >= predicted_s + _ONSET_WINDOW_S[0]) & (times <= predicted_s + _ONSET_WINDOW_S[1])
     samples = np.concatenate([block.vertical for block in blocks])[is_inside]
     splits = range(_SEGMENT_SAMPLE_COUNT_MIN, len(samples) - _SEGMENT_SAMPLE_COUNT_MIN)

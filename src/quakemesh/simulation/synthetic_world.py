@@ -1,7 +1,8 @@
 """A scenario's city, quakes and bursts. Times are seconds from the start of the scenario."""
 
 import itertools
-from collections.abc import Iterator
+import math
+from collections.abc import Iterator, Sequence
 
 import msgspec
 import numpy as np
@@ -19,7 +20,7 @@ from quakemesh.simulation.quake import (
     draw_quake,
 )
 from quakemesh.simulation.scenario import QuakeSpec, Scenario
-from quakemesh.simulation.waveforms import SAMPLE_RATE_HZ, GetInjectedTimes, WaveformGenerator
+from quakemesh.simulation.waveforms import SAMPLE_RATE_HZ, GetInjectedTimes, Signal, WaveformGenerator
 
 
 def compute_horizontal_peaks(city: City, quake: Quake, seed: int) -> FloatArray:
@@ -75,6 +76,22 @@ class SyntheticWorld:
         return compute_horizontal_peaks(self._city, quake, self._seed), compute_s_arrival_times(
             self._city, quake
         )
+
+    def compute_ground_motion(self, quake_index: int, node_index: int) -> tuple[FloatArray, FloatArray]:
+        """Return the sample times of one quake at one node, to past its peak, and the rows east and north."""
+        quake = self._quakes[quake_index]
+        signals: Sequence[Signal]
+        if isinstance(quake, AccelerogramQuake):
+            signals = [quake.get_accelerogram(node_index)]
+            end_time = signals[0].end_time
+        else:
+            signals = packets = build_quake_packets(self._city, node_index, quake, self._seed)
+            end_time = max(item.start_time + item.rise_s + item.hold_s for item in packets)
+        sample_indexes = np.arange(
+            math.ceil(signals[0].start_time * SAMPLE_RATE_HZ), end_time * SAMPLE_RATE_HZ
+        )
+        times = sample_indexes / SAMPLE_RATE_HZ
+        return times, np.sum([signal.compute_acceleration(times)[:2] for signal in signals], axis=0)
 
     def generate_blocks(
         self, node_index: int, start_s: float, block_s: float, get_injected_times: GetInjectedTimes

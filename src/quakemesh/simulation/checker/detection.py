@@ -9,7 +9,7 @@ from quakemesh.simulation.checker.reachability import ANY_OUTAGE, INBOUND_OUTAGE
 from quakemesh.simulation.checker.timeliness import PICK_AGE_S_MAX
 from quakemesh.simulation.checker.verdict import Verdict
 
-_DELIVERY_WINDOW_S = 2.0
+DELIVERY_WINDOW_S = 2.0
 CATCH_UP_WINDOW_S = 4.0
 # A warning that is overdue by more than this has another kind, which no load of a test machine explains.
 SLOW_WARNING_DELAY_S_MAX = 3.0
@@ -26,7 +26,7 @@ def _find_deadline(truth: GroundTruth, quake: QuakeTruth, member_id: str) -> flo
     exemptions = reachability.get_exemptions(member_id, quake.first_p_time, quake.first_p_time)
     if not any(exemption.is_enrolling for exemption in exemptions):
         for first in map(truth.first_receipts.__getitem__, quake.event_ids):
-            end_time = first.received_time + _DELIVERY_WINDOW_S
+            end_time = first.received_time + DELIVERY_WINDOW_S
             # A member that cannot send cannot check an emergency certificate either.
             kinds = ANY_OUTAGE if first.alert.is_emergency else INBOUND_OUTAGE
             if reachability.is_reachable(member_id, first.receiver_id, quake.first_p_time, end_time, kinds):
@@ -105,7 +105,7 @@ def _check_deadlines(
     gateway_ids = truth.history.subscriber_gateways
     for kind in ("node", "gateway", "subscriber"):
         for receiver_id, time in quake.get_warning_times(kind).items():
-            if (delay_s := time - quake.receipts[0].received_time) <= _DELIVERY_WINDOW_S:
+            if (delay_s := time - quake.receipts[0].received_time) <= DELIVERY_WINDOW_S:
                 continue
             member_ids = gateway_ids.get(receiver_id, [receiver_id])
             deadline = min((_find_deadline(truth, quake, item) for item in member_ids), default=math.inf)
@@ -161,7 +161,7 @@ def check_missed_quakes(truth: GroundTruth) -> Verdict:
                 for gateway_id in gateway_ids
             ) or all(is_warning_due(truth, quake, item, deadline) for item in (subscriber_id, *gateway_ids)):
                 verdict.add_violation("unwarned_subscriber", f"{subscriber_id} received no alert for {name}")
-        if warned_ids and quake.receipts[0].received_time + _DELIVERY_WINDOW_S <= truth.history.end_time:
+        if warned_ids and quake.receipts[0].received_time + DELIVERY_WINDOW_S <= truth.history.end_time:
             for node_id in dict.fromkeys((*truth.geometry.node_ids, *truth.history.gateway_ids)):
                 station_ids = (node_id, *truth.history.former_station_ids.get(node_id, ()))
                 if not warned_ids.isdisjoint(station_ids):

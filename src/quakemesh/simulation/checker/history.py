@@ -20,8 +20,15 @@ ReceiverKind = Literal["node", "gateway", "subscriber"]
 OutageKind = Literal["kill", "pause", "offline", "no_outbound"]
 
 
+class TrueShaking(msgspec.Struct, frozen=True):
+    """By station index, the seconds from the P arrival to `ALARM_INTENSITY` and to `STRONG_INTENSITY`."""
+
+    alarm_delays_s: dict[int, float]
+    strong_delays_s: dict[int, float]
+
+
 class TrueQuake(msgspec.Struct, frozen=True):
-    """`p_arrival_times` has one entry for each of `History.stations`."""
+    """`p_arrival_times` has one entry for each of `History.stations`. Alarms are judged by `shaking`."""
 
     origin_time: float
     latitude: float
@@ -29,6 +36,7 @@ class TrueQuake(msgspec.Struct, frozen=True):
     depth_km: float
     magnitude: float
     p_arrival_times: list[float]
+    shaking: TrueShaking | None = None
 
 
 class PickRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -71,6 +79,7 @@ class AlertRecord(msgspec.Struct, frozen=True, array_like=True, cache_hash=True)
     merged_into: str | None = None
     drill: bool = False
     is_emergency: bool = False
+    alarm_area: bytes = b""
 
     @property
     def quorum(self) -> tuple[PickRecord, ...]:
@@ -171,6 +180,8 @@ class History(msgspec.Struct, kw_only=True):
     gateway_ids: list[str] = msgspec.field(default_factory=list)
     """The gateways whose deliveries are all in `receipts`."""
     subscriber_gateways: dict[str, list[str]] = msgspec.field(default_factory=dict)
+    subscriber_homes: dict[str, str] = msgspec.field(default_factory=dict)
+    """The node whose position and shaking each subscriber has."""
     cancelled_event_ids: list[str] = msgspec.field(default_factory=list)
     catalog_picks: list[PickRecord] | None = None
     catalog_statuses: dict[str, str] | None = None
@@ -180,3 +191,4 @@ class History(msgspec.Struct, kw_only=True):
     soundings: list[Sounding] | None = None
     faulty_disk_node_ids: set[str] = msgspec.field(default_factory=set)
     """The nodes whose disk was slow, full, failed or hung at any time of the run."""
+    stalled_sensor_node_ids: set[str] = msgspec.field(default_factory=set)

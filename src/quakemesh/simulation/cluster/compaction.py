@@ -6,12 +6,14 @@ The frequent record types become compressed integer columns, with times rounded 
 import lzma
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from functools import cache, partial
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from quakemesh.seismology.types import IndexArray
 from quakemesh.simulation.checker.history import AlertRecord, PickRecord
+from quakemesh.simulation.checker.strong_shaking import compute_alarm_mask
 from quakemesh.simulation.cluster.records import (
     ALL_MEMBERS,
     CatalogRead,
@@ -34,9 +36,10 @@ _Row = Sequence[int]
 def omit_routine_updates(plan: Plan, records: Iterable[Record]) -> Iterator[Record]:
     """Omit each delivery to a node that only raises the version of its active warning.
 
-    A delivery that can break a promise is kept, together with the one before it. So is one of each alert.
+    One that can alarm or break a promise is kept, with the one before it. So is one of each alert.
     """
     alerts: set[AlertRecord] = set()
+    get_alarm_mask = cache(partial(compute_alarm_mask, stations=plan.world.stations))
     latest: defaultdict[int, dict[str, tuple[Delivered, bool]]] = defaultdict(dict)
     for record in records:
         if isinstance(record, Ready):
@@ -51,6 +54,7 @@ def omit_routine_updates(plan: Plan, records: Iterable[Record]) -> Iterator[Reco
             and record.alert.version > previous.alert.version
             and record.warning_id == previous.warning_id
             and record.alert.status == previous.alert.status == "active"
+            and get_alarm_mask(record.alert)[record.member] <= get_alarm_mask(previous.alert)[record.member]
         )
         latest[record.member][record.alert.event_id] = (record, is_routine)
         if not is_routine:

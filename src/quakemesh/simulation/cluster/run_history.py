@@ -25,6 +25,7 @@ from quakemesh.simulation.cluster.addresses import get_host_index, list_host_mem
 from quakemesh.simulation.faults import Fault, resolve_boards
 from quakemesh.simulation.plan import Plan
 from quakemesh.simulation.scenario import KillFault, OfflineFault, PartitionFault, PauseFault
+from quakemesh.simulation.true_shaking import add_true_shaking
 
 RecordT = TypeVar("RecordT", bound=records.BaseRecord)
 
@@ -175,6 +176,7 @@ class RecordedRun:
 
     def _build_history(self, last_record_time: float) -> History:
         plan, ids = self.plan, self.plan.member_ids
+        boards = list(resolve_boards(plan.scenario, plan.roster, plan.center, plan.settings.seed))
         history = History(
             stations=plan.world.stations,
             end_time=last_record_time,
@@ -184,7 +186,7 @@ class RecordedRun:
                     origin_time=self.start_time + quake.origin_time,
                     p_arrival_times=[self.start_time + time_s for time_s in quake.p_arrival_times],
                 )
-                for quake in plan.world.true_quakes
+                for quake in add_true_shaking(plan.world, plan.world.true_quakes)
             ],
             picks=self._list_picks(),
             receipts=self._list_receipts(),
@@ -195,13 +197,12 @@ class RecordedRun:
                 ids[subscriber]: [ids[gateway] for gateway in plan.list_gateways(subscriber)]
                 for subscriber in plan.subscribers
             },
+            subscriber_homes={ids[item]: ids[plan.get_home_node(item)] for item in plan.subscribers},
+            stalled_sensor_node_ids={
+                ids[member] for spec, members in boards if spec.sensor == "stalled" for member in members
+            },
             faulty_disk_node_ids={
-                ids[member]
-                for spec, members in resolve_boards(
-                    plan.scenario, plan.roster, plan.center, plan.settings.seed
-                )
-                if spec.disk or spec.fsync_ms
-                for member in members
+                ids[member] for spec, members in boards if spec.disk or spec.fsync_ms for member in members
             },
         )
         for read in self.select_records(records.CatalogRead):

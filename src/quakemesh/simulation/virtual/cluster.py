@@ -19,6 +19,7 @@ from quakemesh.simulation.consensus_invariants import ConsensusMonitor
 from quakemesh.simulation.faults import Fault, resolve_faults
 from quakemesh.simulation.plan import Plan
 from quakemesh.simulation.scenario import ClockFault, KillFault, OfflineFault, PartitionFault, PauseFault
+from quakemesh.simulation.true_shaking import add_true_shaking
 from quakemesh.simulation.virtual.charged_host import ChargedHost
 from quakemesh.simulation.virtual.cpu import CorePool, Hardware
 from quakemesh.simulation.virtual.host import START_TIME, VirtualHost
@@ -114,6 +115,7 @@ class VirtualCluster:
             self.network.schedule_call(output.emitted_s, partial(self._report_output, node_index, output))
 
     def run_scenario(self) -> CheckResult:
+        self.history.quakes = add_true_shaking(self.plan.world, self.history.quakes)
         for node_index in range(self.plan.node_count):
             self.schedule_picker_outputs(node_index, compute_picker_outputs(self.plan, node_index))
         return self.run_to_convergence()

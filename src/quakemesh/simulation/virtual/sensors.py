@@ -5,6 +5,7 @@ from typing import NamedTuple
 from quakemesh.seismology.picking.picker import Picker
 from quakemesh.seismology.types import AmplitudeUpdate, SampleBlock, Trigger
 from quakemesh.simulation.plan import Plan
+from quakemesh.simulation.true_shaking import compute_true_shaking
 
 PICKER_WARM_UP_S = 0.5
 """A node makes no pick for this long after its start, as docs/guarantees.md allows."""
@@ -14,6 +15,7 @@ _BLOCK_S = 0.04
 _BATCH_S = 25 * _BLOCK_S
 _LEAD_S = 10.0
 _SHAKING_S = 25.0
+_STRONG_SHAKING_S = 10.0
 
 
 class PickerOutput(NamedTuple):
@@ -26,6 +28,10 @@ def compute_picker_outputs(plan: Plan, node_index: int) -> list[PickerOutput]:
     arrivals_s = [quake.p_arrival_times[node_index] for quake in plan.world.true_quakes]
     start_s = max(0.0, min(arrivals_s, default=0.0) - _LEAD_S)
     end_s = min(plan.scenario.duration_s, max(arrivals_s, default=plan.scenario.duration_s) + _SHAKING_S)
+    # A long or distant rupture can shake a node strongly after that.
+    for arrival_s, shaking in zip(arrivals_s, compute_true_shaking(plan.world), strict=True):
+        delay_s = shaking.strong_delays_s.get(node_index, shaking.alarm_delays_s.get(node_index, 0.0))
+        end_s = min(plan.scenario.duration_s, max(end_s, arrival_s + delay_s + _STRONG_SHAKING_S))
     picker, outputs = Picker(), []
     for batch in plan.world.generate_blocks(node_index, start_s, _BATCH_S, lambda: ([], [])):
         if batch.start_time >= end_s:

@@ -1,0 +1,64 @@
+"""Checks in virtual time that strong shaking always alarms, in sequences that confuse event identity.
+
+python benchmarks/strong_shaking.py FIRST_SEED SEED_COUNT [--family NAME...] [--nodes N] [--workers N]
+
+The family `faults` has the schedules of virtual_campaign.py.
+"""
+
+import argparse
+import os
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from itertools import product
+
+from quakemesh.simulation.checker.strong_shaking import check_strong_shaking
+from quakemesh.simulation.checker.verdict import Verdict
+from quakemesh.simulation.virtual.random_faults import build_random_cluster
+from quakemesh.simulation.virtual.shaking_trials import FAMILIES, build_shaking_cluster
+
+
+def run_trial(node_count: int | None, trial: tuple[int, str]) -> tuple[Verdict, set[str]]:
+    """Return the verdict, and the kinds of the other verdicts' violations."""
+    seed, family = trial
+    is_random = family == "faults"
+    cluster = build_random_cluster(seed)[0] if is_random else build_shaking_cluster(family, seed, node_count)
+    result = cluster.run_scenario()
+    verdict = check_strong_shaking(result.truth)
+    if not verdict.passed:
+        print(
+            f"{family} {seed}: {verdict.violation_counts}: {verdict.violations[0].message}", file=sys.stderr
+        )
+    return verdict, {item.kind for item in result.violations} - verdict.violation_counts.keys()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("first_seed", type=int)
+    parser.add_argument("seed_count", type=int)
+    parser.add_argument("--family", nargs="+", choices=[*FAMILIES, "faults"], default=list(FAMILIES))
+    parser.add_argument("--nodes", type=int, help="instead of 16 to 100")
+    parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
+    arguments = parser.parse_args()
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
+    trials = list(product(seeds, arguments.family))
+    with ProcessPoolExecutor(arguments.workers) as pool:
+        outcomes = dict(zip(trials, pool.map(partial(run_trial, arguments.nodes), trials), strict=True))
+    print("| Family | Runs | Alarms judged | Absent | Late | Failed seeds | Runs with other violations |")
+    print("|---|--:|--:|--:|--:|---|---|")
+    for family in arguments.family:
+        verdicts = {seed: outcomes[seed, family][0] for seed in seeds}
+        counts = sum((Counter(item.violation_counts) for item in verdicts.values()), Counter[str]())
+        other_counts = Counter(kind for seed in seeds for kind in outcomes[seed, family][1])
+        print(
+            f"| {family} | {len(seeds)} | {sum(item.checked_count for item in verdicts.values())} "
+            f"| {counts['unalarmed_receiver']} | {counts['slow_alarm'] + counts['late_alarm']} "
+            f"| {' '.join(str(seed) for seed, item in verdicts.items() if not item.passed)} "
+            f"| {', '.join(f'{kind} {count}' for kind, count in sorted(other_counts.items()))} |"
+        )
+    sys.exit(not all(verdict.passed for verdict, _ in outcomes.values()))
+
+
+if __name__ == "__main__":
+    main()
