@@ -14,9 +14,10 @@ associator whose proposal became the first alert, and `replay --evaluations` run
 
 **Failed first:** Times in milliseconds left 0.59 in magnitude in one of 40 runs, which decided one evaluation early. They are now microseconds.
 
-**Limits:** The order of the inputs within one evaluation is lost, because a picks file may be in any order. That explained the one
-remaining difference that was traced (0.02 and 0.13 km). Sorting them in the live detector would change live decisions for the sake of a report.
+**The order of the inputs** within one millisecond was still lost, because a picks file may be in any order. That explained the one
+remaining difference that was traced (0.02 and 0.13 km). The export now has the column `input_index`, by which `replay` breaks ties.
+Sorting the inputs in the live detector instead would have changed live decisions for the sake of a report.
 
 **Cost:** Up to 6 kB in a snapshot.
 
-**Test:** The unaided replays in `tests/catalog/test_event_export.py`. The other tests there no longer need their fixture that aligned the times.
+**Test:** `test_replay_of_an_export_has_the_order_of_the_detector_input` and the unaided replays in `tests/catalog/test_event_export.py`. The other tests there no longer need their fixture that aligned the times.

@@ -18,6 +18,8 @@ from quakemesh.protocol.upload import (
     LivenessSnapshot,
     pack_detector_input,
 )
+from quakemesh.replay.files import ReplayPaths, replay_files
+from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.seismology.types import Observation, PhaseHint
 from quakemesh.simulation.scenario import KillFault, QuakeSpec
@@ -113,6 +115,22 @@ def test_export_holds_every_field_of_the_detector_input(export_run, uploads):
     inputs = {item for snapshot in snapshots for _, item in snapshot.unpack_inputs()}
     assert any(item.first_amplitude and item.phase_hint is PhaseHint.P for item in inputs)
     assert inputs <= {row.to_observation(node_indexes[row.node_id]) for row in rows}
+
+
+def test_replay_of_an_export_has_the_order_of_the_detector_input(export_run, uploads, monkeypatch):
+    cluster = ScriptedCluster(quakes=[QuakeSpec(FIRST_P_S, magnitude=4.5)], node_count=20, layout="district")
+    cluster.start_sensors()
+    directory, replayed_inputs = export_run(cluster), []
+    header, *lines = (directory / "picks.csv").read_text().splitlines()
+    (directory / "picks.csv").write_text("\n".join([header, *reversed(lines)]))
+    monkeypatch.setattr(Detector, "add_observation", lambda _, item: replayed_inputs.append(item))
+    replay_files(ReplayPaths(directory / "stations.csv", directory / "picks.csv", directory / "alerts.jsonl"))
+    live_orders = [
+        list(dict.fromkeys(item for _, item in snapshot.unpack_inputs()))
+        for upload in uploads.values()
+        for snapshot in upload.snapshots
+    ]
+    assert any(order == [item for item in replayed_inputs if item in order] for order in live_orders)
 
 
 def test_decision_of_a_few_surviving_nodes_is_repeated_only_with_their_liveness(export_run):

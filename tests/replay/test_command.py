@@ -53,6 +53,17 @@ def test_unsorted_duplicated_picks_alert_once_unless_stale(tmp_path, delay_s, ev
     assert evidence <= {(row.node_id, row.sequence, format_time(row.arrival_time)) for row in rows}
 
 
+@pytest.mark.parametrize("delay_s", [0.1, 7200, -28_800, -5])
+def test_picks_that_their_received_time_excludes_are_reported(tmp_path, delay_s):
+    write_inputs(tmp_path, delay_s)
+    result = run_replay(tmp_path)
+    assert result.returncode == 0
+    if delay_s == 0.1:
+        assert "ignored" not in result.stderr
+    else:
+        assert all(text in result.stderr for text in ("40 picks were ignored", f"{delay_s:+.1f} s", "UTC"))
+
+
 def test_invalid_row_is_named_and_the_previous_output_is_kept(tmp_path):
     write_picks(tmp_path / "picks.csv", [*write_inputs(tmp_path)[:1], PickRow("unknown", 0, 0, 1, 1, 0)])
     (tmp_path / "alerts.jsonl").write_text("previous")

@@ -14,6 +14,7 @@ from typing import Any
 
 import numpy as np
 import sqlalchemy as sa
+from msgspec.structs import replace
 
 from quakemesh.catalog.decision_store import select_event_roster, select_snapshots
 from quakemesh.catalog.event_store import EventQuery, find_event, select_certificates, select_events
@@ -165,6 +166,7 @@ def _select_other_events(
     query = EventQuery(
         {"origin_time": (start_time - PICK_AGE_S_MAX, end_time)},
         include_drills=False,
+        include_provisional=True,
         predicate=lambda other: other.surviving_id != event.surviving_id,
         descending=False,
     )
@@ -221,7 +223,7 @@ def _build_pick_rows(records: EventRecords, node_ids: dict[int, str]) -> list[Pi
     recorded_keys = {(item.node_index, item.arrival_time) for item in received_times}
     delays_s = [time - item.arrival_time for item, time in received_times.items() if not item.duration_s]
     delay_s = statistics.median(delays_s or [0.0])
-    for key in picks.keys() - recorded_keys:
+    for key in sorted(picks.keys() - recorded_keys):
         received_time = picks[key].arrival_time + delay_s
         if 0 <= decision_time - received_time < _DECISION_INTERVAL_S:
             received_time = decision_time + _LOST_PICK_DELAY_S
@@ -233,4 +235,6 @@ def _build_pick_rows(records: EventRecords, node_ids: dict[int, str]) -> list[Pi
             pick = picks.get((item.node_index, item.arrival_time))
             sequence = round(item.arrival_time * 1000) if pick is None else pick.sequence
             rows.append(build_pick_row(node_ids[item.node_index], sequence, received_time, item))
-    return sorted(rows, key=lambda row: (row.received_time, row.node_id))
+    # The sort is stable, so the inputs of one millisecond keep the order of their snapshot.
+    rows.sort(key=lambda row: row.received_time)
+    return [replace(row, input_index=index) for index, row in enumerate(rows)]

@@ -1,5 +1,6 @@
 """`quakemesh replay`."""
 
+import statistics
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -9,6 +10,8 @@ from rich.console import Console
 from rich.progress import track
 
 from quakemesh.replay.files import ReplayPaths, replay_files
+from quakemesh.seismology.association.pick_buffer import CLOCK_LEAD_S_MAX
+from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -41,3 +44,10 @@ def run_replay(
         f"Wrote {output} (picks: {summary.pick_count}, events: {summary.event_count}, "
         f"alert versions: {summary.alert_count}, rejected clusters: {summary.rejection_count})"
     )
+    if delays_s := summary.ignored_delays_s:
+        console.print(
+            f"Warning: {len(delays_s)} picks were ignored, because their received_time is over "
+            f"{PICK_AGE_S_MAX:g} s after their arrival_time, or over {CLOCK_LEAD_S_MAX:g} s before it "
+            f"(median: {statistics.median(delays_s):+.1f} s). A time without an offset is read as UTC. "
+            "Without the column received_time, each pick is delivered at its arrival_time."
+        )

@@ -40,6 +40,8 @@ class PickRow(msgspec.Struct, frozen=True):
     frequency_hz: float = 0.0
     first_amplitude: float = 0.0
     phase_hint: PhaseHint = PhaseHint.UNKNOWN
+    input_index: int = 0
+    """Orders the rows that have the same `received_time`."""
 
     def to_observation(self, node_index: int) -> Observation:
         onset = (self.arrival_time, self.peak_amplitude, self.quality)
@@ -64,8 +66,11 @@ def write_picks(path: Path, rows: Iterable[PickRow]) -> None:
 
 def write_picks_with_updates(path: Path, rows: Iterable[PickRow]) -> None:
     """Write the optional columns too. A further row of the same pick is an amplitude update."""
-    cells = ((*format_pick(row), *_get_update(row), _PHASE_HINT_TEXTS[row.phase_hint]) for row in rows)
-    write_table(path, (*PICK_COLUMNS, *_UPDATE_COLUMN_MAXIMA, "phase_hint"), cells)
+    cells = (
+        (*format_pick(row), *_get_update(row), _PHASE_HINT_TEXTS[row.phase_hint], row.input_index)
+        for row in rows
+    )
+    write_table(path, (*PICK_COLUMNS, *_UPDATE_COLUMN_MAXIMA, "phase_hint", "input_index"), cells)
 
 
 def format_pick(row: PickRow) -> tuple[str | float, ...]:
@@ -103,4 +108,7 @@ def _parse_pick(row: TableRow, node_ids: Container[str] | None) -> PickRow:
             if row.get_optional_text(column)
         },
         phase_hint=_parse_phase_hint(row),
+        input_index=row.get_integer("input_index", 0, _SEQUENCE_MAX)
+        if row.get_optional_text("input_index")
+        else 0,
     )

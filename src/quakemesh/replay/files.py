@@ -18,8 +18,9 @@ from quakemesh.formats.toml_file import read_toml
 from quakemesh.protocol.alerts import build_alert_record
 from quakemesh.replay.engine import LivenessChange, ReceivedPick, Replay
 from quakemesh.replay.rejections import build_rejection_record
+from quakemesh.seismology.association.pick_buffer import CLOCK_LEAD_S_MAX
 from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
-from quakemesh.seismology.types import Station, StationTable
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Station, StationTable
 
 _NEIGHBORHOOD_DEGREES = 0.01
 
@@ -39,6 +40,8 @@ class ReplaySummary(NamedTuple):
     event_count: int
     alert_count: int
     rejection_count: int
+    ignored_delays_s: list[float]
+    """`received_time` minus `arrival_time` of each pick that was ignored because of that difference."""
 
 
 def replay_files(
@@ -55,7 +58,7 @@ def replay_files(
     ]
     evaluation_times = read_evaluation_times(paths.evaluations) if paths.evaluations else []
     rows = read_picks(paths.picks, node_indexes)
-    rows.sort(key=lambda row: (row.received_time, row.node_id, row.sequence))
+    rows.sort(key=lambda row: (row.received_time, row.input_index, row.node_id, row.sequence))
     if not any(row.duration_s for row in rows):
         stations = merge_colocated_sites(stations)
     picks = (
@@ -77,7 +80,21 @@ def replay_files(
         rejections = replay.list_rejections()
         if rejections_file:
             rejections_file.writelines(f"{json.dumps(build_rejection_record(item))}\n" for item in rejections)
-    return ReplaySummary(len(rows), len(set(event_ids)), len(event_ids), len(rejections))
+    return ReplaySummary(
+        len(rows), len(set(event_ids)), len(event_ids), len(rejections), _list_ignored_delays(rows)
+    )
+
+
+def _list_ignored_delays(rows: Sequence[PickRow]) -> list[float]:
+    """A pick counts if any of its rows does."""
+    delays_s = defaultdict(list)
+    for row in rows:
+        delays_s[row.node_id, row.sequence, row.arrival_time].append(row.received_time - row.arrival_time)
+    return [
+        items[0]
+        for items in delays_s.values()
+        if not any(-CLOCK_LEAD_S_MAX <= delay_s <= PICK_AGE_S_MAX for delay_s in items)
+    ]
 
 
 def merge_colocated_sites(stations: Sequence[Station]) -> list[Station]:

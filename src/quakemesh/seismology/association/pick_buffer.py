@@ -19,7 +19,7 @@ UNCLAIMED = 0
 _QUIET_EXPIRY_INTERVAL_S = 10.0  # Saves CPU time.
 _BUSY_EXPIRY_INTERVAL_S = 2.0  # Saves memory.
 _SITE_COINCIDENCE_S = 0.85  # A noisy sensor picks a weak onset this much later than a good one.
-_CLOCK_LEAD_S_MAX = 2.0
+CLOCK_LEAD_S_MAX = 2.0
 _CHANCE_REPEAT_COUNT_MAX = 3
 _REPEAT_COUNT_MAX = 16
 _ROWS_PER_SITE = 5
@@ -211,7 +211,7 @@ class PickBuffer:
 
         def is_current(pick: _SitePick) -> bool:
             # A pick from the future proves that its node's clock is wrong.
-            return self._expired_time < pick.first.arrival_time <= now + _CLOCK_LEAD_S_MAX
+            return self._expired_time < pick.first.arrival_time <= now + CLOCK_LEAD_S_MAX
 
         is_due = abs(now - RETENTION_S - self._expired_time) > interval_s
         if is_due or not all(map(is_current, self._picks[self._admitted_count :])):
