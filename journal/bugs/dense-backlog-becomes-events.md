@@ -1,8 +1,24 @@
-# The backlog of a few very noisy nodes became events (open)
+# A backlog of noise became events
 
-- **Found by:** the real-process campaign, `storm/catalog-killed` with `--seed 26001` at 589d6cd. It failed in one of two runs, and passed once at a404307.
-- **Symptom:** The catalog listed 13 backlog events from six hours of noise of 20 nodes, each of which picked every 3.6 s. Nobody was warned.
-- **Cause:** Among those 20 nodes alone, such noise fits a wave by chance. `replay` found one event in their first 6,000 picks, and none with all 100 nodes as
-  silent witnesses, at both commits. So the review probably did not count the other 80; why that differs between runs is not traced.
-- **Fix:** None was tried.
-- **Test:** `test_backlog_of_a_few_very_noisy_nodes_makes_no_event` is expected to fail, and fails at a404307 too.
+- **Found by:** the real-process campaign. `storm/catalog-killed --seed 26001` listed 13 backlog events in one of two runs, and `reconnect-storm --nodes 1000
+  --layout district --seed 22362` two in one of three. Nobody was warned.
+- **Wrong guess:** a race between the review and the returning nodes. The simulator dates each node's backlog from the instant at which it writes it, so the
+  picks of one seed differ between runs. Without processes, and with all uploads before the review, 3 of 14 seeds of that backlog gave 4 events.
+- **Cause:** A node's first report has no earlier run, and the catalog took the node as off for all earlier time. Only the nodes that had picked within seconds
+  counted as live. With no silent witness left, any four picks that fitted a wave were a quake. The same held wherever a report was overdue, or a node's
+  record lacked the run of its last contact.
+- **Fix:** A sensing gap is certain only after a recorded run, or for a reported sensor fault. If the review finds an uncertified quake and any gap is uncertain, it
+  replays again with those nodes as silent witnesses. An event that this refutes is provisional, and is listed only on request. Each report that ends the
+  uncertainty repeats the review. On the same seeds, all 4 events are provisional, and none is listed.
+
+| Option | Why not |
+|---|---|
+| Count unknown nodes as witnesses, with one replay | A quake whose area was without power would leave no trace if those nodes never returned. |
+| List provisional events with a flag | FDSN and GeoJSON clients would show noise as earthquakes unless they read the flag. |
+| Take a node as unknown from its last contact on, not from its overdue report | Half of the nodes are always between two reports, and those that picked have just reported. Buses would become provisional events. Not built. |
+
+- **Cost:** A second replay of each window with an uncertified quake. A true quake without a certificate stays provisional if most nodes around it never report
+  again. With a third of them unknown, it was listed.
+- **Test:** `tests/catalog/review/test_unknown_liveness.py`.
+- **Open:** If a network consists only of 20 nodes that each pick every 3.6 s, no witness exists, and the noise still fits a wave by chance.
+  `test_backlog_of_a_few_very_noisy_nodes_makes_no_event` is expected to fail.
