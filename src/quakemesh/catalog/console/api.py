@@ -58,7 +58,9 @@ class _PickParameters(Parameters, frozen=True):
 async def get_status(request: web.Request) -> web.Response:
     parse_parameters(request, Parameters)
     catalog = request.app[CATALOG]
-    events = await catalog.read(select_events, EventQuery(limit=_RECENT_EVENT_COUNT))
+    events = await catalog.read(
+        select_events, EventQuery(include_provisional=True, limit=_RECENT_EVENT_COUNT)
+    )
     return _build_response(
         time=time.time(),
         roster_version=catalog.roster.version,

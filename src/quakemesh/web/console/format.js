@@ -31,6 +31,7 @@ export function classifyEvent(event) {
     return { label: event.drill ? "Cancelled drill" : "Cancelled", className: "" };
   if (event.drill) return { label: "Drill", className: "kind-drill" };
   if (event.status === "merged") return { label: "Merged", className: "" };
+  if (event.provisional) return { label: "Provisional", className: "" };
   if (event.source === "backlog") return { label: "No alert", className: "" };
   if (event.shadow_mode) return { label: "Shadow mode", className: "" };
   return { label: "Alert", className: "kind-alert" };
