@@ -49,7 +49,7 @@ The reviewer confirmed none of these.
 |---|---|---|
 | A receiver that is killed before linking is due need not see the link. | Confirmed | The process that held the duplicate is gone. |
 | A kill within 0.5 s of a siren, or a lost disk, excuses a repeat. | Confirmed | Running a command and recording that cannot be atomic. |
-| A pick does not qualify if its node fails within 1.5 s, or if it fits no wave. | Confirmed | Promise 3 needs reachable neighbors, and promise 2 one wave. That no later alert is then expected is [an open gap](#after-the-third-review). |
+| A pick does not qualify if its node fails within 1.5 s, or if it fits no wave. | Confirmed | Promise 3 needs reachable neighbors, and promise 2 one wave. It [qualifies again](#after-the-third-review) when the node returns. |
 | An alert has left when its first receiver outside the committee has it. | Confirmed | Its departure was no later. |
 | A subscriber that was down until the expiry, and an enrolling node, need no warning. | Confirmed | No warning may start later, and the roster lacks that node. |
 | The 30 s apply to the first four picks. Drills have no evidence. | Confirmed | Those four trigger the alert. A real quake that is sent as a drill fails as missed. |
@@ -57,7 +57,7 @@ The reviewer confirmed none of these.
 | A pick on a lost disk may be missing before its upload. One just before a kill may be unknown or unsaved (within 5 s, unless the disk had a fault). | Confirmed | There is no other copy, and promise 1 covers saved picks. |
 | Promise 5 counts dead nodes and only lasting partitions. | Confirmed | Picks can cross a shorter partition. Promise 2 checks all evidence. |
 | A member that cannot receive counts as offline. Gateways have no P arrival. | Confirmed | It completes no round trip, and they have no sensor. |
-| A second ID passes if the committee's majority was out of reach for 0.2 s within the 4 s before it, also through crashes or pauses. | Narrowed since | The others cannot tell this from a partition in which the majority has issued an ID, and promise 3 makes them alert ([proof](../../docs/consensus.md#when-a-second-id-is-unavoidable)). The 4 s are the confirmed time to catch up. An ID that is first received as merged or cancelled has no known time of issue, so any loss since the first P excuses it. Nobody may be warned twice, and the IDs must be linked. The rule is wider than the proof in [two open gaps](#after-the-third-review). |
+| A second ID passes if the committee's majority was out of reach for 0.2 s within the 4 s before it, also through crashes or pauses. | Narrowed since | The others cannot tell this from a partition in which the majority has issued an ID, and promise 3 makes them alert ([proof](../../docs/consensus.md#when-a-second-id-is-unavoidable)). The 4 s are the confirmed time to catch up. An ID that is first received as merged or cancelled has no known time of issue, so any loss since the first P excuses it. Nobody may be warned twice, and the IDs must be linked. [Two later changes](#after-the-third-review) narrowed the rule to the proof. |
 | A version that arrives in its last 0.5 s need not sound. | Confirmed | The node needs time to start the command, and may not do so after the expiry. |
 | A restarted receiver may name its warning after another ID of the quake. | Not confirmed | The recorded name is that of the mesh or client process, and reaches no resident: a siren and a gateway map it to their stored warnings. The siren verdict spans restarts, and so does the check of each subscriber whose gateway restarts. A restarted subscriber is a new client. The mappings are tested by `test_restart_does_not_repeat_a_warning_but_can_cancel_it` and `test_second_id_joins_its_warning_although_the_source_has_not_seen_every_version`. **No campaign checks a gateway's own outputs across a restart.** |
 | A node or gateway with an outage is due after 4 s of contact, so one that returns in the last 4 s of an alert is excused. A subscriber gets 4 s more. | Confirmed | A node cannot notice the end of a dropout. It gets a digest every 2 s, and must then fetch and check the certificate. |
@@ -112,11 +112,10 @@ A third reviewer (a model) crafted eight incorrect histories that passed at 342a
 | The operations campaign did not use its final reading of `picks_total`, which was under 5 s old. | It takes a reading 10 s before its first check. |
 | On shared cores, the 3 s of tolerance did not limit an alert on a quorum of late picks. | They limit every late alert. |
 
-These three are **open**, with strict expected failures. Stricter rules would change the verdicts of virtual runs, and were not tried: no time was left
-to validate them on the regression seeds. The campaigns' results say nothing about these cases.
+The other three changed the verdicts of virtual runs, and were closed later. All 424 regression seeds passed the stricter rules, on release 07bd3b8's mesh.
 
-| Gap | Test |
+| Gap | Now |
 |---|---|
-| A second ID passes if only the first ID's first receiver, an ordinary node, was cut off for 0.2 s, although both committees stayed connected. | `test_partition_of_an_ordinary_node_excuses_no_second_id` |
-| A loss of the majority excuses a second ID even if all members of its committee had received the first. The proof does not cover that. | `test_committee_that_has_received_the_first_id_may_issue_no_second_id` |
-| No alert is expected from a quorum that was offline or split at its picks, or lost a node for 0.1 s, although it reconnects within their 30 s. | `test_quorum_that_is_connected_while_its_picks_are_live_must_alert` |
+| A second ID passed if only the first ID's first receiver, an ordinary node, was cut off for 0.2 s. | Most members of one committee must have lost the other's majority. |
+| A loss of the majority excused a second ID even if its committee had received the first. | Not if half of its members had held the first ID for 1.5 s, without a restart. Every majority then includes one of them. |
+| No alert was expected from a quorum that was offline or split at its picks, or lost a node for 0.1 s. | The end of each fault qualifies the live picks again. The alert is due in 5.5 s, the 4 s to catch up and the 1.5 s of promise 3, if the quorum stays connected and its picks live for that long. |

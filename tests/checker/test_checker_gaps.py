@@ -1,4 +1,4 @@
-"""Incorrect histories that the checker passed, or still passes. See journal/bugs/checker-excuses.md."""
+"""Incorrect histories that the checker once passed. See journal/bugs/checker-excuses.md."""
 
 import asyncio
 from unittest.mock import AsyncMock, call
@@ -22,10 +22,6 @@ from tests.checker.histories import (
 )
 
 SECOND_COMMITTEE = ("n6", "n7", "n8")
-
-
-def mark_open_gap(reason):
-    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
 
 
 @pytest.mark.parametrize(("time", "expected"), [(102.5, set()), (120.0, {"one_siren: late_siren"})])
@@ -102,18 +98,14 @@ def deliver_second_id(history):
         deliver_alert(history, build_alert(history, "b", 2, "merged", merged_into="a"), 125.0, receiver_id)
 
 
-@pytest.mark.parametrize(
-    "node_id", ["n4", pytest.param("n5", marks=mark_open_gap("the first receiver represents the issuer"))]
-)
+@pytest.mark.parametrize("node_id", ["n4", "n5"])
 def test_partition_of_an_ordinary_node_excuses_no_second_id(node_id):
     history = replace(build_alerted_history(), partitions=[Partition([[node_id]], 105.0, 105.3)])
     deliver_second_id(history)
     assert list_violations(history) == {"one_event: duplicate_id"}
 
 
-@pytest.mark.parametrize(
-    "paused_count", [1, pytest.param(2, marks=mark_open_gap("the second committee's receipts are ignored"))]
-)
+@pytest.mark.parametrize("paused_count", [1, 2])
 def test_committee_that_has_received_the_first_id_may_issue_no_second_id(paused_count):
     history = build_alerted_history()
     for node_id in SECOND_COMMITTEE:
@@ -123,18 +115,47 @@ def test_committee_that_has_received_the_first_id_may_issue_no_second_id(paused_
     assert list_violations(history) == {"one_event: duplicate_id"}
 
 
-_RECONNECTION_GAP = mark_open_gap("a quorum that reconnects while its picks are live needs no alert")
-
-
 @pytest.mark.parametrize(
     "faults",
     [
         {},
-        pytest.param({"outages": [Outage("n3", "offline", 101.5, 101.6)]}, marks=_RECONNECTION_GAP),
-        pytest.param({"outages": [Outage("n3", "offline", 99.0, 105.0)]}, marks=_RECONNECTION_GAP),
-        pytest.param({"partitions": [Partition([["n2", "n3"]], 99.0, 105.0)]}, marks=_RECONNECTION_GAP),
+        {"outages": [Outage("n3", "offline", 101.5, 101.6)]},
+        {"outages": [Outage("n3", "offline", 99.0, 105.0)]},
+        {"partitions": [Partition([["n2", "n3"]], 99.0, 105.0)]},
     ],
 )
 def test_quorum_that_is_connected_while_its_picks_are_live_must_alert(faults):
     history = replace(build_silent_history([0, 3, 6, 9]), **faults)
     assert "no_missed_quake: missed_quake" in list_violations(history)
+
+
+@pytest.mark.parametrize(
+    ("alert_time", "expected"), [(110.4, set()), (110.6, {"timely: late_alert"})], ids=["in time", "late"]
+)
+def test_alert_is_due_after_a_reconnection(alert_time, expected):
+    history = replace(build_silent_history([0, 3, 6, 9]), outages=[Outage("n3", "offline", 99.0, 105.0)])
+    deliver_alert(history, build_alert(history), alert_time, "n3")
+    assert list_violations(history) == expected
+
+
+@pytest.mark.parametrize(
+    "outages",
+    [
+        [Outage("n3", "offline", 99.0, 125.0)],
+        [Outage("n3", "offline", 99.0, 105.0), Outage("n0", "offline", 107.0, 200.0)],
+        [Outage("n3", "kill", 101.0, 105.0)],
+    ],
+    ids=["picks expire", "another node leaves", "unsaved pick"],
+)
+def test_reconnection_without_a_lasting_quorum_of_live_picks_needs_no_alert(outages):
+    assert list_violations(replace(build_silent_history([0, 3, 6, 9]), outages=outages)) == set()
+
+
+@pytest.mark.parametrize(("killed_count", "expected"), [(1, {"one_event: duplicate_id"}), (2, set())])
+def test_committee_whose_majority_has_forgotten_the_first_id_may_issue_a_second_id(killed_count, expected):
+    history = replace(build_alerted_history(), partitions=[Partition([list(SECOND_COMMITTEE)], 105.0, 105.3)])
+    for node_id in SECOND_COMMITTEE:
+        deliver_alert(history, build_alert(history), 100.9, node_id)
+    history.outages = [Outage(node_id, "kill", 102.0, 102.5) for node_id in SECOND_COMMITTEE[:killed_count]]
+    deliver_second_id(history)
+    assert list_violations(history) == expected

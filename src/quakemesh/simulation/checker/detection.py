@@ -3,14 +3,17 @@
 import math
 
 from quakemesh.formats.timestamps import format_time
-from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
+from quakemesh.simulation.checker.ground_truth import (
+    CATCH_UP_WINDOW_S,
+    PICK_AGE_S_MAX,
+    GroundTruth,
+    QuakeTruth,
+)
 from quakemesh.simulation.checker.history import Receipt
 from quakemesh.simulation.checker.reachability import ANY_OUTAGE, INBOUND_OUTAGE, Side
-from quakemesh.simulation.checker.timeliness import PICK_AGE_S_MAX
 from quakemesh.simulation.checker.verdict import Verdict
 
 DELIVERY_WINDOW_S = 2.0
-CATCH_UP_WINDOW_S = 4.0
 # A warning that is overdue by more than this has another kind, which no load of a test machine explains.
 SLOW_WARNING_DELAY_S_MAX = 3.0
 

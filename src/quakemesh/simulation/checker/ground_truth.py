@@ -23,6 +23,9 @@ from quakemesh.simulation.checker.history import (
 from quakemesh.simulation.checker.reachability import Reachability, Side
 
 ALERT_LATENCY_S_MAX = 1.5
+PICK_AGE_S_MAX = 30.0
+CATCH_UP_WINDOW_S = 4.0
+"""A member cannot notice the end of a fault, so it has this long to exchange what it holds with its peers."""
 EXPECTED_MAGNITUDE_MIN = 4.0
 EXPECTED_DISTANCE_KM_MAX = 50.0
 
@@ -38,11 +41,15 @@ _SHAKEN_EVIDENCE_COUNT_MIN = 3
 
 @dataclass(frozen=True)
 class Qualification:
-    """The arrival at `node_index` completed promise 2 on `side`, which had enough neighbors."""
+    """The arrival at `node_index` completed promise 2 on `side`, which had enough neighbors.
+
+    An alert is due `timeout_s` after `time`, which is that of the arrival or of a later reconnection.
+    """
 
     side: Side
     node_index: int
     time: float
+    timeout_s: float = ALERT_LATENCY_S_MAX
 
 
 @dataclass
@@ -54,6 +61,8 @@ class QuakeTruth:
     expect_alert: bool
     p_picks: dict[int, ObservedPick]
     qualifications: list[Qualification]
+    reconnections: list[Qualification]
+    """The quorums of live picks that the end of a fault first connected."""
     event_ids: list[str] = field(default_factory=list)
     receipts: list[Receipt] = field(default_factory=list)
     network_receipts: list[Receipt] = field(default_factory=list)
@@ -186,8 +195,33 @@ class GroundTruth:
         }
         pick_times = {node: observed.true_arrival_time for node, observed in p_picks.items()}
         qualifications = list(self._qualify_sides(pick_times))
-        expect_alert = bool(qualifications) or self._must_be_picked(quake)
-        return QuakeTruth(quake, min(quake.p_arrival_times), expect_alert, p_picks, qualifications)
+        reconnections = self._qualify_reconnections(pick_times, qualifications)
+        expect_alert = bool(qualifications or reconnections) or self._must_be_picked(quake)
+        first_p_time = min(quake.p_arrival_times)
+        return QuakeTruth(quake, first_p_time, expect_alert, p_picks, qualifications, reconnections)
+
+    def _qualify_reconnections(
+        self, pick_times: Mapping[int, float], qualifications: list[Qualification]
+    ) -> list[Qualification]:
+        """Return the quorums that the end of a fault connects, on sides where none has qualified before."""
+        timeout_s, node_ids = CATCH_UP_WINDOW_S + ALERT_LATENCY_S_MAX, self.geometry.node_ids
+        first_time = min(pick_times.values(), default=math.inf)
+        last_time = min(max(pick_times.values(), default=0.0) + PICK_AGE_S_MAX, self.history.end_time)
+        qualified = list(qualifications)
+        for time in self.reachability.list_recovery_times(first_time, last_time - timeout_s):
+            qualified_sides = {
+                self.reachability.get_side(node_ids[item.node_index], time, time + timeout_s)
+                for item in qualified
+                if item.time <= time
+            }
+            live_times = {
+                node: pick_time
+                for node, pick_time in pick_times.items()
+                if time + timeout_s - PICK_AGE_S_MAX <= pick_time <= time
+                and self.reachability.get_side(node_ids[node], time, time + timeout_s) not in qualified_sides
+            }
+            qualified += self._qualify_sides(live_times, timeout_s, start_time=time)
+        return qualified[len(qualifications) :]
 
     def _must_be_picked(self, quake: TrueQuake) -> bool:
         """Return whether `quake` must alert, whichever picks its nodes made."""
@@ -211,24 +245,29 @@ class GroundTruth:
         arrival_times: Mapping[int, float],
         stable_s: float = ALERT_LATENCY_S_MAX,
         allows_compact: bool = False,
+        start_time: float = -math.inf,
     ) -> Iterator[Qualification]:
-        """Yield each side's first arrival that completes a quorum which stays connected for `stable_s`."""
+        """Yield each side's first arrival that completes a quorum which stays connected for `stable_s`.
+
+        That interval begins at the arrival, or at `start_time` if that is later.
+        """
         node_ids = self.geometry.node_ids
         nodes = [
             node
             for node, time in sorted(arrival_times.items(), key=lambda item: item[1])
-            if not self.reachability.get_exemptions(node_ids[node], time, time + stable_s)
+            if not self.reachability.get_exemptions(node_ids[node], time, max(time, start_time) + stable_s)
         ]
         side_nodes: dict[Side, list[int]] = {}
         qualified_sides: set[Side] = set()
         for node in nodes:
-            time, deadline = arrival_times[node], arrival_times[node] + stable_s
+            time = max(arrival_times[node], start_time)
+            deadline = time + stable_s
             side = self.reachability.get_side(node_ids[node], time, deadline)
-            if side in qualified_sides or self.reachability.get_outages(node_ids[node], time, deadline):
+            is_reachable = partial(self._stays_reachable, arrival_times, time, deadline)
+            if side in qualified_sides or not is_reachable(node):
                 continue
             if side not in side_nodes:
                 side_nodes |= self._group_by_side(nodes, time, deadline)
-            is_reachable = partial(self._stays_reachable, arrival_times, time, deadline)
             arrived = side_nodes[side][: bisect_right(side_nodes[side], time, key=arrival_times.__getitem__)]
             quorum = self.geometry.find_quorum(node, list(filter(is_reachable, arrived)), arrival_times)
             if quorum is not None and (
@@ -236,7 +275,7 @@ class GroundTruth:
                 or self.geometry.exceeds_noise_footprint(quorum, list(filter(is_reachable, side_nodes[side])))
             ):
                 qualified_sides.add(side)
-                yield Qualification(side, node, time)
+                yield Qualification(side, node, time, stable_s)
 
     def _stays_reachable(
         self, arrival_times: Mapping[int, float], time: float, deadline: float, node: int

@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Collection, Iterator
-from itertools import pairwise
+from itertools import chain, pairwise
 
 from quakemesh.simulation.checker.history import Exemption, History, Outage, OutageKind, Partition
 
@@ -121,6 +121,12 @@ class Reachability:
             if pause.start_time <= deadline:
                 deadline = max(deadline, pause.end_time + timeout_s)
         return math.inf if self.get_outages(member_id, start_time, deadline, ("kill",)) else deadline
+
+    def list_recovery_times(self, start_time: float, end_time: float) -> list[float]:
+        """Return the first instant after each outage or partition that ends in the interval, in order."""
+        faults: list[Outage | Partition] = [*chain(*self._outages.values()), *self._partitions]
+        times = {fault.end_time for fault in faults if start_time <= fault.end_time <= end_time}
+        return [math.nextafter(time, math.inf) for time in sorted(times)]
 
     def count_kills(self, member_id: str, time: float) -> int:
         """Return how often `member_id` lost its memory before `time`."""

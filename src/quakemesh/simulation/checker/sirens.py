@@ -10,9 +10,8 @@ from quakemesh.simulation.checker.detection import (
     is_warning_due,
     list_alert_holders,
 )
-from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth
+from quakemesh.simulation.checker.ground_truth import PICK_AGE_S_MAX, GroundTruth, QuakeTruth
 from quakemesh.simulation.checker.history import AlertRecord, Receipt, Sounding
-from quakemesh.simulation.checker.timeliness import PICK_AGE_S_MAX
 from quakemesh.simulation.checker.verdict import Verdict
 
 # A node needs this long to start its siren, and again to record that it did.

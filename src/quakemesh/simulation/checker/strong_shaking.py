@@ -11,9 +11,13 @@ from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.types import FloatArray, Station
 from quakemesh.simulation.checker.detection import DELIVERY_WINDOW_S, SLOW_WARNING_DELAY_S_MAX, is_warning_due
 from quakemesh.simulation.checker.geometry import QUORUM_DISTANCE_KM_MAX, compute_distances_km
-from quakemesh.simulation.checker.ground_truth import ALERT_LATENCY_S_MAX, GroundTruth, QuakeTruth
+from quakemesh.simulation.checker.ground_truth import (
+    ALERT_LATENCY_S_MAX,
+    PICK_AGE_S_MAX,
+    GroundTruth,
+    QuakeTruth,
+)
 from quakemesh.simulation.checker.history import AlertRecord, TrueShaking
-from quakemesh.simulation.checker.timeliness import PICK_AGE_S_MAX
 from quakemesh.simulation.checker.verdict import Verdict
 
 ALARM_INTENSITY = 4.0

@@ -3,24 +3,27 @@
 from functools import cache
 
 from quakemesh.formats.timestamps import format_time
-from quakemesh.simulation.checker.ground_truth import ALERT_LATENCY_S_MAX, GroundTruth
+from quakemesh.simulation.checker.ground_truth import PICK_AGE_S_MAX, GroundTruth
 from quakemesh.simulation.checker.history import AlertRecord
 from quakemesh.simulation.checker.verdict import Verdict
-
-PICK_AGE_S_MAX = 30.0
 
 
 def check_timeliness(truth: GroundTruth) -> Verdict:
     verdict = Verdict()
     for quake in truth.quakes:
-        for qualification in (*quake.qualifications, *truth.list_late_qualifications(quake)):
+        for qualification in (
+            *quake.qualifications,
+            *truth.list_late_qualifications(quake),
+            *quake.reconnections,
+        ):
             verdict.checked_count += 1
             receipt = truth.find_leaving_receipt(quake, qualification.side)
             node_id = truth.geometry.node_ids[qualification.node_index]
-            pick_name = f"the qualifying pick of {node_id} at {format_time(qualification.time)}"
+            cause = "reconnection" if qualification in quake.reconnections else "qualifying pick"
+            pick_name = f"the {cause} of {node_id} at {format_time(qualification.time)}"
             if receipt is None:
                 verdict.add_violation("no_alert", f"no alert left on the side of {pick_name}")
-            elif (latency_s := receipt.received_time - qualification.time) > ALERT_LATENCY_S_MAX:
+            elif (latency_s := receipt.received_time - qualification.time) > qualification.timeout_s:
                 verdict.add_violation("late_alert", f"the alert left {latency_s:.3f} s after {pick_name}")
     _check_pick_ages(truth, verdict)
     return verdict

@@ -2,13 +2,18 @@
 
 import math
 from collections import defaultdict
-from itertools import combinations
+from itertools import combinations, permutations
 
 import msgspec
 
 from quakemesh.simulation.checker.catalog_events import check_catalog_events
-from quakemesh.simulation.checker.detection import CATCH_UP_WINDOW_S
-from quakemesh.simulation.checker.ground_truth import GroundTruth, QuakeTruth, get_latest_versions
+from quakemesh.simulation.checker.ground_truth import (
+    ALERT_LATENCY_S_MAX,
+    CATCH_UP_WINDOW_S,
+    GroundTruth,
+    QuakeTruth,
+    get_latest_versions,
+)
 from quakemesh.simulation.checker.history import CATALOG_ID, AlertRecord, Receipt
 from quakemesh.simulation.checker.verdict import Verdict
 
@@ -27,8 +32,9 @@ def check_uniqueness(truth: GroundTruth) -> Verdict:
         for first, second in combinations(
             (truth.first_receipts[event_id] for event_id in quake.event_ids), 2
         ):
-            if _were_issuers_connected(truth, quake, first, second) or _have_one_issuer(
-                truth, quake, first, second
+            if any(
+                is_avoidable(truth, quake, first, second)
+                for is_avoidable in (_were_issuers_connected, _had_received_first_id, _have_one_issuer)
             ):
                 event_ids = f"{first.alert.event_id} and {second.alert.event_id}"
                 verdict.add_violation(
@@ -164,7 +170,7 @@ def _check_cancellation(truth: GroundTruth, quake: QuakeTruth, verdict: Verdict)
 
 
 def _were_issuers_connected(truth: GroundTruth, quake: QuakeTruth, first: Receipt, second: Receipt) -> bool:
-    """Return whether the first receiver of each ID could reach a majority of the other ID's committee.
+    """Return whether most members of each ID's committee could reach a majority of the other committee.
 
     The loss of a majority for a timeout cannot be distinguished from a partition, and is judged as one. It
     excuses a second ID only until the issuer has had `CATCH_UP_WINDOW_S` to learn of the first.
@@ -173,12 +179,36 @@ def _were_issuers_connected(truth: GroundTruth, quake: QuakeTruth, first: Receip
     window_s = CATCH_UP_WINDOW_S if second.alert.status == "active" else math.inf
     interval = (max(quake.first_p_time, second.received_time - window_s), second.received_time)
 
-    def reaches_majority(source_id: str, committee: tuple[str, ...]) -> bool:
-        return truth.reachability.measure_majority_loss_s(committee, source_id, *interval) < _TIMEOUT_S_MIN
+    def has_lost_majority(source_ids: tuple[str, ...], committee: tuple[str, ...]) -> bool:
+        losses_s = [
+            truth.reachability.measure_majority_loss_s(committee, source_id, *interval)
+            for source_id in source_ids
+        ]
+        return 2 * sum(loss_s >= _TIMEOUT_S_MIN for loss_s in losses_s) > len(source_ids)
 
-    return reaches_majority(first.receiver_id, second.alert.committee) and reaches_majority(
-        second.receiver_id, first.alert.committee
-    )
+    committees = (first.alert.committee, second.alert.committee)
+    return not any(has_lost_majority(*pair) for pair in permutations(committees))
+
+
+def _had_received_first_id(truth: GroundTruth, quake: QuakeTruth, first: Receipt, second: Receipt) -> bool:
+    """Return whether every majority of the second ID's committee had a member that held the first ID.
+
+    A vote can precede its certificate by `ALERT_LATENCY_S_MAX`. A later version has no known time of issue.
+    """
+    if second.alert.version > 1:
+        return False
+    committee = second.alert.committee
+    holder_ids = {
+        receipt.receiver_id
+        for receipt in quake.receipts
+        if receipt.alert.event_id == first.alert.event_id
+        and receipt.receiver_id in committee
+        and receipt.received_time <= second.received_time - ALERT_LATENCY_S_MAX
+        and not truth.reachability.get_outages(
+            receipt.receiver_id, receipt.received_time, second.received_time, ("kill",)
+        )
+    }
+    return 2 * len(holder_ids) >= len(committee)
 
 
 def _have_one_issuer(truth: GroundTruth, quake: QuakeTruth, first: Receipt, second: Receipt) -> bool:
