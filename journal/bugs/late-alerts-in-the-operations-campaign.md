@@ -17,12 +17,7 @@ The loads differ, so the rows do not measure the fixes.
 | Saturated cores | Both sides late at once, with proposals up to 4 s after the qualifying pick. All three of `restart-before-switch` had waits of 2.8 to 3.9 s. | [Open](failover-needs-several-timeouts.md) |
 | [No emergency leader](emergency-epoch-without-a-leader.md) | Only the side without the majority is late, by 2 to 5 s after its proposals. | Fixed |
 | The detector on a side of 11 nodes, in the coda of the previous quake | All three associators proposed after 1.1, 1.6 or 3.0 s, or only one ever did, while the other side was prompt. | Changed in af9a21a and 93cb593 |
-| A reset while the alert is being decided | The associators proposed after 0.3 s, got the roster within 0.15 s, and proposed again after 1.1 to 1.3 s. | Open |
-
-**The reset.** A new roster replaces the associator, with its detector and its pending proposals, and the committee discards those that it has. So the quake is
-detected twice. In virtual time with a round trip of 250 ms, that takes 1.9 s instead of 1.0 s. Sending the old proposals again was not tried: their evidence
-would have to be checked against the new roster's revocations, quarantines and positions.
-`test_alert_is_in_time_when_a_lost_committee_is_reset_on_slow_links` is expected to fail.
+| A reset while the alert is being decided | The associators proposed after 0.3 s, got the roster within 0.15 s, and proposed again after 1.1 to 1.3 s. | [Fixed](new-roster-discards-the-detector.md) |
 
 **`weak-boards/partition`.** Not traced on real processes. In virtual time, with 60 nodes at a twentieth of the speed and 5% loss, 2 of 10 runs took 1.52 and 1.73 s.
 Their timeouts had grown to 0.4 to 1.9 s, and aggregators, associators and the committee failed over in turn; in the second, three leaders deposed each other.

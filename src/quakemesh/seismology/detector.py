@@ -3,6 +3,7 @@
 import math
 from bisect import insort
 from collections.abc import Iterator, Sequence
+from dataclasses import fields, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -93,6 +94,7 @@ class Detector:
     def __init__(
         self, stations: StationTable, node_indexes: IndexArray, settings: DetectorSettings = DEFAULT_SETTINGS
     ) -> None:
+        self.node_indexes = node_indexes
         self._sites = SiteMap(stations, node_indexes)
         self._picks = PickBuffer(self._sites)
         self._tracker = Tracker(self._sites, self._picks, settings)
@@ -103,14 +105,28 @@ class Detector:
         self._has_liveness_changed = False
         self._has_late_site_failed = False
         self._refusal: Refusal | None = None
-        self._strong_shaking_m_s2 = settings.strong_shaking_m_s2
         self._shaken_sites: set[int] = set()
         self._reviewed_time = -math.inf
+
+    def covers_stations(self, stations: StationTable, node_indexes: IndexArray) -> bool:
+        """Return whether a detector for these arguments would have the same nodes, positions and sites."""
+        return np.array_equal(node_indexes, self.node_indexes) and all(
+            np.array_equal(
+                *(getattr(table, field.name)[node_indexes] for table in (stations, self._search.stations))
+            )
+            for field in fields(StationTable)
+        )
+
+    def set_settings(self, settings: DetectorSettings) -> None:
+        self._search, self._tracker.settings = replace(self._search, settings=settings), settings
 
     def add_observation(self, observation: Observation) -> None:
         """Add a pick, or update its amplitudes. Order and repetition do not matter."""
         self._picks.add_observation(observation)
-        is_strong = observation.duration_s > 0 and observation.peak_amplitude >= self._strong_shaking_m_s2
+        is_strong = (
+            observation.duration_s > 0
+            and observation.peak_amplitude >= self._search.settings.strong_shaking_m_s2
+        )
         if is_strong and (site := self._sites.get_site(observation.node_index)) is not None:
             self._shaken_sites.add(site)
 

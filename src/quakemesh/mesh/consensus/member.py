@@ -159,7 +159,7 @@ class CommitteeMember(RoleMachine):
 
     def adopt_roster(self) -> bool:
         self._planner.stations = self._member.roster.stations
-        self._proposals.discard_proposals()
+        self._proposals.adopt_roster()
         self.activation.route = self._routes.get_committee_route()
         return True
 

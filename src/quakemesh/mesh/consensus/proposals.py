@@ -8,6 +8,7 @@ import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import chain
 
 from cachetools import LRUCache
 from msgspec.structs import replace
@@ -27,6 +28,8 @@ from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.certificates import verify_evidence, verify_solution
 from quakemesh.protocol.messages import Proposal
 from quakemesh.protocol.observations import split_records, unpack_observation
+from quakemesh.protocol.picks import Pick
+from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.tracking.events import is_same_quake
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution
 
@@ -55,6 +58,15 @@ class _Entry:
     is_verified: bool = False
     is_deferrable: bool = False
     is_agreed: bool = False
+
+
+def is_evidence_valid(roster: Roster, evidence: tuple[Pick, ...]) -> bool:
+    """Return whether `evidence`, which was selected under an earlier roster, is a quorum under `roster`."""
+    try:
+        verify_evidence(roster, evidence, roster.stations)
+    except VerificationError:
+        return False
+    return not any(roster.is_revoked(p.node_index) or roster.is_quarantined(p.node_index) for p in evidence)
 
 
 class ProposalTable:
@@ -129,7 +141,22 @@ class ProposalTable:
             route.check_replicas()
         return True
 
-    def discard_proposals(self, cutoff_time: float = math.inf) -> None:
+    def adopt_roster(self) -> None:
+        """Keep the proposals of new quakes that the new roster still supports. Updates are soon repeated."""
+        roster, entries = self._member.roster, list(chain.from_iterable(self._districts.values()))
+        self._districts.clear()
+        for entry in entries:
+            district = roster.topology.get_district(entry.sender)
+            if (
+                district is None
+                or entry.is_deferrable
+                or not is_evidence_valid(roster, entry.proposal.evidence)
+            ):
+                continue
+            self._districts.setdefault(district, []).append(entry)
+        self.discard_proposals(-math.inf)
+
+    def discard_proposals(self, cutoff_time: float) -> None:
         """Keep only the proposals that arrived after `cutoff_time`, and pass those to the planner again."""
         self._believed_solutions.clear()
         for entries in self._districts.values():

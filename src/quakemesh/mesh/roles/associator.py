@@ -3,8 +3,10 @@
 import math
 import random
 from dataclasses import dataclass
+from typing import Self
 
 from quakemesh.mesh.consensus.event_merging import KnownEvent, match_event
+from quakemesh.mesh.consensus.proposals import is_evidence_valid
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.effects import EffectQueue
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
@@ -132,6 +134,16 @@ class Associator(RoleMachine):
         for track in self._tracks:
             if track.event_id is None:
                 track.evidence = ()
+
+    def inherit_state(self, previous: Self) -> None:
+        self._view.inherit_state(previous._view)
+        self._tracks = previous._tracks
+        for track in self._tracks:
+            # The proposals were discarded with their route, and their evidence may no longer be valid.
+            track.proposed_solution, track.proposed_time = None, -math.inf
+            if not is_evidence_valid(self._member.roster, track.evidence):
+                track.evidence = ()
+        self._pacer.handle_input()
 
     def _warm_up_detector(self) -> None:
         if not self._tracks and self.activation.route.is_replica(self._member.node_index):

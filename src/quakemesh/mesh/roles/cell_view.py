@@ -94,6 +94,13 @@ class CellView:
         reports.received_time = clock.monotonic
         self.route.verify_claim(sender)
 
+    def inherit_reports(self, previous: "CellView") -> None:
+        """Take what `previous`, a view under an earlier roster, knows of this cell's members."""
+        senders = previous._reports.keys() & set(self.route.ranking)
+        self._reports |= {sender: previous._reports[sender] for sender in sorted(senders)}
+        self.offline_nodes |= previous.offline_nodes.intersection(self.route.ranking)
+        self._cleanup_time = min(self._cleanup_time, previous._cleanup_time)
+
     def set_overdue_peers(self, peers: Iterable[int]) -> bool:
         """Count `peers` as failed before their timeout. Return whether that changes anything in this cell."""
         previous, self._overdue_members = self._overdue_members, self._member_set.intersection(peers)

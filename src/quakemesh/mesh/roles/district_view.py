@@ -50,6 +50,7 @@ class DistrictView:
         # Built at the first evaluation, which an outranked candidate never reaches.
         self._quake_detector: Detector | None = None
         self._detector_cells: list[int] = []
+        self._is_detector_outdated = False
         self._detector_log = DetectorLog(scheduler, effects)
         self.is_fragment = False
 
@@ -70,6 +71,27 @@ class DistrictView:
         if cell is not None and (not is_full or cell in self._views or cell in self._covered_cells):
             self._get_view(cell).add_summary(sender, summary)
             self._changed_cells.add(cell)
+
+    def inherit_state(self, previous: "DistrictView") -> None:
+        """Keep the reports and the detector of `previous`, this node's view under an earlier roster.
+
+        Only that detector knows which picks a quake has explained, so it stays until the quake is over.
+        """
+        roster = self._member.roster
+        for view in previous._views.values():
+            for cell in {roster.topology.get_cell(node) for node in view.members.tolist()}:
+                if cell is not None and (cell in self._covered_cells or previous.is_fragment):
+                    self._get_view(cell).inherit_reports(view)
+        self.is_fragment, self._detector_log = previous.is_fragment, previous._detector_log
+        if (detector := previous._quake_detector) is not None:
+            self._quake_detector, self._detector_cells = detector, self._list_cells()
+            self._changed_cells = set(self._detector_cells)
+            views = list(map(self._get_view, self._detector_cells))
+            nodes = np.sort(np.concatenate([view.members for view in views]))
+            self._is_detector_outdated = not detector.covers_stations(roster.stations, nodes)
+            live_nodes = np.setdiff1d(nodes, [node for view in views for node in view.offline_nodes])
+            detector.set_live(detector.node_indexes, np.isin(detector.node_indexes, live_nodes))
+            detector.set_settings(roster.detector_settings)
 
     def handle_suspects_changed(self) -> None:
         self._changed_cells.update(self._views)
@@ -92,12 +114,15 @@ class DistrictView:
         self._failure_count = 0
         return evaluation
 
+    def _list_cells(self) -> list[int]:
+        outside_cells = self._views.keys() - set(self._covered_cells) if self.is_fragment else ()
+        return [*self._covered_cells, *sorted(outside_cells)]
+
     def _run_detector(self, is_tracking: bool) -> Evaluation:
-        cells = [*self._covered_cells]
-        if self.is_fragment:
-            cells += sorted(self._views.keys() - set(cells))
-        if self._quake_detector is None or (cells != self._detector_cells and not is_tracking):
-            self._quake_detector = self._build_detector(cells)
+        cells = self._list_cells()
+        is_outdated = self._is_detector_outdated or cells != self._detector_cells
+        if self._quake_detector is None or (is_outdated and not is_tracking):
+            self._quake_detector, self._is_detector_outdated = self._build_detector(cells), False
         self._quake_detector.set_known_events(self._known_events, self._cancelled_events)
         self._update_overdue_peers()
         has_liveness_changed = False

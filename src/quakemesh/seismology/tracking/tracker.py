@@ -46,7 +46,7 @@ class Tracker:
     def __init__(self, sites: SiteMap, picks: PickBuffer, settings: DetectorSettings) -> None:
         self._sites = sites
         self._picks = picks
-        self._settings = settings
+        self.settings = settings
         self._tracks: list[Track] = []
         self._refutations: dict[Track, Refutation] = {}
         self._track_count = 0
@@ -67,7 +67,7 @@ class Tracker:
         return [
             Coda(track.wave, now - RETENTION_S)
             for track in self._tracks
-            if not (track.solution.is_refuted or track.is_negligible(self._settings.magnitude_min))
+            if not (track.solution.is_refuted or track.is_negligible(self.settings.magnitude_min))
         ] or [
             Coda(build_p_wave(self._sites.projection, solution), now)
             for solution in self.known_events
@@ -80,7 +80,7 @@ class Tracker:
         for track, refutation in self._refutations.items():
             next_time = min(next_time, track.next_update_time, refutation.next_check_time)
             if now - track.onset.time < PICK_AGE_S_MAX and not track.is_negligible(
-                self._settings.magnitude_min
+                self.settings.magnitude_min
             ):
                 detections.append(track.detection)
         return detections, next_time
