@@ -11,7 +11,7 @@ from quakemesh.protocol.relay_assignment import RelayAssignment
 from quakemesh.protocol.topology import REPLICA_COUNT
 from quakemesh.simulation.scenario import KillFault, PartitionFault
 from support.nat.city_roster import build_city_roster
-from support.nat.virtual_homes import build_homes
+from support.nat.virtual_homes import build_homes, build_slow_homes, list_warning_delays_s
 
 ROUTER_PATTERNS = {
     "forwarded": ["forwarded"],
@@ -106,6 +106,21 @@ def measure_idle_traffic(arguments):
         print(f"{name:<9} MB a day: ordinary {format_values(ordinary)}; roles {format_values(holders)}")
 
 
+def measure_congestion(arguments):
+    """Time a main shock that follows a foreshock, on slow uplinks of which 5% are reachable."""
+    for seed in arguments.seeds:
+        homes = build_slow_homes(arguments.homes, round(arguments.homes / 20), 0.5, seed)
+        homes.start_sensors()
+        violations = {violation.kind for violation in homes.run_to_convergence().violations}
+        delays_s = list_warning_delays_s(homes, homes.plan.scenario.quakes[1])
+        peak_rate = max(homes.network.sent_counts[second] for second in range(int(FIRST_P_S), 67))
+        print(
+            f"seed {seed}: first P to each member, s: {format_values(delays_s)}; peak {peak_rate} datagrams "
+            f"a second; {homes.drop_counts.total()} dropped; violations {violations or None}",
+            flush=True,
+        )
+
+
 def measure_relay_load(arguments):
     """Count the clients of each relay in a city with two gateways."""
     seed = arguments.seeds[0]
@@ -125,6 +140,7 @@ def main():
         "latency": measure_latency,
         "recovery": measure_recovery,
         "idle": measure_idle_traffic,
+        "congestion": measure_congestion,
         "relay-load": measure_relay_load,
     }
     parser = argparse.ArgumentParser(description=__doc__)

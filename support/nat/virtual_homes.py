@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import random
 from collections import Counter
 from functools import partial
 
@@ -9,13 +10,15 @@ from msgspec.structs import replace
 
 from quakemesh.simulation.cluster.links import UDP_IP_HEADER_BYTES
 from quakemesh.simulation.roles import list_highest_roles
-from quakemesh.simulation.scenario import QuakeSpec
+from quakemesh.simulation.scenario import LinkSpec, QuakeSpec
+from quakemesh.simulation.virtual.host import START_TIME
 from quakemesh.simulation.virtual.network import build_address
 from support.mesh.harness import ScriptedCluster
 
 MAPPING_TIMEOUT_S = 30.0
 
 _FIRST_NEW_ADDRESS_INDEX = 100_000
+_QUEUE_DELAY_S_MAX = 1.0
 
 
 class Router:
@@ -71,6 +74,7 @@ class VirtualHomes(ScriptedCluster):
         roles = list_highest_roles(self.roster)
         self.ordinary_nodes = [node for node in self.nodes if roles[node] == "ordinary"]
         self.byte_counts = Counter()
+        self.drop_counts = Counter()
         self.stored_addresses = {}
         self._address_indexes = itertools.count(_FIRST_NEW_ADDRESS_INDEX)
         self.network.transmit_datagram = partial(self._transmit_datagram, self.network.transmit_datagram)
@@ -98,6 +102,22 @@ class VirtualHomes(ScriptedCluster):
     def change_addresses(self, nodes):
         for node in nodes:
             self.routers[node].restart(build_address(next(self._address_indexes))[0])
+
+    def limit_uplinks(self, bytes_per_s):
+        """Queue each home's datagrams from now on. `drop_counts` has those that a full queue drops."""
+        network, transmit_datagram, idle_times = self.network, self.network.transmit_datagram, Counter()
+
+        def queue_datagram(sender, source, datagram):
+            if sender in self.gateways:
+                transmit_datagram(sender, source, datagram)
+            elif idle_times[sender] - network.now > _QUEUE_DELAY_S_MAX:
+                self.drop_counts[sender] += 1
+            else:
+                duration_s = (len(datagram.payload) + UDP_IP_HEADER_BYTES) / bytes_per_s
+                idle_times[sender] = max(idle_times[sender], network.now) + duration_s
+                self.schedule_call(idle_times[sender], transmit_datagram, sender, source, datagram)
+
+        network.transmit_datagram = queue_datagram
 
     def count_during(self, duration_s):
         """Run for `duration_s` and return the increase of the counters of all running members."""
@@ -147,3 +167,26 @@ def build_homes(router_kinds, first_p_s, **options):
     homes = VirtualHomes(router_kinds, duration_s=first_p_s + 8, quakes=quakes, **options)
     homes.change_addresses([node for node in homes.nodes if homes.routers[node].kind != "forwarded"])
     return homes
+
+
+def build_slow_homes(node_count, forwarded_count, symmetric_share, seed, loss=0.02, first_p_s=45.0):
+    """An M4.5 and, 10 s later, an M6.5, on links with a round trip of 100 ms and uplinks of 1 Mbit/s."""
+    rng = random.Random(seed)
+    weights = (1 - symmetric_share, symmetric_share)
+    kinds = ["forwarded"] * forwarded_count
+    kinds += rng.choices(["cone", "symmetric"], weights, k=node_count - forwarded_count)
+    rng.shuffle(kinds)
+    quakes = [QuakeSpec(first_p_s, magnitude=4.5), QuakeSpec(first_p_s + 10, magnitude=6.5)]
+    links = LinkSpec(round_trip_ms=100, loss=loss, dropouts_per_hour=0)
+    homes = VirtualHomes(kinds, duration_s=first_p_s + 22, quakes=quakes, seed=seed, links=links)
+    homes.schedule_call(first_p_s - 10, homes.limit_uplinks, 125_000)
+    return homes
+
+
+def list_warning_delays_s(homes, quake):
+    """Return the sorted times from the first P wave of `quake` to each member's first alert of it."""
+    first_p_time, delays_s = START_TIME + quake.first_p_s, {}
+    for receipt in homes.history.receipts:
+        if -0.2 < min(pick.arrival_time for pick in receipt.alert.quorum) - first_p_time < 9.8:
+            delays_s.setdefault(receipt.receiver_id, receipt.received_time - first_p_time)
+    return sorted(delays_s.values())

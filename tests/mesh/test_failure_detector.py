@@ -46,7 +46,7 @@ class Node:
         self.channel = Channel(member, self, self._scheduler, self.detector)
         self.probes = ProbeScheduler(member, self._scheduler, self.channel, self.detector, phase, rng)
 
-    def send_message(self, peer, message, needs_ack, via=None):
+    def send_message(self, peer, message, needs_ack, via=None, is_redundant=False):
         self.sent_counts[peer] += 1
         if needs_ack and peer in self.round_trips_s:
             ack = Header(peer, 0, needs_ack=False), Ack(self.sent_counts[peer], 0)
@@ -56,6 +56,12 @@ class Node:
 
     def receive_datagram(self, header_and_message, _source):
         return header_and_message
+
+    def get_queue_s(self):
+        return 0.0
+
+    def is_relayed(self, _peer):
+        return False
 
     def confirm_address(self, _peer, _address):
         pass

@@ -96,6 +96,30 @@ def test_relayed_path_uses_one_relay_until_an_answer_is_overdue(members):
     assert send_ping() == {TARGET, *RELAYS}
 
 
+def fill_uplink(members, member):
+    members.links[member].table.uplink.add_datagram(bytes(60_000), "Announcement")
+
+
+def test_busy_sender_takes_one_path_at_a_time_and_tries_them_all(members):
+    peers = []
+    for _ in range(4):
+        fill_uplink(members, SENDER)
+        members.links[SENDER].send_message(TARGET, Ping(), needs_ack=True)
+        peers += [datagram.peer for datagram in members.take_outbox(SENDER)]
+        members.advance_clock(0.11)
+    assert sorted(peers) == sorted([TARGET, *RELAYS])
+
+
+@pytest.mark.parametrize(
+    ("is_busy", "is_redundant", "expected_count"), [(True, True, 0), (True, False, 1), (False, True, 1)]
+)
+def test_busy_relay_drops_only_redundant_copies(members, is_busy, is_redundant, expected_count):
+    if is_busy:
+        fill_uplink(members, RELAY)
+    request = frames.RelayRequest(TARGET, PING_DATAGRAM, False, is_redundant)
+    assert len(members.receive_frame(SENDER, RELAY, request)) == expected_count
+
+
 def test_explicit_relay_works_between_reachable_members_and_changes_no_path():
     members = Members(sign_roster([build_member(index) for index in range(MEMBER_COUNT)]))
     members.links[SENDER].send_message(TARGET, Ping(), needs_ack=True, via=OTHER)

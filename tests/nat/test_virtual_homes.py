@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from quakemesh.protocol import frames
 from quakemesh.simulation.scenario import KillFault, LinkSpec, PartitionFault
 from support.mesh.harness import ScriptedCluster
-from support.nat.virtual_homes import build_homes
+from support.nat.virtual_homes import build_homes, build_slow_homes
 
 HOME_COUNT = 20
 # Nothing is retransmitted on these, so no peer is pinged through another as a test for one-way links.
@@ -107,6 +107,15 @@ def test_idle_ordinary_node_uses_under_10_megabytes_a_day(name):
     homes.run_until(60)
     megabytes = homes.measure_daily_megabytes(120)
     assert 1 < sum(megabytes[node] for node in homes.ordinary_nodes) / len(homes.ordinary_nodes) < 10
+
+
+def test_foreshock_does_not_saturate_the_uplinks_of_a_few_relays():
+    homes = build_slow_homes(100, forwarded_count=5, symmetric_share=0.5, seed=1, first_p_s=18)
+    homes.start_sensors()
+    homes.run_until(24)
+    assert homes.get_warning_counts() == {1}
+    assert homes.drop_counts.total() == 0
+    assert homes.network.sent_counts[23] < homes.network.sent_counts[19]
 
 
 def test_network_of_reachable_nodes_sends_no_transport_frame():

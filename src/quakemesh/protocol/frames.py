@@ -45,11 +45,13 @@ class RelayRequest(_Frame, frozen=True, tag=103):
     """`payload` is a whole datagram of the sender, authenticated for `target`.
 
     `is_explicit` means that the layer above chose the relay for this datagram, and will for the answer.
+    `is_redundant` means that the message takes another path too, so a relay with a busy uplink drops it.
     """
 
     target: MemberIndex
     payload: bytes
     is_explicit: bool
+    is_redundant: bool = False
 
 
 class RelayedDatagram(_Frame, frozen=True, tag=104):

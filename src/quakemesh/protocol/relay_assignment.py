@@ -17,7 +17,10 @@ RELAY_COUNT = 3
 _CELLS_PER_RELAY = 4
 """The mean number of other cells for which a node is eligible, however few nodes are reachable."""
 _GATEWAY_CLIENT_COUNT_MAX = 1024
-"""In a larger network a gateway is a relay only for cells that would otherwise have one or none."""
+"""Up to this size a gateway is each cell's first relay, which spares the uplinks of the homes.
+
+In a larger network it is a relay only for cells that would otherwise have one or none.
+"""
 
 
 class RelayAssignment:
@@ -57,7 +60,7 @@ class RelayAssignment:
         inside = sorted(self._shuffle_reachable(members, seed), key=aggregators.__contains__)
         gateways = self._shuffle_reachable(np.array(roster.gateway_indexes, dtype=np.int64), seed)
         if len(roster.sensor_indexes) <= _GATEWAY_CLIENT_COUNT_MAX:
-            return tuple((inside[:1] + outside + gateways + inside[1:])[:RELAY_COUNT])
+            return tuple((gateways[:1] + inside[:1] + outside + gateways[1:] + inside[1:])[:RELAY_COUNT])
         nodes = inside[:1] + outside + inside[1:]
         return tuple((nodes if len(nodes) > 1 else nodes + gateways[:1])[:RELAY_COUNT])
 

@@ -24,6 +24,7 @@ from quakemesh.protocol.topology import REPLICA_COUNT
 
 _DISTRICT_TREE_DEGREE = 8
 _SENDER_SILENCE_S_MAX = 3.0
+_CELL_BURST_S = 0.24  # 30 certificates at 1 Mbit/s
 
 
 class Relay:
@@ -61,6 +62,10 @@ class Relay:
             self._relay_from_district(entry, district)
         if Role.AGGREGATOR in roles:
             self._cell_relay.relay_entry(entry, cell)
+        is_leaf = roles == {Role.MEMBER} and not self._member.active_roles
+        if is_leaf and entry.is_trusted and entry.can_start_warning(self._clock.wall):
+            # Each aggregator now sends its cell a burst, behind which its acknowledgements wait.
+            self._detector.health.expect_queue(_CELL_BURST_S)
 
     def handle_suspects_changed(self) -> None:
         self._cell_relay.handle_suspects_changed()

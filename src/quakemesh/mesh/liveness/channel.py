@@ -20,8 +20,8 @@ from quakemesh.protocol.roster import Address
 _SCAN_TOLERANCE_S = 0.008
 _ATTEMPT_COUNT_MAX = 12
 _TRANSMISSION_COUNT_MAX = 32
-_ANNOUNCEMENT_S = 0.007  # 900 bytes at 1 Mbit/s
-_UPLINK_QUEUE_S_MAX = 0.5
+# Two transmissions then remain for the other paths to a peer.
+_PATH_TIMEOUT_SHARE = 1.5 / ATTEMPT_COUNT
 _PING = Ping()
 
 
@@ -31,7 +31,7 @@ class _Transmission:
     message: Message
     sent_time: float
     departure_time: float
-    """When the datagram leaves a slow uplink. Timeouts count from here."""
+    """When the datagram leaves a slow uplink, plus a relay's extra round trip. Timeouts count from here."""
     attempt: int = 1
     successor: Message | None = None
     """A newer message with the same key."""
@@ -64,8 +64,8 @@ class Channel:
         self._detector = detector
         self._pending: dict[int, dict[Hashable, _Transmission]] = {}
         self._paths: LRUCache[int, _Path] = LRUCache(PEER_COUNT_MAX)
-        self._uplink_free_time = -math.inf
         self._scan_timer = scheduler.create_timer(self._scan_pending)
+        links.get_path_timeout_s = lambda peer: _PATH_TIMEOUT_SHARE * detector.get_timeout_s(peer)
         self.loopback: deque[Message] = deque()
         self.on_announced: Callable[[int, Announcement], None] = lambda peer, announcement: None
         """Called when a peer has acknowledged an announcement."""
@@ -81,7 +81,6 @@ class Channel:
         if peer == self._member.node_index:
             self.loopback.append(message)
         else:
-            self._reserve_uplink(message)
             self._links.send_message(peer, message, needs_ack=False)
             # A full uplink also leads to a relay, and copies of bulk traffic would keep it full.
             if (
@@ -174,28 +173,27 @@ class Channel:
         )
         self._links.send_message(peer, ack, needs_ack=False, via=self._links.received_via)
 
-    def _reserve_uplink(self, message: Message) -> float:
-        """Return when `message` leaves the slowest supported uplink. Only certificates are sent in bulk."""
-        now = self._clock.monotonic
-        departure_time = max(now, self._uplink_free_time)
-        if isinstance(message, Announcement):
-            self._uplink_free_time = min(departure_time + _ANNOUNCEMENT_S, now + _UPLINK_QUEUE_S_MAX)
-        return departure_time
-
     def _transmit(self, peer: int, key: Hashable, message: Message, attempt: int = 1) -> None:
-        departure_time, path = self._reserve_uplink(message), self._get_path(peer)
+        departure_time, path = self._clock.monotonic + self._links.get_queue_s(), self._get_path(peer)
+        if self._links.is_relayed(peer):
+            departure_time += self._detector.health.base_round_trip_s
         transmission = _Transmission(key, message, self._clock.monotonic, departure_time, attempt)
         self._pending[peer][key] = transmission
         self._detector.record_request(peer, departure_time)
         self._scan_timer.start(TIMEOUT_S_MIN / ATTEMPT_COUNT)
         self._send_datagram(peer, path, transmission)
         if path.relay is not None:
-            self._send_datagram(peer, path, transmission, path.relay)
+            self._send_datagram(peer, path, transmission, path.relay, self._links.is_heard_directly(peer))
 
     def _send_datagram(
-        self, peer: int, path: _Path, transmission: _Transmission, relay: int | None = None
+        self,
+        peer: int,
+        path: _Path,
+        transmission: _Transmission,
+        relay: int | None = None,
+        is_redundant: bool = False,
     ) -> None:
-        counter = self._links.send_message(peer, transmission.message, needs_ack=True, via=relay)
+        counter = self._links.send_message(peer, transmission.message, True, relay, is_redundant)
         if counter is not None:
             path.transmissions[counter] = transmission
             if len(path.transmissions) > _TRANSMISSION_COUNT_MAX:

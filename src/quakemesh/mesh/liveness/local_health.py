@@ -141,6 +141,11 @@ class LocalHealth:
         return TIMEOUT_S_MIN + self.penalty_s
 
     @property
+    def base_round_trip_s(self) -> float:
+        """The round trip of a direct path without a queue."""
+        return self._base_round_trip.value_s or TIMEOUT_S_MIN / ATTEMPT_COUNT / _QUEUE_MARGIN
+
+    @property
     def answer_delay_s(self) -> float:
         """The time within which nearly all reachable peers answer."""
         return self.timeout_s / ATTEMPT_COUNT
@@ -196,6 +201,10 @@ class LocalHealth:
         if round_trip_s - base_s > _IDLE_ROUND_TRIP_S:
             median_s = statistics.median_low(self._round_trips_s.values())
             self._network_penalty.raise_to(compute_penalty_s(min(median_s, round_trip_s) - base_s))
+
+    def expect_queue(self, queue_s: float) -> None:
+        """The peers' uplinks are about to fill. Prompt answers soon undo this if they are fast."""
+        self._network_penalty.raise_to(ATTEMPT_COUNT * queue_s)
 
     def add_datagram_cost(self, duration_s: float) -> None:
         """Move the estimate one step towards `duration_s`, so that it settles at the median."""

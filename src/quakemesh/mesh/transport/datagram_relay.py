@@ -43,14 +43,13 @@ class DatagramRelay:
         self._sender_buckets: LRUCache[int, TokenBucket] = LRUCache(_SENDER_COUNT_MAX)
         self._queue: deque[_QueuedFrame] = deque(maxlen=_QUEUED_COUNT_MAX)
 
-    def send_payload(
-        self, target: int, payload: bytes, relays: Iterable[int | None], is_explicit: bool = False
-    ) -> None:
-        """Send one copy of the datagram `payload` through each distinct member in `relays`."""
-        request = RelayRequest(target, payload, is_explicit)
-        for relay in dict.fromkeys(relays):
-            if relay is not None and relay != target and (link := self._table.open_link(relay)):
-                self._table.send_frame(link, request, link.address)
+    def send_request(self, request: RelayRequest, relays: Iterable[int]) -> None:
+        table = self._table
+        for relay in relays:
+            if request.is_redundant and not table.uplink.is_idle:
+                table.counters["dropped.congested"] += 1
+            elif relay != request.target and (link := table.open_link(relay)):
+                table.send_frame(link, request, link.address)
 
     def register_client(self, link: Link) -> None:
         """Validate the address of a peer that may need datagrams forwarded to it."""
@@ -61,6 +60,9 @@ class DatagramRelay:
         table, now = self._table, self._table.clock.monotonic
         if wire.decode_header(request.payload).sender != sender.peer:
             raise VerificationError(f"member {sender.peer} asked to relay the datagram of another member")
+        if request.is_redundant and not table.uplink.is_idle:
+            table.counters["dropped.congested"] += 1
+            return
         bucket = self._sender_buckets.get(sender.peer)
         if bucket is None:
             bucket = self._sender_buckets[sender.peer] = TokenBucket(_SENDER_RATE_PER_S, SENDER_BURST)

@@ -10,7 +10,7 @@ from collections.abc import Iterable
 from quakemesh.mesh.transport.datagram_relay import DatagramRelay
 from quakemesh.mesh.transport.link_table import Link, LinkTable
 from quakemesh.mesh.transport.path_validator import PathValidator
-from quakemesh.protocol.frames import AddressOffer
+from quakemesh.protocol.frames import AddressOffer, RelayRequest
 from quakemesh.protocol.roster import Address
 
 _OFFER_INTERVAL_S_MIN = 1.0
@@ -23,11 +23,14 @@ class HolePuncher:
         self._validator = validator
         self._relay = relay
 
-    def start_exchange(self, link: Link, relays: Iterable[int]) -> bool:
-        """Send an offer through `relays`, or return False if the backoff of `link` has not expired."""
+    def start_exchange(self, link: Link, relays: Iterable[int], is_redundant: bool = False) -> bool:
+        """Send an offer through `relays`, or return False if the backoff of `link` has not expired.
+
+        `is_redundant` means that a relayed path works, so the offer yields to other traffic.
+        """
         if self._table.clock.monotonic < link.next_offer_time:
             return False
-        self._send_offer(link, relays, needs_reply=True)
+        self._send_offer(link, relays, needs_reply=True, is_redundant=is_redundant)
         return True
 
     def handle_offer(self, link: Link, offer: AddressOffer, relay: int) -> None:
@@ -42,7 +45,9 @@ class HolePuncher:
         own_address = self._validator.public_address
         return address is not None and own_address is not None and address[0] == own_address[0]
 
-    def _send_offer(self, link: Link, relays: Iterable[int], needs_reply: bool) -> None:
+    def _send_offer(
+        self, link: Link, relays: Iterable[int], needs_reply: bool, is_redundant: bool = False
+    ) -> None:
         now, validator = self._table.clock.monotonic, self._validator
         if validator.public_address is None:
             return
@@ -52,4 +57,5 @@ class HolePuncher:
             )
             link.next_offer_time = now + link.offer_interval_s
         offer = AddressOffer(validator.public_address, validator.local_address, needs_reply)
-        self._relay.send_payload(link.peer, self._table.encode_frame(link, offer), relays)
+        request = RelayRequest(link.peer, self._table.encode_frame(link, offer), False, is_redundant)
+        self._relay.send_request(request, dict.fromkeys(relays))

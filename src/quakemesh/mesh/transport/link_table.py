@@ -12,6 +12,7 @@ from quakemesh.errors import VerificationError
 from quakemesh.mesh.clock import Clock
 from quakemesh.mesh.effects import Datagram
 from quakemesh.mesh.transport.token_bucket import TokenBucket
+from quakemesh.mesh.transport.uplink import Uplink
 from quakemesh.protocol import wire
 from quakemesh.protocol.frames import Frame
 from quakemesh.protocol.relay_assignment import RelayAssignment
@@ -79,6 +80,9 @@ class Link:
             del windows[next(iter(windows))]
         return True
 
+    def has_direct_path(self, now: float) -> bool:
+        return now - self.direct_time < PATH_LIFETIME_S and self.direct_time >= self.relayed_time
+
     def expect_answer(self, now: float) -> None:
         self.unanswered_since, self.needs_lookup = min(self.unanswered_since, now), True
 
@@ -107,6 +111,7 @@ class LinkTable:
         self.counters = counters
         self.links: OrderedDict[int, Link] = OrderedDict()
         self.outbox: list[Datagram] = []
+        self.uplink = Uplink(clock, node_index in roster.gateway_indexes)
         self._private_key = key.to_curve25519_private_key()
         self._rng = rng
         self._failing_sources: LRUCache[Address, TokenBucket] = LRUCache(_SOURCE_COUNT_MAX)
@@ -174,6 +179,7 @@ class LinkTable:
     def send_payload(self, peer: int, address: Address | None, payload: bytes, message_type: str) -> None:
         if address is not None:
             self.outbox.append(Datagram(peer, address, payload, message_type))
+            self.uplink.add_datagram(payload, message_type)
             self.counters["sent." + message_type] += 1
 
     def _create_link(self, peer: int) -> Link:

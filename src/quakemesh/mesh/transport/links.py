@@ -3,6 +3,7 @@
 import math
 import random
 from collections import Counter
+from collections.abc import Callable
 
 from nacl.signing import SigningKey
 
@@ -19,9 +20,7 @@ from quakemesh.protocol import frames, wire
 from quakemesh.protocol.messages import Message
 from quakemesh.protocol.roster import Address, Roster
 
-_PATH_TIMEOUT_S = 0.1
-"""After this long without an answer, retransmissions take every path. Two remain before a peer's timeout."""
-
+_PATH_TIMEOUT_S_MIN = 0.1
 _DIRECT_SILENCE_S_MAX = 1.0
 
 _Received = tuple[wire.Header, Message]
@@ -46,6 +45,8 @@ class Links:
         self.paths = PathMaintainer(table, self._validator, self._puncher)
         self.received_via: int | None = None
         """The `via` with which the latest result of `receive_datagram` was sent."""
+        self.get_path_timeout_s: Callable[[int], float] = lambda peer: 0.0
+        """Returns how long a peer may leave a request unanswered before its other paths are tried."""
 
     @property
     def outbox(self) -> list[Datagram]:
@@ -59,11 +60,17 @@ class Links:
         self.table.replace_roster(roster)
 
     def send_message(
-        self, peer: int, message: Message, needs_ack: bool, via: int | None = None
+        self,
+        peer: int,
+        message: Message,
+        needs_ack: bool,
+        via: int | None = None,
+        is_redundant: bool = False,
     ) -> int | None:
         """Append the datagram to `outbox` and return its counter, or None if `peer` has no valid key.
 
         With `via`, the datagram goes only through that member, and changes the default path at neither end.
+        If it `is_redundant` too, it does so only while both uplinks are idle.
         """
         table = self.table
         if (link := table.open_link(peer)) is None:
@@ -71,19 +78,13 @@ class Links:
         link.counter = counter = link.counter + 1
         payload = wire.encode_datagram(link.key, wire.Header(table.node_index, counter, needs_ack), message)
         if via is not None:
-            self._relay.send_payload(peer, payload, [via], is_explicit=True)
-            return counter
-        is_direct = True
-        if table.relay_assignment.is_needed or link.relay is not None:
-            is_direct, relays = self._select_paths(link)
-            if relays:
-                self._relay.send_payload(peer, payload, relays)
+            self._relay.send_request(frames.RelayRequest(peer, payload, True, is_redundant), [via])
+        elif table.relay_assignment.is_needed or link.relay is not None:
+            self._send_on_paths(link, payload, type(message).__name__)
             if needs_ack:
                 link.expect_answer(self._clock.monotonic)
-        if is_direct:
-            table.send_payload(peer, link.address, payload, type(message).__name__)
-            if link.unconfirmed_address is not None:
-                table.send_payload(peer, link.unconfirmed_address, payload, type(message).__name__)
+        else:
+            self._send_directly(link, payload, type(message).__name__)
         return counter
 
     def receive_datagram(self, payload: bytes, source: Address) -> _Received | None:
@@ -120,6 +121,18 @@ class Links:
         link = self.table.links.get(peer)
         return link is not None and self._clock.monotonic - link.direct_time < _DIRECT_SILENCE_S_MAX
 
+    def get_queue_s(self) -> float:
+        """Return how long a datagram would now wait on a slow uplink."""
+        return self.table.uplink.queue_s
+
+    def is_relayed(self, peer: int) -> bool:
+        """Return whether datagrams for `peer` probably take two hops."""
+        table = self.table
+        link = table.links.get(peer) if table.relay_assignment.is_needed else None
+        return link is not None and not (
+            table.roster.is_reachable[peer] or link.has_direct_path(self._clock.monotonic)
+        )
+
     def confirm_address(self, peer: int, address: Address) -> None:
         """Record that `peer` acknowledged a recent datagram. The `address` of a relay is ignored."""
         link = self.table.links[peer]
@@ -130,22 +143,37 @@ class Links:
         """Count an invalid message, and charge its verification to the rate limit of `peer`."""
         self.table.penalize_peer(peer)
 
-    def _select_paths(self, link: Link) -> tuple[bool, tuple[int | None, ...]]:
-        """Return whether to send directly, and the relays to send through."""
+    def _send_directly(self, link: Link, payload: bytes, message_type: str) -> None:
+        for address in (link.address, link.unconfirmed_address):
+            self.table.send_payload(link.peer, address, payload, message_type)
+
+    def _send_on_paths(self, link: Link, payload: bytes, message_type: str) -> None:
+        """Only the first path is certain to be used. The others carry copies while their uplinks are idle."""
+        for index, relay in enumerate(self._select_paths(link)):
+            if relay is not None:
+                self._relay.send_request(frames.RelayRequest(link.peer, payload, False, index > 0), [relay])
+            elif not index or self.table.uplink.is_idle:
+                self._send_directly(link, payload, message_type)
+
+    def _select_paths(self, link: Link) -> list[int | None]:
+        """Return the relays to send through, with None for the direct path."""
         table, now = self.table, self._clock.monotonic
-        is_direct_open = now - link.direct_time < PATH_LIFETIME_S
-        if now - link.unanswered_since < _PATH_TIMEOUT_S:
-            if is_direct_open and link.direct_time >= link.relayed_time:
-                return True, ()
-            if now - link.relayed_time < PATH_LIFETIME_S:
-                return is_direct_open or bool(table.roster.is_reachable[link.peer]), (link.relay,)
-        if (
-            link.relay is None
-            and table.roster.is_reachable[link.peer]
-            and not self._puncher.is_behind_own_router(link.address)
-        ):
-            return True, ()
-        return True, (*table.relay_assignment.select_relays(link.peer), link.relay)
+        is_reachable = bool(table.roster.is_reachable[link.peer])
+        wait_s, timeout_s = max(0.0, now - link.unanswered_since), self.get_path_timeout_s(link.peer)
+        miss_count = int(wait_s / max(_PATH_TIMEOUT_S_MIN, timeout_s))
+        if not miss_count and link.has_direct_path(now):
+            return [None]
+        if not miss_count and now - link.relayed_time < PATH_LIFETIME_S:
+            may_be_open = is_reachable or now - link.direct_time < PATH_LIFETIME_S
+            return [link.relay, None] if may_be_open else [link.relay]
+        if link.relay is None and is_reachable and not self._puncher.is_behind_own_router(link.address):
+            return [None]
+        relays = dict.fromkeys((link.relay, *table.relay_assignment.select_relays(link.peer)))
+        usable = [relay for relay in relays if relay not in (None, link.peer, table.node_index)]
+        paths = [None, *usable] if is_reachable or link.has_direct_path(now) else [*usable, None]
+        # The paths take turns at being first, so that a failed one is left even while no uplink is idle.
+        turn = miss_count % len(paths)
+        return paths[turn:] + paths[:turn]
 
     def _decode_message(self, link: Link, header: wire.Header, payload: bytes) -> _Received | None:
         if not self.table.take_token(link):
@@ -187,6 +215,9 @@ class Links:
             return None
         if not link.register_counter(header.counter):
             self._counters["dropped.redundant"] += 1
+            if not frame.is_explicit and relay.peer in self.table.roster.gateway_indexes:
+                # A home was faster this time, but its uplink would fill.
+                link.relay = relay.peer
             return None
         if frame.is_explicit:
             self.received_via = relay.peer
@@ -204,7 +235,7 @@ class Links:
     ) -> _Received | None:
         if not wire.has_frame(frame.payload):
             if not frame.is_explicit:
-                self._puncher.start_exchange(link, [relay])
+                self._puncher.start_exchange(link, [relay], is_redundant=True)
             return self._decode_message(link, header, frame.payload)
         offer = wire.decode_frame(frame.payload)
         if not isinstance(offer, frames.AddressOffer):
