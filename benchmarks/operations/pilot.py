@@ -74,7 +74,7 @@ class Pilot:
     async def find_committee(self):
         """Return the nodes of the regular epoch that issued the latest alert, the leader first."""
         await self.read_pick_logs()
-        certificates = [item for item in self.record.certificates if not item.epoch.emergency]
+        certificates = [item for item in self.record.certificates if item.epoch.is_regular]
         if not certificates:
             raise TrialError("no regular committee has issued an alert")
         latest = max(certificates, key=lambda item: item.alert.issued_time)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from quakemesh.mesh.clock import Instant
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT
-from quakemesh.protocol.orders import Cancellation, Drill, sign_order
+from quakemesh.protocol.orders import find_current_certificate, sign_cancellation, sign_drill
 from quakemesh.protocol.roster import Roster, build_roster
 from quakemesh.protocol.topology import DISTRICT_SIZE_MAX
 from quakemesh.simulation.faults import Fault
@@ -152,18 +152,24 @@ class ScriptedCluster(VirtualCluster):
         )
         self.hosts[self.gateways[0]].replace_roster(Roster(data, self.plan.network_key))
 
-    def submit_order(self, order, gateway=None):
-        signed_order = sign_order(self.plan.derive_key("network"), order)
+    def submit_order(self, certificate, gateway=None):
         host = self.hosts[self.gateways[0] if gateway is None else gateway]
-        host.apply_input(lambda node, now: node.submit_order(signed_order, now))
+        host.apply_input(lambda node, now: node.submit_order(certificate, now))
 
     def cancel_event(self, event_id, gateway=None):
+        """Cancel the current version among those that `gateway` trusts."""
         self.history.cancelled_event_ids.append(event_id)
-        self.submit_order(Cancellation(event_id, round(self.wall_time * 1000)), gateway)
+        events = self.get_node(self.gateways[0] if gateway is None else gateway)._events
+        entries = [*events, *(record.decode_entry() for record in events.archive)]
+        if current := find_current_certificate(
+            (item.certificate for item in entries if item.is_trusted), event_id
+        ):
+            key, key_chain = self.plan.derive_key("network"), self.roster.key_chain
+            self.submit_order(sign_cancellation(key, key_chain, current.alert, self.wall_time), gateway)
 
     def start_drill(self, event_id, gateway=None):
-        drill = Drill(event_id, round(self.wall_time * 1000), build_solution(self.wall_time))
-        self.submit_order(drill, gateway)
+        key, solution = self.plan.derive_key("network"), build_solution(self.wall_time)
+        self.submit_order(sign_drill(key, self.roster.key_chain, event_id, solution, self.wall_time), gateway)
 
     def schedule_call(self, time_s, function, *arguments):
         self.network.schedule_call(time_s, partial(function, *arguments))

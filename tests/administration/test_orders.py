@@ -3,16 +3,28 @@ import time
 
 import msgspec
 import pytest
+from aiohttp import test_utils, web
+from msgspec.structs import replace
 
+from quakemesh.administration.order_submission import Order, OrderSubmission, UnconfirmedOrderError
 from quakemesh.administration.orders import (
-    UnconfirmedOrderError,
     build_cancellation,
     build_drill,
     execute_order,
 )
 from quakemesh.errors import VerificationError
-from quakemesh.protocol.orders import SignedOrder, verify_order
+from quakemesh.protocol.alerts import Epoch
+from quakemesh.protocol.orders import OrderReceipt, SignedOrder, verify_order
+from support.administration.organizer import NODE_IDS
+from support.catalog.network import Network
 from support.gateway.network import Receiver
+
+
+@pytest.fixture
+def organizer(organizer):
+    organizer.register_members(*NODE_IDS[:5])
+    organizer.publish_roster()
+    return organizer
 
 
 async def test_drill_is_invalid_once_its_command_has_failed(organizer):
@@ -40,3 +52,49 @@ async def test_order_does_not_wait_for_a_locked_registry(organizer):
         with pytest.raises(UnconfirmedOrderError):
             await task
     assert "order cancellation a" in organizer.run_command("history")
+
+
+def create_gateway(held_certificate=None):
+    """The server holds the certificate of the latest order."""
+    certificates = [held_certificate]
+
+    async def post_order(request):
+        receipt = OrderReceipt(time.time(), False, certificates[-1])
+        certificates.extend(
+            filter(None, [msgspec.msgpack.decode(await request.read(), type=SignedOrder).order.certificate])
+        )
+        return web.json_response(msgspec.to_builtins(receipt))
+
+    application = web.Application()
+    application.router.add_post("/v1/orders", post_order)
+    return test_utils.TestServer(application), certificates
+
+
+async def test_event_that_only_the_catalog_has_is_cancelled(tmp_path):
+    network = Network(tmp_path)
+    epoch = Epoch(1, (1, 2, 3, 4, 5))
+    change = network.build_epoch_change(network.roster.initial_epoch, epoch)
+    certificate = network.build_certificate("e1", epoch=epoch)
+    gateway, _ = create_gateway()
+    async with network.serve_catalog(), gateway:
+        await network.upload_records(1, epoch_changes=[change], certificates=[certificate])
+        urls = [str(gateway.make_url("/"))]
+        result = await OrderSubmission(
+            network.signing_key, network.roster, Order("e1"), urls, network.url
+        ).execute(30)
+    assert (result.alert.status, result.alert.evidence) == ("cancelled", certificate.alert.evidence)
+    assert not result.can_warn
+
+
+async def test_link_that_a_gateway_has_forged_is_not_signed(tmp_path):
+    network = Network(tmp_path)
+    certificate = network.build_certificate("e1")
+    forged_alert = replace(certificate.alert, linked_event_ids=("real",))
+    gateway, certificates = create_gateway(replace(certificate, alert=forged_alert))
+    async with gateway:
+        submission = OrderSubmission(
+            network.signing_key, network.roster, Order("e1"), [str(gateway.make_url("/"))], None
+        )
+        with pytest.raises(UnconfirmedOrderError, match="invalid vote signature"):
+            await submission.execute(2)
+    assert len(certificates) == 1

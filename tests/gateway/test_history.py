@@ -13,7 +13,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
 
-from quakemesh.administration.orders import UnconfirmedOrderError, build_cancellation, execute_order
+from quakemesh.administration.order_submission import Order, OrderSubmission, UnconfirmedOrderError
 from quakemesh.formats.atomic_file import replace_file
 from quakemesh.gateway import api, listener, worker
 from quakemesh.gateway.config import GatewayConfig, NtfyConfig, UpstreamConfig, WebhookConfig
@@ -55,14 +55,9 @@ def start_chained_gateway(network, exit_stack):
 
 @pytest.fixture
 def cancel_event(network):
-    organizer = SimpleNamespace(
-        settings=network,
-        read_signing_key=lambda: network.signing_key,
-        log_urgent_action=print,
-    )
-    return lambda event_id, url, timeout_s: execute_order(
-        organizer, build_cancellation(event_id), [url], timeout_s
-    )
+    return lambda event_id, url, timeout_s: OrderSubmission(
+        network.signing_key, network.roster, Order(event_id), [url], None
+    ).execute(timeout_s)
 
 
 async def test_new_chained_gateway_serves_a_cancellation_of_hours_ago_only_on_request(
@@ -101,8 +96,8 @@ async def test_cancellation_of_an_expired_alert_is_confirmed(
     gateway.publish(network.issue_alert(age_s=3600))
     command = asyncio.create_task(cancel_event("a", gateway.url, TIMEOUT_S))
     await wait_until(lambda: gateway.orders)
-    gateway.publish(network.issue_alert(age_s=3600, status="cancelled"))
-    assert (await command).status == "cancelled"
+    gateway.publish(Delivery(gateway.orders[0].order.certificate, "a"))
+    assert (await command).alert.status == "cancelled"
 
 
 async def test_each_failure_of_a_cancellation_has_its_own_message(
@@ -119,10 +114,7 @@ async def test_each_failure_of_a_cancellation_has_its_own_message(
     gateway = await start_gateway(mesh=MeshConfig(network.network_key, tmp_path, tmp_path), upstream=None)
     gateway.publish(network.issue_alert())
     await wait_for_message("b", "no recent event has this ID")
-    await wait_for_message("a", "the committee did not sign")
-    await wait_for_message("a", "can still take effect")
-    gateway.can_warn = False
-    await wait_for_message("a", "the network cannot warn")
+    await wait_for_message("a", "no gateway delivered the signed order")
     await gateway.stop()
     await wait_for_message("a", "no gateway accepted the order")
 

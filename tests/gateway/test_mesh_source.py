@@ -18,7 +18,7 @@ from quakemesh.node.runtime import run_node
 from quakemesh.node.siren import SirenConfig
 from quakemesh.node.siren_history import SirenHistory
 from quakemesh.protocol.keys import write_signing_key
-from quakemesh.protocol.orders import Cancellation, Drill, sign_order
+from quakemesh.protocol.orders import OrderRequest, sign_cancellation, sign_drill, sign_order
 from quakemesh.protocol.roster import build_roster
 from support.gateway.network import WEBHOOK_SECRET, open_stream
 from support.ports import find_free_port
@@ -30,6 +30,13 @@ async def wait_for_correct_time(url):
         async for _, data in read_events(response.content):
             if abs(msgspec.json.decode(data)["time"] - time.time()) < 10:
                 return
+
+
+def sign_drill_and_cancellation(network):
+    key, key_chain, now = network.signing_key, network.roster.key_chain, time.time()
+    drill = sign_drill(key, key_chain, "d", network.issue_alert().certificate.alert.solution, now)
+    certificates = (drill, sign_cancellation(key, key_chain, drill.alert, now))
+    return [sign_order(key, OrderRequest("d", round(now * 1000), item)) for item in certificates]
 
 
 @pytest.fixture
@@ -66,9 +73,8 @@ async def test_drill_and_its_cancellation_reach_a_subscriber_and_every_siren(
     await wait_for_correct_time(url := f"http://127.0.0.1:{port}")
     client = await connect_client(url)
 
-    now_ms, solution = round(time.time() * 1000), network.issue_alert().certificate.alert.solution
-    for count, order in enumerate([Drill("d", now_ms, solution), Cancellation("d", now_ms)], start=1):
-        body = msgspec.msgpack.encode(sign_order(network.signing_key, order))
+    for count, order in enumerate(sign_drill_and_cancellation(network), start=1):
+        body = msgspec.msgpack.encode(order)
         async with aiohttp.request("POST", f"{url}/v1/orders", data=body, raise_for_status=True):
             await client.wait_for_alerts(count)
             await wait_until(lambda: len(list(tmp_path.glob("*.sounded"))) == 5)
@@ -92,11 +98,9 @@ async def test_restarted_gateway_serves_the_cancellation_and_its_explanation(
         await exit_stack.enter_async_context(open_endpoint(mesh, Environment(), lambda _effects: None))
     url = f"http://127.0.0.1:{(port := find_free_port())}"
     gateway = await start_gateway()
-    now_ms, solution = round(time.time() * 1000), network.issue_alert().certificate.alert.solution
     async with open_stream(url) as read_event:
         for path, value in [
-            ("orders", sign_order(network.signing_key, Drill("d", now_ms, solution))),
-            ("orders", sign_order(network.signing_key, Cancellation("d", now_ms))),
+            *(("orders", order) for order in sign_drill_and_cancellation(network)),
             ("explanation", network.explain_alert("d", en="Thunder.")),
         ]:
             body = msgspec.msgpack.encode(value)
@@ -235,9 +239,7 @@ async def test_node_that_was_down_during_the_cancellation_stops_its_siren(
         return task
 
     def submit_order(order):
-        gateway.execute_effects(
-            gateway.node.submit_order(sign_order(network.signing_key, order), gateway.read_clock())
-        )
+        gateway.execute_effects(gateway.node.submit_order(order.order.certificate, gateway.read_clock()))
 
     sound_file, cancel_file, deliveries = tmp_path / "sounded", tmp_path / "cancelled", []
     siren = SirenConfig(("touch", str(sound_file)), ("touch", str(cancel_file)))
@@ -248,10 +250,11 @@ async def test_node_that_was_down_during_the_cancellation_stops_its_siren(
     gateway = await exit_stack.enter_async_context(
         open_endpoint(mesh_configs[-1], Environment(), lambda effects: deliveries.extend(effects.deliveries))
     )
-    submit_order(Drill("d", round(time.time() * 1000), network.issue_alert().certificate.alert.solution))
+    drill, cancellation = sign_drill_and_cancellation(network)
+    submit_order(drill)
     await wait_until(lambda: sound_file.exists() and SirenHistory(config.data_directory).path.exists())
     await cancel_task(node)
-    submit_order(Cancellation("d", round(time.time() * 1000)))
+    submit_order(cancellation)
     await wait_until(lambda: any(item.certificate.alert.status == "cancelled" for item in deliveries))
     start_node()
     await wait_until(cancel_file.exists)

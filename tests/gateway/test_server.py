@@ -23,7 +23,7 @@ from quakemesh.gateway.config import TlsConfig
 from quakemesh.gateway.coverage import compute_coverage
 from quakemesh.gateway.subscription import read_events
 from quakemesh.member.endpoint import MeshConfig
-from quakemesh.protocol.orders import Cancellation, sign_order
+from quakemesh.protocol.orders import OrderRequest, sign_order
 from quakemesh.protocol.roster import Roster, build_roster
 from support.gateway.network import LATITUDE, LONGITUDE, Network, open_stream
 from support.protocol.signing import build_member, sign_roster
@@ -274,7 +274,7 @@ async def test_port_in_use_and_missing_certificate_are_input_errors(gateway, sta
 async def test_only_orders_signed_with_the_network_key_reach_the_mesh(network, start_gateway, worker_count):
     mesh = MeshConfig(network.network_key, Path(), Path())
     gateway = await start_gateway(mesh=mesh, upstream=None, worker_count=worker_count)
-    cancellation = Cancellation("a", round(time.time() * 1000))
+    cancellation = OrderRequest("a", round(time.time() * 1000), network.issue_alert().certificate)
     order = sign_order(network.signing_key, cancellation)
     foreign_order = sign_order(Network().signing_key, cancellation)
     for body, expected_status in [(foreign_order, 400), ("text", 400), (bytes(5000), 413), (order, 202)]:

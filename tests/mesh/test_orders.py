@@ -2,7 +2,6 @@
 
 import pytest
 
-from quakemesh.errors import VerificationError
 from quakemesh.protocol.certificates import verify_public_certificate
 from quakemesh.simulation.scenario import KillFault, PartitionFault, QuakeSpec
 from support.mesh.harness import FIRST_P_S, QUAKE, ScriptedCluster
@@ -56,7 +55,7 @@ def test_updates_and_later_picks_never_undo_a_cancellation(delay_s, is_leader_ki
     event_id = cluster.run_until_warned(cluster.gateways[0])
     cluster.run_for(delay_s)
     if is_leader_killed:
-        fault = KillFault(at_s=cluster.network.now, duration_s=1, after_sending=("Accept",))
+        fault = KillFault(at_s=cluster.network.now, duration_s=1, after_sending=("Announcement",))
         cluster.add_fault(fault, cluster.committee[:1])
     cluster.cancel_event(event_id)
     cluster.assert_promises()
@@ -75,12 +74,31 @@ def test_cancellation_of_either_id_ends_the_warning_on_both_sides(side, cancel_s
         assert set(cluster.get_statuses(member).values()) - {"merged"} == {"cancelled"}
 
 
-def test_emergency_committee_neither_cancels_nor_starts_a_drill():
-    cluster, _, minority_id = start_partitioned_quake(heal_s=30)
+def test_side_without_the_committee_gets_a_cancellation_and_a_drill():
+    cluster, majority_id, minority_id = start_partitioned_quake(heal_s=30)
+    cluster.run_for(2)
     cluster.cancel_event(minority_id, cluster.gateways[1])
     cluster.start_drill("drill", cluster.gateways[1])
-    cluster.run_for(5)
-    assert cluster.get_statuses(cluster.gateways[1]) == {minority_id: "active"}
+    cluster.run_for(3)
+    for member in [*cluster.ordinary_nodes[::2], cluster.gateways[1]]:
+        assert cluster.get_statuses(member) == {minority_id: "cancelled", "drill": "active"}
+    assert cluster.get_statuses(cluster.gateways[0]) == {majority_id: "active"}
+
+
+@pytest.mark.parametrize("killed_count", [3, 5, 20])
+def test_false_alarm_is_cancelled_after_the_committee_is_destroyed(killed_count):
+    cluster = ScriptedCluster(duration_s=30)
+    cluster.start_sensors()
+    killed = cluster.roster.topology.committee_ranking[:killed_count]
+    cluster.add_fault(KillFault(at_s=FIRST_P_S + 4), killed)
+    event_id = cluster.run_until_warned(cluster.gateways[0])
+    cluster.run_until(FIRST_P_S + 8)
+    cluster.cancel_event(event_id)
+    cluster.run_for(3)
+    for member in set(cluster.members).difference(killed):
+        assert cluster.get_statuses(member) == {event_id: "cancelled"}
+    survivors = [cluster.hosts[node] for node in cluster.nodes if node not in killed]
+    assert any(item.is_order for host in survivors for item in host.stored_certificates.values())
 
 
 def test_new_quake_after_a_cancellation_is_a_new_warning():
@@ -105,22 +123,13 @@ def test_event_that_later_ones_have_moved_to_the_archive_is_cancelled_by_its_mer
     assert {cluster.get_statuses(member)[survivor_id] for member in cluster.members} == {"cancelled"}
 
 
-LOSES_AUTHORITY = pytest.mark.xfail(
-    reason="no committee signs a cancellation again", raises=VerificationError, strict=True
-)
-
-
-@pytest.mark.parametrize("revoked_count", [1, pytest.param(2, marks=LOSES_AUTHORITY)])
-def test_subscriber_can_verify_a_cancellation_after_its_voters_are_revoked(revoked_count):
+def test_subscriber_can_verify_a_cancellation_after_the_committee_is_revoked():
     cluster = ScriptedCluster(duration_s=45, node_count=14)
     cluster.start_sensors()
     cluster.cancel_event(cluster.run_until_warned(cluster.gateways[0]))
     cluster.run_for(3)
     gateway, now = cluster.get_node(cluster.gateways[0]), cluster.network.now
-    (cancellation,) = gateway.list_trusted_certificates()
-    cluster.schedule_revocation(
-        {vote.node_index for vote in cancellation.votes[:revoked_count]}, now, now + 1
-    )
+    cluster.schedule_revocation(set(cluster.committee), now, now + 1)
     cluster.run_for(25)
     (cancellation,) = gateway.list_trusted_certificates()
     assert cancellation.alert.status == "cancelled"

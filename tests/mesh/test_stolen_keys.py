@@ -10,7 +10,7 @@ from quakemesh.protocol import messages
 from quakemesh.protocol.alerts import Ballot, Epoch
 from quakemesh.protocol.messages import Announcement, Heartbeat, Role
 from quakemesh.protocol.observations import pack_observation, split_records, unpack_observation
-from quakemesh.protocol.orders import Drill, sign_order
+from quakemesh.protocol.orders import sign_drill
 from quakemesh.protocol.roster import Roster, build_roster
 from quakemesh.protocol.votes import sign_vote
 from quakemesh.seismology.detector import Detector
@@ -143,13 +143,14 @@ def test_forged_epoch_change_certificate_and_order_are_dropped_and_counted(clust
     successor = Epoch(1, keys.emergency_epoch.members)
     get_key = cluster.plan.derive_key
     change = sign_epoch_change(cluster.roster.initial_epoch, successor, keys.members[:3], get_key=get_key)
-    drill = Drill("drill", round(cluster.wall_time * 1000), build_solution(cluster.wall_time))
+    solution, key_chain = build_solution(cluster.wall_time), cluster.roster.key_chain
+    drill = sign_drill(get_key(keys.members[0]), key_chain, "drill", solution, cluster.wall_time)
     for message in (
         messages.EpochUpdate((change,)),
         Announcement(
             Role.COMMITTEE, keys.forge_certificate(keys.forge_alert(), replace(successor, number=0))
         ),
-        messages.OrderRequest(sign_order(get_key(keys.members[0]), drill)),
+        Announcement(Role.COMMITTEE, drill),
     ):
         previous_count = cluster.sum_counters()["dropped.invalid"]
         keys.broadcast_message(message)

@@ -134,6 +134,7 @@ def _build_next_roster(
         timeline=replace(
             _extend_timeline(previous, members, registry.is_shadow_mode()),
             former_indexes=_list_former_indexes(predecessors, members),
+            rotation_times=_list_rotation_times(previous, key_chain),
             detection_changes=_list_detection_changes(previous, registry),
         ),
     )
@@ -167,6 +168,13 @@ def _extend_timeline(previous: Roster | None, members: list[Member], is_shadow_m
         if published and member.station not in (published.station, round_position(published.station)):
             moves.append((node_index, now, round_position(published.station)))
     return RosterTimeline(now, tuple(revocations), tuple(change_times), tuple(moves))
+
+
+def _list_rotation_times(previous: Roster | None, key_chain: KeyChain) -> tuple[tuple[int, float], ...]:
+    if previous is None:
+        return ()
+    retired_indexes = range(len(previous.key_chain.rotations), len(key_chain.rotations))
+    return (*previous.timeline.rotation_times, *((index, time.time()) for index in retired_indexes))
 
 
 def _list_detection_changes(

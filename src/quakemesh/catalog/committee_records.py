@@ -131,7 +131,7 @@ class CommitteeRecords:
         roster = self._roster
         if any(pick.node_index >= len(roster) for pick in certificate.alert.evidence):
             raise UnknownEpochError(f"roster version {roster.version} lacks a node of the evidence")
-        if not certificate.epoch.emergency and not self._is_known(certificate.epoch):
+        if certificate.epoch.is_regular and not self._is_known(certificate.epoch):
             self._unknown_epochs.add(certificate.epoch)
         quorum = certificate.alert.quorum
         try:

@@ -5,14 +5,12 @@ from typing import Literal, NamedTuple, Self
 import msgspec
 
 from quakemesh.errors import InputError
-from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.picks import SafeInteger
 
 ALERTS_PATH = "/v1/alerts"
 KEYS_PATH = "/v1/keys"
 EPOCHS_PATH = "/v1/epochs"
 PUSH_PATH = "/v1/push"
-ORDERS_PATH = "/v1/orders"
 EXPLANATION_PATH = "/v1/explanation"
 
 REPLAY_DURATION_S = 900.0
@@ -44,15 +42,6 @@ class Heartbeat(msgspec.Struct, frozen=True):
     epoch_number: SafeInteger
     shadow_mode: bool = False
     coverage: Coverage | None = None
-
-
-class OrderReceipt(msgspec.Struct, frozen=True):
-    """What a gateway knew when it passed an order on."""
-
-    can_warn: bool = True
-    is_event_known: bool = True
-    withheld: Certificate | None = None
-    """The newest version of an event from shadow mode, which no stream carries."""
 
 
 class Area(NamedTuple):

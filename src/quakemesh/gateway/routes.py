@@ -21,8 +21,13 @@ from quakemesh.gateway.push.routes import add_push_routes
 from quakemesh.gateway.shaking_maps import add_shaking_routes
 from quakemesh.protocol.decoding import decode_untrusted
 from quakemesh.protocol.explanations import SignedExplanation, verify_explanation
-from quakemesh.protocol.orders import SignedOrder, verify_order
-from quakemesh.protocol.redaction import redact_certificate
+from quakemesh.protocol.orders import (
+    ORDERS_PATH,
+    OrderReceipt,
+    SignedOrder,
+    find_current_certificate,
+    verify_order,
+)
 
 _REQUEST_BODY_BYTES_MAX = 4096
 _EXPLANATION_BYTES_MAX = 32 * 1024  # An explanation in 16 languages, at 4 bytes a character.
@@ -44,7 +49,7 @@ def build_application(
             web.get("/metrics", handlers.get_metrics),
             web.get(api.KEYS_PATH, handlers.get_keys, allow_head=False),
             web.get(api.EPOCHS_PATH, handlers.get_epochs),
-            web.post(api.ORDERS_PATH, handlers.post_order),
+            web.post(ORDERS_PATH, handlers.post_order),
             web.post(api.EXPLANATION_PATH, handlers.post_explanation),
         ]
     )
@@ -147,8 +152,8 @@ class _Handlers:
             verify_order(self._require_keys().current_key, order, time.time())
         except VerificationError as error:
             raise web.HTTPBadRequest(text=f"invalid order: {error}") from error
-        # Anyone can repeat an order while it is valid. Repeats must not load the committee.
-        if order not in self._recent_orders:
+        # Anyone can repeat an order while it is valid. Repeats must not load the mesh.
+        if order.order.certificate and order not in self._recent_orders:
             self._recent_orders.append(order)
             self._submit_order(order)
         receipt = self._build_receipt(order.order.event_id)
@@ -168,14 +173,13 @@ class _Handlers:
     def _can_warn_everyone(self) -> bool:
         return self._state.can_warn and all(item.is_ready for item in self._state.output_problems.values())
 
-    def _build_receipt(self, event_id: str) -> api.OrderReceipt:
-        for withheld in self._state.history.withheld.values():
-            alert = withheld.certificate.alert
-            if event_id in alert.related_event_ids and alert.status != "merged":
-                return api.OrderReceipt(
-                    self._state.can_warn, withheld=redact_certificate(withheld.certificate)
-                )
-        return api.OrderReceipt(self._state.can_warn, self._is_event_known(event_id))
+    def _build_receipt(self, event_id: str) -> OrderReceipt:
+        state = self._state
+        certificates = [delivery.certificate for delivery in state.history.deliveries]
+        certificates += (withheld.certificate for withheld in state.history.withheld.values())
+        return OrderReceipt(
+            state.get_time(), state.can_warn, find_current_certificate(certificates, event_id)
+        )
 
     def _is_event_known(self, event_id: str) -> bool:
         return self._state.history.find_warning_id({event_id}) is not None

@@ -97,14 +97,14 @@ class MeshSource(Source):
             await self._publish_updates(endpoint, publish)
 
     def submit_order(self, order: SignedOrder) -> None:
-        if (endpoint := self.endpoint) is None:
+        if (endpoint := self.endpoint) is None or (certificate := order.order.certificate) is None:
             return super().submit_order(order)
         try:
-            endpoint.execute_effects(endpoint.node.submit_order(order, endpoint.read_clock()))
+            endpoint.execute_effects(endpoint.node.submit_order(certificate, endpoint.read_clock()))
         except VerificationError as error:
             _logger.error("dropped an order for event %s: %s", order.order.event_id, error)
         else:
-            _logger.info("submitted operator order %s", order.order)
+            _logger.info("submitted an order for event %s", order.order.event_id)
 
     def is_from_shadow_mode(self, alert: Alert, state: FeedState) -> bool:
         assert self.endpoint is not None

@@ -45,7 +45,9 @@ class TrustStore:
     def is_epoch_missing(self, epoch: Epoch) -> bool:
         """Return whether further epoch changes can make `epoch` verifiable."""
         chain = self._chain
-        return not (chain is None or epoch.emergency or epoch in chain or chain.is_root_number(epoch.number))
+        return not (
+            chain is None or not epoch.is_regular or epoch in chain or chain.is_root_number(epoch.number)
+        )
 
     def verify_network_key(self, offered_key: bytes) -> None:
         """`offered_key` is a gateway's first network key, which only a directory links to the pinned one."""

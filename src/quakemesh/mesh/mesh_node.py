@@ -33,9 +33,9 @@ from quakemesh.mesh.timers import Scheduler, Timer
 from quakemesh.mesh.transport.links import Links
 from quakemesh.protocol import messages, roster_datagrams
 from quakemesh.protocol.alerts import Certificate, EpochChange
+from quakemesh.protocol.certificates import verify_certificate
 from quakemesh.protocol.epoch_chain import EpochChain
 from quakemesh.protocol.messages import Role
-from quakemesh.protocol.orders import ORDER_AGE_S_MAX, SignedOrder, verify_order
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Address, Roster
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
@@ -272,12 +272,14 @@ class MeshNode:
         """Revoked nodes keep their last roster, so their picks would otherwise form a quorum of their own."""
         self._member.is_revoked = is_revoked
 
-    def submit_order(self, signed_order: SignedOrder, now: Instant) -> Effects:
-        """Send an operator's order to the committee. Raises VerificationError if it is invalid or old."""
+    def submit_order(self, certificate: Certificate, now: Instant) -> Effects:
+        """Deliver and spread a drill or cancellation. Raises VerificationError if it is invalid."""
         self._begin_input(now)
-        verify_order(self.roster.current_key, signed_order, self._clock.wall)
-        request = messages.OrderRequest(signed_order)
-        self._routes.get_committee_route().publish(signed_order.signature, request, ORDER_AGE_S_MAX / 2)
+        verify_certificate(self.chain, certificate)
+        self._channel.send(self.node_index, messages.Announcement(Role.MEMBER, certificate))
+        # Whichever candidates answer relay it, as they would their own certificate.
+        announcement = messages.Announcement(Role.COMMITTEE, certificate)
+        self._routes.get_committee_route().publish(certificate.alert.event_id, announcement)
         return self._finish_input()
 
     def send_silent_test(self, test_id: int, now: Instant) -> Effects:

@@ -91,11 +91,18 @@ class Alert(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Epoch(msgspec.Struct, frozen=True, array_like=True):
-    """A committee membership. An emergency epoch has the number of the regular epoch it substitutes for."""
+    """A committee membership. An emergency epoch has the number of the regular epoch it substitutes for.
+
+    That of an order has no members, and its number counts the rotations before the network key that signed.
+    """
 
     number: SafeInteger
-    members: Annotated[tuple[NodeIndex, ...], msgspec.Meta(min_length=1, max_length=COMMITTEE_SIZE)]
+    members: Annotated[tuple[NodeIndex, ...], msgspec.Meta(max_length=COMMITTEE_SIZE)]
     emergency: bool = False
+
+    @property
+    def is_regular(self) -> bool:
+        return bool(self.members) and not self.emergency
 
     @property
     def majority(self) -> int:
@@ -121,13 +128,18 @@ class Vote(msgspec.Struct, frozen=True, array_like=True):
 Votes = Annotated[tuple[Vote, ...], msgspec.Meta(max_length=COMMITTEE_SIZE)]
 
 
-class Certificate(msgspec.Struct, frozen=True, array_like=True):
-    """An alert signed by a majority of `epoch` under one ballot."""
+class Certificate(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+    """An alert signed by a majority of `epoch` under one ballot, or an order, which the operator signed."""
 
     alert: Alert
     epoch: Epoch
     ballot: Ballot
     votes: Votes
+    operator_signature: Signature | None = None
+
+    @property
+    def is_order(self) -> bool:
+        return self.operator_signature is not None
 
 
 def has_regular_majority(certificate: Certificate, regular_epoch: Epoch) -> bool:

@@ -13,14 +13,18 @@ import msgspec
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import COMMITTEE_SIZE, Alert, Certificate, Epoch, has_regular_majority
 from quakemesh.protocol.epoch_chain import EpochChain
-from quakemesh.protocol.key_directory import KeySource
+from quakemesh.protocol.event_ids import get_event_time
+from quakemesh.protocol.key_directory import KeysAtTime, KeySource, Revocations
+from quakemesh.protocol.keys import verify_value
 from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.versions import is_valid_version
-from quakemesh.protocol.votes import is_majority_revoked, verify_majority
+from quakemesh.protocol.votes import NULL_BALLOT, get_signed_value, is_majority_revoked, verify_majority
 from quakemesh.seismology.alarm_area import is_valid_area
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT, satisfies_quorum
 from quakemesh.seismology.types import Solution, StationTable
+
+ORDER_DOMAIN = "ordered alert"
 
 _ORIGIN_ERROR_S_MAX = 10.0
 _TRAVEL_TIME_S_MAX = 600.0
@@ -84,7 +88,7 @@ def verify_alert(keys: KeySource, alert: Alert, epoch: Epoch, verified_indexes: 
 
 
 def verify_certificate(chain: EpochChain, certificate: Certificate) -> None:
-    """Raise VerificationError unless a majority of the certificate's epoch signed a valid alert."""
+    """Raise VerificationError unless a majority of its epoch, or the operator, signed a valid alert."""
     _verify_votes(chain, certificate)
     verify_alert(chain.keys, certificate.alert, certificate.epoch)
 
@@ -108,7 +112,7 @@ def has_authority(roster: Roster, certificate: Certificate) -> bool:
     emergency epoch, so a receiver checks that quorum itself, and must also find the regular majority missing.
     """
     quorum = certificate.alert.quorum
-    if is_majority_revoked(roster, certificate.votes, certificate.epoch):
+    if _are_signers_revoked(roster, certificate):
         return False
     return not certificate.epoch.emergency or (
         sum(roster.is_revoked(pick.node_index) for pick in quorum) <= 1
@@ -119,9 +123,13 @@ def has_authority(roster: Roster, certificate: Certificate) -> bool:
 def verify_public_certificate(chain: EpochChain, certificate: Certificate) -> None:
     """The check of a subscriber, which has no positions, and relies on its gateway for the evidence."""
     _verify_votes(chain, certificate)
-    if is_majority_revoked(chain.keys, certificate.votes, certificate.epoch):
-        raise VerificationError(f"event {certificate.alert.event_id} has too few voters that are not revoked")
-    if not chain.has_authority(certificate.epoch):
+    # Revoked keys can sign any date, so they speak only for the events that began while they were valid.
+    keys = KeysAtTime(chain.keys, _get_latest_event_time(certificate.alert))
+    if _are_signers_revoked(keys, certificate):
+        raise VerificationError(
+            f"event {certificate.alert.event_id} has too few signers that are not revoked"
+        )
+    if not chain.has_authority(certificate.epoch, keys):
         raise VerificationError(f"epoch {certificate.epoch.number} was appointed by revoked members")
     if certificate.alert.redaction is None or certificate.alert.evidence:
         verify_alert(chain.keys, certificate.alert, certificate.epoch)
@@ -133,7 +141,36 @@ def verify_public_certificate(chain: EpochChain, certificate: Certificate) -> No
         raise VerificationError(f"a redacted emergency certificate has only {voter_count} voters")
 
 
+def _are_signers_revoked(keys: Revocations, certificate: Certificate) -> bool:
+    if certificate.is_order:
+        return keys.is_key_retired(certificate.epoch.number)
+    return is_majority_revoked(keys, certificate.votes, certificate.epoch)
+
+
+def _get_latest_event_time(alert: Alert) -> float:
+    """Return the latest of the times by which a receiver matches `alert` to a warning, or starts one."""
+    solution = alert.solution
+    expiry_time = alert.expiry_time if alert.status == "active" else 0.0
+    return max(
+        expiry_time, solution.origin_time, solution.onset_time, *map(get_event_time, alert.related_event_ids)
+    )
+
+
+def _verify_operator_signature(keys: KeySource, certificate: Certificate, signature: bytes) -> None:
+    alert, number, network_keys = certificate.alert, certificate.epoch.number, keys.key_chain.keys
+    if (certificate.epoch, certificate.ballot, certificate.votes) != (Epoch(number, ()), NULL_BALLOT, ()):
+        raise VerificationError(f"the order for event {alert.event_id} names a committee")
+    if not alert.drill and alert.status != "cancelled":
+        raise VerificationError(f"the order for event {alert.event_id} is no drill or cancellation")
+    if number >= len(network_keys):
+        raise UnknownEpochError(f"the order for event {alert.event_id} follows an unknown key rotation")
+    verify_value(network_keys[number], ORDER_DOMAIN, get_signed_value(alert), signature)
+
+
 def _verify_votes(chain: EpochChain, certificate: Certificate) -> None:
+    if certificate.operator_signature is not None:
+        _verify_operator_signature(chain.keys, certificate, certificate.operator_signature)
+        return
     epoch = certificate.epoch
     if not epoch.emergency and epoch not in chain:
         error_type = VerificationError if chain.is_root_number(epoch.number) else UnknownEpochError

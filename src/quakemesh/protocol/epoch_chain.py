@@ -22,7 +22,7 @@ import msgspec
 
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Epoch, EpochChange
-from quakemesh.protocol.key_directory import KeySource
+from quakemesh.protocol.key_directory import KeySource, Revocations
 from quakemesh.protocol.picks import SafeInteger
 from quakemesh.protocol.votes import NULL_BALLOT, is_majority_revoked, verify_majority
 
@@ -137,22 +137,24 @@ class EpochChain:
 
     def is_retired(self, epoch: Epoch) -> bool:
         """Return whether `epoch` is regular, and neither the current one nor the one before it."""
-        if epoch.emergency or epoch == self.current:
+        if not epoch.is_regular or epoch == self.current:
             return False
         previous_number = self.current.number - 1
         if self.current.number % EPOCHS_PER_ROOT == 0:
             previous_number = self.find_known_number(previous_number)
         return self.is_rival(epoch) or epoch.number < previous_number
 
-    def has_authority(self, epoch: Epoch) -> bool:
+    def has_authority(self, epoch: Epoch, revocations: Revocations | None = None) -> bool:
         """Return False if revoked keys alone can have appointed the known `epoch`, or an ancestor."""
-        if epoch.emergency or (epoch.number >= self.keys.initial_epoch.number and not self.is_rival(epoch)):
+        if not epoch.is_regular or (
+            epoch.number >= self.keys.initial_epoch.number and not self.is_rival(epoch)
+        ):
             return True
         while self._appointed_epochs.get(epoch.number) != epoch:
             if (change := self._changes.get(epoch)) is None:
                 return False
             epoch = self._predecessors[epoch]
-            if is_majority_revoked(self.keys, change.votes, epoch):
+            if is_majority_revoked(revocations or self.keys, change.votes, epoch):
                 return False
         return True
 
@@ -221,7 +223,7 @@ class EpochChain:
         number = change.successor.number
         candidates = self.list_epochs(number - 1)
         is_new = number > self.discarded_number and change.successor not in self._changes
-        if change.successor.emergency or not (is_new and candidates):
+        if not (change.successor.is_regular and is_new and candidates):
             return None
         if change.ballot == NULL_BALLOT:
             raise VerificationError(f"epoch {number} is endorsed but not decided")

@@ -1,6 +1,6 @@
 """The public part of the roster: keys and appointed epochs, without positions or addresses."""
 
-from typing import Protocol, Self
+from typing import NamedTuple, Protocol, Self
 
 import msgspec
 
@@ -10,8 +10,24 @@ from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.keys import Signature
 
 
-class KeySource(Protocol):
+class Revocations(Protocol):
+    def is_revoked(self, node_index: int) -> bool: ...
+
+    def is_key_retired(self, rotation_count: int) -> bool:
+        """Return whether the network's key after `rotation_count` rotations has a successor."""
+
+
+class KeySource(Revocations, Protocol):
     """What signature verification needs. Both `Roster` and `KeyDirectory` provide it."""
+
+    @property
+    def key_chain(self) -> KeyChain: ...
+
+    @property
+    def revocation_times(self) -> dict[int, float]: ...
+
+    @property
+    def rotation_times(self) -> dict[int, float]: ...
 
     @property
     def initial_epoch(self) -> Epoch: ...
@@ -24,7 +40,21 @@ class KeySource(Protocol):
     def get_public_key(self, node_index: int, allow_revoked: bool = False) -> bytes:
         """Raise VerificationError if `node_index` is unknown or revoked."""
 
-    def is_revoked(self, node_index: int) -> bool: ...
+
+class KeysAtTime(NamedTuple):
+    """The revocations of `keys` up to `time`. Those without a recorded time all count."""
+
+    keys: KeySource
+    time: float
+
+    def is_revoked(self, node_index: int) -> bool:
+        return (
+            self.keys.is_revoked(node_index) and self.keys.revocation_times.get(node_index, 0.0) <= self.time
+        )
+
+    def is_key_retired(self, rotation_count: int) -> bool:
+        rotation_time = self.keys.rotation_times.get(rotation_count, 0.0)
+        return self.keys.is_key_retired(rotation_count) and rotation_time <= self.time
 
 
 class KeyDirectory(msgspec.Struct, frozen=True, array_like=True):
@@ -37,6 +67,9 @@ class KeyDirectory(msgspec.Struct, frozen=True, array_like=True):
     revoked_indexes: tuple[int, ...]
     key_chain: KeyChain
     root_epochs: tuple[Epoch, ...] = ()
+    revocation_times: dict[int, float] = {}
+    rotation_times: dict[int, float] = {}
+    """When each retired network key got its successor, by the number of rotations before it."""
 
     @classmethod
     def from_bytes(cls, data: bytes, network_key: bytes) -> Self:
@@ -61,3 +94,6 @@ class KeyDirectory(msgspec.Struct, frozen=True, array_like=True):
 
     def is_revoked(self, node_index: int) -> bool:
         return node_index in self.revoked_indexes
+
+    def is_key_retired(self, rotation_count: int) -> bool:
+        return rotation_count < len(self.key_chain.rotations)

@@ -22,7 +22,6 @@ from quakemesh.protocol.alerts import (
     Votes,
 )
 from quakemesh.protocol.epoch_chain import EpochId
-from quakemesh.protocol.orders import SignedOrder
 from quakemesh.protocol.picks import NodeIndex, Pick, SafeInteger, TimeMs
 from quakemesh.protocol.topology import CELL_SIZE_MAX
 from quakemesh.seismology.types import PhaseHint, Solution
@@ -296,13 +295,9 @@ class SilentTestReply(_Record, frozen=True, tag=31):
     vote: Vote | None
 
 
-class OrderRequest(_Record, frozen=True, tag=18):
-    signed_order: SignedOrder
-
-
 LeaderRequest = Prepare | Lead | Accept | AcceptReconfiguration
 LeaderReply = Promise | ReconfigurationAccepted | Reject | Endorsement
-CommitteeMessage = LeaderRequest | LeaderReply | Proposal | Accepted | OrderRequest
+CommitteeMessage = LeaderRequest | LeaderReply | Proposal | Accepted
 GossipMessage = Announcement | Inventory | EpochUpdate | ArchiveNotice | ArchiveQuery | ArchivePage
 TestMessage = SilentTest | SilentTestReply
 Message = (

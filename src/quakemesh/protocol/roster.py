@@ -118,6 +118,7 @@ class Roster:
         self.renewed_explanations = header.renewed_explanations
         timeline = header.timeline or RosterTimeline(mode_change_times=(0.0,) * header.is_shadow_mode)
         self.timeline, self.publication_time = timeline, timeline.publication_time
+        self.rotation_times = dict(timeline.rotation_times)
         self.lists_quarantined_sites = header.quarantined_site_ids is not None
         """Otherwise a quarantine shows only in the flags of the site's active nodes."""
         self.stations = _view_stations(self._records)
@@ -180,6 +181,9 @@ class Roster:
 
     def is_revoked(self, node_index: int) -> bool:
         return node_index < len(self._records) and bool(self._records["kind"][node_index] == _REVOKED)
+
+    def is_key_retired(self, rotation_count: int) -> bool:
+        return rotation_count < len(self.key_chain.rotations)
 
     def is_quarantined(self, node_index: int) -> bool:
         return node_index < len(self) and bool(self._records["flags"][node_index] & _QUARANTINED_FLAG)
@@ -367,6 +371,7 @@ def _build_key_directory(
     records: NDArray[np.void], ids: NDArray[np.void], header: RosterHeader
 ) -> tuple[object, ...]:
     """Return the fields of the `KeyDirectory`, as the release that wrote `header` signed them."""
+    timeline = header.timeline or RosterTimeline()
     has_node_ids = not (header.format_version or header.is_upgrade_finished)
     directory = KeyDirectory(
         header.version,
@@ -376,6 +381,8 @@ def _build_key_directory(
         tuple(np.flatnonzero(records["kind"] == _REVOKED).tolist()),
         header.key_chain,
         header.root_epochs,
+        dict(timeline.revocation_times),
+        dict(timeline.rotation_times),
     )
     fields = msgspec.structs.astuple(directory)
     return fields if header.format_version else fields[: 7 if header.root_epochs and not has_node_ids else 6]

@@ -34,6 +34,8 @@ class RosterTimeline(msgspec.Struct, frozen=True):
     """The node index of each recovered member, and the one that it had in a roster which a restore lost."""
     detection_changes: tuple[tuple[float, tuple[str, ...], dict[str, Any]], ...] = ()
     """The time, the quarantined or released site IDs and the replaced settings of each recent change."""
+    rotation_times: tuple[tuple[int, float], ...] = ()
+    """See `KeyDirectory.rotation_times`."""
 
 
 class RosterHeader(msgspec.Struct, frozen=True):

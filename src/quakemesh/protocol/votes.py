@@ -9,7 +9,7 @@ from nacl.signing import SigningKey
 
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Alert, Ballot, Epoch, Vote
-from quakemesh.protocol.key_directory import KeySource
+from quakemesh.protocol.key_directory import KeySource, Revocations
 from quakemesh.protocol.keys import sign_value, verify_value
 from quakemesh.protocol.redaction import redact_alert
 
@@ -47,7 +47,7 @@ def verify_majority(
         verify_vote(keys, vote, epoch, ballot, value)
 
 
-def is_majority_revoked(keys: KeySource, votes: Sequence[Vote], epoch: Epoch) -> bool:
+def is_majority_revoked(keys: Revocations, votes: Sequence[Vote], epoch: Epoch) -> bool:
     """One of three voters may be revoked: the signers may not have had that roster version yet."""
     voters = {vote.node_index for vote in votes if not keys.is_revoked(vote.node_index)}
     return len(voters) < min(2, epoch.majority)

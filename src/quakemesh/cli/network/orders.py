@@ -10,8 +10,8 @@ import typer
 
 from quakemesh.administration.explanations import build_explanation, send_explanation
 from quakemesh.administration.network import Network
+from quakemesh.administration.order_submission import Order, UnconfirmedOrderError
 from quakemesh.administration.orders import (
-    UnconfirmedOrderError,
     build_cancellation,
     build_drill,
     can_sound_siren,
@@ -21,7 +21,7 @@ from quakemesh.administration.orders import (
 from quakemesh.cli.network.options import Directory, IsConfirmed
 from quakemesh.errors import InputError
 from quakemesh.protocol.alerts import Alert
-from quakemesh.protocol.orders import ORDER_AGE_S_MAX, Cancellation, Drill
+from quakemesh.protocol.orders import ORDER_AGE_S_MAX
 
 GatewayUrls = Annotated[
     list[str] | None,
@@ -46,16 +46,16 @@ def start_drill(
 ) -> None:
     """Send every node and subscriber an alert that is labelled as a drill."""
     network = Network(directory)
-    roster, solution = network.read_roster(), build_drill(latitude, longitude, depth_km, magnitude).solution
+    roster, drill = network.read_roster(), build_drill(latitude, longitude, depth_km, magnitude)
+    solution = drill.solution
+    assert solution is not None
     validate_epicenter(roster, solution)
     if not can_sound_siren(roster, solution):
         print("At this magnitude and distance, no siren with the default threshold will sound.")
     if not is_confirmed:
         typer.confirm(f"Send a magnitude {magnitude:.1f} drill to every siren and subscriber?", abort=True)
-    alert = _run_order(
-        network, build_drill(latitude, longitude, depth_km, magnitude), gateway_urls, timeout_s
-    )
-    print(f"Drill {alert.event_id} was signed by the committee and received from a gateway.")
+    alert = _run_order(network, drill, gateway_urls, timeout_s)
+    print(f"Drill {alert.event_id} was signed, and delivered by a gateway.")
 
 
 def cancel_event(
@@ -70,7 +70,7 @@ def cancel_event(
     if not is_confirmed:
         typer.confirm(f"Cancel event {event_id}? A cancellation cannot be undone.", abort=True)
     alert = _run_order(network, build_cancellation(event_id), gateway_urls, timeout_s)
-    print(f"The cancellation of {alert.event_id} was signed by the committee and received from a gateway.")
+    print(f"The cancellation of {alert.event_id} was signed, and delivered by a gateway.")
 
 
 def explain_event(
@@ -101,11 +101,15 @@ def _select_gateways(network: Network, gateway_urls: list[str] | None) -> Sequen
     raise InputError("no gateway to send the order to: pass --gateway, or set gateway_urls in network.toml")
 
 
-def _run_order(
-    network: Network, order: Cancellation | Drill, gateway_urls: list[str] | None, timeout_s: float
-) -> Alert:
+def _run_order(network: Network, order: Order, gateway_urls: list[str] | None, timeout_s: float) -> Alert:
     urls = _select_gateways(network, gateway_urls)
     try:
-        return asyncio.run(execute_order(network, order, urls, timeout_s))
+        result = asyncio.run(execute_order(network, order, urls, timeout_s))
     except UnconfirmedOrderError as error:
         sys.exit(f"quakemesh: {error}")
+    if not result.can_warn:
+        print(
+            "The gateways report that the network cannot warn, so sirens may have missed this.",
+            file=sys.stderr,
+        )
+    return result.alert

@@ -1,4 +1,4 @@
-"""Decides which alert versions to issue: new events, updates, merges, cancellations and drills.
+"""Decides which alert versions to issue: new events, updates, merges and cancellations.
 
 The planner knows nothing of the network. Every committee member keeps one, so that it can check the
 leader's alerts and take over; `replay` runs one alone and passes each planned alert straight back.
@@ -18,7 +18,6 @@ from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.certificates import has_quorum
 from quakemesh.protocol.event_ids import build_event_id
 from quakemesh.protocol.messages import EventRecord
-from quakemesh.protocol.orders import ORDER_AGE_S_MAX, Cancellation, Drill
 from quakemesh.protocol.picks import Pick
 from quakemesh.seismology.alarm_rule import forecast_source_area
 from quakemesh.seismology.tracking.events import is_same_quake
@@ -27,7 +26,6 @@ from quakemesh.seismology.tracking.versions import is_significant_change, widens
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution, StationTable
 
 _REFINEMENT_REPORT_COUNT_MAX = 24
-_ORDER_COUNT_MAX = 16
 _MERGE_CHECK_INTERVAL_S = 0.3
 _UPDATE_INTERVAL_S_MIN = 0.4
 _UPDATE_INTERVAL_S_MAX = 2.0
@@ -46,7 +44,6 @@ class EventPlanner:
         self._events = KnownEvents()
         self._reports = ReportTable()
         self._refined_times: LRUCache[str, float] = LRUCache(_REFINED_EVENT_COUNT_MAX)
-        self._orders: list[Cancellation | Drill] = []
         self._created_count = 0
         self._merge_check_time = -math.inf
 
@@ -69,16 +66,9 @@ class EventPlanner:
     def remove_detections(self) -> None:
         self._reports = ReportTable()
 
-    def add_order(self, order: Cancellation | Drill) -> None:
-        if order not in self._orders:
-            self._orders = [*self._orders[1 - _ORDER_COUNT_MAX :], order]
-
-    def list_ordered_ids(self) -> list[str]:
-        return [order.event_id for order in self._orders]
-
     def is_idle(self, now: float) -> bool:
         self._remove_expired(now)
-        return not self._reports and not self._orders
+        return not self._reports
 
     def has_unpublished_quake(self, now: float, is_emergency: bool) -> bool:
         return any(
@@ -109,7 +99,6 @@ class EventPlanner:
         known = self._events.get(alert.event_id)
         if alert.drill or alert.status == "cancelled":
             drafts = [
-                *self._plan_orders(),
                 *self._plan_refutations(),
                 *([known.alert] if known and known.alert.status == "cancelled" else []),
             ]
@@ -144,7 +133,7 @@ class EventPlanner:
         first of them. `busy_event_ids` have a version awaiting votes, and get no other.
         """
         self._remove_expired(now)
-        drafts = [] if is_emergency else [*self._plan_orders(), *self._plan_refutations()]
+        drafts = [] if is_emergency else list(self._plan_refutations())
         if self.may_merge and abs(now - self._merge_check_time) >= _MERGE_CHECK_INTERVAL_S:
             merges = plan_merges(self._events.list_merge_candidates(), is_emergency, now)
             drafts += merges
@@ -168,9 +157,6 @@ class EventPlanner:
 
     def _remove_expired(self, now: float) -> None:
         self._reports.remove_expired(now)
-        self._orders = [
-            order for order in self._orders if now - order.issued_time_ms / 1000 < ORDER_AGE_S_MAX
-        ]
 
     def _group_reports(
         self, now: float, issuer_id: int, records: Sequence[EventRecord]
@@ -233,15 +219,6 @@ class EventPlanner:
     def _plan_refutations(self) -> Iterator[Alert]:
         for alert in self._reports.list_refuted_alerts(self._events):
             yield replace(alert, status="cancelled", solution=replace(alert.solution, is_refuted=True))
-
-    def _plan_orders(self) -> Iterator[Alert]:
-        for order in self._orders:
-            event = self._events.get(find_survivor(self._events, order.event_id))
-            if isinstance(order, Drill):
-                if event is None or not event.is_trusted:
-                    yield Alert(order.event_id, 0, "active", 0, order.solution, (), drill=True)
-            elif event is not None and event.alert.status != "cancelled":
-                yield replace(event.alert, status="cancelled", merged_into=None)
 
 
 def _find_reserved_id(reserved: Iterable[tuple[str, Solution]], solution: Solution) -> str | None:

@@ -26,14 +26,12 @@ from quakemesh.protocol.messages import (
     Endorsement,
     Heartbeat,
     LeaderRequest,
-    OrderRequest,
     Promise,
     Proposal,
     ReconfigurationAccepted,
     Reject,
     Role,
 )
-from quakemesh.protocol.orders import verify_order
 from quakemesh.protocol.shadow_mode import began_in_shadow_mode
 
 _HEARTBEAT_INTERVAL_S = 1.0
@@ -125,10 +123,6 @@ class CommitteeMember(RoleMachine):
             case Proposal():
                 self._handle_proposal(sender, message)
                 return
-            case OrderRequest():
-                verify_order(self._member.roster.current_key, message.signed_order, self._clock.wall)
-                self._planner.add_order(message.signed_order.order)
-                self.handle_events_changed()
             case Endorsement():
                 if reconfiguration := self._endorsements.add_endorsement(message):
                     self._driver.propose_reconfiguration(reconfiguration)
@@ -147,10 +141,7 @@ class CommitteeMember(RoleMachine):
         self._step_timer.start()
 
     def handle_events_changed(self) -> None:
-        entries = [
-            *self._events,
-            *self._events.archive.list_related_entries(self._planner.list_ordered_ids()),
-        ]
+        entries = list(self._events)
         self._planner.set_events(build_known_event(entry, self._member.chain.current) for entry in entries)
         # A merge must not be the first version of an ID that any member delivers.
         self._planner.may_merge = not any(entry.is_delivery_pending for entry in entries)

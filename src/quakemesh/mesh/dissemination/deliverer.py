@@ -75,7 +75,7 @@ class Deliverer:
         entry.is_trusted = True
         entry.is_first_delivery = not self.has_delivered(alert.event_id)
         is_signer = self._member.node_index in entry.certificate.epoch.members
-        if is_signer:
+        if is_signer or (entry.certificate.is_order and Role.COMMITTEE in self._member.active_roles):
             entry.requested_roles.add(Role.COMMITTEE)
         if entry.awaits_catch_up:
             entry.is_delivery_pending = True
@@ -104,7 +104,9 @@ class Deliverer:
                 self._phase.record_warning(alert)
         entry.warning_id = self._delivery_filter.get_warning_id(alert.event_id)
         # The cited nodes keep a copy too, so that the alert outlives the loss of its whole committee.
-        if self._member.node_index in (
+        # An order has no signer in the mesh, and may follow the loss of the committee.
+        is_relayed_order = entry.certificate.is_order and self._member.has_upper_role
+        if is_relayed_order or self._member.node_index in (
             *entry.certificate.epoch.members,
             *(pick.node_index for pick in alert.evidence),
         ):

@@ -1,7 +1,7 @@
 """The certificates for which the event table has no room, kept so that late duplicates can be merged."""
 
 import heapq
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -48,16 +48,6 @@ class EventArchive:
 
     def list_records(self, event_id: str) -> list[ArchiveRecord]:
         return [records[event_id] for records in self._records.values() if event_id in records]
-
-    def list_related_entries(self, event_ids: Iterable[str]) -> list[TableEntry]:
-        """Return the entries of `event_ids`, and of the events that those link."""
-        pending_ids, entries = list(dict.fromkeys(event_ids)), []
-        for event_id in pending_ids:
-            for record in self.list_records(event_id):
-                entries.append(entry := record.decode_entry())
-                if entry.is_trusted:
-                    pending_ids += sorted(entry.alert.related_event_ids.difference(pending_ids))
-        return entries
 
     def is_missing(self, item: InventoryEntry) -> bool:
         return not any(

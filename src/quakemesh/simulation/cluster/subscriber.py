@@ -5,13 +5,9 @@ import contextlib
 import math
 import time
 
-import msgspec
-
-from quakemesh.gateway.api import ORDERS_PATH
+from quakemesh.administration.order_submission import Order, OrderSubmission, UnconfirmedOrderError
 from quakemesh.gateway.client import subscribe
-from quakemesh.http.client import send_request
 from quakemesh.mesh.effects import Delivery
-from quakemesh.protocol.orders import Cancellation, sign_order
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.instrumentation import AlarmRecorder, record_receipt
@@ -56,10 +52,11 @@ class Subscriber:
         await asyncio.sleep(await self._host.state.wait_for_start_time() + at_s - time.time())
         event_id = await self._first_event_id
         self._host.pipe.write_record(records.CancelOrdered(self._member, time.time(), event_id))
-        order = Cancellation(event_id, round(time.time() * 1000))
-        body = msgspec.msgpack.encode(sign_order(self._host.plan.derive_key("network"), order))
+        plan = self._host.plan
+        submission = OrderSubmission(
+            plan.derive_key("network"), plan.roster, Order(event_id), self._urls, None
+        )
         while not self._has_seen_cancellation:
-            for url in self._urls:
-                with contextlib.suppress(OSError):
-                    await asyncio.to_thread(send_request, url + ORDERS_PATH, body)
+            with contextlib.suppress(UnconfirmedOrderError):
+                await submission.execute(_RESEND_INTERVAL_S)
             await asyncio.sleep(_RESEND_INTERVAL_S)

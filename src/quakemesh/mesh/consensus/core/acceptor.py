@@ -28,7 +28,7 @@ class Acceptor:
         self.epoch, self._accepted_ballot, self._reconfiguration = epoch, NULL_BALLOT, None
 
     def can_vote(self, request: VoteRequest) -> bool:
-        """Drills, cancellations, merges and emergency alerts rely on nothing that a restart forgets."""
+        """Cancellations, merges and emergency alerts rely on nothing that a restart forgets."""
         return self.is_voter or (isinstance(request, Accept) and not is_binding(request))
 
     def build_promise(self, ballot: Ballot) -> Promise:
