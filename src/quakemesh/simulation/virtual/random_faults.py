@@ -30,6 +30,8 @@ CELL_LINK_FAILURE_SEED_MIN = 2_000_000_000
 """From this seed on, those are links between nodes and their aggregators."""
 HARSH_SEED_MIN = 3_000_000_000
 """From this seed on, there are three or four faults, more wrong clocks and earlier aftershocks instead."""
+RECONNECTION_SEED_MIN = 4_000_000_000
+"""From this seed on, no quorum is connected as the P wave arrives, and there is at most one further fault."""
 
 # Layout, node count, district size limit, and how often that network is drawn.
 _NETWORKS: list[tuple[Literal["citywide", "district"], int, int, int]] = [
@@ -101,6 +103,18 @@ def _add_partition(trial: Trial, order: Literal["random", "nearest", "west"]) ->
     )
 
 
+def _add_reconnection(trial: Trial) -> None:
+    rng, start_s = trial.rng, max(_FIRST_FAULT_S, trial.first_p_s - trial.rng.choice([0.1, 3.0, 60.0]))
+    interval: dict[str, Any] = {"at_s": start_s, "duration_s": trial.first_p_s + rng.uniform(2, 24) - start_s}
+    faults: dict[str, FaultSpec] = {
+        "return from offline": OfflineFault(**interval),
+        "return from fragments": PartitionFault(group_size=3, **interval),
+        "return from a pause": PauseFault(**interval),
+    }
+    trial.names.append(name := rng.choice(list(faults)))
+    trial.faults.append(faults[name])
+
+
 def _add_clock_step(trial: Trial) -> None:
     rng = trial.rng
     offset_s = rng.choice([-86400.0, -31.0, -2.0, 2.0, 29.0, 3600.0])
@@ -141,13 +155,17 @@ def build_random_cluster(seed: int, hardware: Hardware | None = None) -> tuple[V
     rng = random.Random(f"faults {seed}")
     weights = [network[3] for network in _NETWORKS]
     layout, node_count, district_size_max, _ = rng.choices(_NETWORKS, weights)[0]
-    trial = Trial(rng, node_count, first_p_s=rng.choice([12.0, 20.0, 80.0]), is_harsh=seed >= HARSH_SEED_MIN)
+    has_reconnection = seed >= RECONNECTION_SEED_MIN
+    is_harsh = seed >= HARSH_SEED_MIN and not has_reconnection
+    trial = Trial(rng, node_count, first_p_s=rng.choice([12.0, 20.0, 80.0]), is_harsh=is_harsh)
     trial.quakes.append(QuakeSpec(trial.first_p_s))
     has_link_failure = LINK_FAILURE_SEED_MIN <= seed < HARSH_SEED_MIN
-    kind_count = rng.randint(1, 2) + 2 * trial.is_harsh - has_link_failure
+    kind_count = rng.randint(1, 2) + 2 * trial.is_harsh - has_link_failure - has_reconnection
     trial.names = rng.sample(list(_FAULT_KINDS), kind_count, counts=[4, 4, 3, 3, 3, 2, 2, 1])
     for name in trial.names:
         _FAULT_KINDS[name](trial)
+    if has_reconnection:
+        _add_reconnection(trial)
     duration_s = trial.first_p_s + 55.0
     links = LinkSpec(loss=rng.choice([0.01, 0.01, 0.05]))
     scenario = Scenario(

@@ -56,7 +56,15 @@ def _draw_two_towns(rng: random.Random) -> _Sequence:
 
 
 def _draw_slow_rupture(rng: random.Random) -> _Sequence:
-    return _Sequence([_draw_quake(rng, 0, (7.3, 8.2), (50, 200))], tail_s=100)
+    """Return one finite rupture, or a distant shock and then growing subevents that approach the city."""
+    if rng.random() < 0.5:
+        return _Sequence([_draw_quake(rng, 0, (7.5, 8.3), (30, 120))], tail_s=100)
+    pause_s, magnitude_max = rng.uniform(10, 35), rng.uniform(6.3, 6.9)
+    quakes = [_draw_quake(rng, 0, (5.8, 6.3), (0, 10), 250)]
+    for index in range(8):
+        magnitude = min(magnitude_max, 5.5 + 0.3 * index)
+        quakes.append(_draw_quake(rng, pause_s + 4 * index, (magnitude, magnitude), (0, 3), 178 - 24 * index))
+    return _Sequence(quakes)
 
 
 def _draw_damage(rng: random.Random) -> _Sequence:
