@@ -17,6 +17,7 @@ from quakemesh.gateway.api import Coverage
 from quakemesh.gateway.client import subscribe
 from quakemesh.gateway.config import GatewayConfig, UpstreamConfig
 from quakemesh.gateway.feed import StatusUpdate
+from quakemesh.gateway.outputs.group import StoredOutputs
 from quakemesh.gateway.server import serve_source
 from quakemesh.gateway.sources import Source, build_keys_update
 from quakemesh.gateway.subscription import read_events
@@ -132,14 +133,24 @@ class Gateway(Source, Observer):
         await cancel_task(self._task)
 
     async def wait_for_storage(self, text, sent_count):
-        """Wait until `history_file` contains `text`, and its sent log has at least `sent_count` keys."""
-        sent_file = Path(f"{self.history_file}.sent")
+        """Wait until `history_file` contains `text`, and the outputs have stored `sent_count` messages."""
+
+        def count_sent_messages():
+            path = Path(f"{self.history_file}.outputs")
+            content = (
+                msgspec.msgpack.decode(path.read_bytes(), type=StoredOutputs)
+                if path.exists()
+                else StoredOutputs()
+            )
+            states = [state for states in content.applied.values() for state in states]
+            return len(content.sent_keys) + sum(
+                len(state.reports) + bool(state.alarm) + any(state.explanation) for state in states
+            )
+
         await wait_until(
             lambda: self.history_file.exists() and text.encode() in self.history_file.read_bytes()
         )
-        await wait_until(
-            lambda: sent_file.exists() and len(msgspec.msgpack.decode(sent_file.read_bytes())) >= sent_count
-        )
+        await wait_until(lambda: count_sent_messages() >= sent_count)
 
     def on_ready(self):
         self._ready.set_result(None)

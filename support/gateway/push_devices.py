@@ -14,7 +14,10 @@ from jwt.utils import base64url_decode, base64url_encode
 from yarl import URL
 
 from quakemesh.gateway.config import PushConfig
+from quakemesh.gateway.push.notifications import build_alert_notification
 from quakemesh.gateway.push.subscriptions import SubscriptionStore
+from quakemesh.warning.policy import Action
+from quakemesh.warning.state import AlertVersion, WarningState
 from support.catalog.network import Network as CatalogNetwork
 from support.gateway.network import LATITUDE, LONGITUDE
 
@@ -53,6 +56,11 @@ def verify_token(authorization, origin):
     token, public_key = authorization.removeprefix("vapid t=").split(", k=")
     key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), base64url_decode(public_key))
     return jwt.decode(token, jwt.Key.load(key, "ES256"), ["ES256"], audience=origin)
+
+
+def build_push_notification(delivery, kind):
+    state = WarningState(delivery.warning_id, (version := AlertVersion(delivery.certificate),))
+    return build_alert_notification(Action(kind, state, version, state.warning_id), (38, -122), deadline=0.0)
 
 
 async def read_subscriptions(config, shard_index=0, shard_count=1):

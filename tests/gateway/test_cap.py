@@ -109,7 +109,7 @@ async def test_late_healing_is_one_update_on_either_side(network, start_gateway,
         "b": network.issue_alert("b", magnitude=6.5, **fields),
         "link": network.issue_alert("a", magnitude=6.5, linked_event_ids=("b",), **fields),
         "merge": network.issue_alert("b", magnitude=6.5, status="merged", merged_into="a", **fields),
-        "last": network.issue_alert("last", age_s=60),
+        "last": network.issue_alert("last", age_s=300),
     }
     for name in [*names, "last"]:
         gateway.publish(versions[name])

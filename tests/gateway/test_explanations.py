@@ -121,6 +121,8 @@ async def test_mqtt_has_a_topic_for_explanations(network, start_gateway, start_p
     async with aiomqtt.Client("127.0.0.1", port) as client:
         for name in ("alarm", "alerts", "explanation"):
             await client.subscribe(f"quakemesh/{name}")
+        gateway.publish(network.issue_alert(magnitude=1.0))
+        await asyncio.wait_for(anext(client.messages), TIMEOUT_S)
         gateway.publish(network.explain_alert(en="Thunder."))
         message = await asyncio.wait_for(anext(client.messages), TIMEOUT_S)
     assert str(message.topic) == "quakemesh/explanation"

@@ -78,12 +78,12 @@ async def test_new_chained_gateway_serves_a_cancellation_of_hours_ago_only_on_re
 async def test_past_version_never_sounds_but_its_cancellation_is_sent(network, start_gateway, start_receiver):
     ntfy = await start_receiver()
     gateway = await start_gateway(ntfy=(NtfyConfig(ntfy.url, LATITUDE, LONGITUDE),))
-    gateway.publish(PastDelivery(network.issue_alert().certificate, "first"))
+    gateway.publish(PastDelivery(network.issue_alert().certificate, "a"))
     async with open_stream(gateway.url) as read_alert:
         assert (await read_alert())[0] == "expired"
     gateway.publish(PastDelivery(network.issue_alert(status="cancelled").certificate, "a"))
     (request,) = await ntfy.wait_for_requests(1)
-    assert (request.headers["Title"], request.headers["Sequence-ID"]) == ("Warning cancelled", "first")
+    assert (request.headers["Title"], request.headers["Sequence-ID"]) == ("Warning cancelled", "a")
 
 
 @pytest.mark.parametrize("is_shadow_mode", [False, True])
@@ -245,7 +245,8 @@ async def test_stop_writes_the_changes_that_followed_a_slow_write(
         replace_file(*arguments, **options)
 
     gateway = await start_gateway(history_file=tmp_path / "history")
-    await wait_until(Path(f"{gateway.history_file}.sent").exists)
+    gateway.publish(network.issue_alert("stored"))
+    await gateway.wait_for_storage("stored", sent_count=0)
     monkeypatch.setattr("quakemesh.gateway.history_file.replace_file", replace_slowly)
     monkeypatch.setattr("quakemesh.gateway.history_file._FINAL_WRITE_TIMEOUT_S", TIMEOUT_S)
     for event_id in ("first", "second"):
@@ -297,12 +298,15 @@ async def test_chained_gateway_does_not_repeat_a_renewed_explanation(
 ):
     receiver = await start_receiver()
     await start_chained_gateway(gateway, webhook=(WebhookConfig(receiver.url, WEBHOOK_SECRET),))
+    for event_id, age_s in (("a", 0), ("b", 300)):
+        gateway.publish(network.issue_alert(event_id, origin_time=time.time() - age_s))
+    await receiver.wait_for_requests(2)
     gateway.publish(network.explain_alert(age_s=1, en="Thunder."))
-    await receiver.wait_for_requests(1)
+    await receiver.wait_for_requests(3)
     renewed = network.explain_alert(en="Thunder.")
     gateway.publish(RenewedExplanation(renewed.explanation, renewed.signature))
     gateway.publish(network.explain_alert("b", en="A blast."))
-    assert b"A blast." in (await receiver.wait_for_requests(2))[1].body
+    assert b"A blast." in (await receiver.wait_for_requests(4))[3].body
 
 
 async def test_unexpired_versions_are_restored(network, tmp_path):
@@ -392,19 +396,6 @@ def test_second_id_joins_its_warning_although_the_source_has_not_seen_every_vers
         assert admit_version("a", "a") == admit_version("b", "a")
     assert admit_version("drill", "drill", drill=True) == "drill"
     assert admit_version("next", "next", origin_time=origin_time + 4, separation_ms=4000) == "next"
-
-
-async def test_history_files_with_one_stem_have_separate_sent_logs(tmp_path):
-    async def store_key(name):
-        history_file = HistoryFile(tmp_path / name, FeedState(), lambda _update: None)
-        task = asyncio.create_task(history_file.run())
-        history_file.sent_log.add_key(name.encode())
-        await wait_until(lambda: not history_file.sent_log.has_changed.is_set())
-        await cancel_task(task)
-        return list(history_file.sent_log.keys)
-
-    await store_key("history.a")
-    assert await store_key("history.b") == [b"history.b"]
 
 
 async def test_well_located_quake_sounds_after_a_restored_rough_one(network, gateway):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import os
+import re
 import signal
 import sqlite3
 import time
@@ -11,6 +12,7 @@ from collections import Counter
 
 import aiohttp
 import aiomqtt
+import msgspec
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
@@ -19,10 +21,12 @@ from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.reasoncodes import ReasonCode
 
 from quakemesh.gateway.config import MqttConfig, NtfyConfig
-from quakemesh.gateway.history import PastDelivery, RestoredDelivery, RestoredExplanation
-from quakemesh.gateway.outputs import mqtt, ntfy, standby
-from quakemesh.gateway.outputs.ntfy_server import RequestBudget
+from quakemesh.gateway.history import PastDelivery, RestoredDelivery
+from quakemesh.gateway.outputs import claims, mqtt, ntfy, ntfy_server
+from quakemesh.gateway.outputs.ntfy_server import NtfyServer, encode_claim
+from quakemesh.warning import policy
 from support.gateway.network import LATITUDE, LONGITUDE
+from support.gateway.separate_quakes import SeparateQuakes
 from support.gateway.tcp_proxy import open_tcp_proxy
 from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, wait_until
@@ -91,6 +95,11 @@ class Mosquitto:
             return [(await anext(client.messages)).payload for _ in range(len(client.messages))]
 
 
+@pytest.fixture
+def network():
+    return SeparateQuakes()
+
+
 @pytest.fixture(params=[Ntfy, Mosquitto])
 async def server(request, start_program, tmp_path, exit_stack):
     arguments = (start_program, tmp_path)
@@ -101,23 +110,42 @@ async def server(request, start_program, tmp_path, exit_stack):
 
 @pytest.fixture
 def start_gateways(start_gateway, monkeypatch):
-    """Return a function that starts a gateway for each configuration. The last is the primary."""
-    standbys, initialize = [], standby.Standby.__init__
-    monkeypatch.setattr(standby.Standby, "__init__", lambda self: initialize(self) or standbys.append(self))
-    monkeypatch.setattr(standby, "DELAY_RANGE_S", (3.0, 3.0))
+    """Return a function that starts and connects a gateway for each configuration."""
+
+    async def subscribe_topics(client, topics, subscribe_topics=mqtt.MqttClient.subscribe_topics):
+        refused_topics = await subscribe_topics(client, topics)
+        connections.append(client)
+        return refused_topics
+
+    def report_status(server, label, report_status, initialize=NtfyServer.__init__):
+        initialize(server, label, lambda status: (connections.append(server), report_status(status)))
+
+    connections = []
+    monkeypatch.setattr(mqtt.MqttClient, "subscribe_topics", subscribe_topics)
+    monkeypatch.setattr(NtfyServer, "__init__", report_status)
+    monkeypatch.setattr(claims, "TAKEOVER_DELAY_S", 3.0)  # A loaded machine does not exceed it.
 
     async def start(*configs):
         gateways = []
         for config in configs:
+            connections.clear()
             gateways.append(await start_gateway(**config))
-            await wait_until(lambda: all(item.has_history.is_set() for item in standbys))
-            await asyncio.sleep(0.5)
-            await wait_until(
-                lambda: sum(item.is_primary for item in standbys) * len(gateways) == len(standbys)
-            )
+            await wait_until(lambda: connections)
         return gateways
 
     return start
+
+
+async def publish_claim(server, delivery):
+    """Act as a gateway that dies after its claim."""
+    alert = delivery.certificate.alert
+    claim = claims.Claim(1, "sound", alert.event_id, alert.issued_time)
+    if isinstance(server, Ntfy):
+        url = f"http://127.0.0.1:{server.port}/area/{encode_claim(claim)}/clear"
+        async with aiohttp.request("PUT", url, raise_for_status=True):
+            return
+    async with aiomqtt.Client("127.0.0.1", server.port, identifier="claimant") as client:
+        await client.publish("quakemesh/gateway", msgspec.json.encode(claim), 1)
 
 
 async def wait_for_ids(server, count, **query):
@@ -128,9 +156,9 @@ async def wait_for_ids(server, count, **query):
     return await server.list_ids(**query)
 
 
-async def list_alarms_before_drills(network, server, gateways):
+async def list_alarms_before_drills(network, server, gateways, prefix="drill"):
     """A gateway sends alarms in order, so it has dealt with the earlier ones once its own drill appears."""
-    drill_ids = {f"drill{index}": gateway for index, gateway in enumerate(gateways)}
+    drill_ids = {f"{prefix}{index}": gateway for index, gateway in enumerate(gateways)}
     for event_id, gateway in drill_ids.items():
         gateway.publish(network.issue_alert(event_id, drill=True))
 
@@ -138,7 +166,55 @@ async def list_alarms_before_drills(network, server, gateways):
         return drill_ids.keys() <= set(await server.list_ids())
 
     await wait_until(has_drills)
-    return [event_id for event_id in await server.list_ids() if event_id not in drill_ids]
+    return [event_id for event_id in await server.list_ids() if not re.fullmatch(r"drill\d+", event_id)]
+
+
+async def test_three_gateways_send_each_simultaneous_alarm_once(network, server, start_gateways):
+    gateways = await start_gateways(*3 * [server.build_config()])
+    event_ids = [f"drill{index}x" for index in range(3)]
+    for count, event_id in enumerate(event_ids, start=1):
+        delivery = network.issue_alert(event_id, drill=True, age_s=-TIMEOUT_S)
+        for gateway in gateways:
+            gateway.publish(delivery)
+        await wait_for_ids(server, count)
+    assert await list_alarms_before_drills(network, server, gateways) == event_ids
+
+
+async def test_alarm_is_sent_if_the_first_gateway_to_claim_it_dies(network, server, start_gateways):
+    gateways = await start_gateways(server.build_config(), server.build_config())
+    await publish_claim(server, delivery := network.issue_alert())
+    start_time = time.monotonic()
+    for gateway in gateways:
+        gateway.publish(delivery)
+    await wait_for_ids(server, 1)
+    assert time.monotonic() - start_time >= claims.TAKEOVER_DELAY_S
+    assert await list_alarms_before_drills(network, server, gateways) == ["a"]
+
+
+async def test_gateway_that_died_earlier_delays_no_alarm(network, server, start_gateways, monkeypatch):
+    monkeypatch.setattr(claims, "TAKEOVER_DELAY_S", 2 * TIMEOUT_S)
+    survivor, other = await start_gateways(server.build_config(), server.build_config())
+    other.publish(network.issue_alert("earlier", drill=True))
+    await wait_for_ids(server, 1)
+    await other.stop()
+    survivor.publish(network.issue_alert())
+    assert await wait_for_ids(server, 2) == ["earlier", "a"]
+
+
+async def test_stronger_shaking_under_the_same_id_sounds_again_once(
+    network, server, start_gateways, monkeypatch
+):
+    for module in (claims, policy):
+        monkeypatch.setattr(module, "ALARM_DURATION_S", 3.0)
+    gateways = await start_gateways(server.build_config(), server.build_config())
+    origin_time = time.time()
+    for count, magnitude in enumerate((3.8, 7.0), start=1):
+        delivery = network.issue_alert(magnitude=magnitude, origin_time=origin_time)
+        for gateway in gateways:
+            gateway.publish(delivery)
+        await wait_for_ids(server, count)
+        assert await list_alarms_before_drills(network, server, gateways, f"drill{count}") == count * ["a"]
+        await asyncio.sleep(5 * (count == 1))
 
 
 async def test_alarm_during_a_restart_of_the_server_is_sent_once(network, server, start_gateways):
@@ -227,7 +303,6 @@ async def test_refused_subscription_is_retried(network, server, start_gateway, m
         return await aiomqtt.Client.subscribe(client, topics)
 
     monkeypatch.setattr(mqtt.MqttClient, "subscribe", subscribe)
-    monkeypatch.setattr(standby, "DELAY_RANGE_S", (3.0, 3.0))
     clients, gateways = [], []
     for count in (2, 4):
         gateways.append(await start_gateway(**server.build_config()))
@@ -249,7 +324,6 @@ async def test_tags_in_the_url_do_not_filter_what_a_gateway_reads(network, serve
     assert await list_alarms_before_drills(network, server, gateways) == ["a"]
 
 
-@pytest.mark.xfail(reason="no record of the alarm remains", strict=True, raises=AssertionError)
 async def test_gateway_that_missed_an_alarm_cancels_it_although_the_broker_has_no_record(
     network, start_program, start_gateway, tmp_path, exit_stack
 ):
@@ -309,6 +383,7 @@ async def unsent_explanations_file(network, start_gateway, tmp_path):
     """A history file with explanations of the events "a" and "b", which no output has sent."""
     gateway = await start_gateway(history_file=tmp_path / "history")
     for event_id in "ab":
+        gateway.publish(network.issue_alert(event_id, magnitude=2.0))
         gateway.publish(network.explain_alert(event_id, en=f"Thunder {event_id}."))
     await gateway.wait_for_storage("Thunder b.", sent_count=0)
     await gateway.stop()
@@ -324,18 +399,12 @@ async def test_restored_explanation_is_sent_unless_the_broker_has_had_its_correc
 
     async with asyncio.timeout(TIMEOUT_S), aiomqtt.Client("127.0.0.1", server.port) as client:
         await client.subscribe("quakemesh/explanation")
-        (await start_gateway(**server.build_config())).publish(network.explain_alert(en="A blast."))
+        (other := await start_gateway(**server.build_config())).publish(network.issue_alert(magnitude=2.0))
+        other.publish(network.explain_alert(en="A blast."))
         assert await receive_text() == "A blast."
         await wait_until(lambda: server.read_payloads("quakemesh/sent/a/#"))
         await start_gateway(history_file=unsent_explanations_file, **server.build_config())
         assert await receive_text() == "Thunder b."
-
-
-SENT_LOG_IS_LOST = pytest.mark.xfail(
-    reason="with both the sent log and ntfy's cache lost, no record remains",
-    strict=True,
-    raises=AssertionError,
-)
 
 
 @pytest.mark.parametrize("server", [Ntfy], indirect=True)
@@ -370,7 +439,9 @@ class TestNtfy:
         gateways[0].publish(network.issue_alert("drill", drill=True))
         assert Counter(await wait_for_ids(server, 80, topics=topics)) == {"a": 40, "drill": 40}
 
-    async def test_standby_with_a_silently_dead_stream_repeats_nothing(self, network, server, start_gateways):
+    async def test_gateway_with_a_silently_dead_connection_repeats_nothing(
+        self, network, server, start_gateways
+    ):
         async with open_tcp_proxy(server.port) as proxy:
             gateways = await start_gateways(server.build_config(port=proxy.port), server.build_config())
             proxy.silence_connections()
@@ -379,19 +450,13 @@ class TestNtfy:
                 gateway.publish(delivery)
             assert await list_alarms_before_drills(network, server, gateways) == ["a"]
 
-    @pytest.mark.xfail(
-        reason="ntfy can neither expire nor delete one cached message", strict=True, raises=AssertionError
-    )
-    async def test_phone_that_reconnects_gets_no_expired_alarm(self, network, server, start_gateways):
-        (gateway,) = await start_gateways(server.build_config())
-        gateway.publish(network.issue_alert())
-        await wait_for_ids(server, 1)
-        gateway.clock_offset_s = 60
-        await asyncio.sleep(2)
-        assert await server.list_ids() == []
+    async def test_long_cache_duration_is_logged(self, server, start_gateways, caplog):
+        await start_gateways(server.build_config())
+        assert "can sound an expired alarm for 720 minutes" in caplog.text
 
     async def test_later_explanation_replaces_the_earlier_one(self, network, server, start_gateways):
         (gateway,) = await start_gateways(server.build_config())
+        gateway.publish(network.issue_alert(magnitude=2.0))
         for count, text in enumerate(("Thunder.", "A blast.", "Thunder."), start=1):
             await asyncio.sleep(0.2)
             gateway.publish(network.explain_alert(age_s=-10 * count, en=text))
@@ -402,8 +467,6 @@ class TestNtfy:
     ):
         restored = RestoredDelivery(network.issue_alert(status="cancelled").certificate, "a")
         (gateway,) = await start_gateways(server.build_config())
-        explanation = network.explain_alert(en="Since corrected.")
-        gateway.publish(RestoredExplanation(explanation.explanation, explanation.signature))
         await asyncio.sleep(0.2)
         gateway.publish(restored)
         gateway.publish(PastDelivery(network.issue_alert("new", status="cancelled").certificate, "new"))
@@ -418,7 +481,7 @@ class TestNtfy:
         await asyncio.sleep(2)
         assert len(await server.list_ids(priority=2, topics=topics)) == 12
 
-    @pytest.mark.parametrize("has_disk", [True, pytest.param(False, marks=SENT_LOG_IS_LOST)])
+    @pytest.mark.parametrize("has_disk", [True, False])
     async def test_restart_repeats_no_cancellation_that_the_cache_has_lost(
         self, network, server, start_gateways, tmp_path, has_disk
     ):
@@ -441,27 +504,29 @@ class TestNtfy:
         gateway.publish(PastDelivery(cancellation.certificate, "a"))
         gateway.publish(network.issue_alert("new", status="cancelled"))
         assert await wait_for_ids(server, 1, priority=3) == ["new"]
-        assert await server.list_ids(priority=2) == []
+        # With no record anywhere it is repeated, but silently.
+        assert await wait_for_ids(server, not has_disk, priority=2) == ([] if has_disk else ["a"])
 
-    async def test_server_that_stalls_after_the_probe_publishes_no_expired_alarm(
+    async def test_server_that_stalls_after_the_claim_publishes_no_expired_alarm(
         self, network, server, start_gateways, monkeypatch
     ):
-        async def stall_server(output):
-            await probe_server(output)
+        async def stall_server(*arguments):
+            events = await claim_message(*arguments)
             server.process.send_signal(signal.SIGSTOP)
             os.waitpid(server.process.pid, os.WUNTRACED)
-            monkeypatch.setattr(ntfy.NtfyOutput, "_probe_server", probe_server)
+            monkeypatch.setattr(NtfyServer, "claim_message", claim_message)
+            return events
 
-        probe_server = ntfy.NtfyOutput._probe_server
+        claim_message = NtfyServer.claim_message
         (gateway,) = await start_gateways(server.build_config())
-        monkeypatch.setattr(ntfy.NtfyOutput, "_probe_server", stall_server)
+        monkeypatch.setattr(NtfyServer, "claim_message", stall_server)
         gateway.publish(network.issue_alert(age_s=29))
         await asyncio.sleep(2)
         server.process.send_signal(signal.SIGCONT)
         assert await list_alarms_before_drills(network, server, [gateway]) == []
 
     async def test_wrong_clock_of_a_proxy_loses_no_alarm(self, network, server, start_gateways, monkeypatch):
-        monkeypatch.setattr(ntfy, "_parse_date", lambda _text: time.time() - 3600)
+        monkeypatch.setattr(ntfy_server, "mktime_tz", lambda _fields: time.time() - 3600)
         (gateway,) = await start_gateways(server.build_config())
         gateway.publish(network.issue_alert())
         assert await list_alarms_before_drills(network, server, [gateway]) == ["a"]
@@ -475,16 +540,17 @@ class TestNtfy:
         assert await wait_for_ids(server, 1, priority=2) == ["a"]
 
     async def test_restored_explanation_is_sent_unless_the_topic_has_a_later_text(
-        self, server, start_gateways, unsent_explanations_file
+        self, network, server, start_gateways, unsent_explanations_file
     ):
-        config, headers = server.build_config(), {"Priority": "2", "Sequence-ID": "explanation-a"}
-        async with aiohttp.request("POST", config["ntfy"][0].url, headers=headers, data="A blast."):
-            await start_gateways(config | {"history_file": unsent_explanations_file})
+        (other,) = await start_gateways(config := server.build_config())
+        other.publish(network.issue_alert(magnitude=2.0))
+        other.publish(network.explain_alert(en="A blast."))
+        await wait_for_ids(server, 1, priority=2)
+        await start_gateways(config | {"history_file": unsent_explanations_file})
         assert await wait_for_ids(server, 2, priority=2) == ["explanation-a", "explanation-b"]
 
     async def test_alarm_of_a_gateway_that_died_is_replaced(self, server, start_gateways, monkeypatch):
         monkeypatch.setattr(ntfy, "REPLACEMENT_DELAY_S", 0)
-        monkeypatch.setattr(ntfy, "_REPLACEMENT_TAKEOVER_DELAY_S", 0)
         config, headers = server.build_config(), {"Priority": "5", "Sequence-ID": "a", "Title": "Earthquake"}
         async with aiohttp.request("POST", config["ntfy"][0].url, headers=headers):
             await start_gateways(config)
@@ -503,89 +569,68 @@ async def test_default_limit_of_ntfy_lasts_for_four_quakes_on_10_topics_just_aft
     assert "status 429" not in caplog.text
 
 
-EXCEEDS_BURST = pytest.mark.xfail(
-    reason="ntfy accepts a burst of only 60 requests by default", strict=True, raises=AssertionError
-)
-
-
-@pytest.mark.parametrize("topic_count", [56, pytest.param(80, marks=EXCEEDS_BURST)])
-async def test_default_limit_of_ntfy_lasts_for_a_quake_just_after_a_start(
-    network, start_program, start_gateway, tmp_path, caplog, monkeypatch, topic_count
+async def test_default_limit_of_ntfy_lasts_for_a_quake_on_56_topics_just_after_a_start(
+    network, start_program, start_gateways, tmp_path, caplog
 ):
     """The alert has 3 s left, which is less than the server takes to allow one more request."""
 
     async def has_ended():
-        return "dropped an expired" in caplog.text or len(await server.list_ids(topics=topics)) == topic_count
+        return "dropped an expired" in caplog.text or len(await server.list_ids(topics=topics)) == 56
 
     await (server := Ntfy(start_program, tmp_path)).start(exempts_gateways=False)
-    topics = [f"area{index}" for index in range(topic_count)]
-    outputs = ntfy.create_ntfy_outputs((config := server.build_config(topics))["ntfy"])
-    monkeypatch.setattr("quakemesh.gateway.outputs.group.create_ntfy_outputs", lambda _configs: outputs)
-    gateway = await start_gateway(**config)
-    await wait_until(lambda: all(item._standby.has_history.is_set() for item in outputs))
-    await asyncio.sleep(0.5)
-    # The start has ended once it has spent every request that it may on announcements.
-    await wait_until(
-        lambda: all(item._standby.is_primary or not item._server.budget.has_surplus for item in outputs)
-    )
+    topics = [f"area{index}" for index in range(56)]
+    (gateway,) = await start_gateways(server.build_config(topics))
+    await asyncio.sleep(1)
     gateway.publish(network.issue_alert(age_s=27))
     await wait_until(has_ended)
-    assert len(await server.list_ids(topics=topics)) == topic_count
+    assert len(await server.list_ids(topics=topics)) == 56
     assert "status 429" not in caplog.text
 
 
-@pytest.mark.usefixtures("start_gateways")
-async def test_two_gateways_sound_once_on_topics_where_neither_is_announced(
-    network, start_program, start_gateway, tmp_path, monkeypatch
+@pytest.mark.parametrize(("topic_count", "is_exempt"), [(9, False), (10, False), (10, True)])
+async def test_more_than_nine_topics_without_an_exemption_are_reported(
+    start_program, start_gateways, tmp_path, topic_count, is_exempt
+):
+    await (server := Ntfy(start_program, tmp_path)).start(exempts_gateways=is_exempt)
+    (gateway,) = await start_gateways(server.build_config([f"area{index}" for index in range(topic_count)]))
+    async with aiohttp.request("GET", f"{gateway.url}/health") as response:
+        problem = (await response.json())["output_problems"].get("server of ntfy 1", "")
+    assert ("visitor-request-limit-exempt-hosts" in problem) == (topic_count > 9 and not is_exempt)
+
+
+async def test_short_cache_drops_an_alarm_and_loses_no_cancellation(
+    network, start_program, start_gateways, tmp_path, monkeypatch, caplog
+):
+    async def is_cache_empty():
+        return not await server.list_ids()
+
+    for name in ("CACHE_DURATION", "MANAGER_INTERVAL"):
+        monkeypatch.setenv(f"NTFY_{name}", "5s")
+    await (server := Ntfy(start_program, tmp_path)).start()
+    (gateway,) = await start_gateways(server.build_config())
+    gateway.publish(network.issue_alert())
+    await wait_for_ids(server, 1)
+    await wait_until(is_cache_empty)
+    gateway.publish(network.issue_alert(status="cancelled"))
+    assert await wait_for_ids(server, 1, priority=3) == ["a"]
+    assert "expired alarm" not in caplog.text
+
+
+@pytest.mark.parametrize("is_partitioned", [False, True])
+async def test_two_gateways_sound_once_on_20_topics_of_a_limited_server(
+    network, start_program, start_gateways, tmp_path, monkeypatch, is_partitioned
 ):
     monkeypatch.setenv("NTFY_VISITOR_REQUEST_LIMIT_BURST", "120")  # The two share an address.
     await (server := Ntfy(start_program, tmp_path)).start(exempts_gateways=False)
     topics = [f"area{index}" for index in range(20)]
-    gateways = [await start_gateway(**server.build_config(topics)) for _ in range(2)]
-    await asyncio.sleep(2)
-    delivery = network.issue_alert()
-    for gateway in gateways:
-        gateway.publish(delivery)
+    gateways = await start_gateways(server.build_config(topics), server.build_config(topics[::-1]))
+    origin_time = time.time()
+    delivery = network.issue_alert(origin_time=origin_time)
+    gateways[0].publish(delivery)
+    gateways[1].publish(network.issue_alert("b", origin_time=origin_time) if is_partitioned else delivery)
     await wait_for_ids(server, len(topics), topics=topics)
-    await asyncio.sleep(3)
+    await asyncio.sleep(claims.TAKEOVER_DELAY_S + 1)
     assert len(await server.list_ids(topics=topics)) == len(topics)
-
-
-@pytest.mark.usefixtures("start_gateways")
-async def test_new_gateway_gives_a_slow_primary_its_full_delay_on_unannounced_topics(
-    network, start_program, start_gateway, tmp_path, monkeypatch
-):
-    monkeypatch.setenv("NTFY_VISITOR_REQUEST_LIMIT_BURST", "200")  # The two share an address.
-    await (server := Ntfy(start_program, tmp_path)).start(exempts_gateways=False)
-    topics = [f"area{index}" for index in range(14)]
-    with monkeypatch.context() as patch:
-        patch.setattr(RequestBudget, "has_surplus", True)
-        primary = await start_gateway(**server.build_config(topics))
-        await wait_for_ids(server, len(topics), priority=None, topics=topics)
-    gateway = await start_gateway(**server.build_config(topics))
-    await wait_for_ids(server, len(topics) + 1, priority=None, topics=topics)
-    await asyncio.sleep(1)
-    gateway.publish(delivery := network.issue_alert(drill=True))
-    await asyncio.sleep(1.3)
-    sent_count = len(await server.list_ids(topics=topics))
-    primary.publish(delivery)
-    assert sent_count < len(topics)
-    assert len(await wait_for_ids(server, len(topics), topics=topics)) == len(topics)
-
-
-@pytest.mark.xfail(
-    reason="a limited server has no request for the onset on each topic", strict=True, raises=AssertionError
-)
-async def test_onset_is_published_on_each_of_12_topics_of_a_limited_server(
-    network, start_program, start_gateway, tmp_path
-):
-    await (server := Ntfy(start_program, tmp_path)).start(exempts_gateways=False)
-    topics = [f"area{index}" for index in range(12)]
-    (await start_gateway(**server.build_config(topics))).publish(network.issue_alert())
-    await wait_for_ids(server, len(topics), topics=topics)
-    await asyncio.sleep(2)
-    marker_ids = await server.list_ids(priority=None, topics=topics)
-    assert sum(marker_id.startswith("onset_") for marker_id in marker_ids) == len(topics)
 
 
 async def test_replacements_and_explanations_leave_the_requests_for_an_aftershock(
@@ -631,7 +676,7 @@ async def test_online_status_is_refreshed_and_does_not_outlive_a_crash_of_the_br
     await wait_until(lambda: has_status(is_online=False))
 
 
-async def test_standby_sends_an_alarm_that_the_broker_refuses_from_the_primary(
+async def test_alarm_that_the_broker_refuses_from_one_gateway_is_sent_by_the_other(
     network, start_program, start_gateways, tmp_path, exit_stack
 ):
     (acl_file := tmp_path / "acl").write_text("topic #\nuser limited\ntopic deny quakemesh/alarm\ntopic #\n")
@@ -641,8 +686,9 @@ async def test_standby_sends_an_alarm_that_the_broker_refuses_from_the_primary(
         await start_gateways(server.build_config(), {"mqtt": (limited,)}),
         network.issue_alert(),
     )
-    for gateway in gateways:
+    for gateway in reversed(gateways):
         gateway.publish(delivery)
+        await asyncio.sleep(0.2)
     assert await wait_for_ids(server, 1) == ["a"]
 
 
@@ -679,7 +725,7 @@ async def test_gateway_retains_the_record_of_an_alarm_whose_sender_died(network,
         await client.publish("quakemesh/alarm", json.dumps({"event_id": "a", "event_type": "earthquake"}), 1)
     gateway.publish(network.issue_alert())
     assert await list_alarms_before_drills(network, server, [gateway]) == ["a"]
-    assert await server.read_payloads("quakemesh/sent/a/#")
+    assert await server.read_payloads("quakemesh/sent/a")
 
 
 async def test_connection_that_the_broker_never_acknowledges_is_closed(start_gateway, monkeypatch):
@@ -714,37 +760,19 @@ async def test_write_only_topic_does_not_double_the_alarms_of_another(
     assert await list_alarms_before_drills(network, server, gateways) == ["a"]
 
 
-RETRIES_UNCACHED_MESSAGE = pytest.mark.xfail(
-    reason="a message that ntfy streamed but did not cache is retried once",
-    raises=(AssertionError, TimeoutError),
-)
+async def test_message_that_ntfy_streams_but_cannot_store_is_repeated_once(network, start_gateway):
+    """iPhones read only the cache, so the one repeat is safer than none."""
 
-
-@pytest.mark.parametrize("expected_count", [2, pytest.param(1, marks=RETRIES_UNCACHED_MESSAGE)])
-async def test_stream_returns_after_status_404_and_limits_repeats_after_status_500(
-    network, start_gateway, monkeypatch, expected_count
-):
     async def handle_request(request):
         if request.method == "POST":
             sequence_ids.append(request.headers["Sequence-ID"])
-            event = {"event": "message", "sequence_id": sequence_ids[-1], "title": request.headers["Title"]}
-            await stream.write(json.dumps(event).encode() + b"\n")
-            return web.Response(status=500)
-        if request.path_qs != "/area/json":
-            return web.Response()
-        if statuses:
-            return web.Response(status=statuses.pop())
-        await stream.prepare(request)
-        await stream.write(b'{"event": "open"}\n')
-        await wait_until(lambda: "b" in sequence_ids)
-        return stream
+        body = '{"code":50001,"http":500,"error":"internal server error"}'
+        return web.Response() if request.method == "GET" else web.Response(status=500, text=body)
 
-    monkeypatch.setattr("quakemesh.gateway.outputs.ntfy_server._READ_RETRY_DELAY_S", 0.5)
-    stream, statuses, sequence_ids = web.StreamResponse(), [404], []
+    sequence_ids = []
     async with RawTestServer(handle_request) as server:
         gateway = await start_gateway(ntfy=(NtfyConfig(str(server.make_url("/area")), LATITUDE, LONGITUDE),))
-        await wait_until(lambda: stream.prepared)
         for event_id in "ab":
             gateway.publish(network.issue_alert(event_id, status="cancelled"))
         await wait_until(lambda: "b" in sequence_ids)
-    assert sequence_ids.count("a") == expected_count
+    assert sequence_ids.count("a") == 2

@@ -1,6 +1,7 @@
 import asyncio
 import base64
 import contextlib
+import hashlib
 import hmac
 import json
 import time
@@ -13,20 +14,28 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from lxml import etree
 
-from quakemesh.gateway.config import MqttConfig, NtfyConfig, WebhookConfig
-from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery, RestoredDelivery, RestoredExplanation
+from quakemesh.gateway.config import MqttConfig, NtfyConfig, PageConfig, WebhookConfig
+from quakemesh.gateway.history import PastDelivery, RestoredDelivery
 from quakemesh.gateway.notices import OperatorNotice
-from quakemesh.gateway.outputs import output, standby
-from quakemesh.gateway.outputs.ntfy import create_ntfy_outputs
-from quakemesh.gateway.outputs.ntfy_server import TopicEvent
+from quakemesh.gateway.outputs import output
+from quakemesh.gateway.outputs.output import OutputContext
 from quakemesh.gateway.outputs.webhook import WebhookOutput
-from support.gateway.network import LATITUDE, LONGITUDE, Network
+from quakemesh.uptime import get_uptime_s
+from quakemesh.warning.state import AlertVersion
+from quakemesh.warning.tables import WARNING_COUNT_MAX
+from support.gateway.network import LATITUDE, LONGITUDE
+from support.gateway.separate_quakes import SeparateQuakes
 from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, cancel_task, wait_until
 
 SECRET_BYTES = bytes(range(32))
 SECRET = "whsec_" + base64.b64encode(SECRET_BYTES).decode()
 WEBHOOK_TIMEOUT = "quakemesh.gateway.outputs.webhook.REQUEST_TIMEOUT_S"
+
+
+@pytest.fixture
+def network():
+    return SeparateQuakes()
 
 
 @pytest.fixture
@@ -37,21 +46,6 @@ async def ntfy_url(start_program, tmp_path):
         port, "ntfy", "serve", "--listen-http", address, "--cache-file", tmp_path / "cache.db"
     )
     return f"http://{address}"
-
-
-@pytest.fixture
-def standbys(monkeypatch):
-    """Those of all outputs, with a delay that a loaded machine does not exceed."""
-    standbys, initialize = [], standby.Standby.__init__
-    monkeypatch.setattr(standby.Standby, "__init__", lambda self: initialize(self) or standbys.append(self))
-    monkeypatch.setattr(standby, "DELAY_RANGE_S", (3.0, 3.0))
-    return standbys
-
-
-@pytest.fixture
-def wait_for_primary(standbys):
-    """Return a function that waits until the first of two gateways has read the second's announcement."""
-    return lambda: wait_until(lambda: [item.primary_id for item in standbys] == 2 * [standbys[1].gateway_id])
 
 
 async def read_ntfy_events(response, event_type):
@@ -66,6 +60,18 @@ async def has_cached_messages(url, expected):
         return [
             (event["title"], event["priority"]) async for event in read_ntfy_events(response, "message")
         ] == expected
+
+
+def create_output(url, output_type=WebhookOutput, **fields):
+    """Return an output without a gateway, whose method `publish` takes a delivery."""
+
+    def publish(delivery):
+        version = AlertVersion(delivery.certificate, delivery.deadline)
+        sender.publish_update(context.state.warnings.add_version(version, get_uptime_s()))
+
+    sender = output_type(context := OutputContext(), "webhook", WebhookConfig(url, SECRET, **fields))
+    sender.publish = publish
+    return sender
 
 
 async def test_webhooks_are_signed(network, start_gateway, start_receiver):
@@ -160,20 +166,17 @@ async def test_ntfy_gets_one_alarm_and_its_cancellation(network, start_gateway, 
         gateway.publish(network.issue_alert(status="cancelled"))
         cancellation = await anext(messages)
     assert (alarm["title"], alarm["priority"], alarm["sequence_id"]) == ("Sismo", 5, "a")
-    assert alarm["message"].startswith("Agáchese") and alarm["message"].endswith("Magnitud 6.0.")
+    assert alarm["message"].startswith("Agáchese") and alarm["message"].endswith("Magnitud 6.5.")
     assert (cancellation["title"], cancellation["sequence_id"]) == ("Alerta cancelada", "a")
     await wait_until(lambda: has_cached_messages(url, [("Sismo", 5), ("Alerta cancelada", 3)]))
 
 
-async def test_two_gateways_on_one_ntfy_topic_sound_once_and_survive_the_primary(
-    network, start_gateway, ntfy_url, wait_for_primary
-):
+async def test_two_gateways_on_one_ntfy_topic_sound_once_and_survive_either(network, start_gateway, ntfy_url):
     url, gateways = f"{ntfy_url}/centro", []
     async with asyncio.timeout(TIMEOUT_S), aiohttp.request("GET", f"{url}/json") as response:
         for _ in range(2):
             gateways.append(await start_gateway(ntfy=(NtfyConfig(url, LATITUDE, LONGITUDE),)))
             await anext(read_ntfy_events(response, "message_clear"))
-        await wait_for_primary()
         messages, delivery = read_ntfy_events(response, "message"), network.issue_alert("a")
         for gateway in gateways:
             gateway.publish(delivery)
@@ -184,7 +187,7 @@ async def test_two_gateways_on_one_ntfy_topic_sound_once_and_survive_the_primary
 
 
 async def test_two_gateways_on_one_mqtt_topic_sound_once_and_stay_online_with_either(
-    network, start_gateway, start_program, wait_for_primary
+    network, start_gateway, start_program
 ):
     async def receive_payload(topic):
         async for message in client.messages:
@@ -202,8 +205,7 @@ async def test_two_gateways_on_one_mqtt_topic_sound_once_and_stay_online_with_ei
             gateways.append(
                 await start_gateway(mqtt=(MqttConfig("127.0.0.1", LATITUDE, LONGITUDE, port=port),))
             )
-            await receive_payload("gateway")
-        await wait_for_primary()
+            await receive_payload("status")
         delivery = network.issue_alert("a")
         for gateway in gateways:
             gateway.publish(delivery)
@@ -219,7 +221,6 @@ async def test_two_gateways_on_one_mqtt_topic_sound_once_and_stay_online_with_ei
     assert statuses[-1] == b"online"
 
 
-@pytest.mark.usefixtures("standbys")
 async def test_restarted_gateway_repeats_no_mqtt_alarm_or_cancellation(network, start_gateway, start_program):
     await start_program(port := find_free_port(), "mosquitto", "-p", str(port))
     gateway = await start_gateway(mqtt=(MqttConfig("127.0.0.1", LATITUDE, LONGITUDE, port=port),))
@@ -245,7 +246,6 @@ async def test_restarted_gateway_repeats_no_mqtt_alarm_or_cancellation(network, 
         assert await receive_alarm_ids(alarm, cancellation, network.issue_alert("c")) == ["c"]
 
 
-@pytest.mark.usefixtures("standbys")
 async def test_restarted_gateway_repeats_no_ntfy_alarm(network, start_gateway, ntfy_url):
     url, alarm = f"{ntfy_url}/centro", network.issue_alert("a")
     gateway = await start_gateway(ntfy=(NtfyConfig(url, LATITUDE, LONGITUDE, language="es"),))
@@ -257,67 +257,6 @@ async def test_restarted_gateway_repeats_no_ntfy_alarm(network, start_gateway, n
         gateway.publish(alarm)
         gateway.publish(network.issue_alert("b"))
         assert (await anext(read_ntfy_events(response, "message")))["sequence_id"] == "b"
-
-
-async def test_ntfy_replay_that_follows_a_live_announcement_leaves_the_gateway_primary(
-    start_gateway, standbys
-):
-    async def handle_request(request):
-        if request.method == "PUT":
-            announcement_id.set_result(request.path.split("/")[-2])
-            return web.Response()
-
-        async def write_event(event_type, sequence_id):
-            await response.write(
-                json.dumps({"event": event_type, "sequence_id": sequence_id}).encode() + b"\n"
-            )
-
-        await (response := web.StreamResponse()).prepare(request)
-        if is_stream := "poll" not in request.query:
-            await write_event("open", "")
-            await write_event("message_clear", await announcement_id)
-        if "since" in request.query:
-            await write_event("message_clear", "gateway-earlier")
-        if is_stream:
-            await write_event("message", "last")
-        return response
-
-    announcement_id = asyncio.get_running_loop().create_future()
-    async with RawTestServer(handle_request) as server:
-        await start_gateway(ntfy=(NtfyConfig(str(server.make_url("/centro")), LATITUDE, LONGITUDE),))
-        await wait_until(lambda: standbys[0]._sent_keys)
-    assert standbys[0].primary_id == standbys[0].gateway_id
-
-
-async def test_standby_does_not_wait_longer_for_a_primary_of_release_0_2():
-    async def record_rank(*arguments):
-        ranks.append(arguments[-1])
-
-    ranks = []
-    outputs = create_ntfy_outputs(
-        [NtfyConfig(f"http://127.0.0.1/{name}", LATITUDE, LONGITUDE) for name in "ab"]
-    )
-    for item in outputs:
-        item.handle_event(
-            TopicEvent("message_clear", sequence_id=f"gateway-{16 * item.topic}"), is_cached=False
-        )
-    for item in outputs:
-        item._standby.must_send = record_rank
-        await item._must_send("a", lambda: False)
-    assert ranks == [None, None]
-
-
-def test_gateways_agree_on_the_primary_if_ntfy_reorders_their_announcements():
-    outputs = [
-        create_ntfy_outputs([NtfyConfig("http://127.0.0.1/area", LATITUDE, LONGITUDE)])[0] for _ in range(2)
-    ]
-    events = [
-        TopicEvent("message_clear", sequence_id=f"gateway-{item._standby.gateway_id}_1") for item in outputs
-    ]
-    for item, ordered_events in zip(outputs, (events[::-1], events), strict=True):
-        for event in ordered_events:
-            item.handle_event(event, is_cached=False)
-    assert sum(item._standby.is_primary for item in outputs) == 1
 
 
 async def test_ntfy_tells_only_the_operator_of_a_failure(network, start_gateway, ntfy_url):
@@ -333,6 +272,7 @@ async def test_ntfy_tells_only_the_operator_of_a_failure(network, start_gateway,
         )
     )
     gateway.publish(OperatorNotice("silent_test", "Title", "It failed.", True, time.time()))
+    gateway.publish(network.issue_alert(magnitude=2.0))
     gateway.publish(network.explain_alert(en="Thunder.", es="Tronó."))
     expected = [[(3, "It failed."), (2, "Thunder.")], [(2, "Tronó.")]]
     async with asyncio.timeout(TIMEOUT_S):
@@ -395,18 +335,18 @@ def test_invalid_setting_is_named(table_type, fields, field_name):
 
 
 async def test_old_merges_do_not_evict_an_unsent_warning():
-    network, messages = Network(), asyncio.Queue()
+    network, messages = SeparateQuakes(), asyncio.Queue()
 
-    class QueueOutput(output.Output):
+    class QueueOutput(WebhookOutput):
         async def _run_connection(self):
             await self._send_messages(messages.put)
 
-    sender = QueueOutput("queue", WebhookConfig(url="http://127.0.0.1", secret=SECRET), sends_versions=True)
-    sender.publish_update(network.issue_alert("live"))
-    for index in range(2 * EVENT_COUNT_MAX):
-        sender.publish_update(network.issue_alert(f"old{index}", age_s=3600, linked_event_ids=("other",)))
+    sender = create_output("http://127.0.0.1", QueueOutput)
+    sender.publish(network.issue_alert("live"))
+    for index in range(2 * WARNING_COUNT_MAX):
+        sender.publish(network.issue_alert(f"old{index}", age_s=3600, linked_event_ids=(f"other{index}",)))
     task = asyncio.create_task(sender.run())
-    assert (await messages.get()).delivery.warning_id == "live"
+    assert (await messages.get()).action.warning_id == "live"
     await cancel_task(task)
 
 
@@ -414,7 +354,7 @@ async def test_old_merges_do_not_evict_an_unsent_warning():
 async def test_output_stops_although_its_connection_loses_the_cancellation(raises_error):
     """A task group raises a lost connection's error instead, and `asyncio.wait_for` can return its result."""
 
-    class LossyOutput(output.Output):
+    class LossyOutput(WebhookOutput):
         async def _run_connection(self):
             if not is_connected.is_set():
                 is_connected.set()
@@ -425,8 +365,7 @@ async def test_output_stops_although_its_connection_loses_the_cancellation(raise
             await asyncio.Future()
 
     is_connected = asyncio.Event()
-    config = WebhookConfig(url="http://127.0.0.1", secret=SECRET)
-    task = asyncio.create_task(LossyOutput("lossy", config, sends_versions=True).run())
+    task = asyncio.create_task(create_output("http://127.0.0.1", LossyOutput).run())
     await is_connected.wait()
     task.cancel()
     await wait_until(task.done)
@@ -457,13 +396,36 @@ async def test_webhook_that_is_slower_than_the_timeout_gets_its_queue(network, s
         await wait_until(lambda: answered_ids == {"a", "b"})
 
 
-async def test_webhook_gets_a_late_version_but_no_restored_one(network, start_gateway, start_receiver):
+async def test_webhook_gets_a_late_version_but_none_that_can_still_prove_live(
+    network, start_gateway, start_receiver
+):
     receiver = await start_receiver()
     gateway = await start_gateway(webhook=(WebhookConfig(receiver.url, SECRET),))
-    for event_id, delivery_type in (("restored", RestoredDelivery), ("late", PastDelivery)):
-        gateway.publish(delivery_type(network.issue_alert(event_id, age_s=40).certificate, event_id))
-    (request,) = await receiver.wait_for_requests(1)
-    assert json.loads(request.body).items() >= {"event_id": "late", "live": False}.items()
+    restored = network.issue_alert("restored", age_s=-TIMEOUT_S)
+    gateway.publish(RestoredDelivery(restored.certificate, "restored"))
+    gateway.publish(PastDelivery(network.issue_alert("late", age_s=40).certificate, "late"))
+    await receiver.wait_for_requests(1)
+    gateway.publish(restored)
+    records = [json.loads(request.body) for request in await receiver.wait_for_requests(2)]
+    assert [(record["event_id"], record["live"]) for record in records] == [
+        ("late", False),
+        ("restored", True),
+    ]
+
+
+async def test_messages_that_an_earlier_release_has_sent_are_not_repeated(
+    network, start_gateway, start_receiver, tmp_path
+):
+    receiver, sent = await start_receiver(), network.issue_alert("sent", status="cancelled")
+    name = f"json {receiver.url} version-sent-{sent.certificate.alert.version}"
+    key = hashlib.blake2b(name.encode(), digest_size=16).digest()
+    (tmp_path / "history.sent").write_bytes(msgspec.msgpack.encode([key]))
+    gateway = await start_gateway(
+        history_file=tmp_path / "history", webhook=(WebhookConfig(receiver.url, SECRET),)
+    )
+    gateway.publish(sent)
+    gateway.publish(network.issue_alert("new", status="cancelled"))
+    assert json.loads((await receiver.wait_for_requests(1))[0].body)["event_id"] == "new"
 
 
 async def test_cap_message_that_is_posted_after_its_expiry_asks_for_no_action(
@@ -488,12 +450,12 @@ async def test_real_quake_is_posted_before_a_drill(network, start_gateway, start
 async def test_live_alert_does_not_wait_for_a_timeout_that_has_grown(network, start_receiver, exit_stack):
     receiver = await start_receiver()
     receiver.is_responsive.clear()
-    webhook = WebhookOutput(WebhookConfig(receiver.url, SECRET))
+    webhook = create_output(receiver.url)
     exit_stack.push_async_callback(cancel_task, asyncio.create_task(webhook.run()))
     await asyncio.sleep(0)
     webhook._timeout_s = 2 * TIMEOUT_S
     for count, status in enumerate(("cancelled", "active"), start=1):
-        webhook.publish_update(network.issue_alert(status, status=status))
+        webhook.publish(network.issue_alert(status, status=status))
         assert json.loads((await receiver.wait_for_requests(count))[-1].body)["status"] == status
 
 
@@ -504,7 +466,7 @@ async def stalled_webhook(start_receiver, exit_stack, monkeypatch):
     monkeypatch.setattr("quakemesh.gateway.outputs.webhook.SLOW_REQUEST_TIMEOUT_S", 2 * TIMEOUT_S)
     receiver = await start_receiver()
     receiver.is_responsive.clear()
-    webhook = WebhookOutput(WebhookConfig(receiver.url, SECRET))
+    webhook = create_output(receiver.url)
     webhook._timeout_s = 2 * TIMEOUT_S
     exit_stack.push_async_callback(cancel_task, asyncio.create_task(webhook.run()))
     return receiver, webhook
@@ -515,10 +477,10 @@ async def test_stalled_request_stays_open_and_delays_no_repeat_version_or_quake(
     network, stalled_webhook, next_event_id
 ):
     receiver, webhook = stalled_webhook
-    webhook.publish_update(delivery := network.issue_alert())
+    webhook.publish(delivery := network.issue_alert())
     await receiver.wait_for_requests(1)
     if next_event_id:
-        webhook.publish_update(delivery := network.issue_alert(next_event_id))
+        webhook.publish(delivery := network.issue_alert(next_event_id))
     await asyncio.sleep(1.5)
     assert len(receiver.requests) > 1
     first, second, *_ = receiver.requests
@@ -529,11 +491,11 @@ async def test_stalled_request_stays_open_and_delays_no_repeat_version_or_quake(
 async def test_slow_receiver_gets_only_one_speculative_request(network, stalled_webhook):
     receiver, webhook = stalled_webhook
     for count in (1, 2, 2):
-        webhook.publish_update(network.issue_alert(age_s=-2 * TIMEOUT_S))
+        webhook.publish(network.issue_alert(age_s=-2 * TIMEOUT_S))
         await receiver.wait_for_requests(count)
     await asyncio.sleep(2)
     assert len(receiver.requests) == 2
-    webhook.publish_update(network.issue_alert("aftershock", age_s=-2 * TIMEOUT_S))
+    webhook.publish(network.issue_alert("aftershock", age_s=-2 * TIMEOUT_S))
     assert b"aftershock" in (await receiver.wait_for_requests(3))[2].body
 
 
@@ -541,7 +503,7 @@ async def test_stalled_requests_of_a_concurrent_receiver_delay_no_version(networ
     receiver, webhook = stalled_webhook
     webhook._config = msgspec.structs.replace(webhook._config, is_concurrent=True)
     for count in (1, 2, 2):
-        webhook.publish_update(network.issue_alert(age_s=-2 * TIMEOUT_S))
+        webhook.publish(network.issue_alert(age_s=-2 * TIMEOUT_S))
         await receiver.wait_for_requests(count)
     await asyncio.sleep(2)
     assert len(receiver.requests) > 2
@@ -555,7 +517,7 @@ async def test_next_version_overtakes_a_stalled_request_only_if_the_slow_receive
         """The first two take 3 s, and the third stalls."""
         messages.append(message)
         if len(messages) in (1, 3):
-            webhook.publish_update(network.issue_alert(age_s=-2 * TIMEOUT_S))
+            webhook.publish(network.issue_alert(age_s=-2 * TIMEOUT_S))
         async with contextlib.nullcontext() if is_concurrent else lock:
             await asyncio.sleep(3 if len(messages) <= 2 else 2 * TIMEOUT_S)
         return True
@@ -564,13 +526,13 @@ async def test_next_version_overtakes_a_stalled_request_only_if_the_slow_receive
     monkeypatch.setattr("quakemesh.gateway.outputs.webhook.SLOW_REQUEST_TIMEOUT_S", 2 * TIMEOUT_S)
     monkeypatch.setattr("quakemesh.gateway.outputs.webhook._QUEUE_DELAY_S_MAX", 1.5)
     messages, lock = [], asyncio.Lock()
-    webhook = WebhookOutput(WebhookConfig("http://127.0.0.1", SECRET))
+    webhook = create_output("http://127.0.0.1")
     webhook._timeout_s, webhook._adapt_timeout = 2 * TIMEOUT_S, lambda _duration_s: None
-    webhook._send_message = send_message
+    webhook._post_message = send_message
     exit_stack.push_async_callback(cancel_task, asyncio.create_task(webhook.run()))
-    webhook.publish_update(network.issue_alert(age_s=-2 * TIMEOUT_S))
+    webhook.publish(network.issue_alert(age_s=-2 * TIMEOUT_S))
     await wait_until(lambda: len(messages) == 2 and not webhook._requests)
-    webhook.publish_update(network.issue_alert(age_s=-2 * TIMEOUT_S))
+    webhook.publish(network.issue_alert(age_s=-2 * TIMEOUT_S))
     await wait_until(lambda: len(messages) >= 3 + is_concurrent)
     await asyncio.sleep(0.5)
     assert len(set(map(id, messages))) == len(messages) == 3 + is_concurrent
@@ -580,13 +542,12 @@ async def test_timeout_does_not_prolong_the_wait_for_the_next_repeat(
     network, start_receiver, exit_stack, monkeypatch
 ):
     monkeypatch.setattr(WEBHOOK_TIMEOUT, 0.1)
-    monkeypatch.setattr(output, "REQUEST_TIMEOUT_S", 0.1)
     monkeypatch.setattr("quakemesh.gateway.outputs.webhook.SLOW_REQUEST_TIMEOUT_S", 0.5)
     receiver = await start_receiver()
     receiver.is_responsive.clear()
-    webhook = WebhookOutput(WebhookConfig(receiver.url, SECRET))
+    webhook = create_output(receiver.url)
     exit_stack.push_async_callback(cancel_task, asyncio.create_task(webhook.run()))
-    webhook.publish_update(network.issue_alert(age_s=-2 * TIMEOUT_S))
+    webhook.publish(network.issue_alert(age_s=-2 * TIMEOUT_S))
     first, *_ = await receiver.wait_for_requests(1)
     await wait_until(lambda: not first.is_open())
     assert webhook._timeout_s == 0.1
@@ -603,26 +564,26 @@ async def test_only_live_versions_overtake_after_a_timeout(network, stalled_webh
 
     messages, (_, webhook) = [], stalled_webhook
     webhook._timeout_s = 0.1
-    webhook._send_message = send_message
+    webhook._post_message = send_message
     for event_id in "abc":
-        webhook.publish_update(network.issue_alert(event_id, status="cancelled"))
+        webhook.publish(network.issue_alert(event_id, status="cancelled"))
     await wait_until(lambda: len(messages) >= 2)
     await asyncio.sleep(1)
     assert len(messages) == 2
-    webhook.publish_update(live := network.issue_alert("live", age_s=-2 * TIMEOUT_S))
-    await wait_until(lambda: messages[-1].delivery is live)
+    webhook.publish(network.issue_alert("live", age_s=-2 * TIMEOUT_S))
+    await wait_until(lambda: messages[-1].key == ("report", "live"))
 
 
 async def test_stalled_warning_cannot_arrive_after_its_cancellation(network, stalled_webhook):
     receiver, webhook = stalled_webhook
     webhook._timeout_s = 0.5
-    webhook.publish_update(network.issue_alert(age_s=-2 * TIMEOUT_S))
+    webhook.publish(network.issue_alert(age_s=-2 * TIMEOUT_S))
     first, *_ = await receiver.wait_for_requests(1)
-    webhook.publish_update(network.issue_alert(status="cancelled"))
+    webhook.publish(network.issue_alert(status="cancelled"))
     await wait_until(lambda: b"cancelled" in receiver.requests[-1].body and not first.is_open())
 
 
-async def test_alarm_is_retried_every_second_after_status_500(
+async def test_alarm_is_retried_promptly_after_status_500(
     network, start_gateway, start_receiver, monkeypatch
 ):
     monkeypatch.setattr(output, "_RETRY_DELAY_S_MIN", 2 * TIMEOUT_S)
@@ -630,19 +591,6 @@ async def test_alarm_is_retried_every_second_after_status_500(
     gateway = await start_gateway(ntfy=(NtfyConfig(receiver.url, LATITUDE, LONGITUDE),))
     gateway.publish(network.issue_alert())
     assert (await receiver.wait_for_requests(2))[1].headers["Priority"] == "5"
-
-
-async def test_restart_does_not_undo_a_corrected_explanation(network, start_receiver, exit_stack):
-    receiver = await start_receiver()
-    running, restarted = (WebhookOutput(WebhookConfig(receiver.url, SECRET)) for _ in range(2))
-    for webhook in (running, restarted):
-        exit_stack.push_async_callback(cancel_task, asyncio.create_task(webhook.run()))
-    stored = network.explain_alert("a", en="Thunder.")
-    running.publish_update(network.explain_alert("a", en="Quarry."))
-    await receiver.wait_for_requests(1)
-    restarted.publish_update(RestoredExplanation(stored.explanation, stored.signature))
-    restarted.publish_update(network.explain_alert("b", en="A truck."))
-    assert b"Thunder." not in (await receiver.wait_for_requests(2))[1].body
 
 
 async def test_restart_repeats_no_version_that_was_sent_live(
@@ -688,30 +636,31 @@ async def test_restart_posts_the_unsent_messages_and_repeats_no_other(
     ]
 
 
-@pytest.mark.xfail(reason="a gateway cannot read what a webhook has", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("is_peer_running", [True, False])
 async def test_unsent_explanation_does_not_follow_a_correction_that_its_gateway_missed(
-    network, start_gateway, start_receiver, tmp_path
+    network, start_gateway, start_receiver, tmp_path, is_peer_running
 ):
     config = {"webhook": (WebhookConfig((receiver := await start_receiver()).url, SECRET),)}
-    gateway, other = (
-        await start_gateway(history_file=tmp_path / "history", **config),
-        await start_gateway(**config),
+    other = await start_gateway()
+    gateway = await start_gateway(
+        history_file=tmp_path / "history", page=PageConfig(backup_urls=(other.url,)), **config
     )
+    cancellation = network.issue_alert(status="cancelled")
+    for item in (gateway, other):
+        item.publish(cancellation)
+    await gateway.wait_for_storage("cancelled", sent_count=1)
     receiver.is_responsive.clear()
-    gateway.publish(network.explain_alert(age_s=1, en="Thunder."))
-    await receiver.wait_for_requests(1)
-    await gateway.wait_for_storage("Thunder.", sent_count=0)
+    gateway.publish(network.explain_alert(en="Thunder."))
+    await gateway.wait_for_storage("Thunder.", sent_count=1)
     await gateway.stop()
     receiver.requests.clear()
     receiver.is_responsive.set()
     other.publish(network.explain_alert(en="A blast."))
-    await receiver.wait_for_requests(1)
+    if not is_peer_running:
+        await other.stop()
     await gateway.start()
-    gateway.publish(network.explain_alert("b", en="Restored."))
-    await gateway.wait_for_storage("Restored.", sent_count=1)
-    gateway.publish(network.explain_alert("c", en="Last."))
-    await wait_until(lambda: b"Last." in receiver.requests[-1].body)
-    assert not any(b"Thunder." in request.body for request in receiver.requests)
+    (request,) = await receiver.wait_for_requests(1)
+    assert json.loads(request.body)["texts"] == {"en": "A blast." if is_peer_running else "Thunder."}
 
 
 @pytest.mark.parametrize("age_s", [28.5, 40])

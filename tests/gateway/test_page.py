@@ -16,13 +16,17 @@ from playwright.async_api import expect
 
 from quakemesh.gateway.config import PageConfig
 from quakemesh.gateway.notices import build_explanation_notice
-from quakemesh.gateway.outputs.output import Message
-from quakemesh.gateway.push.notifications import build_alert_notification, build_explanation_notification
+from quakemesh.gateway.push.notifications import build_explanation_notification
 from quakemesh.gateway.texts import load_locales
 from quakemesh.seismology.ground_motion import predict_shaking
 from support.browser import open_page
 from support.gateway.https_proxy import NGINX, run_https_proxy
-from support.gateway.push_devices import Device, create_push_setup, read_subscriptions
+from support.gateway.push_devices import (
+    Device,
+    build_push_notification,
+    create_push_setup,
+    read_subscriptions,
+)
 from support.waiting import TIMEOUT_S, wait_until
 
 HOME = {"latitude": 38.31234, "longitude": -122.21234}
@@ -587,9 +591,7 @@ async def deliver_push(worker, notification):
 
 async def test_push_history_of_release_0_2_is_kept(page, network, gateway):
     def build_push(action, event_id, **fields):
-        return build_alert_notification(
-            Message(network.issue_alert(event_id, age_s=-600, **fields), action), (38, -122)
-        )
+        return build_push_notification(network.issue_alert(event_id, age_s=-600, **fields), action)
 
     worker = await open_service_worker(page, gateway.url)
     sounded, late = build_push("sound", "sounded"), build_push("sound", "false")
@@ -607,7 +609,7 @@ async def test_repeated_explanation_does_not_replace_its_correction(page, networ
     worker = await open_service_worker(page, gateway.url)
     for signed in (network.explain_alert(en="A blast."), network.explain_alert(age_s=5, en="Thunder.")):
         shown = await deliver_push(
-            worker, build_explanation_notification(build_explanation_notice(signed.explanation))
+            worker, build_explanation_notification(build_explanation_notice(signed.explanation), 0.0)
         )
         assert [body for _, body, _ in shown] == ["A blast."]
 
@@ -615,7 +617,7 @@ async def test_repeated_explanation_does_not_replace_its_correction(page, networ
 async def test_late_push_is_silent_although_the_gateway_is_slow(page, network, gateway):
     worker = await open_service_worker(page, gateway.url)
     await worker.evaluate(DELAY_REQUESTS)
-    notification = build_alert_notification(Message(network.issue_alert(age_s=45), "sound"), (38, -122))
+    notification = build_push_notification(network.issue_alert(age_s=45), "sound")
     assert await deliver_push(worker, notification) == [["a", "", True]]
 
 
@@ -626,7 +628,7 @@ async def test_backup_gateway_tells_the_age_of_a_push_at_once(
     own_gateway = await start_gateway(page=PageConfig(backup_urls=(gateway.url,)))
     worker = await open_service_worker(page, own_gateway.url)
     await worker.evaluate(STALL_OWN_GATEWAY, step_s)
-    notification = build_alert_notification(Message(network.issue_alert(age_s=age_s), "sound"), (38, -122))
+    notification = build_push_notification(network.issue_alert(age_s=age_s), "sound")
     ((_, _, was_silent),) = await asyncio.wait_for(deliver_push(worker, notification), TIMEOUT_S)
     assert was_silent == is_silent
 
@@ -648,7 +650,7 @@ async def test_late_push_is_silent_if_a_gateway_that_cannot_warn_agrees_with_the
     worker = await open_service_worker(page, gateway.url)
     gateway.can_warn = False
     await expect(page.locator("#status")).to_contain_text("cannot warn now")
-    notification = build_alert_notification(Message(network.issue_alert(age_s=45), "sound"), (38, -122))
+    notification = build_push_notification(network.issue_alert(age_s=45), "sound")
     assert await deliver_push(worker, notification) == [["a", "", True]]
 
 
@@ -661,7 +663,7 @@ async def test_fast_clock_of_a_gateway_that_cannot_warn_silences_no_push(
         item.can_warn, item.clock_offset_s = False, 3000
     await expect(page.locator("#status")).to_contain_text("cannot warn now")
     await worker.evaluate("() => { const { now } = Date; Date.now = () => now() + 3_600_000; }")
-    notification = build_alert_notification(Message(network.issue_alert(age_s=-600), "sound"), (38, -122))
+    notification = build_push_notification(network.issue_alert(age_s=-600), "sound")
     ((_, _, is_silent),) = await deliver_push(worker, notification)
     assert not is_silent
 
@@ -674,16 +676,14 @@ async def test_fast_clock_of_a_gateway_that_cannot_warn_silences_no_push(
 async def test_late_push_is_silent_although_no_gateway_answers(page, network, gateway):
     worker = await open_service_worker(page, gateway.url)
     await gateway.stop()
-    notification = build_alert_notification(Message(network.issue_alert(age_s=45), "sound"), (38, -122))
+    notification = build_push_notification(network.issue_alert(age_s=45), "sound")
     assert await deliver_push(worker, notification) == [["a", "", True]]
 
 
 async def test_second_gateways_push_leaves_the_alarm_on_the_screen(page, network, gateway):
     worker = await open_service_worker(page, gateway.url)
     for _ in range(2):
-        await deliver_push(
-            worker, build_alert_notification(Message(network.issue_alert(age_s=-600), "sound"), (38, -122))
-        )
+        await deliver_push(worker, build_push_notification(network.issue_alert(age_s=-600), "sound"))
     assert await worker.evaluate(
         "registration.getNotifications().then(([shown]) => shown.requireInteraction)"
     )

@@ -15,19 +15,32 @@ from yarl import URL
 
 from quakemesh.errors import InputError
 from quakemesh.gateway.config import PushConfig, WebhookConfig
-from quakemesh.gateway.history import PastDelivery, RestoredExplanation
+from quakemesh.gateway.history import PastDelivery
 from quakemesh.gateway.outputs import monitor
 from quakemesh.gateway.push import connection, routes, sender, shard
 from quakemesh.gateway.push.shard_file import ShardFile
 from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore, find_push_service
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY, predict_upper_intensity
-from quakemesh.protocol.explanations import RenewedExplanation
+from quakemesh.protocol.explanations import SignedExplanation
+from quakemesh.uptime import get_uptime_s
+from quakemesh.warning.state import AlertVersion
 from support.gateway.https_proxy import NGINX, run_https_proxy
 from support.gateway.network import LATITUDE, WEBHOOK_SECRET
 from support.gateway.push_devices import Device, create_push_setup, read_subscriptions
+from support.gateway.separate_quakes import SeparateQuakes
 from support.gateway.tcp_proxy import open_tcp_proxy
 from support.waiting import TIMEOUT_S, cancel_task, wait_until
+
+
+class Sender(sender.PushSender):
+    def publish(self, update):
+        """Pass on the state that a gateway makes of a delivery or an explanation."""
+        table, now = self._state.warnings, get_uptime_s()
+        if isinstance(update, SignedExplanation):
+            self.publish_update(table.add_explanation(update, now))
+        else:
+            self.publish_update(table.add_version(AlertVersion(update.certificate, update.deadline), now))
 
 
 async def send_subscription(gateway, body, method="PUT", headers=None):
@@ -43,6 +56,11 @@ async def save_devices(config, devices):
 
 
 @pytest.fixture
+def network():
+    return SeparateQuakes()
+
+
+@pytest.fixture
 def start_sender(exit_stack, tmp_path, caplog, monkeypatch):
     """Start a sender that has one request open per service, so that their order is fixed."""
 
@@ -54,9 +72,9 @@ def start_sender(exit_stack, tmp_path, caplog, monkeypatch):
         config = replace(config, **fields)
         await exit_stack.enter_async_context(catalog.serve_catalog())
         await save_devices(config, devices)
-        push_sender = sender.PushSender(replace(config, refresh_interval_s=0.1), 0)
+        push_sender = Sender(replace(config, refresh_interval_s=0.1), 0)
         for update in history:
-            push_sender.publish_update(update)
+            push_sender.publish(update)
         exit_stack.push_async_callback(cancel_task, asyncio.create_task(push_sender.run(lambda: None)))
         await wait_until(lambda: f"has {len(devices)} subscriptions" in caplog.text)
         return push_sender, config
@@ -107,9 +125,9 @@ async def test_area_is_alarmed_if_only_its_nearest_edge_reaches_the_threshold(
         if predict_intensity(0) < DEFAULT_ALARM_INTENSITY:
             break
     assert predict_intensity(0.024) > DEFAULT_ALARM_INTENSITY
-    push_sender.publish_update(network.issue_alert("far", latitude=latitude + distance_degrees + 0.05))
-    push_sender.publish_update(delivery)
-    push_sender.publish_update(network.issue_alert("drill", drill=True))
+    push_sender.publish(network.issue_alert("far", latitude=latitude + distance_degrees + 0.05))
+    push_sender.publish(delivery)
+    push_sender.publish(network.issue_alert("drill", drill=True))
     requests = await service.wait_for_requests(2)
     assert [device.receive_request(request)["event_id"] for request in requests] == ["a", "drill"]
 
@@ -122,7 +140,7 @@ async def test_nearest_area_is_first_and_a_stalled_service_delays_no_other(
     offsets = {"unaffected": 5.0, "far": 0.2, "near": 0.05, "middle": -0.1}
     devices = [Device(f"{service.url}/{name}", LATITUDE + offset) for name, offset in offsets.items()]
     push_sender, _ = await start_sender([stalled, service], [Device(stalled.url), *devices])
-    push_sender.publish_update(network.issue_alert())
+    push_sender.publish(network.issue_alert())
     assert [request.path for request in await service.wait_for_requests(4)] == [
         "/near",
         "/middle",
@@ -144,7 +162,7 @@ async def test_resident_with_a_priority_code_precedes_nearer_subscriptions_from_
         assert await send_subscription(gateway, body | {"priority_code": f"{name}-code"}) == 204
     await wait_until(lambda: "has 12 subscriptions" in caplog.text)
     service.requests.clear()
-    push_sender.publish_update(network.issue_alert())
+    push_sender.publish(network.issue_alert())
     paths = [request.path for request in await service.wait_for_requests(12)]
     assert (paths[0], paths[-1]) == ("/resident", "/guessed")
 
@@ -172,7 +190,7 @@ async def test_bulk_subscriptions_from_one_network_follow_the_residents(
     await register(Device(f"{service.url}/unaffected", LATITUDE + 5), "192.0.2.3")
     await wait_until(lambda: "has 8 subscriptions" in caplog.text)
     service.requests.clear()
-    push_sender.publish_update(network.issue_alert())
+    push_sender.publish(network.issue_alert())
     paths = [request.path for request in await service.wait_for_requests(7)]
     assert paths[:3] == ["/0", "/neighbor", "/resident"]
 
@@ -182,7 +200,7 @@ async def test_subscription_that_the_service_reports_gone_is_deleted(
 ):
     service = await start_receiver(410)
     push_sender, config = await start_sender([service], [Device(service.url)])
-    push_sender.publish_update(network.issue_alert())
+    push_sender.publish(network.issue_alert())
     await wait_until(lambda: "has 0 subscriptions" in caplog.text)
     assert await read_subscriptions(config) == []
 
@@ -193,7 +211,7 @@ async def test_alarm_is_retried_as_the_service_asks_with_a_new_key_each_time(
     service = await start_receiver(429, 429, 503)
     service.response_headers["Retry-After"] = "1"
     push_sender, _ = await start_sender([service], [device := Device(service.url)])
-    push_sender.publish_update(network.issue_alert())
+    push_sender.publish(network.issue_alert())
     requests = await service.wait_for_requests(4)
     assert all(later.time - earlier.time >= 1 for earlier, later in itertools.pairwise(requests))
     assert {device.receive_request(request)["event_id"] for request in requests} == {"a"}
@@ -205,9 +223,9 @@ async def test_cancellation_withdraws_the_unsent_alarms(network, start_receiver,
     service.is_responsive.clear()
     devices = {f"/{index}": Device(f"{service.url}/{index}") for index in range(3)}
     push_sender, _ = await start_sender([service], devices.values())
-    push_sender.publish_update(network.issue_alert())
+    push_sender.publish(network.issue_alert())
     await service.wait_for_requests(1)
-    push_sender.publish_update(network.issue_alert(status="cancelled"))
+    push_sender.publish(network.issue_alert(status="cancelled"))
     service.is_responsive.set()
     messages = [
         devices[request.path].receive_request(request) for request in await service.wait_for_requests(4)
@@ -221,7 +239,7 @@ async def test_restarted_sender_sends_a_live_alarm_and_cancels_an_earlier_one(
     service = await start_receiver()
     history = [PastDelivery(network.issue_alert("old").certificate, "old"), network.issue_alert("live")]
     push_sender, _ = await start_sender([service], [device := Device(service.url)], history=history)
-    push_sender.publish_update(network.issue_alert("old", status="cancelled"))
+    push_sender.publish(network.issue_alert("old", status="cancelled"))
     messages = map(device.receive_request, await service.wait_for_requests(2))
     assert [(item["event_id"], item["status"]) for item in messages] == [
         ("live", "active"),
@@ -236,21 +254,20 @@ async def test_alarm_cancelled_while_the_gateway_was_down_is_cancelled_on_the_ph
     history = [PastDelivery(network.issue_alert(status="cancelled").certificate, "a")]
     devices = [Device(f"{service.url}/unaffected", LATITUDE + 5), device := Device(f"{service.url}/near")]
     push_sender, _ = await start_sender([service], devices, history=history)
-    push_sender.publish_update(network.explain_alert(en="It was thunder."))
+    push_sender.publish(network.explain_alert(en="It was thunder."))
     cancellation, explanation = map(device.receive_request, await service.wait_for_requests(2))
     assert (cancellation["status"], explanation["body"]) == ("cancelled", "It was thunder.")
 
 
-@pytest.mark.xfail(reason="the mesh holds only the newest version", strict=True, raises=AssertionError)
 async def test_gateway_that_missed_a_stronger_version_cancels_where_that_sounded(
     network, start_receiver, start_sender
 ):
     service = await start_receiver()
     push_sender, _ = await start_sender([service], [device := Device(service.url)])
     network.issue_alert(magnitude=6.0)  # Only another gateway has pushed it.
-    push_sender.publish_update(network.issue_alert(status="cancelled", magnitude=2.0))
+    push_sender.publish(network.issue_alert(status="cancelled", magnitude=2.0))
     await asyncio.sleep(0.5)
-    push_sender.publish_update(network.issue_alert("drill", drill=True))
+    push_sender.publish(network.issue_alert("drill", drill=True))
     (request, *_) = await service.wait_for_requests(1)
     assert device.receive_request(request)["status"] == "cancelled"
 
@@ -265,7 +282,7 @@ async def test_alarms_share_one_http2_connection(
         monkeypatch.setattr(connection, "CERTIFICATE_FILE", str(authority_file))
         devices = {f"/{index}": Device(f"{url}/{index}") for index in range(20)}
         push_sender, _ = await start_sender([SimpleNamespace(url=url)], devices.values(), stream_count=100)
-        push_sender.publish_update(network.issue_alert())
+        push_sender.publish(network.issue_alert())
         requests = await service.wait_for_requests(len(devices))
     assert all(devices.pop(request.path).receive_request(request)["event_id"] == "a" for request in requests)
     (client_connection,) = {request.headers["Client-Connection"] for request in requests}
@@ -285,7 +302,7 @@ async def test_alarm_is_retried_on_a_new_connection_if_the_old_one_is_silently_d
         device = Device(url := f"https://127.0.0.1:{proxy.port}")
         push_sender, _ = await start_sender([SimpleNamespace(url=url)], [device], timeout_s=2)
         for event_id in ("a", "b"):
-            push_sender.publish_update(network.issue_alert(event_id))
+            push_sender.publish(network.issue_alert(event_id))
             while device.receive_request((await service.wait_for_requests(1)).pop())["event_id"] != event_id:
                 pass
             await asyncio.sleep(0.2)
@@ -386,7 +403,7 @@ async def test_retries_do_not_stop_the_reload_of_subscriptions(
     monkeypatch.setattr("quakemesh.gateway.push.service._RETRY_DELAY_S_MAX", 0.1)
     service = await start_receiver(*[503] * 10_000)
     push_sender, config = await start_sender([service], [Device(service.url)])
-    push_sender.publish_update(network.issue_alert(status="cancelled"))
+    push_sender.publish(network.issue_alert(status="cancelled"))
     await service.wait_for_requests(5)
     await save_devices(config, [Device(f"{service.url}/new")])
     await wait_until(lambda: "has 2 subscriptions" in caplog.text)
@@ -400,7 +417,7 @@ async def test_restarted_sender_sends_an_explanation_until_its_correction(
     history = [network.issue_alert(status="cancelled"), network.explain_alert(age_s=1, en="Thunder.")]
     push_sender, _ = await start_sender([service], [device := Device(service.url)], history=history)
     await service.wait_for_requests(2)
-    push_sender.publish_update(network.explain_alert(en="A blast."))
+    push_sender.publish(network.explain_alert(en="A blast."))
     await service.wait_for_requests(3)
     await asyncio.sleep(2.5)
     assert device.receive_request(service.requests[-1])["body"] == "A blast."
@@ -410,8 +427,7 @@ async def test_restarted_sender_sends_a_stored_explanation_that_was_never_sent(
     network, start_receiver, start_sender
 ):
     service, signed = await start_receiver(), network.explain_alert(age_s=1, en="Thunder.")
-    restored = RestoredExplanation(signed.explanation, signed.signature)
-    history = [network.issue_alert(status="cancelled"), restored]
+    history = [network.issue_alert(status="cancelled"), signed]
     await start_sender([service], [device := Device(service.url)], history=history)
     await wait_until(lambda: len(service.requests) == 2)
     assert device.receive_request(service.requests[-1])["body"] == "Thunder."
@@ -431,9 +447,9 @@ async def wait_for_health(gateway, condition):
 
 @contextlib.asynccontextmanager
 async def run_sender(config, shard_file, *updates):
-    push_sender = sender.PushSender(config, 0, shard_file)
+    push_sender = Sender(config, 0, shard_file)
     for update in updates:
-        push_sender.publish_update(update)
+        push_sender.publish(update)
     task = asyncio.create_task(push_sender.run(lambda: None))
     try:
         yield push_sender
@@ -526,7 +542,7 @@ async def test_copy_follows_removals_and_a_new_recipient_inherits_no_progress(
             await wait_for_copy(shard_file, "progress", bool)
             await save_devices(config, [Device(f"{service.url}/kept")])
             await wait_for_copy(
-                shard_file, "progress", lambda rows: [row[1] for row in rows.values()] == [b"\3"]
+                shard_file, "progress", lambda rows: [row[0] for row in rows.values()] == [b"\3"]
             )
             await SubscriptionStore(config).delete_subscription(f"{service.url}/removed")
             await wait_for_copy(shard_file, "page 0", has_agreements(1))
@@ -565,12 +581,12 @@ async def test_restart_pushes_only_to_the_recipients_whose_message_was_not_accep
     cancellation, explanation = network.issue_alert(status="cancelled"), network.explain_alert(en="Thunder.")
     async with run_sender(config, shard_file, cancellation) as push_sender:
         refused_path = (await service.wait_for_requests(2))[1].path
-        push_sender.publish_update(explanation)
-        await wait_for_copy(shard_file, "progress", lambda rows: b"\3" in [row[1] for row in rows.values()])
+        push_sender.publish(explanation)
+        await wait_for_copy(shard_file, "progress", lambda rows: b"\3" in [row[0] for row in rows.values()])
     service.requests.clear()
     async with run_sender(config, shard_file, cancellation, explanation) as push_sender:
         await service.wait_for_requests(1)
-        push_sender.publish_update(network.explain_alert(en="A blast."))
+        push_sender.publish(network.explain_alert(en="A blast."))
         first, *others = await service.wait_for_requests(3)
     assert (first.path, devices[first.path].receive_request(first)["status"]) == (refused_path, "cancelled")
     assert [devices[item.path].receive_request(item)["body"] for item in others] == 2 * ["A blast."]
@@ -582,7 +598,7 @@ async def test_each_message_has_a_new_sender_key_once_the_sender_has_been_idle(
     service = await start_receiver()
     push_sender, _ = await start_sender([service], [Device(service.url)])
     for count in (1, 2):
-        push_sender.publish_update(network.issue_alert(f"drill{count}", drill=True))
+        push_sender.publish(network.issue_alert(f"drill{count}", drill=True))
         await service.wait_for_requests(count)
         await wait_until(lambda: push_sender._shard._slots[0].has_unused_agreement)
     assert len({request.body[21:86] for request in service.requests}) == 2
@@ -623,12 +639,12 @@ async def test_explanation_from_a_rotation_is_not_pushed_again(network, start_re
     history = [
         network.issue_alert(status="cancelled"),
         network.explain_alert(age_s=3600, en="Thunder."),
-        RenewedExplanation(signed.explanation, signed.signature),
     ]
     push_sender, _ = await start_sender([service], [device := Device(service.url)], history=history)
     await service.wait_for_requests(1)
+    push_sender.publish(signed)
     await asyncio.sleep(0.3)
-    push_sender.publish_update(network.explain_alert(en="A blast."))
+    push_sender.publish(network.explain_alert(en="A blast."))
     assert device.receive_request((await service.wait_for_requests(2))[1])["body"] == "A blast."
 
 
@@ -638,16 +654,19 @@ async def test_renewal_of_an_unsent_explanation_does_not_count_as_sent(network, 
     history = [network.issue_alert(status="cancelled"), network.explain_alert(age_s=1, en="Thunder.")]
     push_sender, _ = await start_sender([service], [device := Device(service.url)], history=history)
     await service.wait_for_requests(1)
-    push_sender.publish_update(RenewedExplanation(renewed.explanation, renewed.signature))
+    push_sender.publish(renewed)
     service.is_responsive.set()
     assert device.receive_request((await service.wait_for_requests(2))[1])["body"] == "Thunder."
 
 
-async def test_explanation_that_overtakes_its_warning_is_sent(network, start_receiver, start_sender):
+async def test_explanation_that_overtakes_the_version_that_sounded_is_sent(
+    network, start_receiver, start_sender
+):
     service = await start_receiver()
     push_sender, _ = await start_sender([service], [device := Device(service.url)])
-    push_sender.publish_update(network.explain_alert(en="Thunder."))
-    push_sender.publish_update(PastDelivery(network.issue_alert(age_s=60).certificate, "a"))
+    push_sender.publish(network.issue_alert(age_s=60, magnitude=1.0))
+    push_sender.publish(network.explain_alert(en="Thunder."))
+    push_sender.publish(PastDelivery(network.issue_alert(age_s=60).certificate, "a"))
     assert device.receive_request((await service.wait_for_requests(1))[0])["body"] == "Thunder."
 
 
@@ -663,7 +682,7 @@ def test_vapid_token_is_valid_after_a_step_of_the_clock(tmp_path, monkeypatch, s
 async def test_alarm_is_retried_after_microsofts_status_for_throttling(network, start_receiver, start_sender):
     service = await start_receiver(406)
     push_sender, _ = await start_sender([service], [Device(service.url)])
-    push_sender.publish_update(network.issue_alert())
+    push_sender.publish(network.issue_alert())
     await service.wait_for_requests(2)
 
 
@@ -675,7 +694,7 @@ async def test_closing_a_surplus_connection_retries_its_requests(
     devices = [Device(f"{service.url}/{index}") for index in range(2)]
     push_sender, config = await start_sender([service], devices)
     service.is_responsive.clear()
-    push_sender.publish_update(network.issue_alert(age_s=-2 * TIMEOUT_S))
+    push_sender.publish(network.issue_alert(age_s=-2 * TIMEOUT_S))
     requests = await service.wait_for_requests(2)
     await SubscriptionStore(config).delete_subscription(devices[0].subscription["endpoint"])
     (closed,) = await wait_until(lambda: [request for request in requests if not request.is_open()])

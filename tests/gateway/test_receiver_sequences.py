@@ -5,7 +5,6 @@ effects of the one before. QUAKEMESH_SEQUENCE_SEEDS=FIRST:END selects other seed
 """
 
 import asyncio
-import itertools
 import json
 import os
 import secrets
@@ -13,7 +12,6 @@ import shutil
 import signal
 import time
 from collections import Counter, defaultdict
-from pathlib import Path
 from unittest import mock
 
 import aiohttp
@@ -33,7 +31,7 @@ from quakemesh.gateway.config import (
 )
 from quakemesh.gateway.feed import StatusUpdate
 from quakemesh.gateway.history import PastDelivery
-from quakemesh.gateway.outputs import group, standby
+from quakemesh.gateway.outputs import claims, group
 from quakemesh.gateway.outputs.output import Output
 from quakemesh.gateway.push import notifications
 from quakemesh.gateway.push.sender import PushSender
@@ -90,9 +88,9 @@ class LocalPushSender(PushSender):
         super().__init__(jobs[0].config, 0, jobs[0].shard_file, report_status)
         self._sender_id = secrets.token_hex(4)
 
-    def _queue_message(self, message, area):
+    def _start_notification(self, *arguments):
         with mock.patch.object(notifications, "_SENDER_ID", self._sender_id):
-            super()._queue_message(message, area)
+            super()._start_notification(*arguments)
 
     async def run(self):
         await super().run(lambda: None)
@@ -145,17 +143,10 @@ class System:
         await self.wait_until_idle()
 
     async def wait_until_idle(self):
-        """A request that is under way at a restart, or at a change of the primary, may be repeated."""
+        """A request that is under way at a restart may be repeated."""
 
         def is_idle():
-            topics = [output for output in self.outputs if hasattr(output, "_standby")]
-            primary_counts = Counter(output._destination for output in topics if output._standby.is_primary)
-            pending = itertools.product(self.outputs, ("_queue", "_unsent_markers", "_must_announce"))
-            return (
-                not any(getattr(output, name, None) for output, name in pending)
-                and all(output._standby.has_history.is_set() for output in topics)
-                and max(primary_counts.values(), default=0) <= 1
-            )
+            return not any(output._queue for output in self.outputs)
 
         for _ in range(2):
             await asyncio.sleep(0.02)
@@ -240,11 +231,9 @@ class System:
             self.webhook.is_responsive.clear()
 
     async def _start_and_restore(self, gateway):
-        """The sent log is rewritten once the history has been read, which takes less than joining a mesh."""
-        sent_file = Path(f"{gateway.history_file}.sent")
-        write_time = sent_file.stat().st_mtime_ns
+        """Reading the history takes less than joining a mesh."""
         await gateway.start()
-        await wait_until(lambda: sent_file.stat().st_mtime_ns != write_time)
+        await asyncio.sleep(0.2)
 
     def _signal_servers(self, signal_number):
         for process in self.server_processes:
@@ -297,7 +286,7 @@ async def system(
         pytest.skip("chromium is not installed")
     monkeypatch.setattr(Output, "run", run_output)
     monkeypatch.setattr(group, "WorkerPool", LocalPushSender)
-    monkeypatch.setattr(standby, "DELAY_RANGE_S", (3.0, 3.0))
+    monkeypatch.setattr(claims, "TAKEOVER_DELAY_S", 3.0)
     monkeypatch.setattr(subscription, "_RETRY_DELAY_S_MAX", 0.5)
     network.clock_offset_s = (0, 3600, -3600)[seed % 3]
     system, mqtt_port, ntfy_port = System(network), find_free_port(), find_free_port()

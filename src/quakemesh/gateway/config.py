@@ -8,8 +8,8 @@ import msgspec
 from yarl import URL
 
 from quakemesh.gateway.texts import validate_language
-from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY, Intensity
 from quakemesh.member.endpoint import MeshConfig
+from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY, Intensity
 
 HttpUrl = Annotated[
     str, msgspec.Meta(pattern=r"\Ahttps?://([\w.-]+|\[[0-9a-f:]+\])(:[1-6]?\d{1,4})?(/\S*)?\Z")

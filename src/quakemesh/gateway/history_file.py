@@ -13,7 +13,6 @@ from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.formats.atomic_file import replace_file
 from quakemesh.gateway.feed import FeedState, PublishUpdate, Update
 from quakemesh.gateway.history import RestoredDelivery, RestoredExplanation, WithheldAlert
-from quakemesh.gateway.sent_log import SentKeys, SentLog
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.waiting import wait_for_event
@@ -27,16 +26,10 @@ _Content = tuple[list[Delivery], list[SignedExplanation], list[WithheldAlert]]
 
 
 class HistoryFile:
-    """Restores the history through `publish`, and then saves that of `state` after each change.
-
-    `sent_log` has a file of its own, so that release 0.2 can still read the history.
-    """
+    """Restores the history through `publish`, and then saves that of `state` after each change."""
 
     def __init__(self, path: Path, state: FeedState, publish: PublishUpdate) -> None:
-        self.sent_log = SentLog()
-        self.has_read_sent_log = asyncio.Event()
         self._path = path
-        self._sent_path = path.with_name(f"{path.name}.sent")
         self._state = state
         self._publish = publish
         self._has_changed = asyncio.Event()
@@ -46,23 +39,12 @@ class HistoryFile:
             self._has_changed.set()
 
     async def run(self) -> None:
-        await _restore_file(self._sent_path, self._restore_sent_log)
-        self.has_read_sent_log.set()
         await _restore_file(self._path, self._restore_history)
-        self.sent_log.has_changed.set()  # An empty log shows the next process that nothing was sent.
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(_save_changes(self._sent_path, self.sent_log.has_changed, self._list_sent_keys))
-            tasks.create_task(_save_changes(self._path, self._has_changed, self._list_tables))
-
-    def _list_sent_keys(self) -> list[bytes]:
-        return list(self.sent_log.keys)
+        await _save_changes(self._path, self._has_changed, self._list_tables)
 
     def _list_tables(self) -> _Content:
         history = self._state.history
         return history.deliveries, list(history.explanations.values()), list(history.withheld.values())
-
-    def _restore_sent_log(self, content: bytes) -> None:
-        self.sent_log.restore_keys(SentKeys(msgspec.msgpack.decode(content, type=tuple[bytes, ...])))
 
     def _restore_history(self, content: bytes) -> None:
         deliveries, explanations, withheld_alerts = msgspec.msgpack.decode(content, type=_Content)

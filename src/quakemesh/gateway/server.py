@@ -102,11 +102,10 @@ async def serve_source(
             source.submit_order(order)
 
     _validate_key_files(config)
-    output_group = OutputGroup(config, source.history_file, publish_update)
+    output_group = OutputGroup(config, state, source.history_file, publish_update)
     outputs: list[OutputGroup | HistoryFile] = [output_group]
     if source.history_file is not None:
         history_file = HistoryFile(source.history_file, state, restore_update)
-        output_group.share_sent_log(history_file.sent_log)
         outputs.append(history_file)
     with _bind_sockets(config) as server_sockets:
         workers: Worker | WorkerPool
@@ -121,7 +120,7 @@ async def serve_source(
             for output in outputs:
                 tasks.create_task(output.run())
             if isinstance(source, MeshSource):
-                tasks.create_task(_run_monitoring(config, source, publish_update, history_file))
+                tasks.create_task(_run_monitoring(config, source, publish_update))
 
 
 def _must_withhold(delivery: Delivery, state: FeedState, source: Source) -> bool:
@@ -134,17 +133,11 @@ def _must_withhold(delivery: Delivery, state: FeedState, source: Source) -> bool
     return False
 
 
-async def _run_monitoring(
-    config: GatewayConfig, source: MeshSource, publish: PublishUpdate, history_file: HistoryFile
-) -> None:
-    async def run_conditions() -> None:
-        await history_file.has_read_sent_log.wait()  # Otherwise the outputs would repeat a stored recovery.
-        await conditions.run()
-
+async def _run_monitoring(config: GatewayConfig, source: MeshSource, publish: PublishUpdate) -> None:
     conditions = Conditions(source.conditions_file, publish)
     tester = SilentTester(config, source, publish, conditions)
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(run_conditions())
+        tasks.create_task(conditions.run())
         tasks.create_task(tester.run())
         if config.catalog_url is not None:
             watch = CatalogWatch(config.catalog_url, source, conditions)

@@ -9,10 +9,10 @@ import math
 import socket
 import ssl
 import time
+from collections.abc import Callable
 
 import aiomqtt
 import msgspec
-from cachetools import FIFOCache
 from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 
@@ -21,17 +21,16 @@ from quakemesh.gateway.api import REPLAY_DURATION_S
 from quakemesh.gateway.config import MqttConfig
 from quakemesh.gateway.connector import DISCARD_ON_CLOSE_OPTION
 from quakemesh.gateway.feed import STATUS_INTERVAL_S
-from quakemesh.gateway.history import EVENT_COUNT_MAX
-from quakemesh.gateway.notices import Notice
-from quakemesh.gateway.outputs.mqtt_client import MqttClient, RefusedMessageError
-from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, Message, Output
-from quakemesh.gateway.outputs.standby import Standby
-from quakemesh.gateway.outputs.warning_ids import find_foreign_ids, get_public_onset, list_warning_ids
-from quakemesh.member.alarm import Alarm
-from quakemesh.mesh.effects import Delivery
+from quakemesh.gateway.outputs import claims
+from quakemesh.gateway.outputs.claims import Claim, TopicLog, create_sender_id
+from quakemesh.gateway.outputs.errors import RefusedMessageError
+from quakemesh.gateway.outputs.messages import Message
+from quakemesh.gateway.outputs.mqtt_client import MqttClient
+from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, Output, OutputContext
 from quakemesh.seismology.ground_motion import predict_shaking
-from quakemesh.seismology.tracking.solutions import Onset
+from quakemesh.uptime import get_uptime_s
 from quakemesh.waiting import wait_for_event
+from quakemesh.warning.policy import Action, Position
 
 _logger = logging.getLogger(__name__)
 
@@ -43,30 +42,30 @@ _RESUBSCRIPTION_DELAY_S = 5.0
 _RETAIN_NOT_SUPPORTED = 0x9A
 
 
-class _AlarmRecord(msgspec.Struct, omit_defaults=True):
+class _AlarmRecord(msgspec.Struct):
     event_id: str
     event_type: str
-    onset: Onset | None = None
-    explanation_time: float = 0.0
+    linked_event_ids: tuple[str, ...] = ()
 
 
 class MqttOutput(Output):
-    def __init__(self, config: MqttConfig) -> None:
-        alarm = Alarm(config.latitude, config.longitude, config.alarm_intensity, cancels_unknown=True)
-        super().__init__(f"MQTT {config.host}", config, sends_versions=True, alarm=alarm)
-        self._destination = f"{config.host}:{config.port}/{config.topic}"
+    action_kinds = frozenset(("sound", "cancel", "report", "explain"))
+
+    def __init__(self, context: OutputContext, label: str, config: MqttConfig) -> None:
+        position = Position(config.latitude, config.longitude, config.alarm_intensity)
+        super().__init__(context, label, f"{config.host}:{config.port}/{config.topic}", config, position)
         self._config = config
         self._status_topic = f"{config.topic}/status"
         self._alarm_topic = f"{config.topic}/alarm"
-        self._gateway_topic = f"{config.topic}/gateway"
+        self._claim_topic = f"{config.topic}/gateway"
         self._sent_topic = f"{config.topic}/sent"
-        self._probe_topic = f"{config.topic}/probe"
-        self._standby = Standby()
+        self._sender_id = create_sender_id()
+        self._log = TopicLog(context.state.warnings)
+        self._has_received = asyncio.Event()
+        self._is_readable = False
+        """Whether this connection has received a message. A broker can grant a subscription and send none."""
         self._is_reported_offline = asyncio.Event()
         self._online_time = -math.inf
-        self._onsets: FIFOCache[str, Onset] = FIFOCache(EVENT_COUNT_MAX)
-        self._explanation_times: FIFOCache[str, float] = FIFOCache(EVENT_COUNT_MAX)
-        """The `issued_time` of the latest explanation that any gateway has sent, by event ID."""
         self._may_retain = True
         self._tls_context = ssl.create_default_context() if config.tls else None
 
@@ -84,7 +83,7 @@ class MqttOutput(Output):
             timeout=REQUEST_TIMEOUT_S,
             socket_options=[DISCARD_ON_CLOSE_OPTION, (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)],
         )
-        client.handle_message = self._handle_message
+        client.handle_message, client.probe_topic = self._handle_message, f"{config.topic}/probe"
         try:
             with contextlib.closing(client):
                 await self._run_session(client)
@@ -95,50 +94,38 @@ class MqttOutput(Output):
 
     async def _run_session(self, client: MqttClient) -> None:
         async with client, asyncio.TaskGroup() as tasks:
-            if refused_topics := await self._subscribe_topics(client):
+            self._is_readable = False
+            topics = (self._status_topic, self._claim_topic, self._alarm_topic, f"{self._sent_topic}/#")
+            if refused_topics := await client.subscribe_topics(topics):
                 tasks.create_task(self._retry_subscriptions(client, refused_topics))
+            self._set_problem("delivery", None)
             await self._publish_discovery(client)
             tasks.create_task(self._publish_status(client))
             tasks.create_task(self._send_messages(functools.partial(self._publish_message, client)))
             await client.wait_for_disconnection()
 
-    async def _subscribe_topics(self, client: MqttClient) -> list[str]:
-        """Follow the other gateways, and return the refused topics."""
-        topics = (self._status_topic, self._gateway_topic, self._alarm_topic, f"{self._sent_topic}/#")
-        self._standby.expect_history()
-        refused_topics = await client.subscribe_topics(topics)
-        await self._announce_role(client)
-        return refused_topics
-
     async def _retry_subscriptions(self, client: MqttClient, topics: list[str]) -> None:
         """Alarms are sent meanwhile, because an account may be allowed only to write."""
-        _logger.warning("%s: the broker refuses to be read, so alarms can repeat: %s", self._name, topics)
+        _logger.warning("%s: the broker refuses to be read, so alarms can repeat: %s", self._label, topics)
         while topics:
             await asyncio.sleep(_RESUBSCRIPTION_DELAY_S)
             topics = await client.subscribe_topics(topics)
-        await self._announce_role(client)
-
-    async def _announce_role(self, client: MqttClient) -> None:
-        """A standby stays one, or two that reconnect together would both send."""
-        if self._standby.is_primary:
-            await client.publish_payload(self._gateway_topic, self._standby.gateway_id)
-        else:
-            self._standby.has_history.set()  # The retained messages arrive during its delay.
 
     def _handle_message(self, topic: str, payload: bytes, is_retained: bool) -> None:
-        if topic == self._gateway_topic:
-            self._standby.primary_id = payload.decode(errors="replace")
-            self._standby.has_history.set()  # The retained messages precede it.
-        elif topic != self._status_topic:
+        self._is_readable = True
+        self._has_received.set()
+        if topic != self._status_topic:
             with contextlib.suppress(msgspec.DecodeError, ValueError, RecursionError):
-                record = msgspec.json.decode(payload, type=_AlarmRecord)
-                if record.onset is not None:
-                    self._onsets[record.event_id] = record.onset
-                if record.explanation_time > self._explanation_times.get(record.event_id, 0.0):
-                    self._explanation_times[record.event_id] = record.explanation_time
-                self._standby.record_message((record.event_id, record.event_type))
-                if record.event_type in ("earthquake", "drill"):
-                    self._record_topic_alarm(record.event_id, is_past=is_retained)
+                if topic == self._alarm_topic:
+                    record = msgspec.json.decode(payload, type=_AlarmRecord)
+                    for event_id in (record.event_id, *record.linked_event_ids):
+                        self._log.add_message(
+                            event_id, self._state.get_time(), record.event_type == "cancelled"
+                        )
+                elif topic == self._claim_topic or is_retained:
+                    self._log.add_claim(claim := msgspec.json.decode(payload, type=Claim))
+                    if is_retained and claim.kind != "explain":
+                        self._log.add_message(claim.event_id, claim.issued_time, claim.kind == "cancel")
         elif payload == b"offline":
             self._online_time = -math.inf
             self._is_reported_offline.set()
@@ -169,8 +156,8 @@ class MqttOutput(Output):
             topic = f"{self._config.discovery_prefix}/{component}/{object_id}/config"
             try:
                 await client.publish_payload(topic, json.dumps(payload), qos=1, retain=self._may_retain)
-            except aiomqtt.MqttError as error:
-                _logger.warning("%s: Home Assistant cannot discover the entities: %s", self._name, error)
+            except (aiomqtt.MqttError, RefusedMessageError) as error:
+                _logger.warning("%s: Home Assistant cannot discover the entities: %s", self._label, error)
                 return
 
     async def _publish_status(self, client: MqttClient) -> None:
@@ -198,102 +185,73 @@ class MqttOutput(Output):
             with contextlib.suppress(aiomqtt.MqttError):
                 await client.publish_payload(self._status_topic, "offline", retain=self._may_retain)
 
-    async def _publish_message(self, client: MqttClient, message: Message | Notice) -> None:
-        try:
-            if isinstance(message, Notice):
-                await self._publish_notice(client, message)
-            elif await self._must_send(client, message):
-                await self._publish_alert(client, message)
-            elif not self._is_sent(message):
-                return  # It has expired or been cancelled.
-            elif self._standby.has_message(_get_alarm_key(message)):
-                await self._retain_alarm(client, message)  # Its sender may have died before doing so.
-        except RefusedMessageError as error:
-            _logger.error("%s: %s", self._name, error)
-        else:
-            self._record_sent(message)
-
-    async def _publish_notice(self, client: MqttClient, notice: Notice) -> None:
-        """Skip an explanation whose correction another gateway has sent."""
-        if is_explanation := notice.type == "explanation":
-            await client.probe_broker(self._probe_topic)
-            if self._explanation_times.get(notice.key, 0.0) > notice.issued_time:
+    async def _publish_message(self, client: MqttClient, message: Message) -> None:
+        action, topic = message.action, self._config.topic
+        if action is None or action.kind == "report":
+            await client.probe_broker()
+            if self._is_due(message):
+                await self._publish_record(client, f"{topic}/{'alerts' if action else 'operator'}", message)
+            return
+        claim = Claim.from_action(self._sender_id, action)
+        await self._wait_for_turn(client, claim, action)
+        if not self._is_due(message):
+            return
+        if action.kind == "explain":
+            if self._log.has_later_explanation(claim, action):
                 return
-        topic = f"{self._config.topic}/{notice.type}"
-        await client.publish_payload(topic, json.dumps(notice.build_record()), qos=1)
-        if is_explanation:
-            await self._retain_record(client, _AlarmRecord(notice.key, notice.type, None, notice.issued_time))
+            await self._publish_record(client, f"{topic}/explanation", message)
+            return await self._retain_claim(client, f"{claim.event_id}/explanation", claim)
+        if event_ids := self._log.list_missing_ids(action):
+            alert = action.version.alert
+            fields: dict[str, object] = {"event_type": "drill" if alert.drill else "earthquake"}
+            if action.kind == "cancel":
+                linked_ids = sorted({*event_ids, *alert.linked_event_ids} - {alert.event_id})
+                fields = {"event_type": "cancelled", "linked_event_ids": linked_ids}
+            await self._publish_record(client, self._alarm_topic, message, **fields)
+        # Also for another gateway's message, whose sender may have died before doing so.
+        await self._retain_claim(client, claim.event_id, claim)
 
-    async def _must_send(self, client: MqttClient, message: Message) -> bool:
-        """Probe first: a stalled broker would start a message's lifetime only when it resumes."""
+    async def _wait_for_turn(self, client: MqttClient, claim: Claim, action: Action) -> None:
+        """Return only once the broker has answered. A stalled one starts a message's lifetime late."""
+        has_earlier_attempt = self._log.has_claim(claim)
+        await client.publish_payload(self._claim_topic, msgspec.json.encode(claim).decode())
+        has_echo = self._is_readable and await self._wait_until(
+            lambda: self._log.has_claim(claim), claims.TAKEOVER_DELAY_S
+        )
+        if has_earlier_attempt or not has_echo:
+            await client.probe_broker()
+        if action.kind != "explain" and (delay_s := self._log.compute_delay_s(claim, action)):
+            await self._wait_until(lambda: not self._log.list_missing_ids(action), delay_s)
+            await client.probe_broker()
 
-        async def probe_broker(_is_takeover: bool = False) -> None:
-            await client.probe_broker(self._probe_topic)
+    async def _wait_until(self, condition: Callable[[], bool], timeout_s: float) -> bool:
+        deadline = time.monotonic() + timeout_s
+        while not condition() and time.monotonic() < deadline:
+            self._has_received.clear()
+            await wait_for_event(self._has_received, deadline - time.monotonic())
+        return condition()
 
-        if message.action is None:
-            await probe_broker()
-            return True
-        is_sent = functools.partial(self._is_sent, message)
-        return await self._standby.must_send(
-            message.delivery.warning_id, is_sent, probe_broker
-        ) and self._is_still_due(message)
+    async def _publish_record(
+        self, client: MqttClient, topic: str, message: Message, **fields: object
+    ) -> None:
+        record, lifetime_s = message.build_record(), message.compute_lifetime_s(self._state.get_time())
+        if message.notice is None and (action := message.action) is not None:
+            shaking = predict_shaking(
+                action.version.alert.solution, self._config.latitude, self._config.longitude
+            )
+            record["intensity"] = round(shaking.intensity, 1)
+            record["s_arrival_time"] = format_time(shaking.s_arrival_time)
+            # The expiry keeps the broker from delivering it as live to a subscriber that was offline.
+            lifetime_s = action.version.deadline - get_uptime_s() if record["live"] else lifetime_s
+        properties = None if message.notice else _build_properties(lifetime_s)
+        await client.publish_payload(topic, json.dumps(record | fields), qos=1, properties=properties)
 
-    def _is_sent(self, message: Message) -> bool:
-        event_ids = list_warning_ids(message.delivery, self._state.history)
-        if message.action == "sound":
-            foreign_ids = find_foreign_ids(message.delivery, self._state.history, self._onsets)
-            event_ids |= {key for key in foreign_ids if not self._standby.has_message((key, "cancelled"))}
-        else:
-            event_ids |= self._list_alarm_ids(message.delivery)
-        return any(self._standby.has_message((event_id, _get_event_type(message))) for event_id in event_ids)
-
-    def _list_alarm_ids(self, delivery: Delivery) -> set[str]:
-        """Return the IDs under which the topic has the warning's alarm, perhaps from across a partition."""
-        own_ids = list_warning_ids(delivery, self._state.history)
-        alarm_ids = {event_id for event_id in own_ids if self._standby.has_message((event_id, "earthquake"))}
-        return alarm_ids or find_foreign_ids(delivery, self._state.history, self._onsets)
-
-    async def _publish_alert(self, client: MqttClient, message: Message) -> None:
-        config, alert = self._config, message.delivery.certificate.alert
-        shaking = predict_shaking(alert.solution, config.latitude, config.longitude)
-        record = self._build_record(message.delivery) | {
-            "intensity": round(shaking.intensity, 1),
-            "s_arrival_time": format_time(shaking.s_arrival_time),
-        }
-        if message.action is not None:
-            record["event_type"] = _get_event_type(message)
-        if message.action == "cancel":
-            alarm_ids = self._list_alarm_ids(message.delivery) - {alert.event_id}
-            record["linked_event_ids"] = sorted(alarm_ids.union(alert.linked_event_ids))
-        # The expiry keeps the broker from delivering a live message later to a subscriber that was offline.
-        deadline = alert.expiry_time if record["live"] else message.deadline
-        properties = _build_properties(deadline - self._state.get_time())
-        topic = self._alarm_topic if message.action else f"{config.topic}/alerts"
-        await client.publish_payload(topic, json.dumps(record), qos=1, properties=properties)
-        if message.action is not None:
-            await self._retain_alarm(client, message)
-            if not self._standby.is_primary:
-                await client.publish_payload(self._gateway_topic, self._standby.gateway_id)
-
-    async def _retain_alarm(self, client: MqttClient, message: Message) -> None:
-        record = _AlarmRecord(*_get_alarm_key(message), get_public_onset(message.delivery))
-        await self._retain_record(client, record)
-
-    async def _retain_record(self, client: MqttClient, record: _AlarmRecord) -> None:
+    async def _retain_claim(self, client: MqttClient, name: str, claim: Claim) -> None:
         """The alarm itself is not retained, because it would sound at every client that connects."""
-        topic = f"{self._sent_topic}/{record.event_id}/{record.event_type}"
-        payload, properties = msgspec.json.encode(record).decode(), _build_properties(REPLAY_DURATION_S)
-        await client.publish_payload(topic, payload, retain=self._may_retain, properties=properties)
-
-
-def _get_alarm_key(message: Message) -> tuple[str, str]:
-    return message.delivery.certificate.alert.event_id, _get_event_type(message)
-
-
-def _get_event_type(message: Message) -> str:
-    if message.action == "cancel":
-        return "cancelled"
-    return "drill" if message.delivery.certificate.alert.drill else "earthquake"
+        payload, properties = msgspec.json.encode(claim).decode(), _build_properties(REPLAY_DURATION_S)
+        await client.publish_payload(
+            f"{self._sent_topic}/{name}", payload, retain=self._may_retain, properties=properties
+        )
 
 
 def _build_properties(lifetime_s: float) -> Properties:

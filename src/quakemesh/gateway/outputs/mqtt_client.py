@@ -9,14 +9,11 @@ from paho.mqtt.client import Client, MQTTMessage
 from paho.mqtt.properties import Properties
 from paho.mqtt.reasoncodes import ReasonCode
 
+from quakemesh.gateway.outputs.errors import RefusedMessageError
 from quakemesh.member.mqtt_base import BaseMqttClient
 
 # MQTT 5, section 3.4.2.1: not authorized, topic name invalid, and payload format invalid.
 _PERMANENT_REASON_CODES = (0x87, 0x90, 0x99)
-
-
-class RefusedMessageError(aiomqtt.MqttError):
-    """Another attempt would be refused too."""
 
 
 class MqttClient(BaseMqttClient):
@@ -24,6 +21,8 @@ class MqttClient(BaseMqttClient):
 
     handle_message: Callable[[str, bytes, bool], None]
     """Takes the topic, the payload, and whether the broker had retained the message."""
+    probe_topic: str
+    """One to which the client is not subscribed."""
     _refusal: ReasonCode | None = None
     _qos_max = 1
 
@@ -32,7 +31,7 @@ class MqttClient(BaseMqttClient):
         await self.publish(topic, payload, min(qos, self._qos_max), **options)
         _raise_lost_cancellation()
         if qos > self._qos_max:
-            await self.probe_broker(topic + "/probe")
+            await self.probe_broker()
         if qos and (refusal := self._refusal) is not None:
             self._refusal = None
             error_type = (
@@ -46,9 +45,9 @@ class MqttClient(BaseMqttClient):
         _raise_lost_cancellation()
         return [topic for topic, code in zip(topics, codes, strict=True) if code.is_failure]
 
-    async def probe_broker(self, unused_topic: str) -> None:
+    async def probe_broker(self) -> None:
         """Return once the broker has answered, and all that it sent before has been handled."""
-        await self.unsubscribe(unused_topic)
+        await self.unsubscribe(self.probe_topic)
         _raise_lost_cancellation()
 
     async def wait_for_disconnection(self) -> None:

@@ -1,54 +1,62 @@
-"""What the topics of one ntfy server share: a subscription, and the server's limit on requests."""
+"""Requests to an ntfy server, and its limit on them, which all its topics share."""
 
 import asyncio
+import base64
 import contextlib
-import itertools
 import logging
 import math
-import secrets
+import struct
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Mapping
+from email.utils import mktime_tz, parsedate_tz
 from http import HTTPStatus
-from typing import Protocol
 
 import aiohttp
 import msgspec
 from aiohttp.http import HttpProcessingError
-from cachetools import FIFOCache
+from cachetools import TTLCache
 from yarl import URL
 
-from quakemesh.gateway.api import REPLAY_DURATION_S
+from quakemesh.gateway.config import NtfyConfig
 from quakemesh.gateway.connector import create_connector
-from quakemesh.gateway.history import EVENT_COUNT_MAX
-from quakemesh.gateway.outputs.output import (
-    REQUEST_TIMEOUT_S,
-    describe_error,
-    get_error_status,
-)
+from quakemesh.gateway.outputs.claims import Claim, create_sender_id
+from quakemesh.gateway.outputs.errors import RefusedMessageError, check_response, describe_error
+from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, SLOW_REQUEST_TIMEOUT_S
+from quakemesh.gateway.outputs.status import OutputStatus, ReportStatus
 from quakemesh.seismology.tracking.solutions import Onset
+from quakemesh.uptime import get_uptime_s
+from quakemesh.warning.policy import ActionKind
 
 _logger = logging.getLogger(__name__)
 
-REQUEST_ERRORS = (aiohttp.ClientError, HttpProcessingError, TimeoutError, ValueError, msgspec.DecodeError)
+REQUEST_ERRORS = (
+    aiohttp.ClientError,
+    HttpProcessingError,
+    TimeoutError,
+    RefusedMessageError,
+    msgspec.DecodeError,
+)
+LIMITED_TOPIC_COUNT_MAX = 9
+"""With more, the server's default limit does not last for five alarms in a row."""
 
-_READ_TIMEOUT_S = 120.0  # By default, the server sends a keepalive event every 45 s.
-_READ_RETRY_DELAY_S = 10.0
-_REFUSED_RETRY_DELAY_S = 600.0
-_POLL_WAIT_S_MAX = 1.0
-_CACHE_DURATION_S = 12 * 3600.0  # The server's default. An alarm that old may still lack its replacement.
+_SEPARATE_CLAIM_TOPIC_COUNT_MAX = 3
 # The server's defaults: `visitor-request-limit-burst` and `visitor-request-limit-replenish`.
 _BURST_REQUEST_COUNT = 60
 _REPLENISH_INTERVAL_S = 5.0
-_RESERVED_ALARMS_PER_TOPIC = 5
-_RESERVED_REQUEST_COUNT_MAX = 50
-_EXHAUSTION_DURATION_S = 60.0
+_RESERVED_ALARM_COUNT = 5
+_CHECK_RETRY_DELAY_S = 2.0
+_CHECK_INTERVAL_S = 300.0
+_CACHE_DURATION_S_MAX = 300
+_CLAIM_PREFIX = "c_"
+_CLAIM_KINDS: tuple[ActionKind, ...] = ("sound", "cancel", "explain")
+_CLAIM_FORMAT = struct.Struct("!IB16sddff")
+"""In base64 and with the prefix, it fits the 64 characters of a sequence ID."""
 
 
 class TopicEvent(msgspec.Struct):
     event: str
-    id: str = ""
     time: float = 0.0
-    topic: str = ""
+    expires: float = 0.0
     sequence_id: str = ""
     title: str = ""
     message: str = ""
@@ -63,211 +71,191 @@ class _Account(msgspec.Struct):
     stats: _AccountStats
 
 
-class TopicReader(Protocol):
-    topic: str
-
-    def handle_event(self, event: TopicEvent, is_cached: bool) -> None: ...
-
-    def handle_history(self, events: list[TopicEvent], has_gap: bool) -> None:
-        """The stream has opened. With `has_gap`, `events` do not reach back to the previous one."""
-
-    def handle_read_failure(self) -> None: ...
+class UncachedMessageError(aiohttp.ClientError):
+    """The server has streamed a message, and then failed to store it."""
 
 
-class RequestBudget:
-    """Estimates how many more requests a server with the default limit would accept."""
+def encode_claim(claim: Claim) -> str:
+    fields = (claim.sender_id, _CLAIM_KINDS.index(claim.kind), claim.event_id.encode(), claim.issued_time)
+    return (
+        _CLAIM_PREFIX
+        + base64.urlsafe_b64encode(_CLAIM_FORMAT.pack(*fields, *claim.onset or (0, 0, 0))).decode()
+    )
 
-    def __init__(self) -> None:
-        self.alarm_counters: list[Callable[[], int]] = []
-        """For each topic, a function that returns the number of its unsent alarms."""
-        self._full_time = self._refusal_time = -math.inf
-        self._is_exempt = False
-        self.is_uncounted = False
-        """Whether the server's own count omits the accepted messages, as it does only for an exempt host."""
 
-    @property
-    def is_exhausted(self) -> bool:
-        return time.monotonic() < self._refusal_time + _EXHAUSTION_DURATION_S
-
-    @property
-    def has_surplus(self) -> bool:
-        """Whether another request would leave enough for the alarms of a sequence of quakes."""
-        reserved_count = min(
-            _RESERVED_ALARMS_PER_TOPIC * len(self.alarm_counters), _RESERVED_REQUEST_COUNT_MAX
-        )
-        return self.has_spare_request and self._exceeds_reserve(reserved_count)
-
-    @property
-    def has_spare_request(self) -> bool:
-        """Whether another request would leave enough for one further quake on each topic."""
-        return self._exceeds_reserve(min(len(self.alarm_counters) + 2, _BURST_REQUEST_COUNT - 2))
-
-    @contextlib.contextmanager
-    def count_request(self) -> Iterator[None]:
-        self._full_time = max(self._full_time, time.monotonic()) + _REPLENISH_INTERVAL_S
-        exceeds_limit = self._count_remaining_requests() < -1
-        try:
-            yield
-        except REQUEST_ERRORS as error:
-            self._full_time -= _REPLENISH_INTERVAL_S
-            if get_error_status(error) == HTTPStatus.TOO_MANY_REQUESTS:
-                self._is_exempt, self.is_uncounted, self._refusal_time = False, False, time.monotonic()
-                self._full_time = self._refusal_time + _BURST_REQUEST_COUNT * _REPLENISH_INTERVAL_S
-            raise
-        self._is_exempt |= exceeds_limit and not self.is_exhausted
-
-    def _exceeds_reserve(self, reserved_count: int) -> bool:
-        if self._is_exempt or self.is_uncounted:
-            return True
-        return self._count_remaining_requests() > reserved_count + sum(
-            count() for count in self.alarm_counters
-        )
-
-    def _count_remaining_requests(self) -> float:
-        return _BURST_REQUEST_COUNT - max(0.0, self._full_time - time.monotonic()) / _REPLENISH_INTERVAL_S
+def decode_claim(sequence_id: str) -> Claim | None:
+    with contextlib.suppress(ValueError, struct.error, IndexError):
+        data = base64.urlsafe_b64decode(sequence_id.removeprefix(_CLAIM_PREFIX))
+        sender_id, kind_index, event_id, issued_time, *onset = _CLAIM_FORMAT.unpack(data)
+        fields = (sender_id, _CLAIM_KINDS[kind_index], event_id.rstrip(b"\0").decode(), issued_time)
+        return Claim(*fields, Onset(*onset) if onset[0] else None)
+    return None
 
 
 class NtfyServer:
-    """Reads all topics of `readers` in one subscription, since the server allows an address only 30."""
+    """Methods raise `REQUEST_ERRORS`. Each takes the configuration of the topic that it addresses."""
 
-    def __init__(self, base_url: URL, token: str | None, budget: RequestBudget) -> None:
-        self.base_url = base_url
-        self.headers = {} if token is None else {"Authorization": f"Bearer {token}"}
-        self.budget = budget
-        self.readers: list[TopicReader] = []
-        self.onsets: FIFOCache[str, Onset] = FIFOCache(EVENT_COUNT_MAX)
-        """Those of the alarms that any gateway has sent, by sequence ID."""
-        self.announcements: dict[str, tuple[float, int, str]] = {}
-        """The latest of each topic."""
-        self.id_prefix = secrets.token_hex(4)
-        """Shows other gateways which announcements come from one process."""
-        self.is_streaming = False
-        self._is_refused = False
-        self._unreadable_topics: set[str] = set()
-        self._has_checked_access = False
-        self._poll_task: asyncio.Task[None] | None = None
-        self.has_accepted_message = asyncio.Event()
+    def __init__(self, label: str, report_status: ReportStatus) -> None:
+        self.sender_id = create_sender_id()
+        self.topics: list[NtfyConfig] = []
+        self.is_exempt = False
+        self._label = label
+        self._report_status = report_status
+        self._full_time = -math.inf
+        """The monotonic time at which a server with the default limit will allow a whole burst again."""
+        self._clock_offset_s = time.time() - get_uptime_s()
+        self._timeout_s = REQUEST_TIMEOUT_S
+        """Follows a slow server, which would otherwise get each message again and again."""
+        self._shared_claims: TTLCache[Claim, asyncio.Task[list[TopicEvent]]] = TTLCache(
+            256, REQUEST_TIMEOUT_S
+        )
+
+    @property
+    def shares_claims(self) -> bool:
+        """Whether the claims for all topics are made on one, to save two requests for each of the others."""
+        return not self.is_exempt and len(self.topics) > _SEPARATE_CLAIM_TOPIC_COUNT_MAX
+
+    def get_time(self) -> float:
+        """Return the server's Unix time, or up to a second less."""
+        return get_uptime_s() + self._clock_offset_s
+
+    def has_spare_request(self, alarm_count: int = 1) -> bool:
+        """Return whether another request would leave enough for `alarm_count` alarms on every topic."""
+        reserved_count = min(alarm_count * (len(self.topics) + 2), _BURST_REQUEST_COUNT - 3)
+        used_count = max(0.0, self._full_time - time.monotonic()) / _REPLENISH_INTERVAL_S
+        return self.is_exempt or _BURST_REQUEST_COUNT - used_count >= reserved_count + 1
+
+    def has_surplus(self) -> bool:
+        return self.has_spare_request(_RESERVED_ALARM_COUNT)
 
     async def run(self) -> None:
-        timeout = aiohttp.ClientTimeout(connect=REQUEST_TIMEOUT_S, sock_read=_READ_TIMEOUT_S)
-        # A poll must not reuse a connection that has died with the stream.
-        headers = self.headers | {"Connection": "close"}
-        self._session = aiohttp.ClientSession(connector=create_connector(), headers=headers, timeout=timeout)
-        self._event_time, logged_reason = -math.inf, None
-        async with self._session, asyncio.TaskGroup() as self._tasks:
-            self._tasks.create_task(self._check_exemption())
-            while True:
-                try:
-                    await self._read_stream()
-                except REQUEST_ERRORS as error:
-                    if (
-                        get_error_status(error) == HTTPStatus.FORBIDDEN
-                        and await self._omit_unreadable_topics()
-                    ):
-                        continue
-                    self._is_refused = get_error_status(error) in (
-                        HTTPStatus.UNAUTHORIZED,
-                        HTTPStatus.FORBIDDEN,
-                    )
-                    if (reason := describe_error(error)) != logged_reason or self.is_streaming:
-                        _logger.warning("ntfy %s: cannot read the topics: %s", self.base_url.origin(), reason)
-                    logged_reason = reason
-                self.is_streaming = False
-                for reader in self.readers:
-                    reader.handle_read_failure()
-                await asyncio.sleep(_REFUSED_RETRY_DELAY_S if self._is_refused else _READ_RETRY_DELAY_S)
-                while self.budget.is_exhausted:
-                    await asyncio.sleep(_READ_RETRY_DELAY_S)
+        """It must start before the outputs."""
+        timeout = aiohttp.ClientTimeout(sock_connect=REQUEST_TIMEOUT_S)
+        async with aiohttp.ClientSession(connector=create_connector(), timeout=timeout) as self._session:
+            await self._check_settings()
+            await asyncio.Future()
 
-    async def poll_topics(self) -> None:
-        """Pass the cached messages to the readers, unless that takes long or costs an alarm's request."""
-        if (
-            self._is_refused
-            or self.budget.is_exhausted
-            or (self.is_streaming and not self.budget.has_spare_request)
-        ):
-            return
-        if self._poll_task is None or self._poll_task.done():
-            self._poll_task = self._tasks.create_task(self._dispatch_cached_events())
-        await asyncio.wait([self._poll_task], timeout=_POLL_WAIT_S_MAX)
+    async def claim_message(self, topic: NtfyConfig, claim: Claim) -> list[TopicEvent]:
+        """Publish `claim`, and return the events of the topic that has the claims.
 
-    async def _check_exemption(self) -> None:
-        """This path does not count toward the limit on requests."""
-        url = self.base_url.joinpath("v1", "account").with_query(self.base_url.query)
-        while await self.has_accepted_message.wait():
-            self.has_accepted_message.clear()
-            with contextlib.suppress(*REQUEST_ERRORS):
-                async with (
-                    asyncio.timeout(_READ_RETRY_DELAY_S),
-                    self._session.get(url, allow_redirects=False, raise_for_status=True) as response,
-                ):
-                    account = msgspec.json.decode(await response.read(), type=_Account)
-                self.budget.is_uncounted = account.stats.messages == 0 and not self.budget.is_exhausted
+        It returns only once the server has answered. A stalled one would publish every attempt later.
+        """
+        if not self.shares_claims:
+            return await self._publish_claim(topic, claim)
+        task = self._shared_claims.get(claim)
+        if task is None or (task.done() and task.exception()):
+            first_topic = min(self.topics, key=lambda item: (item.notifies_operator, item.topic_url.name))
+            task = self._shared_claims[claim] = asyncio.create_task(self._publish_claim(first_topic, claim))
+        return await asyncio.shield(task)
 
-    async def _omit_unreadable_topics(self) -> bool:
-        """Return whether some topics can be read. The server refuses a subscription for any one of them."""
+    async def read_events(self, topic: NtfyConfig, age: str = "15m") -> list[TopicEvent]:
+        """Return the cached and scheduled events in the server's order, or none if that fails."""
+        url = _build_url(topic, "json").update_query(poll="1", scheduled="1", since=age)
+        try:
+            async with asyncio.timeout(REQUEST_TIMEOUT_S):
+                return msgspec.json.Decoder(TopicEvent).decode_lines(await self._request(topic, "GET", url))
+        except REQUEST_ERRORS as error:
+            _logger.warning(
+                "%s: cannot read a topic, so messages can repeat: %s", self._label, describe_error(error)
+            )
+            return []
 
-        async def is_unreadable(topic: str) -> bool:
+    async def post_message(self, topic: NtfyConfig, headers: Mapping[str, str], body: str) -> None:
+        await self._request(topic, "POST", topic.topic_url, headers, body)
+
+    async def _publish_claim(self, topic: NtfyConfig, claim: Claim) -> list[TopicEvent]:
+        has_requests = self.has_spare_request()
+        with contextlib.suppress(aiohttp.ClientResponseError, RefusedMessageError, UncachedMessageError):
+            if has_requests:
+                await self._publish_marker(topic, encode_claim(claim))
+            else:
+                await self._request_api(topic, "health")
+        return await self.read_events(topic) if has_requests else []
+
+    async def _publish_marker(self, topic: NtfyConfig, sequence_id: str) -> bytes:
+        """Clear a notification that does not exist, which shows nothing on a phone."""
+        return await self._request(topic, "PUT", _build_url(topic, sequence_id, "clear"))
+
+    async def _check_settings(self) -> None:
+        """The server counts a sender's messages unless it is exempt from the limit."""
+        while True:
+            problem, delay_s = None, _CHECK_INTERVAL_S
             try:
-                async with await self._request_path(topic, "auth"):
-                    return False
-            except REQUEST_ERRORS as error:
-                return get_error_status(error) == HTTPStatus.FORBIDDEN
-
-        topics = list({reader.topic for reader in self.readers})
-        if self._has_checked_access or len(topics) == 1:
-            return False
-        self._has_checked_access = True
-        unreadable = set(itertools.compress(topics, await asyncio.gather(*map(is_unreadable, topics))))
-        self._unreadable_topics = unreadable if len(unreadable) < len(topics) else set()
-        _logger.warning(
-            "ntfy %s: cannot read %d of %d topics", self.base_url.origin(), len(unreadable), len(topics)
-        )
-        return bool(self._unreadable_topics)
-
-    async def _dispatch_cached_events(self) -> None:
-        with contextlib.suppress(*REQUEST_ERRORS):
-            for event in await self._fetch_cached_events(REPLAY_DURATION_S):
-                self._dispatch_event(event, is_cached=True)
-
-    async def _fetch_cached_events(self, age_s_max: float) -> list[TopicEvent]:
-        async with (
-            asyncio.timeout(_READ_RETRY_DELAY_S),
-            await self._request_events(poll="1", scheduled="1", since=f"{age_s_max:.0f}s") as response,
-        ):
-            return [msgspec.json.decode(line, type=TopicEvent) async for line in response.content]
-
-    async def _read_stream(self) -> None:
-        async with await self._request_events() as response:
-            async for line in response.content:
-                event = msgspec.json.decode(line, type=TopicEvent)
-                if event.event == "open":
-                    # A stream's own replay can follow its live events, and so restore an earlier primary.
-                    has_gap = time.monotonic() > self._event_time + REPLAY_DURATION_S
-                    events = await self._fetch_cached_events(
-                        _CACHE_DURATION_S if has_gap else REPLAY_DURATION_S
+                marker = await self._publish_marker(self.topics[0], "gateway")
+                with contextlib.suppress(RefusedMessageError, msgspec.DecodeError):
+                    event = msgspec.json.decode(marker, type=TopicEvent)
+                    account = msgspec.json.decode(
+                        await self._request_api(self.topics[0], "account"), type=_Account
                     )
-                    for reader in self.readers:
-                        reader.handle_history([item for item in events if _is_for(reader, item)], has_gap)
-                    self.is_streaming, self._is_refused, self._has_checked_access = True, False, False
-                else:
-                    self._dispatch_event(event, is_cached=False)
-                self._event_time = time.monotonic()
+                    self.is_exempt = account.stats.messages == 0
+                    if event.expires - event.time > _CACHE_DURATION_S_MAX:
+                        _logger.warning(
+                            "%s: a phone that was offline can sound an expired alarm for %.0f minutes; "
+                            "set cache-duration: 1m on the server",
+                            self._label,
+                            (event.expires - event.time) / 60,
+                        )
+                if not self.is_exempt and len(self.topics) > LIMITED_TOPIC_COUNT_MAX:
+                    problem = (
+                        f"its limit on requests can lose alarms on {len(self.topics)} topics; use at most "
+                        f"{LIMITED_TOPIC_COUNT_MAX}, or add the gateway to visitor-request-limit-exempt-hosts"
+                    )
+            except RefusedMessageError as error:
+                problem = str(error)
+            except REQUEST_ERRORS as error:
+                problem = f"a request failed with {type(error).__name__}"
+                delay_s = _CHECK_RETRY_DELAY_S if self.has_surplus() else _CHECK_INTERVAL_S
+            self._report_status(OutputStatus(self._label, problem))
+            if problem is None:
+                return
+            await asyncio.sleep(delay_s)
 
-    async def _request_events(self, **query: str) -> aiohttp.ClientResponse:
-        topics = {reader.topic for reader in self.readers} - self._unreadable_topics
-        return await self._request_path(",".join(sorted(topics)), "json", **query)
+    async def _request_api(self, topic: NtfyConfig, name: str) -> bytes:
+        """These paths do not count toward the limit."""
+        url = topic.topic_url.parent.joinpath("v1", name).with_query(_build_url(topic).query)
+        return await self._request(topic, "GET", url, is_counted=False)
 
-    async def _request_path(self, *segments: str, **query: str) -> aiohttp.ClientResponse:
-        url = self.base_url.joinpath(*segments).with_query({**self.base_url.query, **query})
-        with self.budget.count_request():
-            return await self._session.get(url, allow_redirects=False, raise_for_status=True)
+    async def _request(
+        self,
+        topic: NtfyConfig,
+        method: str,
+        url: URL,
+        headers: Mapping[str, str] = {},
+        body: str | None = None,
+        is_counted: bool = True,
+    ) -> bytes:
+        headers = {**headers, **({} if topic.token is None else {"Authorization": f"Bearer {topic.token}"})}
+        start_time, cost_s = time.monotonic(), _REPLENISH_INTERVAL_S * is_counted
+        self._full_time = max(self._full_time, start_time) + cost_s
+        try:
+            async with (
+                asyncio.timeout(self._timeout_s),
+                self._session.request(
+                    method, url, headers=headers, data=body, allow_redirects=False
+                ) as response,
+            ):
+                content = await response.read()
+        except aiohttp.ClientConnectorError:
+            self._full_time -= cost_s
+            raise
+        finally:
+            duration_s = time.monotonic() - start_time
+            self._timeout_s = max(REQUEST_TIMEOUT_S, min(2 * duration_s, SLOW_REQUEST_TIMEOUT_S))
+        if fields := parsedate_tz(response.headers.get("Date")):
+            self._clock_offset_s = mktime_tz(fields) - get_uptime_s()
+        if response.status == HTTPStatus.TOO_MANY_REQUESTS:
+            self.is_exempt = False
+            self._full_time = time.monotonic() + _BURST_REQUEST_COUNT * _REPLENISH_INTERVAL_S
+        elif response.status == HTTPStatus.INTERNAL_SERVER_ERROR and b'"code":50001' in content:
+            raise UncachedMessageError
+        elif response.status > HTTPStatus.INTERNAL_SERVER_ERROR:
+            self._full_time -= cost_s  # A reverse proxy has answered.
+        check_response(response)
+        return content
 
-    def _dispatch_event(self, event: TopicEvent, is_cached: bool) -> None:
-        for reader in self.readers:
-            if _is_for(reader, event):
-                reader.handle_event(event, is_cached)
 
-
-def _is_for(reader: TopicReader, event: TopicEvent) -> bool:
-    return event.topic in ("", reader.topic)
+def _build_url(topic: NtfyConfig, *segments: str) -> URL:
+    """Keep only the credentials. The other parameters are for publishing, and would filter a poll."""
+    url = topic.topic_url
+    query = {name: value for name, value in url.query.items() if name in ("auth", "authorization")}
+    return url.joinpath(*segments).with_query(query)

@@ -1,124 +1,127 @@
-"""The queue and retry loop shared by the outputs."""
+"""The queue and retry loop of an output. The queue is the policy's plan, less what has been recorded."""
 
 import asyncio
+import hashlib
 import logging
 import math
 import time
 from abc import ABC, abstractmethod
-from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine, Mapping
-from dataclasses import dataclass
-from functools import partial
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from typing import Any
 
-import aiohttp
 from cachetools import FIFOCache
 
-from quakemesh.gateway.api import REPLAY_DURATION_S
-from quakemesh.gateway.config import MqttConfig, NtfyConfig, OutputConfig
-from quakemesh.gateway.connector import create_connector
+from quakemesh.gateway.config import OutputConfig
 from quakemesh.gateway.feed import FeedState, StatusUpdate, Update
-from quakemesh.gateway.frames import build_delivery_record
-from quakemesh.gateway.history import EVENT_COUNT_MAX, PastDelivery, RestoredDelivery
-from quakemesh.gateway.notices import Notice, OperatorNotice, build_explanation_notice, build_operator_notice
+from quakemesh.gateway.notices import OperatorNotice, build_operator_notice
+from quakemesh.gateway.outputs.errors import RefusedMessageError, describe_error, get_error_status
+from quakemesh.gateway.outputs.messages import Message
 from quakemesh.gateway.outputs.status import OutputStatus, ReportStatus, check_position
-from quakemesh.gateway.sent_log import SentLog, compute_sent_key
-from quakemesh.member.alarm import Alarm, AlarmAction
-from quakemesh.mesh.effects import Delivery
-from quakemesh.protocol.explanations import SignedExplanation
+from quakemesh.uptime import get_uptime_s
 from quakemesh.waiting import wait_for_event
+from quakemesh.warning.policy import ActionKind, AppliedState, Position
+from quakemesh.warning.state import WarningState
+from quakemesh.warning.tables import WARNING_COUNT_MAX, AppliedTable
 
 _logger = logging.getLogger(__name__)
 
 REQUEST_TIMEOUT_S = 3.0
 SLOW_REQUEST_TIMEOUT_S = 15.0
-TEMPORARY_STATUSES = {HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS, *range(500, 600)}
 
 _ATTEMPTS_PER_TURN = 3
-_BACKOFF_STATUSES = (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.INTERNAL_SERVER_ERROR)
 _RETRY_DELAY_S_MIN = 0.1
 _RETRY_DELAY_S_MAX = 5.0
-_ALARM_RETRY_DELAY_S_MAX = 1.0
-_RECONNECTION_DELAY_S_MAX = 0.4
-"""Less than a standby's delay, so that the primary is first when a server returns."""
+_ALARM_RETRY_DELAY_S_MAX = 0.5
+_SENT_KEY_COUNT_MAX = 4096
 
 
-@dataclass(frozen=True, slots=True)
-class Message:
-    """`action` is None for the copy of every version, and set for an alarm or its cancellation."""
+@dataclass
+class OutputContext:
+    """What the outputs of a gateway share."""
 
-    delivery: Delivery
-    action: AlarmAction | None = None
-
-    @property
-    def deadline(self) -> float:
-        """The Unix time after which the message is dropped. A late alarm would be a false one."""
-        alert = self.delivery.certificate.alert
-        return alert.expiry_time if self.action == "sound" else alert.issued_time + REPLAY_DURATION_S
-
-    @property
-    def event_ids(self) -> set[str]:
-        """The IDs under which another gateway may know the same warning."""
-        return self.delivery.event_ids
-
-    @property
-    def message_id(self) -> str:
-        """A warning has one alarm, whichever version sounds it."""
-        if self.action == "sound":
-            return f"sound-{self.delivery.warning_id}"
-        alert = self.delivery.certificate.alert
-        return f"{self.action or 'version'}-{alert.event_id}-{alert.version}"
-
-    def is_obsolete(self, now: float) -> bool:
-        return isinstance(self.delivery, PastDelivery) and now > self.deadline
+    state: FeedState = field(default_factory=FeedState)
+    report_status: ReportStatus = lambda _status: None
+    mark_changed: Callable[[], None] = lambda: None
+    """Called when `sent_keys`, or an output's `applied`, has changed."""
+    may_explain: Callable[[WarningState], bool] = lambda _state: True
+    sent_keys: FIFOCache[bytes, None] = field(default_factory=lambda: FIFOCache(_SENT_KEY_COUNT_MAX))
+    """Those of the operator's notices, and of all messages that a release with a `.sent` file has sent."""
 
 
 class Output(ABC):
-    """`name` is for the log, and so must not contain a URL's path, which is often the secret."""
+    """`label` is public. `destination` identifies the receiver in stored records, and can be a secret."""
+
+    action_kinds: frozenset[ActionKind]
 
     def __init__(
-        self, name: str, config: OutputConfig, *, sends_versions: bool, alarm: Alarm | None = None
+        self,
+        context: OutputContext,
+        label: str,
+        destination: str,
+        config: OutputConfig,
+        position: Position | None = None,
     ) -> None:
-        self.sent_log = SentLog()
-        self.label = ""
-        """Names the output in public: its table and number."""
-        self.report_status: ReportStatus = lambda _status: None
-        self._problems: dict[str, str] = {}
-        self._config_position = (
-            (config.latitude, config.longitude) if isinstance(config, NtfyConfig | MqttConfig) else None
-        )
-        self._name = name
-        self._destination = name
-        """Identifies the receiver in `sent_log`."""
+        self.applied = AppliedTable(4 * WARNING_COUNT_MAX)
+        self.storage_name = _compute_key(destination, "").hex()
+        self._context = context
+        self._state = context.state
+        self._label = label
+        self._destination = destination
         self._notifies_operator = config.notifies_operator
-        self._sends_versions = sends_versions
-        self._alarm = alarm
-        self._state = FeedState()
-        self._queue: dict[tuple[str, str], Message | Notice] = {}
-        self._held_versions: FIFOCache[str, Delivery] = FIFOCache(EVENT_COUNT_MAX)
-        self._attempt_counts: Counter[tuple[str, str]] = Counter()
+        self._position = position
+        self._queue: dict[tuple[str, str], Message] = {}
+        self._held_ids: set[str] = set()
+        """The warnings that are planned again at the next status."""
+        self._problems: dict[str, str] = {}
         self._has_new_message = asyncio.Event()
         self._retry_delay_s = _RETRY_DELAY_S_MIN
 
     @abstractmethod
     async def _run_connection(self) -> None:
-        """Connect, and call `_send_messages`. It is called again after any exception."""
+        """Connect, and send the queue. It is called again after any exception."""
 
     def publish_update(self, update: Update) -> None:
-        self._state.apply_update(update)
-        if isinstance(update, Delivery):
-            for cause, action in self._alarm.list_actions(update) if self._alarm else ():
-                self._queue_action(cause, action)
-            if self._sends_versions and self._state.history.is_newest(update):
-                self._held_versions[update.certificate.alert.event_id] = update
-        elif isinstance(update, SignedExplanation):
-            self._queue_explanation(update)
+        """`context.state` has applied `update` already."""
+        if isinstance(update, WarningState):
+            self._plan_messages(update.warning_id)
         elif isinstance(update, OperatorNotice) and self._notifies_operator:
-            self._queue_notice(build_operator_notice(update))
-        elif isinstance(update, StatusUpdate) and self._config_position and update.coverage:
-            self._set_problem("position", check_position(update.coverage, *self._config_position))
-        self._release_versions()
+            notice = build_operator_notice(update)
+            self._queue_message(Message((notice.type, notice.key), notice.message_id, notice=notice))
+        elif isinstance(update, StatusUpdate):
+            held_ids, self._held_ids = self._held_ids, set()
+            for warning_id in held_ids:
+                self._plan_messages(warning_id)
+            if self._position is not None and update.coverage is not None:
+                self._set_problem("position", check_position(update.coverage, *self._position[:2]))
+
+    def restore_records(self, states: list[AppliedState]) -> None:
+        """Add them, and withdraw the queued messages that they, or `context.sent_keys`, show as sent."""
+        self.applied.add_states(states)
+        for message in list(self._queue.values()):
+            if _compute_key(self._destination, message.message_id) in self._context.sent_keys:
+                self._queue.pop(message.key, None)
+            if message.action is not None:
+                self._plan_messages(message.action.version.alert.event_id)
+
+    def _plan_messages(self, event_id: str) -> None:
+        """Make the queued messages of a warning equal to the actions that are due."""
+        if (state := self._state.warnings.get_state(event_id)) is None:
+            return
+        due = {}
+        for action in self.applied.plan_actions(state, self._position, get_uptime_s()):
+            if action.kind == "update":
+                self.applied.record_action(action)  # It is not sent, but raises the level of a repeat.
+            elif action.kind in self.action_kinds and self._accepts_message(
+                item := Message.from_action(action)
+            ):
+                due[item.key] = item
+        event_ids = state.event_ids
+        for key in [key for key in self._queue if key[1] in event_ids and key not in due]:
+            del self._queue[key]
+        for message in due.values():
+            self._queue_message(message)
 
     async def run(self) -> None:
         log_time = -math.inf
@@ -126,166 +129,114 @@ class Output(ABC):
             try:
                 await _run_until_cancelled(self._run_connection())
             except* Exception as errors:
+                error = errors.exceptions[0]
                 if time.monotonic() > log_time + _RETRY_DELAY_S_MAX:
-                    _logger.warning("%s: %s; retrying", self._name, describe_error(errors.exceptions[0]))
+                    _logger.warning("%s: %s; retrying", self._label, describe_error(error))
                     log_time = time.monotonic()
-                has_action = any(isinstance(item, Message) and item.action for item in self._queue.values())
-                if has_action and get_error_status(errors.exceptions[0]) not in _BACKOFF_STATUSES:
-                    self._retry_delay_s = min(self._retry_delay_s, _RECONNECTION_DELAY_S_MAX)
-                elif get_error_status(errors.exceptions[0]) == HTTPStatus.INTERNAL_SERVER_ERROR and any(
-                    key[0] == "sound" for key in self._queue
-                ):
+                status = get_error_status(error)
+                cause = f"status {status}" if status else type(error).__name__
+                self._set_problem("delivery", f"its last attempt failed with {cause}")
+                if status != HTTPStatus.TOO_MANY_REQUESTS and any(key[0] == "sound" for key in self._queue):
                     self._retry_delay_s = min(self._retry_delay_s, _ALARM_RETRY_DELAY_S_MAX)
             self._drop_expired_messages()
             await wait_for_event(self._has_new_message, self._retry_delay_s)
             self._has_new_message.clear()
             self._retry_delay_s = min(2 * self._retry_delay_s, _RETRY_DELAY_S_MAX)
 
+    def _accepts_message(self, message: Message) -> bool:
+        action, now = message.action, self._state.get_time()
+        assert action is not None
+        if message.compute_lifetime_s(now) < 0:
+            if action.kind == "explain":
+                self.applied.record_action(action)  # A rotation of the key signs it again, with a later time.
+            return False
+        # A receiver that got a version as expired would drop its live copy as a duplicate.
+        may_prove_live = action.kind == "report" and not action.is_live and action.version.alert.is_live(now)
+        if may_prove_live or (action.kind == "explain" and not self._context.may_explain(action.state)):
+            self._held_ids.add(action.state.warning_id)
+            return False
+        return True
+
+    def _queue_message(self, message: Message) -> None:
+        queued = self._queue.get(message.key)
+        if queued is not None and queued.message_id == message.message_id:
+            queued.action = message.action
+        elif _compute_key(self._destination, message.message_id) in self._context.sent_keys:
+            self._queue.pop(message.key, None)
+        else:
+            self._queue[message.key] = message
+            if len(self._queue) > 2 * WARNING_COUNT_MAX:
+                del self._queue[min(self._queue.values(), key=lambda item: item.is_live).key]
+            self._retry_delay_s = _RETRY_DELAY_S_MIN
+            self._has_new_message.set()
+
     def _set_problem(self, kind: str, problem: str | None) -> None:
         if self._problems.get(kind) != problem:
             self._problems.pop(kind, None)
             self._problems.update({} if problem is None else {kind: problem})
-            self.report_status(OutputStatus(self.label, "; ".join(self._problems.values()) or None))
+            self._context.report_status(OutputStatus(self._label, "; ".join(self._problems.values()) or None))
 
-    def _queue_action(self, cause: Delivery, action: AlarmAction) -> None:
-        if action == "cancel":
-            for event_id in cause.event_ids:
-                self._queue.pop(("sound", event_id), None)
-        self._queue_message((action, cause.warning_id), Message(cause, action))
-
-    def _record_topic_alarm(self, event_id: str, is_past: bool) -> None:
-        """Cancel any alarm that the receiver has, even if this gateway missed the version that sounded."""
-        assert self._alarm is not None
-        self._alarm.record_foreign_alarm(event_id, is_past)
-        for cancellation in self._alarm.take_overdue_cancellations():
-            self._queue_action(cancellation, "cancel")
-
-    def _release_versions(self) -> None:
-        """A past version waits for its expiry, or the receiver would drop a live copy as a duplicate."""
-        for event_id, delivery in list(self._held_versions.items()):
-            alert = delivery.certificate.alert
-            if isinstance(delivery, PastDelivery) and alert.is_live(self._state.get_time()):
-                continue
-            del self._held_versions[event_id]
-            if (
-                isinstance(delivery, RestoredDelivery)
-                and alert.status == "active"
-                and not self.sent_log.is_restored
-            ):
-                self._record_sent(Message(delivery))
-            else:
-                self._queue_message(("version", event_id), Message(delivery))
-
-    def _queue_explanation(self, signed: SignedExplanation) -> None:
-        notice = build_explanation_notice(signed.explanation)
-        if not self.sent_log.is_presumed_sent(signed):
-            self._queue_notice(notice)
-        elif (notice.type, notice.key) not in self._queue:
-            self._record_sent(notice)
-
-    def _queue_notice(self, notice: Notice) -> None:
-        self._queue_message((notice.type, notice.key), notice)
-
-    def _queue_message(self, key: tuple[str, str], message: Message | Notice) -> None:
-        """A message replaces an unsent one with the same `key`."""
-        if message.is_obsolete(now := self._state.get_time()):
-            return
-        # A version that was sent as expired can prove live.
-        if any(
-            self._compute_sent_key(message, is_live) in self.sent_log.keys
-            for is_live in {True, self._is_live_version(message)}
-        ):
-            self._queue.pop(key, None)
-            return
-        self._queue[key] = message
-        self._attempt_counts = Counter(
-            {other: self._attempt_counts[other] for other in self._queue if other != key}
-        )
-        if len(self._queue) > 2 * EVENT_COUNT_MAX:
-            del self._queue[min(self._queue, key=lambda other: is_urgent(self._queue[other], now))]
-        self._retry_delay_s = _RETRY_DELAY_S_MIN
-        self._has_new_message.set()
-
-    def _record_sent(self, message: Message | Notice) -> None:
-        self.sent_log.add_key(self._compute_sent_key(message, self._is_live_version(message)))
-
-    def _compute_sent_key(self, message: Message | Notice, is_live_version: bool) -> bytes:
-        return compute_sent_key(self._destination, message.message_id + " live" * is_live_version)
-
-    def _is_live_version(self, message: Message | Notice) -> bool:
-        return isinstance(message, Message) and message.action is None and self._is_live(message.delivery)
-
-    def _is_live(self, delivery: Delivery) -> bool:
-        return delivery.certificate.alert.is_live(self._state.get_time()) and not delivery.is_expired
-
-    async def _send_messages(self, send: Callable[[Message | Notice], Awaitable[None]]) -> None:
-        """Send until `send` raises. The message then stays in the queue."""
+    async def _send_messages(self, send: Callable[[Message], Coroutine[Any, Any, None]]) -> None:
+        """Send one at a time, until `send` raises. No other message holds an alarm up for long."""
         while True:
             self._has_new_message.clear()
             self._drop_expired_messages()
             if not self._queue:
                 await self._has_new_message.wait()
                 continue
-            now = self._state.get_time()
-            key = max(self._queue, key=partial(self._rank_entry, now))
-            message = self._queue[key]
-            self._attempt_counts[key] += 1
-            await send(message)
-            if self._queue.get(key) is message:
-                del self._queue[key]
+            message = max(self._queue.values(), key=self._rank_message)
+            task = asyncio.create_task(self._deliver_message(message, send))
+            try:
+                while not (await asyncio.wait([task], timeout=REQUEST_TIMEOUT_S))[0]:
+                    if not message.is_alarm and any(item.is_alarm for item in self._queue.values()):
+                        raise TimeoutError
+            finally:
+                task.cancel()
+            task.result()
 
-    def _rank_entry(self, now: float, key: tuple[str, str]) -> tuple[int, ...]:
-        """A message that keeps failing takes turns with the others, but an alarm only with alarms."""
-        turn_count = self._attempt_counts[key] // _ATTEMPTS_PER_TURN
-        message = self._queue[key]
-        is_real = isinstance(message, Message) and not message.delivery.certificate.alert.drill
-        return key[0] == "sound", -turn_count, *_rank_message(message, now), is_real
+    async def _deliver_message(
+        self, message: Message, send: Callable[[Message], Coroutine[Any, Any, None]]
+    ) -> None:
+        """`send` returns when the receiver has the message, or when that is no longer due."""
+        message.attempt_count += 1
+        try:
+            await send(message)
+            self._set_problem("delivery", None)
+        except RefusedMessageError as error:
+            _logger.error("%s: %s", self._label, error)
+            self._set_problem("delivery", str(error))
+        if self._queue.get(message.key) is not message:
+            return
+        del self._queue[message.key]
+        self._context.mark_changed()
+        if message.action is None:
+            self._context.sent_keys[_compute_key(self._destination, message.message_id)] = None
+        else:
+            self.applied.record_action(message.action)
+            self._plan_messages(message.action.version.alert.event_id)
+
+    @staticmethod
+    def _rank_message(message: Message) -> tuple[int, ...]:
+        """The highest is first. One that keeps failing takes turns, but an alarm only with alarms."""
+        is_alert = message.notice is None
+        is_real = is_alert and message.action is not None and not message.action.version.alert.drill
+        turn_count = message.attempt_count // _ATTEMPTS_PER_TURN
+        return message.is_alarm, -turn_count, message.is_live, is_alert, is_real
 
     def _drop_expired_messages(self) -> None:
         now = self._state.get_time()
-        for key in [key for key, message in self._queue.items() if now > message.deadline]:
-            _logger.error("%s: dropped an expired message (%s %s)", self._name, *key)
+        for key in [key for key, message in self._queue.items() if message.compute_lifetime_s(now) < 0]:
+            _logger.error("%s: dropped an expired message (%s %s)", self._label, *key)
             del self._queue[key]
 
-    def _is_still_due(self, message: Message) -> bool:
-        """Call it after any wait, during which an alarm may have expired or been cancelled."""
+    def _is_due(self, message: Message) -> bool:
+        """Call it after any wait, during which a message may have expired or been replaced."""
         self._drop_expired_messages()
-        return any(queued is message for queued in self._queue.values())
-
-    def _build_record(self, delivery: Delivery) -> dict[str, Any]:
-        return build_delivery_record(delivery) | {"live": self._is_live(delivery)}
+        return self._queue.get(message.key) is message
 
 
-class HttpOutput(Output):
-    def __init__(
-        self, name: str, config: OutputConfig, *, sends_versions: bool, alarm: Alarm | None = None
-    ) -> None:
-        super().__init__(name, config, sends_versions=sends_versions, alarm=alarm)
-        self._timeout_s = REQUEST_TIMEOUT_S
-        """Follows a slow server, which would otherwise get each message again and again."""
-
-    async def run(self) -> None:
-        async with aiohttp.ClientSession(connector=create_connector()) as self._session:
-            await super().run()
-
-    def _adapt_timeout(self, duration_s: float) -> None:
-        self._timeout_s = max(REQUEST_TIMEOUT_S, min(2 * duration_s, SLOW_REQUEST_TIMEOUT_S))
-
-    async def _send_request(self, method: str, url: str, headers: Mapping[str, str], body: bytes) -> bool:
-        """Return whether the server accepted the request. Raise if another attempt could succeed.
-
-        The caller limits the wait for the response.
-        """
-        timeout = aiohttp.ClientTimeout(sock_connect=REQUEST_TIMEOUT_S)
-        response = await self._session.request(
-            method, url, headers=headers, data=body, allow_redirects=False, timeout=timeout
-        )
-        async with response:
-            if response.status in TEMPORARY_STATUSES:
-                response.raise_for_status()
-            if response.status >= HTTPStatus.MULTIPLE_CHOICES:
-                _logger.error("%s: a message was refused with status %d", self._name, response.status)
-            return response.status < HTTPStatus.MULTIPLE_CHOICES
+def _compute_key(destination: str, message_id: str) -> bytes:
+    return hashlib.blake2b(f"{destination} {message_id}".encode(), digest_size=16).digest()
 
 
 async def _run_until_cancelled(coroutine: Coroutine[Any, Any, None]) -> None:
@@ -300,28 +251,3 @@ async def _run_until_cancelled(coroutine: Coroutine[Any, Any, None]) -> None:
             task.exception()  # Otherwise asyncio logs it.
         raise
     task.result()
-
-
-def get_error_status(error: BaseException) -> int | None:
-    return error.status if isinstance(error, aiohttp.ClientResponseError) else None
-
-
-def describe_error(error: BaseException) -> str:
-    """Unlike aiohttp's own messages, the result contains no URL."""
-    if isinstance(error, aiohttp.ClientResponseError):
-        return f"status {error.status}"
-    if isinstance(error, aiohttp.ClientError) and not isinstance(error, aiohttp.ClientConnectorError):
-        return type(error).__name__
-    return str(error) or type(error).__name__
-
-
-def is_urgent(message: Message | Notice, now: float) -> bool:
-    """Return whether `message` is an alarm or a live version."""
-    return any(_rank_message(message, now))
-
-
-def _rank_message(message: Message | Notice, now: float) -> tuple[bool, ...]:
-    """The highest is sent first. Equal ones keep their order."""
-    if isinstance(message, Notice):
-        return ()
-    return message.action == "sound", message.delivery.certificate.alert.is_live(now)

@@ -7,13 +7,13 @@ from enum import IntEnum, auto
 
 import msgspec
 
-from quakemesh.gateway.frames import build_compact_record
+from quakemesh.gateway.frames import build_phone_record
 from quakemesh.gateway.notices import Notice
-from quakemesh.gateway.outputs.output import Message
 from quakemesh.gateway.push.recipients import Progress
 from quakemesh.gateway.push.vapid import VapidSigner
 from quakemesh.gateway.texts import Wording, describe_alert, load_locales
 from quakemesh.seismology.ground_motion import predict_shaking
+from quakemesh.warning.policy import Action
 
 _SENDER_ID = secrets.token_hex(4)
 """Tells the service worker that two unlinked alerts come from one gateway, and so are two quakes."""
@@ -33,11 +33,12 @@ class Notification:
     rank: Rank
     s_arrival_time: float
     deadline: float
+    """An uptime."""
     payloads: dict[str, bytes]
     """By language."""
     topic: str | None = None
     """The push service replaces an undelivered message that has the same one."""
-    progress: Progress = field(default_factory=lambda: Progress(""))
+    progress: Progress = field(default_factory=Progress)
 
     def build_headers(self, signer: VapidSigner, origin: str, ttl_s: int) -> dict[str, str]:
         return {
@@ -49,15 +50,15 @@ class Notification:
         } | ({} if self.topic is None else {"Topic": self.topic})
 
 
-def build_alert_notification(message: Message, area: tuple[float, float]) -> Notification:
-    alert, record = message.delivery.certificate.alert, build_compact_record(message.delivery)
+def build_alert_notification(action: Action, area: tuple[float, float], deadline: float) -> Notification:
+    alert = action.version.alert
     wordings = {language: describe_alert(alert, language, area) for language in load_locales()}
     return Notification(
-        Rank.CANCELLATION if message.action == "cancel" else Rank.DRILL if alert.drill else Rank.ALARM,
+        Rank.CANCELLATION if action.kind == "cancel" else Rank.DRILL if alert.drill else Rank.ALARM,
         predict_shaking(alert.solution, *area).s_arrival_time,
-        message.deadline,
-        _encode_payloads(record | {"sender_id": _SENDER_ID}, wordings),
-        message.delivery.warning_id.ljust(16, "_"),
+        deadline,
+        _encode_payloads(build_phone_record(alert, action.state) | {"sender_id": _SENDER_ID}, wordings),
+        action.warning_id.ljust(16, "_"),
     )
 
 
@@ -67,11 +68,11 @@ def build_quiet_notification(
     return Notification(Rank.NOTICE, 0.0, deadline, _encode_payloads({"type": message_type}, wordings))
 
 
-def build_explanation_notification(notice: Notice) -> Notification:
+def build_explanation_notification(notice: Notice, deadline: float) -> Notification:
     """The service worker keeps the latest text. One topic for all texts would keep the last to arrive."""
     fields = {"type": notice.type, "event_id": notice.key, "issued_time": notice.issued_time}
     topic = hashlib.sha256(notice.message_id.encode()).hexdigest()[:32]
-    return Notification(Rank.NOTICE, 0.0, notice.deadline, _encode_payloads(fields, notice.wordings), topic)
+    return Notification(Rank.NOTICE, 0.0, deadline, _encode_payloads(fields, notice.wordings), topic)
 
 
 def _encode_payloads(fields: dict[str, object], wordings: dict[str, Wording]) -> dict[str, bytes]:

@@ -33,7 +33,6 @@ class Recipient(msgspec.Struct, gc=False, array_like=True):
 class Progress(msgspec.Struct, array_like=True):
     """The indexes of the recipients whose push service has accepted a message, or refused it for good."""
 
-    message_id: str
     bitmap: bytearray = msgspec.field(default_factory=bytearray)
     is_stored: bool = True
 

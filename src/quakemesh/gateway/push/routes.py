@@ -21,7 +21,7 @@ from yarl import URL
 
 from quakemesh.gateway.api import PUSH_PATH, Area
 from quakemesh.gateway.config import PushConfig
-from quakemesh.gateway.outputs.output import describe_error
+from quakemesh.gateway.outputs.errors import describe_error
 from quakemesh.gateway.push.connection import REQUEST_TIMEOUT_S
 from quakemesh.gateway.push.notifications import build_quiet_notification
 from quakemesh.gateway.push.recipients import Recipient

@@ -3,20 +3,19 @@
 import asyncio
 import itertools
 import logging
+import math
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection
 from pathlib import Path
 
-import msgspec
+import numpy as np
 from cachetools import LRUCache
 
-from quakemesh.gateway.api import AREA_SIZE_DEGREES
+from quakemesh.gateway.api import AREA_SIZE_DEGREES, REPLAY_DURATION_S
 from quakemesh.gateway.config import PushConfig
 from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, Update
-from quakemesh.gateway.history import EVENT_COUNT_MAX
-from quakemesh.gateway.notices import build_explanation_notice
-from quakemesh.gateway.outputs.output import Message
+from quakemesh.gateway.outputs.messages import Message
 from quakemesh.gateway.outputs.status import LOADING_PROBLEM, OutputStatus, ReportStatus
 from quakemesh.gateway.push.notifications import (
     Notification,
@@ -28,14 +27,12 @@ from quakemesh.gateway.push.service import PushService
 from quakemesh.gateway.push.shard import Groups, Shard
 from quakemesh.gateway.push.subscriptions import Tier
 from quakemesh.gateway.push.vapid import VapidSigner
-from quakemesh.member.alarm import Alarm
-from quakemesh.mesh.effects import Delivery
-from quakemesh.protocol.explanations import (
-    EXPLANATION_LIFETIME_S,
-    Explanation,
-    RenewedExplanation,
-    SignedExplanation,
-)
+from quakemesh.seismology.alarm_area import compute_area_intensity, merge_areas
+from quakemesh.seismology.geometry import KM_PER_DEGREE
+from quakemesh.uptime import get_uptime_s
+from quakemesh.warning.policy import Action, AppliedState, Position, plan_actions
+from quakemesh.warning.state import WarningState
+from quakemesh.warning.tables import WARNING_COUNT_MAX
 
 _logger = logging.getLogger(__name__)
 
@@ -44,6 +41,11 @@ _BUSY_DELAY_S = 0.5
 _ORIGIN_COUNT_MAX = 32
 
 _Position = tuple[float, float]
+
+
+def _compute_radius_km(latitude: float) -> float:
+    """Return the distance from an area's center to its corners."""
+    return AREA_SIZE_DEGREES / 2 * KM_PER_DEGREE * math.hypot(1.0, math.cos(math.radians(latitude)))
 
 
 def build_loading_status(shard_index: int) -> OutputStatus:
@@ -71,23 +73,16 @@ class PushSender:
         self._services: dict[str, PushService] = {}
         """By origin."""
         self._is_ready = False
-        self._alarms: dict[_Position, Alarm] = {}
-        self._notifications: LRUCache[str, dict[_Position, Notification]] = LRUCache(3 * EVENT_COUNT_MAX)
-        """By action and warning, and then by area."""
+        self._areas: set[_Position] = set()
+        self._notifications: LRUCache[tuple[str, str], dict[_Position, Notification]] = LRUCache(
+            3 * WARNING_COUNT_MAX
+        )
+        """By `Message.key`, and then by area."""
 
     def publish_update(self, update: Update) -> None:
-        is_known_renewal = (
-            isinstance(update, RenewedExplanation)
-            and update.explanation.event_id in self._state.history.explanations
-        )
         self._state.apply_update(update)
-        if isinstance(update, Delivery):
-            self._queue_alert(update, self._alarms)
-            # An explanation can overtake the version which shows where its warning sounded.
-            for event_id in update.event_ids & self._state.history.explanations.keys():
-                self._queue_explanation(self._state.history.explanations[event_id].explanation, self._alarms)
-        elif isinstance(update, SignedExplanation) and not is_known_renewal:
-            self._queue_explanation(update.explanation, self._alarms)
+        if isinstance(update, WarningState):
+            self._plan_notifications(update, self._areas)
 
     async def run(self, on_ready: Callable[[], object]) -> None:
         """Send until cancelled."""
@@ -131,38 +126,53 @@ class PushSender:
                 self._report_status(reported_status)
             await asyncio.sleep(STATUS_INTERVAL_S / 4)
 
-    def _queue_alert(self, delivery: Delivery, areas: Iterable[_Position]) -> None:
-        for area in areas:
-            for cause, action in self._alarms[area].list_actions(delivery):
-                self._queue_message(Message(cause, action), area)
-
-    def _queue_message(self, message: Message, area: _Position) -> None:
-        if message.is_obsolete(self._state.get_time()):
-            return
-        if message.action == "cancel":
-            for event_id in message.event_ids:
-                if (alarm := self._notifications.get(f"sound {event_id}", {}).get(area)) is not None:
-                    alarm.deadline = 0.0  # A cancellation withdraws the unsent alarms.
-        key = f"{message.action} {message.delivery.warning_id}"
-        self._start_notification(key, message.message_id, build_alert_notification(message, area), area)
-
-    def _queue_explanation(self, explanation: Explanation, areas: Iterable[_Position]) -> None:
-        """Send it to the areas in which the event sounded."""
-        warning_id = self._state.history.find_warning_id({explanation.event_id})
-        notice = build_explanation_notice(explanation)
-        if warning_id is None or notice.is_obsolete(self._state.get_time()):
-            return
-        notification = build_explanation_notification(notice)
-        for area in areas:
-            if self._alarms[area].has_sounded(warning_id):
-                texts = msgspec.json.encode(explanation.texts).decode()
-                self._start_notification(f"explanation {explanation.event_id}", texts, notification, area)
-
-    def _start_notification(
-        self, key: str, message_id: str, notification: Notification, area: _Position
+    def _plan_notifications(
+        self, state: WarningState, areas: Collection[_Position], is_resumed: bool = False
     ) -> None:
-        notification.progress = self._shard.get_progress(key, message_id)
-        notifications = self._notifications.setdefault(key, {})
+        """With `is_resumed`, an earlier process may have left a recorded action unfinished."""
+        now, positions = get_uptime_s(), np.array(list(areas)).reshape(-1, 2)
+        # The policy decides, but most areas are out of a small quake's reach.
+        alarm_area = merge_areas(*(version.alert.get_alarm_area() for version in state.versions))
+        intensities = compute_area_intensity(
+            alarm_area, positions[:, 0], positions[:, 1], _compute_radius_km(0.0)
+        )
+        for area in itertools.compress(areas, intensities >= self._config.alarm_intensity):
+            position = Position(*area, self._config.alarm_intensity, _compute_radius_km(area[0]))
+            table = self._shard.applied[f"{area[0]},{area[1]}"]
+            actions = [item for item in table.plan_actions(state, position, now) if item.kind != "report"]
+            if any(item.kind == "explain" for item in actions) and not any(
+                map(position.is_reached, state.versions)
+            ):
+                continue
+            for action in actions:
+                table.record_action(action)
+            applied = table.get_state(state.event_ids)
+            if is_resumed and applied.event_ids:
+                actions += plan_actions(state, AppliedState(applied.warning_id), position, now)
+            for action in actions:
+                if action.kind in ("sound", "cancel", "explain"):
+                    self._start_notification(action, applied, area)
+
+    def _start_notification(self, action: Action, applied: AppliedState, area: _Position) -> None:
+        message, now = Message.from_action(action), self._state.get_time()
+        if message.notice is not None:
+            # A rotation of the key signs an old explanation again, with a later time.
+            issued_time = applied.explanation[0] / 1000
+            deadline = get_uptime_s() + issued_time + REPLAY_DURATION_S - now
+            notification = build_explanation_notification(message.notice, deadline)
+        else:
+            issued_time = applied.alarm.issued_time if applied.alarm else 0.0
+            notification = build_alert_notification(
+                action, area, get_uptime_s() + message.compute_lifetime_s(now)
+            )
+        if action.kind == "cancel":
+            for event_id in action.state.event_ids:
+                if (alarm := self._notifications.get(("sound", event_id), {}).get(area)) is not None:
+                    alarm.deadline = 0.0  # A cancellation withdraws the unsent alarms.
+        if notification.deadline < get_uptime_s():
+            return
+        notification.progress = self._shard.get_progress(f"{action.kind} {action.warning_id} {issued_time}")
+        notifications = self._notifications.setdefault(message.key, {})
         if (previous := notifications.get(area)) is not None:
             if previous.progress is notification.progress:
                 return
@@ -177,13 +187,21 @@ class PushSender:
 
     def _add_recipients(self, groups: Groups) -> None:
         self._adjust_services()
-        areas, now = {area for area, _, _ in groups}, self._state.get_time()
+        areas, now = {area for area, _, _ in groups}, get_uptime_s()
         for notifications in dict(self._notifications).values():
             for area in areas & notifications.keys():
                 if now < notifications[area].deadline:
                     self._queue_notification(notifications[area], area, groups)
-        for area in areas - self._alarms.keys():
-            self._add_area(area)
+        if new_areas := areas - self._areas:
+            self._areas |= new_areas
+            for state in filter(self._is_recent, self._state.warnings):
+                self._plan_notifications(state, new_areas, is_resumed=True)
+
+    def _is_recent(self, state: WarningState) -> bool:
+        start_time, now = self._state.get_time() - REPLAY_DURATION_S, get_uptime_s()
+        return state.explanation is not None or any(
+            version.is_live(now) or version.alert.issued_time > start_time for version in state.versions
+        )
 
     async def _wait_until_idle(self) -> None:
         await asyncio.sleep(0)
@@ -205,23 +223,8 @@ class PushSender:
             self._services.pop(origin).adjust_connections(0)
         for origin in served_origins:
             if origin not in self._services:
-                self._services[origin] = PushService(
-                    origin, self._signer, self._state.get_time, self._tasks, self._refusals
-                )
+                self._services[origin] = PushService(origin, self._signer, self._tasks, self._refusals)
             self._services[origin].adjust_connections(counts[origin])
-
-    def _add_area(self, area: _Position) -> None:
-        """Replay the history, so that a restart loses neither a live alarm nor the later corrections."""
-        self._alarms[area] = Alarm(
-            *area, self._config.alarm_intensity, cancels_unknown=True, area_size_degrees=AREA_SIZE_DEGREES
-        )
-        start_time = self._state.get_time() - EXPLANATION_LIFETIME_S
-        for delivery in self._state.history.deliveries:
-            if delivery.certificate.alert.issued_time > start_time:
-                self._queue_alert(delivery, [area])
-        for signed in self._state.history.explanations.values():
-            if not isinstance(signed, RenewedExplanation):
-                self._queue_explanation(signed.explanation, [area])
 
     def _log_outcomes(self) -> None:
         for origin, service in self._services.items():

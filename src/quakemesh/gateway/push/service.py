@@ -8,17 +8,18 @@ import math
 import random
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from http import HTTPStatus
 from typing import NamedTuple
 
-from quakemesh.gateway.outputs.output import TEMPORARY_STATUSES
+from quakemesh.gateway.outputs.errors import TEMPORARY_STATUSES
 from quakemesh.gateway.push.connection import KEEPALIVE_INTERVAL_S, STREAM_COUNT, Connection
 from quakemesh.gateway.push.notifications import Notification
 from quakemesh.gateway.push.recipients import Recipient
 from quakemesh.gateway.push.refusals import RefusalMonitor
 from quakemesh.gateway.push.subscriptions import Tier
 from quakemesh.gateway.push.vapid import VapidSigner
+from quakemesh.uptime import get_uptime_s
 from quakemesh.waiting import wait_for_event
 
 TEMPORARY_PUSH_STATUSES = {*TEMPORARY_STATUSES, HTTPStatus.NOT_ACCEPTABLE}
@@ -50,7 +51,6 @@ class PushService:
         self,
         origin: str,
         signer: VapidSigner,
-        get_time: Callable[[], float],
         tasks: asyncio.TaskGroup,
         refusals: RefusalMonitor,
     ) -> None:
@@ -61,7 +61,6 @@ class PushService:
         self._stall_time = -math.inf
         self._origin = origin
         self._signer = signer
-        self._get_time = get_time
         self._tasks = tasks
         self._refusals = refusals
         self._connection_tasks: list[asyncio.Task[None]] = []
@@ -112,7 +111,7 @@ class PushService:
     def _fill_streams(self, connection: _Connection) -> None:
         while self._jobs and connection.has_free_stream:
             job = self._jobs[0]
-            if (ttl_s := job.notification.deadline - self._get_time()) > 0:
+            if (ttl_s := job.notification.deadline - get_uptime_s()) > 0:
                 self._add_requests(connection, job, max(1, int(ttl_s)))
             else:
                 self.outcome_counts["expired or cancelled"] += len(list(job.recipients))
@@ -145,7 +144,7 @@ class PushService:
             # Only this recipient waits: a limit may apply to one device, and anyone can register one.
             backoff_s = min(_RETRY_DELAY_S_MIN * 2**job.failure_count, _RETRY_DELAY_S_MAX)
             delay_s = retry_after_s + backoff_s * random.uniform(0.5, 1.0)
-            if self._get_time() + delay_s < job.notification.deadline:
+            if get_uptime_s() + delay_s < job.notification.deadline:
                 retry = (job.notification, [recipient], job.tier, job.failure_count + 1)
                 asyncio.get_running_loop().call_later(delay_s, self.queue_notification, *retry)
             else:

@@ -13,7 +13,7 @@ import aiohttp
 import msgspec
 
 from quakemesh.gateway.config import PushConfig
-from quakemesh.gateway.outputs.output import describe_error
+from quakemesh.gateway.outputs.errors import describe_error
 from quakemesh.gateway.push.recipients import Progress, Recipient
 from quakemesh.gateway.push.shard_file import ShardFile
 from quakemesh.gateway.push.subscriptions import (
@@ -24,6 +24,8 @@ from quakemesh.gateway.push.subscriptions import (
     get_tier,
 )
 from quakemesh.gateway.texts import validate_language
+from quakemesh.member.warning_store import StoredWarnings
+from quakemesh.warning.tables import WARNING_COUNT_MAX, AppliedTable
 
 _logger = logging.getLogger(__name__)
 
@@ -58,6 +60,8 @@ class Shard:
         self, config: PushConfig, shard_index: int, path: Path | None, on_added: Callable[[Groups], None]
     ) -> None:
         self.groups: Groups = defaultdict(dict)
+        self.applied: defaultdict[str, AppliedTable] = defaultdict(lambda: AppliedTable(WARNING_COUNT_MAX))
+        """By area. An action is recorded when it is queued, and is stored together with its progress."""
         self.is_complete = False
         """Whether the whole shard has been loaded, from either source."""
         self.catalog_error: str | None = None
@@ -82,10 +86,9 @@ class Shard:
     def recipient_count(self) -> int:
         return len(self._recipients)
 
-    def get_progress(self, key: str, message_id: str) -> Progress:
-        """A new `message_id` under the same `key` starts with no recipient."""
-        if (progress := self._progress.get(key)) is None or progress.message_id != message_id:
-            progress = self._progress[key] = Progress(message_id)
+    def get_progress(self, message_id: str) -> Progress:
+        if (progress := self._progress.get(message_id)) is None:
+            progress = self._progress[message_id] = Progress(is_stored=False)
             if len(self._progress) > _MESSAGE_COUNT_MAX:
                 del self._progress[next(iter(self._progress))]
         return progress
@@ -103,7 +106,7 @@ class Shard:
             self._must_replace_file = True
         self._free_indexes = [index for index, recipient in enumerate(self._slots) if recipient is None]
         # The next owner of a free index has been sent nothing.
-        loaded = Progress("")
+        loaded = Progress()
         for recipient in self._recipients.values():
             loaded.add_index(recipient.index)
         for progress in self._progress.values():
@@ -158,6 +161,9 @@ class Shard:
         async with asyncio.timeout(READ_TIMEOUT_S):
             header = self._stored_header = await file.read_value("header", _Header) or _Header()
             self._progress.update(await file.read_value("progress", dict[str, Progress]) or {})
+            stored = await file.read_value("warnings", StoredWarnings) or StoredWarnings()
+        for area_name, states in stored.applied.items():
+            self.applied[area_name].add_states(states)
         is_complete = header.shard_count == self._config.shard_count
         for page_index in range(header.page_count):
             async with asyncio.timeout(READ_TIMEOUT_S):
@@ -184,8 +190,11 @@ class Shard:
             for index in pages:
                 slots = self._slots[index * PAGE_SIZE : (index + 1) * PAGE_SIZE]
                 values[f"page {index}"] = [recipient for recipient in slots if recipient is not None]
+            if changed_progress:
+                applied = {name: states for name, table in self.applied.items() if (states := list(table))}
+                values |= {"progress": self._progress, "warnings": StoredWarnings(applied=applied)}
             for progress in changed_progress:
-                progress.is_stored, values["progress"] = True, self._progress
+                progress.is_stored = True
             try:
                 await file.write_values(values)
             except _FILE_ERRORS:
