@@ -15,9 +15,11 @@ from benchmarks.quakes.damage import DAMAGE_FAMILIES, DamagedCase, generate_dama
 from benchmarks.quakes.faulty_sensors import SENSOR_FAMILIES, generate_sensor_case
 from benchmarks.quakes.foreshocks import FORESHOCK_FAMILIES, generate_foreshock_case
 from benchmarks.quakes.swarms import SWARM_FAMILIES, generate_swarm_case
-from quakemesh.protocol.delivery import DeliveryFilter
+from quakemesh.protocol.alerts import Certificate
 from quakemesh.replay.engine import Replay
 from quakemesh.seismology.quorum import fits_one_footprint
+from quakemesh.warning.state import AlertVersion
+from quakemesh.warning.tables import WarningTable
 
 FAULTS = ("missed", "late", "doubled", "merged", "drifted", "cancelled")
 P_WINDOW_S = (-0.15, 1.0)
@@ -69,12 +71,13 @@ def find_cause(case, alert):
 
 def list_faults(case, alerts):
     """Return pairs of a quake's index and `due` or one of `FAULTS`."""
-    delivery_filter, causes = DeliveryFilter(), {}
+    warnings, causes = WarningTable(), {}
     warning_times, faults = defaultdict(list), set()
     for alert in alerts:
         is_new = alert.event_id not in causes
         index = causes.setdefault(alert.event_id, find_cause(case, alert))
-        if delivery_filter.admit(alert, alert.issued_time) == alert.event_id and is_new:
+        state = warnings.add_version(AlertVersion(Certificate(alert, None, None, ())), 0.0)
+        if is_new and alert.is_live(alert.issued_time) and len(state.versions) == 1:
             warning_times[index].append(alert.issued_time)
         if causes.get(alert.merged_into, index) != index:
             faults.add((index, "merged"))

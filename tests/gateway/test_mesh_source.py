@@ -16,7 +16,7 @@ from quakemesh.member.environment import Environment
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.runtime import run_node
 from quakemesh.node.siren import SirenConfig
-from quakemesh.node.siren_history import SirenHistory
+from quakemesh.node.siren_history import FILE_NAME
 from quakemesh.protocol.keys import write_signing_key
 from quakemesh.protocol.orders import OrderRequest, sign_cancellation, sign_drill, sign_order
 from quakemesh.protocol.roster import build_roster
@@ -252,7 +252,7 @@ async def test_node_that_was_down_during_the_cancellation_stops_its_siren(
     )
     drill, cancellation = sign_drill_and_cancellation(network)
     submit_order(drill)
-    await wait_until(lambda: sound_file.exists() and SirenHistory(config.data_directory).path.exists())
+    await wait_until(lambda: sound_file.exists() and (config.data_directory / FILE_NAME).exists())
     await cancel_task(node)
     submit_order(cancellation)
     await wait_until(lambda: any(item.certificate.alert.status == "cancelled" for item in deliveries))

@@ -1,15 +1,13 @@
 """What a member's runtime learns about the expiry of each version."""
 
-from types import SimpleNamespace
-
 import pytest
 from msgspec.structs import replace
 
-from quakemesh.member.alarm import Alarm
 from quakemesh.mesh.clock import Instant
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.protocol.messages import Announcement, Role
 from quakemesh.protocol.versions import compute_next_version
+from quakemesh.warning.policy import AppliedState, Position, plan_actions
 from support.protocol.signing import (
     NOW,
     build_alert,
@@ -60,18 +58,17 @@ def test_cancellation_of_an_earlier_boots_warning_reaches_the_runtime(node):
     cancellation = build_alert(version=compute_next_version(0, "cancelled"), status="cancelled")
     effects = announce_alert(node, cancellation, Instant(60.0, NOW + 60), is_expired=True)
     assert effects.deliveries == []
-    assert [certificate.alert for certificate in effects.undelivered_certificates] == [cancellation]
+    assert [state.latest.alert for state in effects.warnings] == [cancellation]
 
 
-@pytest.mark.parametrize(("age_s", "expected_action"), [(22, "sound"), (31, None)])
-def test_alarm_follows_the_deadline_from_the_mesh(node, monkeypatch, age_s, expected_action):
+@pytest.mark.parametrize(("age_s", "expected_action"), [(22, "sound"), (31, "report")])
+def test_alarm_follows_the_deadline_from_the_mesh(node, age_s, expected_action):
     first = build_alert()
     announce_alert(node, first, Instant(20.0, NOW + 20))
     update = build_alert(version=compute_next_version(first.version, "active"))
-    (delivery,) = announce_alert(node, update, Instant(age_s, NOW + age_s), 2).deliveries
-    monkeypatch.setattr("quakemesh.mesh.effects.time", SimpleNamespace(monotonic=lambda: age_s))
-    alarm = Alarm(first.solution.latitude, first.solution.longitude, alarm_intensity=1)
-    assert alarm.select_action(delivery) == expected_action
+    (state,) = announce_alert(node, update, Instant(age_s, NOW + age_s), 2).warnings
+    position = Position(first.solution.latitude, first.solution.longitude)
+    assert plan_actions(state, AppliedState(), position, age_s)[0].kind == expected_action
 
 
 def test_update_that_was_issued_after_its_expiry_is_expired_on_a_slow_clock(node):

@@ -152,7 +152,7 @@ def test_signer_stores_a_certificate_once_although_the_table_evicts_it_at_once(m
 
 
 def test_untrusted_certificates_evict_no_trusted_one(monkeypatch):
-    monkeypatch.setattr("quakemesh.mesh.dissemination.event_archive.REMEMBERED_EVENT_COUNT_MAX", 2)
+    monkeypatch.setattr("quakemesh.mesh.dissemination.event_archive.APPLIED_EVENT_COUNT_MAX", 2)
     network, archive = Network(), EventArchive()
     for event_id in "abcdef":
         archive.add_entry(TableEntry(network.issue_alert(event_id).certificate, is_trusted=event_id < "d"))

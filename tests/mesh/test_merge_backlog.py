@@ -10,7 +10,7 @@ from support.mesh.long_partition import PartitionedCluster
 @pytest.mark.xfail(reason="an ID that the archive has evicted is never merged", raises=AssertionError)
 def test_backlog_above_the_archive_capacity_is_linked_at_every_member(monkeypatch):
     """The capacity is scaled down, because exceeding the real one takes over 2,048 quakes."""
-    monkeypatch.setattr(event_archive, "REMEMBERED_EVENT_COUNT_MAX", 8)
+    monkeypatch.setattr(event_archive, "APPLIED_EVENT_COUNT_MAX", 8)
     cluster = PartitionedCluster(quake_count=30)
     cluster.run_until(cluster.heal_s + MERGE_DELAY_S_MAX)
     assert max(cluster.measure_merge_delays(cluster.members)) < MERGE_DELAY_S_MAX

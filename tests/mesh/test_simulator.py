@@ -11,12 +11,13 @@ from msgspec.structs import replace
 
 from quakemesh.mesh.consensus.core.records import RecordTable
 from quakemesh.mesh.consensus.event_planner import EventPlanner
+from quakemesh.mesh.dissemination import deliverer
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.mesh.timers import Timer
-from quakemesh.protocol.delivery import DeliveryFilter
 from quakemesh.seismology.quorum import select_evidence
 from quakemesh.simulation.scenario import KillFault, OfflineFault, PartitionFault
 from quakemesh.simulation.virtual.network import Anomalies, LinkFailure
+from quakemesh.warning.state import AlertVersion
 from support.mesh.harness import FIRST_P_S, ScriptedCluster
 
 SHORT_PARTITION = PartitionFault(at_s=8, duration_s=6, role="ordinary", share=0.5)
@@ -77,10 +78,7 @@ def test_build_that_evaluates_every_3_s_is_caught(monkeypatch):
 
 
 def test_build_without_expiry_is_caught(monkeypatch):
-    admit = DeliveryFilter.admit
-    monkeypatch.setattr(
-        DeliveryFilter, "admit", lambda self, alert, *_: admit(self, alert, alert.issued_time)
-    )
+    monkeypatch.setattr(AlertVersion, "is_live", lambda self, _now: self.alert.status == "active")
     fault = OfflineFault(at_s=10, duration_s=35, role="gateway")
     assert "stale_alert" in find_violation_kinds(fault, duration_s=50)
 
@@ -117,10 +115,10 @@ def test_build_that_never_merges_is_caught(monkeypatch):
 
 
 def test_build_that_warns_once_per_event_id_is_caught(monkeypatch):
-    admit = DeliveryFilter.admit
-    monkeypatch.setattr(
-        DeliveryFilter, "admit", lambda self, alert, *rest: admit(self, alert, *rest) and alert.event_id
-    )
+    def build_delivery(certificate, _warning_id, deadline, build=deliverer.Delivery):
+        return build(certificate, certificate.alert.event_id, deadline)
+
+    monkeypatch.setattr(deliverer, "Delivery", build_delivery)
     assert "warned_twice" in find_violation_kinds(SHORT_PARTITION)
 
 

@@ -5,22 +5,19 @@ import contextlib
 import math
 import socket
 import time
-from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from quakemesh.errors import InputError
 from quakemesh.member.environment import Environment, Observer
-from quakemesh.mesh.effects import Effects
 from quakemesh.node.pick_log import PickLog
 from quakemesh.node.recorder import Recorder
-from quakemesh.node.runtime import NodeRuntime, run_node
-from quakemesh.node.siren import Siren, SirenConfig
+from quakemesh.node.runtime import run_node
+from quakemesh.node.siren_driver import SirenConfig, SirenDriver
 from quakemesh.protocol.keys import write_signing_key
 from quakemesh.seismology.geometry import compute_distance_km
-from support.gateway.network import Network
-from support.protocol.signing import derive_key, sign_roster
+from support.protocol.signing import derive_key
 from support.seismology.signals import Signal
 from support.waiting import TIMEOUT_S, wait_until
 from tests.node.loopback import MEMBERS, NODE_COUNT, run_tasks, write_network
@@ -147,28 +144,14 @@ async def test_sensor_that_is_100_times_too_sensitive_does_not_pick(tmp_path):
 
 
 async def test_shadow_mode_confirms_a_quake_but_sounds_no_siren(tmp_path, monkeypatch):
-    siren_deliveries = []
-    monkeypatch.setattr(Siren, "handle_delivery", lambda _, delivery: siren_deliveries.append(delivery))
+    alarms = []
+    monkeypatch.setattr(SirenDriver, "_start_alarm", lambda _, request: alarms.append(request))
     configs = write_network(tmp_path, is_shadow_mode=True)[:NODE_COUNT]
-    async with run_quake([replace(config, siren=SirenConfig(("true",))) for config in configs]) as observers:
+    async with run_quake(
+        [replace(config, siren=SirenConfig(("true",), alarm_intensity=1)) for config in configs]
+    ) as observers:
         await wait_until(lambda: all(observer.deliveries for observer in observers))
-    assert not siren_deliveries
-
-
-@pytest.mark.parametrize(
-    ("uptime_s", "clock_offset_s", "is_known_silent"),
-    [(100, 0.0, True), (20, 0.0, False), (100, None, False)],
-)
-def test_alert_that_began_in_this_boot_cannot_have_sounded_in_an_earlier_one(
-    tmp_path, uptime_s, clock_offset_s, is_known_silent
-):
-    runtime = NodeRuntime(write_network(tmp_path)[0], Environment(), Mock())
-    runtime.endpoint, runtime.siren, runtime.sensing = Mock(), Mock(), Mock(get_network_time=time.time)
-    runtime.endpoint.node.clock_offset_s, runtime.endpoint.node.roster = clock_offset_s, sign_roster(MEMBERS)
-    runtime._start_time -= uptime_s
-    certificate = Network().issue_alert(age_s=50).certificate
-    runtime.handle_effects(Effects(undelivered_certificates=[certificate]))
-    runtime.siren.handle_undelivered_certificate.assert_called_once_with(certificate, is_known_silent)
+    assert not alarms
 
 
 async def test_key_of_a_gateway_is_refused(tmp_path):

@@ -1,128 +1,290 @@
-"""Generated alarms, drills, cancellations and restarts, with slow commands, in virtual time."""
+"""The siren's desired state and its executor, in virtual time."""
 
-import asyncio
-import functools
+import math
 import random
-import selectors
-import time
-from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
-from quakemesh.node.siren import Siren, SirenConfig
-from quakemesh.node.siren_history import SirenHistory
-from support.gateway.network import Network
-from tests.node.test_siren import SCHOOL
+from support.virtual_siren import SCHOOL, VirtualSiren
 
-DELAYS_S = (0.01, 0.3, 0.7, 3.0)
-SETTLE_S = 22.0
-CONFIG = SirenConfig(("true", "sound"), ("true", "cancel"), timeout_s=3600)
-
-get_network = functools.cache(Network)
+DELAYS_S = (0.01, 0.3, 0.7, 2.9)
 
 
-class VirtualSelector(selectors.SelectSelector):
-    now = 0.0
-
-    def select(self, timeout=None):
-        self.now += timeout
-        return []
+@pytest.fixture
+def siren(monkeypatch):
+    return VirtualSiren(monkeypatch)
 
 
-class Device:
-    """A relay, or players that end with their process group. `is_blocking` commands run while it sounds."""
-
-    def __init__(self, rng, is_relay, is_blocking):
-        self._rng, self._is_relay, self.is_blocking = rng, is_relay, is_blocking
-        self._tasks, self._stop_events = [], []
-        self.sounding = {}
-        """The event ID of each process ID."""
-        self.start_times = {}
-
-    async def start_process(self, _program, action, env, **_options):
-        async def wait():
-            await asyncio.wait([task])
-            process.returncode = -9 if task.cancelled() else task.result()
-            return process.returncode
-
-        process = SimpleNamespace(pid=2**30 + len(self._tasks), returncode=None, wait=wait)
-        self.start_times.setdefault((action, event_id := env["QUAKEMESH_EVENT_ID"]), time.monotonic())
-        self._tasks.append(task := asyncio.create_task(self._run_command(process.pid, action, event_id)))
-        return process
-
-    def kill_group(self, process_id, signal_number):
-        if not signal_number:
-            raise ProcessLookupError
-        self._tasks[process_id - 2**30].cancel()
-        if not self._is_relay:
-            self.sounding.pop(process_id, None)
-
-    async def _run_command(self, process_id, action, event_id):
-        await asyncio.sleep(self._rng.choice(DELAYS_S))
-        if action == "sound":
-            self.sounding[process_id] = event_id
-            if self.is_blocking:
-                self._stop_events.append(stop_event := asyncio.Event())
-                await stop_event.wait()
-        else:
-            self.sounding.clear()
-            for stop_event in () if self._is_relay else self._stop_events:
-                stop_event.set()
-        await asyncio.sleep(self._rng.choice(DELAYS_S))
-        return 0
+def raise_alarm(siren, event_id="a", **fields):
+    version = siren.send_version(event_id, **fields)
+    siren.run_for(5)
+    return version
 
 
-async def run_sequence(rng, device, history):
-    network, siren, active = get_network(), Siren(CONFIG, SCHOOL, history), {}
-    false_origin_time, cancellations = 0.0, []
-    for step in range(25):
-        if active and rng.random() < 0.6:
-            event_id = rng.choice(list(active))
-            if not active[event_id]["drill"]:
-                false_origin_time = max(false_origin_time, active[event_id]["origin_time"])
-            cancellations.append(network.issue_alert(event_id, status="cancelled", **active.pop(event_id)))
-            siren.handle_delivery(cancellations[-1])
-        else:
-            fields = {"drill": rng.random() < 0.4, "origin_time": time.time() + 1000 * (step - 25)}
-            fields["onset_time"] = fields["origin_time"] + 1
-            active[event_id := f"e{step}"] = fields
-            siren.handle_delivery(network.issue_alert(event_id, **fields))
-            device.start_times["alert", event_id] = time.monotonic()
-        await asyncio.sleep(interval_s := rng.choice([0, 0, 0.2, 0.6, 2, SETTLE_S]))
-        if interval_s < SETTLE_S:
-            continue
-        real_ids = [event_id for event_id, fields in active.items() if not fields["drill"]]
-        assert active or not device.sounding, f"the siren is on at {step=}"
-        for event_id in real_ids:
-            assert device.start_times["sound", event_id] - device.start_times["alert", event_id] < 0.51
-            # A later false alarm takes the siren over from a command that has exited and is 30 s old.
-            is_old = time.monotonic() - device.start_times["alert", event_id] > 30 and not device.is_blocking
-            is_replaced = is_old and active[event_id]["origin_time"] < false_origin_time
-            assert device.sounding or is_replaced, f"the siren is off at {step=}"
-        yield
-        if not real_ids and rng.random() < 0.5:
-            for task in (tasks := list(siren._tasks)):
-                task.cancel()
-            await asyncio.gather(*tasks, return_exceptions=True)
-            siren = Siren(CONFIG, SCHOOL, history)
-            for cancellation in cancellations:
-                siren.handle_undelivered_certificate(cancellation.certificate)
+def test_commands_run_once_for_each_warning(siren):
+    for fields in ({"magnitude": 2.5}, {}, {}, {"status": "cancelled"}, {"status": "cancelled"}):
+        raise_alarm(siren, **fields)
+    assert siren.commands == ["sound a", "cancel a"]
+
+
+def test_shadow_alert_and_its_cancellation_run_no_command(siren):
+    versions = [raise_alarm(siren, status=status, is_shadow=True) for status in ("active", "cancelled")]
+    siren.restart(has_disk=False)
+    siren.receive_versions(*versions)
+    siren.run_for(5)
+    assert siren.commands == []
+
+
+@pytest.mark.parametrize("age_s", [29.8, 31])
+def test_alert_that_may_have_expired_by_the_true_time_neither_sounds_nor_is_cancelled(siren, age_s):
+    for status in ("active", "cancelled"):
+        raise_alarm(siren, status=status, age_s=age_s)
+    assert siren.commands == []
+
+
+def test_second_quake_under_one_id_sounds_again(siren):
+    raise_alarm(siren, magnitude=4.4)
+    siren.run_for(55)
+    siren.restart()
+    for magnitude in (4.4, 6.5, 7.0):
+        raise_alarm(siren, age_s=1, magnitude=magnitude)
+    assert siren.commands == ["sound a", "sound a"]
+
+
+def test_backlog_of_old_merges_does_not_make_a_current_warning_sound_again(siren):
+    raise_alarm(siren)
+    for index in range(600):
+        siren.send_version(f"old{index}", age_s=3600 + 100 * index, linked_event_ids=(f"z{index}",))
+    raise_alarm(siren)
+    assert siren.commands == ["sound a"]
+
+
+def test_siren_follows_a_move_and_does_not_repeat_a_warning(siren):
+    raise_alarm(siren)
+    siren.siren.set_station(replace(SCHOOL, latitude=SCHOOL.latitude - 0.05))
+    raise_alarm(siren)
+    siren.siren.set_station(replace(SCHOOL, latitude=SCHOOL.latitude + 3))
+    raise_alarm(siren, "south")
+    assert siren.commands == ["sound a"]
+
+
+@pytest.mark.parametrize("event_id", ["a", "duplicate"])
+def test_restart_does_not_repeat_a_warning_but_can_cancel_it(siren, event_id):
+    raise_alarm(siren)
+    siren.restart()
+    raise_alarm(siren, event_id, age_s=5)
+    raise_alarm(siren, event_id, status="cancelled")
+    raise_alarm(siren, "later")
+    assert siren.commands == ["sound a", f"cancel {event_id}", "sound later"]
+
+
+def test_restarted_siren_ignores_a_version_below_a_cancellation(siren):
+    first = siren.issue_version()
+    siren.restart()
+    raise_alarm(siren, status="cancelled")
+    siren.restart()
+    siren.receive_versions(first)
+    assert siren.commands == ["cancel a"]
+
+
+@pytest.mark.parametrize("last_magnitude", [6.0, 2.0])
+@pytest.mark.parametrize("fault", ["lost file", "failed write", "slow read"])
+def test_alarm_without_a_record_is_cancelled_once(siren, fault, last_magnitude):
+    earlier_content = siren.save_history()
+    raise_alarm(siren)
+    content = siren.save_history()
+    siren.restart(has_disk=False)
+    if fault == "failed write":
+        siren.load_history(earlier_content)
+    cancellation = siren.send_version(status="cancelled", magnitude=last_magnitude)
+    if fault == "slow read":
+        siren.load_history(content)
+    siren.run_for(5)
+    siren.restart()
+    siren.receive_versions(cancellation)
+    siren.run_for(5)
+    assert siren.commands == ["sound a", "cancel a"]
+
+
+@pytest.mark.parametrize(
+    ("run_s", "kills_commands", "start_count"), [(1.5, True, 2), (1.5, False, 1), (4, True, 1)]
+)
+def test_restart_repeats_a_command_that_was_killed_as_it_started(siren, run_s, kills_commands, start_count):
+    siren.get_delays_s = lambda _name: (2, 60)
+    version = siren.send_version()
+    siren.run_for(run_s)
+    for _ in range(2):  # Only the first restart interrupts a command.
+        siren.restart(kills_commands=kills_commands)
+        siren.receive_versions(version)
+        siren.run_for(5)
+        kills_commands = True
+    assert siren.commands == start_count * ["sound a"]
+
+
+def test_command_that_ends_while_its_node_is_down_runs_at_least_once(siren):
+    """Only a parent learns whether a process exited or was killed, and a repeat is the safer error."""
+    siren.get_delays_s = lambda _name: (1.5, 1.5)
+    version = siren.send_version()
+    siren.run_for(2, is_paused=True)
+    siren.restart()
+    siren.receive_versions(version)
+    assert siren.commands == ["sound a", "sound a"]
+
+
+def test_interrupted_cancel_command_runs_again_after_a_restart(siren):
+    raise_alarm(siren)
+    siren.get_delays_s = lambda _name: (2, 2)
+    cancellation = siren.send_version(status="cancelled")
+    siren.restart()
+    siren.receive_versions(cancellation)
+    siren.run_for(5)
+    assert not siren.is_on
+
+
+@pytest.mark.parametrize("restart", [None, "with the file", "without the file"])
+@pytest.mark.parametrize("is_drill", [False, True])
+@pytest.mark.parametrize("is_real_alarm_cancelled", [False, True])
+def test_cancellation_waits_for_a_later_real_alarm(siren, is_drill, restart, is_real_alarm_cancelled):
+    raise_alarm(siren, drill=is_drill)
+    siren.run_for(100)
+    real = raise_alarm(siren, "real")
+    siren.run_for(30)
+    if restart:
+        siren.restart(has_disk=restart == "with the file")
+    siren.send_version(status="cancelled")
+    siren.run_for(1)
+    siren.receive_versions(real)
+    siren.run_for(255)
+    assert siren.is_on
+    if is_real_alarm_cancelled:
+        siren.send_version("real", "cancelled")
+    siren.run_for(3 if is_real_alarm_cancelled else 10)
+    assert not siren.is_on
+
+
+def test_cancellation_at_boot_waits_for_an_unrecorded_alarm_whose_alert_is_slow(siren):
+    raise_alarm(siren, drill=True)
+    content = siren.save_history()
+    real = raise_alarm(siren, "real")
+    siren.run_for(30)
+    siren.restart(has_disk=False)
+    siren.load_history(content)
+    siren.is_catching_up = True
+    siren.send_version(status="cancelled")
+    siren.run_for(20)
+    siren.receive_versions(real)
+    siren.is_catching_up = False
+    siren.run_for(60)
+    assert siren.is_on
+
+
+def test_cancellation_at_boot_does_not_wait_for_ever_for_the_peers(siren):
+    raise_alarm(siren)
+    siren.restart()
+    siren.is_catching_up = True
+    siren.send_version(status="cancelled")
+    siren.run_for(31)
+    assert not siren.is_on
+
+
+@pytest.mark.parametrize("has_disk", [False, True])
+@pytest.mark.parametrize(("elapsed_s", "clock_step_s"), [(700, 0), (0, 700), (700, -700)])
+def test_only_its_age_decides_whether_an_earlier_boots_alarm_needs_the_siren(
+    siren, elapsed_s, clock_step_s, has_disk
+):
+    raise_alarm(siren, drill=True)
+    real = raise_alarm(siren, "real")
+    siren.run_for(30 + elapsed_s)
+    siren.wall_offset_s += clock_step_s
+    siren.restart(has_disk)
+    siren.receive_versions(real)
+    raise_alarm(siren, status="cancelled")
+    assert siren.is_on == (elapsed_s == 0)
+
+
+@pytest.mark.parametrize("restart", [None, "with the file", "without the file"])
+@pytest.mark.parametrize("is_player_running", [False, True])
+def test_later_false_alarm_takes_the_siren_over_from_a_finished_command(siren, restart, is_player_running):
+    siren.get_delays_s = lambda name: (0, 200 if is_player_running and name == "sound" else 0)
+    real = raise_alarm(siren, "real")
+    siren.run_for(90)
+    raise_alarm(siren)
+    if restart:
+        siren.restart(has_disk=restart == "with the file")
+        siren.receive_versions(real)
+    raise_alarm(siren, status="cancelled")
+    assert siren.is_on == (is_player_running and not restart)
+
+
+def test_real_alert_that_was_missed_in_this_boot_does_not_defer_a_cancellation(siren):
+    raise_alarm(siren, "real", age_s=50)
+    raise_alarm(siren, drill=True)
+    raise_alarm(siren, status="cancelled")
+    assert siren.commands == ["sound a", "cancel a"]
+
+
+def test_deferred_cancellation_does_not_stop_a_later_drill(siren):
+    raise_alarm(siren, "real")
+    raise_alarm(siren, drill=True)
+    raise_alarm(siren, status="cancelled")
+    siren.run_for(200)
+    raise_alarm(siren, "later", drill=True)
+    siren.run_for(200)
+    assert siren.is_on
+
+
+def test_cancellation_from_before_the_boot_does_not_stop_a_later_drill(siren):
+    cancellation = siren.issue_version(drill=True, status="cancelled")
+    siren.run_for(5)
+    siren.restart(has_disk=False)
+    raise_alarm(siren, "b", drill=True)
+    siren.receive_versions(replace(cancellation, deadline=-math.inf))
+    siren.run_for(60)
+    assert siren.commands == ["sound b"]
+
+
+def test_command_is_left_to_finish_without_a_cancel_command(monkeypatch):
+    siren = VirtualSiren(monkeypatch, lambda _name: (0, 20), cancel_command=None)
+    for status in ("active", "cancelled"):
+        raise_alarm(siren, status=status)
+    siren.run_for(20)
+    assert [process.returncode for process in siren.processes] == [0]
+    assert siren.siren.is_idle
 
 
 @pytest.mark.parametrize("is_blocking", [False, True])
-@pytest.mark.parametrize("is_relay", [False, True])
+@pytest.mark.parametrize("is_remote", [False, True])
 @pytest.mark.parametrize("seed", range(25))
-def test_device_follows_the_warnings(monkeypatch, tmp_path, seed, is_relay, is_blocking):
-    async def check_sequence():
-        async for _ in run_sequence(rng, device, SirenHistory(tmp_path)):
-            event_ids = list(device.sounding.values())
-            assert is_relay or len(event_ids) == len(set(event_ids)), "one alarm has two players"
+def test_device_follows_the_warnings(monkeypatch, seed, is_remote, is_blocking):
+    def draw_delays_s(name):
+        effect_s = rng.choice(DELAYS_S)
+        return effect_s, math.inf if is_blocking and name == "sound" else effect_s + rng.choice(DELAYS_S)
 
-    rng, selector = random.Random(seed), VirtualSelector()
-    device, loop = Device(rng, is_relay, is_blocking), asyncio.SelectorEventLoop(selector)
-    with monkeypatch.context() as patch, asyncio.Runner(loop_factory=lambda: loop) as runner:
-        patch.setattr("time.monotonic", lambda: selector.now)
-        patch.setattr("time.time", lambda: 1.8e9 + selector.now)
-        patch.setattr("asyncio.create_subprocess_exec", device.start_process)
-        patch.setattr("os.killpg", device.kill_group)
-        runner.run(check_sequence())
+    rng, active, cancellations, false_time = random.Random(seed), {}, [], 0.0
+    siren = VirtualSiren(monkeypatch, draw_delays_s, is_remote, timeout_s=3600)
+    for step in range(25):
+        if active and rng.random() < 0.6:
+            is_drill, start_time = active.pop(event_id := rng.choice(list(active)))
+            false_time = false_time if is_drill else max(false_time, start_time)
+            cancellations.append(siren.send_version(event_id, "cancelled"))
+        else:
+            siren.now += 0.01
+            active[event_id := f"e{step}"] = rng.random() < 0.4, siren.now
+            siren.send_version(event_id, drill=active[event_id][0], clock_step_count=step)
+            assert siren.commands[-1] == f"sound {event_id}", "an alarm has waited"
+        siren.run_for(interval_s := rng.choice([0, 0, 0.2, 0.6, 2, 15]))
+        if interval_s < 15:
+            continue
+        real_times = [start_time for is_drill, start_time in active.values() if not is_drill]
+        assert active or not siren.is_on, f"the siren is on at {step=}"
+        for start_time in real_times:
+            is_replaced = siren.now > start_time + 30 and not is_blocking and start_time < false_time
+            assert siren.is_on or is_replaced, f"the siren is off at {step=}"
+        players = [
+            name for name, item in zip(siren.commands, siren.processes, strict=True) if item.poll() is None
+        ]
+        assert len(players) == len(set(players)), "one alarm has two players"
+        if not real_times and rng.random() < 0.5:
+            siren.restart()
+            siren.receive_versions(*cancellations)

@@ -26,7 +26,7 @@ from quakemesh.node.launcher import run_configured_node
 from quakemesh.node.pick_log import PickLog
 from quakemesh.node.sensors.config import StdinConfig
 from quakemesh.node.siren import SirenConfig
-from quakemesh.node.siren_history import SirenHistory
+from quakemesh.node.siren_history import FILE_NAME
 from quakemesh.node.status import NodeStatus, request_siren_test
 from quakemesh.node.status_checks import check_node, check_status
 from quakemesh.protocol.health import Health
@@ -161,7 +161,7 @@ async def test_siren_failure_outlasts_a_restart_until_a_test_succeeds(configs):
         await wait_for_problems(config, ["peers"])
         _, output = await asyncio.to_thread(run_status_command, config, "test-siren")
         assert "siren    PROBLEM  the command exited with code 1" in output
-        await wait_until(SirenHistory(config.data_directory).path.exists)
+        await wait_until((config.data_directory / FILE_NAME).exists)
     marker_file.touch()
     async with run_nodes([config], NOISE_BLOCKS):
         await wait_for_problems(config, ["peers", "siren"])

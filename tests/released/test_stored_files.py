@@ -28,7 +28,7 @@ from quakemesh.member.uploader import Uploader
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.pick_log import PickLog
 from quakemesh.node.recording_files import RecordingFiles
-from quakemesh.node.siren_history import SirenHistory
+from quakemesh.node.siren_history import FILE_NAME, RECEIVER_NAME, decode_history
 from quakemesh.protocol.keys import read_signing_key
 from quakemesh.protocol.roster import read_roster
 from support.administration.organizer import NODE_IDS, PASSPHRASE_INPUT, run_command, run_server
@@ -150,9 +150,9 @@ async def test_members_read_their_settings_roster_peers_and_siren_history(expect
         assert (len(roster), len(roster.sensor_indexes), len(roster.quarantined_indexes)) == (8, 6, 1)
     addresses = {int(peer): tuple(address) for peer, address in expected["peer_addresses"].items()}
     assert read_peer_addresses(node.mesh.peers_file) == addresses != {}
-    history = SirenHistory(node.data_directory)
-    await history.load_deliveries()
-    sounded_ids = {delivery.certificate.alert.event_id for delivery in history.deliveries}
+    history = decode_history((node.data_directory / FILE_NAME).read_bytes())
+    sounded_ids = {state.warning_id for state in history.applied[RECEIVER_NAME] if state.alarm}
+    assert sounded_ids == {state.warning_id for state in history.states}
     assert sounded_ids == {event_id for event_id, _ in expected["versions"]} - {
         *expected.get("shadow_ids", ())
     }

@@ -129,7 +129,7 @@ class MeshEndpoint(asyncio.DatagramProtocol):
         if (
             effects.deliveries
             or effects.certificates_to_upload
-            or effects.undelivered_certificates
+            or effects.warnings
             or effects.epoch_changes
             or effects.liveness_snapshots
             or effects.peer_picks

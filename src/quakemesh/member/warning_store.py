@@ -14,9 +14,10 @@ import msgspec
 
 from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.formats.atomic_file import replace_file
+from quakemesh.protocol.alerts import Certificate
 from quakemesh.waiting import wait_for_event
 from quakemesh.warning.policy import AppliedState
-from quakemesh.warning.state import WarningState
+from quakemesh.warning.state import AlertVersion, WarningState
 
 LOAD_TIMEOUT_S = 0.5
 
@@ -32,6 +33,16 @@ class StoredWarnings(msgspec.Struct, kw_only=True, omit_defaults=True):
     states: list[WarningState] = []
     applied: dict[str, list[AppliedState]] = {}
     """By the name of the receiver, since a gateway has many."""
+
+
+class StoredDelivery(msgspec.Struct):
+    """A version in the siren and gateway histories of earlier releases."""
+
+    certificate: Certificate
+    warning_id: str
+
+    def build_state(self) -> WarningState:
+        return WarningState(self.warning_id, (AlertVersion(self.certificate),))
 
 
 _ContentT = TypeVar("_ContentT", bound=StoredWarnings)

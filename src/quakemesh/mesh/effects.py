@@ -10,6 +10,7 @@ from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Address
 from quakemesh.protocol.roster_transfer import Block
 from quakemesh.protocol.upload import LivenessSnapshot
+from quakemesh.warning.state import WarningState
 
 
 class Datagram(Struct, frozen=True, gc=False):
@@ -48,8 +49,8 @@ class Delivery(Struct, frozen=True):
 class Effects(Struct):
     datagrams: list[Datagram] = field(default_factory=list)
     deliveries: list[Delivery] = field(default_factory=list)
-    undelivered_certificates: list[Certificate] = field(default_factory=list)
-    """Trusted versions that start or continue no warning of this boot. They may end an earlier boot's."""
+    warnings: list[WarningState] = field(default_factory=list)
+    """Each warning that has changed. Unlike `deliveries`, they include those that were never live here."""
     certificates_to_upload: list[Certificate] = field(default_factory=list)
     """Certificates of this node's committee, or with its pick. Log them and forward them to the catalog."""
     epoch_changes: list[EpochChange] = field(default_factory=list)

@@ -1,7 +1,5 @@
 """What Linux reports about the host's boot and the start of a process."""
 
-import os
-import time
 from pathlib import Path
 
 
@@ -16,15 +14,6 @@ def read_process_identity(process_id: int) -> str | None:
     """Return the host's boot ID and the start time of `process_id`, or None if that has exited."""
     boot_id, start_ticks = read_boot_id(), _read_start_ticks(process_id)
     return None if boot_id is None or start_ticks is None else f"{boot_id}/{start_ticks}"
-
-
-def has_started_after(process_id: int, deadline: float) -> bool:
-    """`deadline` is monotonic. Return False if `process_id` has exited."""
-    if (start_ticks := _read_start_ticks(process_id)) is None:
-        return False
-    # In this order, a pause between the readings makes the start seem earlier.
-    boot_time = time.monotonic() - time.clock_gettime(time.CLOCK_BOOTTIME)
-    return boot_time + start_ticks / os.sysconf("SC_CLK_TCK") > deadline
 
 
 def _read_start_ticks(process_id: int) -> int | None:

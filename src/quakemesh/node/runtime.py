@@ -1,6 +1,5 @@
 """Connects the parts of a node: sensor, picker, mesh, pick log, forwarder and siren."""
 
-import asyncio
 import contextlib
 import logging
 import time
@@ -25,14 +24,11 @@ from quakemesh.node.revoked_backlog import save_upload_identity
 from quakemesh.node.save_schedule import SaveSchedule
 from quakemesh.node.sensing import Sensing
 from quakemesh.node.siren import Siren
-from quakemesh.node.siren_history import SirenHistory
 from quakemesh.node.upload_slot import UploadSlot
 from quakemesh.node.waveform_service import WaveformService
-from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.health import NOISE_M_S2_LIMIT, UPSTREAM_PEER_COUNT_MAX, Health
-from quakemesh.protocol.shadow_mode import is_shadow_alert
 from quakemesh.protocol.upload import Receipt
-from quakemesh.seismology.types import PICK_AGE_S_MAX, SampleBlock
+from quakemesh.seismology.types import SampleBlock
 from quakemesh.service import open_task_group
 
 _DEFAULT_ENVIRONMENT = Environment()
@@ -58,7 +54,7 @@ class NodeRuntime:
         self.pick_copies = PickCopies(config.data_directory)
         self.save_schedule = SaveSchedule(self._request_saves)
 
-    def attach_endpoint(self, endpoint: MeshEndpoint, siren_history: SirenHistory) -> None:
+    def attach_endpoint(self, endpoint: MeshEndpoint, siren: Siren | None) -> None:
         self.endpoint = endpoint
         self.sensing = Sensing(self.config.sensor, endpoint, self.recorder, self._observer)
         member = endpoint.node.roster.get_member(endpoint.node.node_index)
@@ -66,8 +62,9 @@ class NodeRuntime:
             raise InputError(
                 f"{self.config.mesh.key_file}: the key belongs to gateway {member.station.node_id}"
             )
-        if self.config.siren is not None:
-            self.siren = Siren(self.config.siren, member.station, siren_history)
+        if siren is not None:
+            self.siren, siren.is_catching_up = siren, endpoint.node.is_catching_up
+            siren.set_station(member.station)
         _logger.info(
             "node started",
             extra={"node_id": member.station.node_id, "roster_version": endpoint.node.roster.version},
@@ -105,16 +102,13 @@ class NodeRuntime:
         return self._upload_slot.get_delay_s(len(self.endpoint.node.roster), self.save_schedule.get_hold_s())
 
     def handle_effects(self, effects: Effects) -> None:
-        for delivery in effects.deliveries:
-            if self.siren is not None:
-                self._pass_to_siren(self.siren, delivery)
-            self._record_delivery(delivery)
         if self.siren is not None:
-            for certificate in effects.undelivered_certificates:
-                alert = certificate.alert
-                is_shadow = is_shadow_alert(self.endpoint.node.roster, alert, now=alert.expiry_time)
-                is_known_silent = is_shadow or self._began_after_boot(alert)
-                self.siren.handle_undelivered_certificate(certificate, is_known_silent)
+            for state in effects.warnings:
+                node = self.endpoint.node
+                self.siren.set_station(node.roster.get_member(node.node_index).station)
+                self.siren.handle_state(state)
+        for delivery in effects.deliveries:
+            self._record_delivery(delivery)
         for change in effects.epoch_changes:
             self.recorder.save_epoch_change(change)
         for certificate in effects.certificates_to_upload:
@@ -154,18 +148,6 @@ class NodeRuntime:
         self.activity_log.request_save()
         self.pick_copies.request_save()
 
-    def _began_after_boot(self, alert: Alert) -> bool:
-        """Return False until the peers have checked the host's clock."""
-        boot_time = self.sensing.get_network_time() - (time.monotonic() - self._start_time)
-        start_time = min(alert.solution.origin_time, alert.expiry_time - PICK_AGE_S_MAX)
-        return self.endpoint.node.clock_offset_s is not None and start_time > boot_time
-
-    def _pass_to_siren(self, siren: Siren, delivery: Delivery) -> None:
-        node, alert = self.endpoint.node, delivery.certificate.alert
-        if not alert.is_shadow or alert.status == "cancelled":
-            siren.set_station(node.roster.get_member(node.node_index).station)
-            siren.handle_delivery(delivery)
-
 
 NodeService = Callable[[NodeRuntime], Coroutine[Any, Any, None]]
 
@@ -180,8 +162,11 @@ async def run_node(
     """Run a node, and each of `services` beside it, until cancelled. The end of `blocks` does not stop it."""
     async with contextlib.AsyncExitStack() as stack:
         # The two reads overlap, so an unresponsive disk costs one timeout and not the sum.
-        siren_history = SirenHistory(config.data_directory)
-        history_task = asyncio.create_task(siren_history.load_deliveries()) if config.siren else None
+        siren_tasks = await stack.enter_async_context(open_task_group())
+        siren = Siren(config.siren, config.data_directory) if config.siren else None
+        if siren is not None:
+            siren_tasks.create_task(siren.run())
+        history_task = siren_tasks.create_task(siren.store.wait_until_loaded()) if siren else None
         recorder = await stack.enter_async_context(
             open_recorder(config.data_directory, environment.observer.on_pick_saved, open_pick_log)
         )
@@ -191,7 +176,7 @@ async def run_node(
         endpoint = await stack.enter_async_context(
             open_endpoint(config.mesh, environment, runtime.handle_effects, recorder.epoch_changes)
         )
-        runtime.attach_endpoint(endpoint, siren_history)
+        runtime.attach_endpoint(endpoint, siren)
         endpoint.execute_effects(
             endpoint.node.restore_certificates(recorder.stored_certificates, endpoint.read_clock())
         )
@@ -208,8 +193,6 @@ async def run_node(
             runtime.waveforms.run_capture(sensing.get_network_time),
             runtime.save_schedule.run_saves(),
         ]
-        if config.siren is not None:
-            coroutines.append(siren_history.run_writer())
         if blocks is not None:
             coroutines.append(sensing.process_samples(blocks, runtime.record_block))
         if config.catalog_url is not None:

@@ -8,10 +8,10 @@ from collections.abc import Callable
 
 from cachetools import FIFOCache
 
-from quakemesh.protocol.delivery import REMEMBERED_EVENT_COUNT_MAX
 from quakemesh.protocol.waveforms import PEAK_ACCELERATION_MAX
 from quakemesh.seismology.types import SampleBlock
 from quakemesh.waiting import wait_for_event
+from quakemesh.warning.tables import APPLIED_EVENT_COUNT_MAX
 
 HOLD_S = 4.0
 """A warning's alarm area grows for about this long, so writes and uploads wait."""
@@ -28,7 +28,7 @@ class SaveSchedule:
 
     def __init__(self, save: Callable[[], None]) -> None:
         self._save = save
-        self._warning_ids: FIFOCache[str, None] = FIFOCache(REMEMBERED_EVENT_COUNT_MAX)
+        self._warning_ids: FIFOCache[str, None] = FIFOCache(APPLIED_EVENT_COUNT_MAX)
         self._warning_time = -math.inf
         self._is_rescheduled = asyncio.Event()
         self._due_time = math.inf

@@ -84,7 +84,7 @@ def sign_drill(
 
 def sign_cancellation(key: SigningKey, key_chain: KeyChain, alert: Alert, now: float) -> Certificate:
     cancellation = replace(alert, status="cancelled", merged_into=None, alarm_area=alert.get_alarm_area())
-    return sign_next_version(key, key_chain, cancellation, now)
+    return sign_next_version(key, key_chain, replace(cancellation, first_issue=alert.get_first_issue()), now)
 
 
 def sign_next_version(key: SigningKey, key_chain: KeyChain, draft: Alert, now: float) -> Certificate:

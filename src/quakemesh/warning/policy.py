@@ -114,6 +114,17 @@ def plan_actions(
     return actions
 
 
+def select_stream_reports(actions: list[Action], applied_state: AppliedState) -> list[Action]:
+    """Return the reports for a stream that has each version once, and begins each warning with a live one."""
+    reports = [
+        action
+        for action in actions
+        if action.kind == "report"
+        and action.version.alert.version > applied_state.reports.get(action.version.alert.event_id, (-1,))[0]
+    ]
+    return reports if applied_state.reports or any(action.is_live for action in reports) else []
+
+
 def _plan_alarm(
     state: WarningState, alarm: AppliedAlarm | None, position: Position, now: float
 ) -> Iterator[tuple[ActionKind, AlertVersion]]:

@@ -48,7 +48,8 @@ class WarningTable:
         return self._states.get(self._warning_ids.get(event_id, ""))
 
     def add_version(self, version: AlertVersion, now: float) -> WarningState | None:
-        return self.add_state(WarningState(version.alert.event_id, (version,)), now)
+        """A version with no known ID joins the warning of the same quake, if there is one."""
+        return self._merge_state(WarningState(version.alert.event_id, (version,)), self, now)
 
     def add_explanation(self, explanation: SignedExplanation, now: float) -> WarningState | None:
         """The explanation of an unknown event is dropped."""
@@ -56,10 +57,16 @@ class WarningTable:
         return state and self.add_state(replace(state, explanation=explanation), now)
 
     def add_state(self, state: WarningState, now: float) -> WarningState | None:
-        """Merge `state` with the warnings that share an ID with it, or else with the same quake's."""
+        """Merge a state of another table, which has compared it with all but this table's stored warnings."""
+        stored = (item for item in self if all(version.deadline == -math.inf for version in item.versions))
+        return self._merge_state(state, stored, now)
+
+    def _merge_state(
+        self, state: WarningState, candidates: Iterable[WarningState], now: float
+    ) -> WarningState | None:
         warning_ids = {self._warning_ids[item] for item in state.event_ids if item in self._warning_ids}
         known = [self._states[warning_id] for warning_id in warning_ids]
-        if known := known or self._find_same_quake(state.latest.alert):
+        if known := known or _find_same_quake(state.latest.alert, candidates):
             state = replace(state, warning_id=known[0].warning_id)
         merged = functools.reduce(merge_states, known, state)
         if len(known) == 1 and _summarize_state(merged, now) == _summarize_state(known[0], now):
@@ -82,23 +89,6 @@ class WarningTable:
         del self._states[state.warning_id]
         for event_id in state.event_ids:
             del self._warning_ids[event_id]
-
-    def _find_same_quake(self, alert: Alert) -> list[WarningState]:
-        """Return the warning, if any, to which the other side of a partition has given the ID of `alert`."""
-        solution, onset_time = alert.solution, get_onset(alert.solution).time
-        candidates = (
-            (state, known.solution)
-            for state in self
-            for known in (version.alert for version in state.versions)
-            if abs(get_onset(known.solution).time - onset_time) <= ONSET_INTERVAL_S_MAX
-            and not (alert.drill or known.drill)
-            and known.clock_step_count == alert.clock_step_count
-            # A cancelled warning must not absorb the next quake.
-            and (not state.list_cancellations() or is_same_p_wave(known.solution, solution))
-            and not are_separate_sources(known.solution, solution)
-        )
-        match = find_same_quake(solution, candidates)
-        return [] if match is None else [match]
 
 
 class AppliedTable:
@@ -133,6 +123,24 @@ class AppliedTable:
 
     def _set_state(self, state: AppliedState) -> None:
         self._states.update(dict.fromkeys(state.event_ids, state))
+
+
+def _find_same_quake(alert: Alert, states: Iterable[WarningState]) -> list[WarningState]:
+    """Return the warning, if any, to which the other side of a partition has given the ID of `alert`."""
+    solution, onset_time = alert.solution, get_onset(alert.solution).time
+    candidates = (
+        (state, known.solution)
+        for state in states
+        for known in (version.alert for version in state.versions)
+        if abs(get_onset(known.solution).time - onset_time) <= ONSET_INTERVAL_S_MAX
+        and not (alert.drill or known.drill)
+        and known.clock_step_count == alert.clock_step_count
+        # A cancelled warning must not absorb the next quake.
+        and (not state.list_cancellations() or is_same_p_wave(known.solution, solution))
+        and not are_separate_sources(known.solution, solution)
+    )
+    match = find_same_quake(solution, candidates)
+    return [] if match is None else [match]
 
 
 def _summarize_state(state: WarningState, now: float) -> object:

@@ -15,9 +15,11 @@ from quakemesh.mesh.liveness.local_health import TIMEOUT_S_MIN
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.timers import Scheduler
-from quakemesh.protocol.alerts import Alert
-from quakemesh.protocol.delivery import DeliveryFilter
+from quakemesh.protocol.alerts import Alert, Certificate
 from quakemesh.protocol.messages import Announcement, Role
+from quakemesh.warning.policy import select_stream_reports
+from quakemesh.warning.state import AlertVersion
+from quakemesh.warning.tables import AppliedTable, WarningTable
 
 _SIGNER_DELIVERY_DELAY_S_MAX = 0.12
 _WARNING_COUNT_MAX = 64
@@ -42,18 +44,19 @@ class Deliverer:
         self._effects = effects
         self._relay = relay
         self._on_events_changed = on_events_changed
-        self._delivery_filter = DeliveryFilter()
+        self._warnings, self._delivered = WarningTable(), AppliedTable()
         self._warning_offsets_s: FIFOCache[str, float] = FIFOCache(_WARNING_COUNT_MAX)
-        """The wall clock minus the monotonic one, at the start of each warning."""
+        """The wall clock minus the monotonic one, at the first delivery of each event."""
         self._delivery_timer = scheduler.create_timer(self._emit_pending_deliveries)
         self._catch_up_timer = scheduler.create_timer(self._finish_catch_up)
         channel.on_announced = self._handle_acknowledgement
 
     def has_delivered(self, event_id: str) -> bool:
-        return self._delivery_filter.get_warning_id(event_id) is not None
+        return event_id in self._delivered.get_state([event_id]).reports
 
-    def restore_version(self, alert: Alert) -> None:
-        self._delivery_filter.restore_version(alert)
+    def restore_version(self, certificate: Certificate) -> None:
+        """Drop the versions below that of `certificate`, which an earlier process has received."""
+        self._warnings.add_version(AlertVersion(certificate), self._clock.monotonic)
 
     def retry_deliveries(self) -> None:
         """Deliver the alerts that looked expired on a wrong clock."""
@@ -93,16 +96,14 @@ class Deliverer:
         entry.is_delivery_pending = entry.awaits_catch_up = False
         is_expired = entry.is_expired or entry.predates_clock_step
         # The picks may be older than these clocks say.
-        latest_time = math.inf if is_expired else self._clock.wall + CLOCK_TOLERANCE_S
-        warning_id = self._delivery_filter.admit(alert, latest_time)
-        if warning_id is None:
-            self._effects.pending.undelivered_certificates.append(entry.certificate)
-        else:
-            deadline = self._compute_deadline(alert, warning_id, is_expired)
-            self._effects.pending.deliveries.append(Delivery(entry.certificate, warning_id, deadline))
-            if entry.is_first_delivery and warning_id == alert.event_id and not alert.drill:
-                self._phase.record_warning(alert)
-        entry.warning_id = self._delivery_filter.get_warning_id(alert.event_id)
+        can_start = not is_expired and self._clock.wall + CLOCK_TOLERANCE_S <= alert.expiry_time
+        if can_start or any(map(self.has_delivered, alert.related_event_ids)):
+            deadline = self._compute_deadline(alert, is_expired)
+        elif (
+            deadline := self._clock.monotonic + alert.expiry_time - self._clock.wall
+        ) >= self._clock.monotonic:
+            deadline = -math.inf
+        entry.warning_id = self._report_version(AlertVersion(entry.certificate, deadline))
         # The cited nodes keep a copy too, so that the alert outlives the loss of its whole committee.
         # An order has no signer in the mesh, and may follow the loss of the committee.
         is_relayed_order = entry.certificate.is_order and self._member.has_upper_role
@@ -112,14 +113,31 @@ class Deliverer:
         ):
             self._effects.pending.certificates_to_upload.append(entry.certificate)
 
-    def _compute_deadline(self, alert: Alert, warning_id: str, is_reported_expired: bool) -> float:
+    def _report_version(self, version: AlertVersion) -> str | None:
+        """Return the `warning_id` under which this or an earlier version of its event was delivered."""
+        alert, now = version.alert, self._clock.monotonic
+        if (state := self._warnings.add_version(version, now)) is not None:
+            self._effects.pending.warnings.append(state)
+            applied = self._delivered.get_state(state.event_ids)
+            for action in select_stream_reports(self._delivered.plan_actions(state, None, now), applied):
+                reported = action.version
+                if (reported.alert.event_id, reported.alert.version) == (alert.event_id, alert.version):
+                    self._delivered.record_action(action)
+                    delivery = Delivery(version.certificate, action.warning_id, version.deadline)
+                    self._effects.pending.deliveries.append(delivery)
+                    if not applied.reports and not alert.drill:
+                        self._phase.record_warning(alert)
+        applied = self._delivered.get_state([alert.event_id])
+        return applied.warning_id if alert.event_id in applied.reports else None
+
+    def _compute_deadline(self, alert: Alert, is_reported_expired: bool) -> float:
         """Return the monotonic time at which `alert` expires.
 
         If the wall clock has stepped during the warning, the sender's report selects the reading to use.
         The report alone decides nothing, so one sender cannot silence an update.
         """
         offset_s = self._clock.wall - self._clock.monotonic
-        offsets_s = (offset_s, self._warning_offsets_s.setdefault(warning_id, offset_s))
+        offsets_s = (offset_s, self._warning_offsets_s.setdefault(alert.event_id, offset_s))
         deadline = alert.expiry_time - (max(offsets_s) if is_reported_expired else min(offsets_s))
         # However slow the clock is, the version has already been issued.
         return min(deadline, self._clock.monotonic + alert.expiry_time - alert.issued_time)

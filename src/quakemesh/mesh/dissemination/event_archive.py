@@ -8,9 +8,9 @@ import msgspec
 
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.protocol.alerts import Certificate
-from quakemesh.protocol.delivery import REMEMBERED_EVENT_COUNT_MAX
 from quakemesh.protocol.messages import InventoryEntry
 from quakemesh.seismology.tracking.solutions import get_onset
+from quakemesh.warning.tables import APPLIED_EVENT_COUNT_MAX
 
 
 class ArchiveRecord(NamedTuple):
@@ -80,7 +80,7 @@ class EventArchive:
             entry.warning_id,
             msgspec.msgpack.encode(entry.certificate),
         )
-        if len(records) > REMEMBERED_EVENT_COUNT_MAX:
+        if len(records) > APPLIED_EVENT_COUNT_MAX:
             del records[next(iter(records))]
         self.on_added()
 

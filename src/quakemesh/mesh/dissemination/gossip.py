@@ -138,6 +138,9 @@ class Gossip:
         if request.epoch == self._member.chain.current and not is_superseded(request, self._events.versions):
             self._gateway_tally.add_votes(request, accepted.votes)
 
+    def is_catching_up(self) -> bool:
+        return self._repair.is_catching_up()
+
     def archive_old_events(self) -> None:
         self._events.remove_old_entries(self._clock.wall)
 
@@ -151,7 +154,7 @@ class Gossip:
         One that a slow clock dates in the future waits until that is corrected.
         """
         for certificate in certificates:
-            self._deliverer.restore_version(certificate.alert)
+            self._deliverer.restore_version(certificate)
         pending = list(certificates)
 
         def announce_certificate() -> None:

@@ -8,7 +8,6 @@ from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 
-from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY, Alarm
 from quakemesh.member.environment import Environment, Observer, SendDatagram
 from quakemesh.mesh.effects import Datagram, Delivery
 from quakemesh.protocol.alerts import Certificate
@@ -19,6 +18,10 @@ from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.links import UDP_IP_HEADER_BYTES, Link
 from quakemesh.simulation.observations import convert_certificate, convert_pick
 from quakemesh.simulation.scenario import KillFault, SignalFault
+from quakemesh.uptime import get_uptime_s
+from quakemesh.warning.policy import Position
+from quakemesh.warning.state import AlertVersion, WarningState
+from quakemesh.warning.tables import AppliedTable
 
 
 def record_receipt(
@@ -33,15 +36,18 @@ class AlarmRecorder:
 
     def __init__(self, host: Host, member: int) -> None:
         home = host.plan.world.stations[host.plan.get_home_node(member)]
-        self._alarm = Alarm(home.latitude, home.longitude, DEFAULT_ALARM_INTENSITY)
+        self._position, self._applied = Position(home.latitude, home.longitude), AppliedTable()
         self._pipe, self._member = host.pipe, member
 
     def handle_delivery(self, delivery: Delivery, received_time: float) -> None:
-        if self._alarm.select_action(delivery) == "sound":
-            alert = delivery.certificate.alert
-            self._pipe.write_record(
-                records.Alarmed(self._member, received_time, alert.event_id, alert.version)
-            )
+        alert = delivery.certificate.alert
+        state = WarningState(delivery.warning_id, (AlertVersion(delivery.certificate, delivery.deadline),))
+        for action in self._applied.plan_actions(state, self._position, get_uptime_s()):
+            self._applied.record_action(action)
+            if action.kind == "sound":
+                self._pipe.write_record(
+                    records.Alarmed(self._member, received_time, alert.event_id, alert.version)
+                )
 
 
 class Instrumentation(Observer):

@@ -19,8 +19,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from quakemesh.gateway.api import Area
 from quakemesh.gateway.config import GatewayConfig, TlsConfig, UpstreamConfig
 from quakemesh.gateway.server import run_gateway
-from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY
-from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.types import BoolArray, FloatArray
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.compaction import pack_rows
@@ -28,6 +27,7 @@ from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.instrumentation import Instrumentation
 from quakemesh.simulation.cluster.page_streams import AlertHandler, PageStreams
 from quakemesh.simulation.cluster.record_files import RECORDS_FILE_NAME
+from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 
 _POLL_INTERVAL_S = 1.0
 # By then, most alarms of the quake that caused a read have been delivered.
@@ -41,14 +41,10 @@ class _CompactAlert(msgspec.Struct, frozen=True):
     event_id: str
     version: int
     status: str
-    latitude: float
-    longitude: float
-    profile: list[tuple[float, float, float, float]]
+    alarm_area: bytes
 
     def apply_page_rule(self, positions: FloatArray) -> BoolArray:
-        distances_km = compute_distance_km(self.latitude, self.longitude, *positions.T)
-        profile_distances_km, _, _, upper_intensities = np.transpose(self.profile)
-        intensities = np.interp(distances_km, profile_distances_km, upper_intensities)
+        intensities = compute_area_intensity(self.alarm_area, positions[:, 0], positions[:, 1])
         return (intensities >= DEFAULT_ALARM_INTENSITY) & (self.status == "active")
 
 

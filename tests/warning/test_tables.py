@@ -2,8 +2,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from quakemesh.protocol.delivery import DeliveryFilter
-from support.protocol.signing import NOW, build_alert, build_solution, sign_evidence
+from quakemesh.protocol.alerts import Certificate
+from quakemesh.warning.policy import select_stream_reports
+from quakemesh.warning.state import AlertVersion
+from quakemesh.warning.tables import AppliedTable, WarningTable
+from support.protocol.signing import BALLOT, INITIAL_EPOCH, NOW, build_alert, build_solution, sign_evidence
 
 ALERTS_OF_ONE_QUAKE = [
     *(build_alert(event_id, revision) for event_id in "abc" for revision in (1, 2)),
@@ -13,9 +16,27 @@ ALERTS_OF_ONE_QUAKE = [
 ]
 
 
+class Stream:
+    """A receiver whose uptime is the Unix time."""
+
+    def __init__(self):
+        self._warnings, self._applied = WarningTable(), AppliedTable()
+
+    def admit_alert(self, alert, now):
+        """Return the `warning_id` under which `alert` is reported, or None."""
+        version = AlertVersion(Certificate(alert, INITIAL_EPOCH, BALLOT, ()), alert.expiry_time)
+        if (state := self._warnings.add_version(version, now)) is None:
+            return None
+        actions = self._applied.plan_actions(state, None, now)
+        for action in select_stream_reports(actions, self._applied.get_state(state.event_ids)):
+            if action.version == version:
+                self._applied.record_action(action)
+                return action.warning_id
+
+
 def admit_alerts(*alerts, now=NOW):
-    delivery_filter = DeliveryFilter()
-    return [delivery_filter.admit(alert, now) for alert in alerts]
+    stream = Stream()
+    return [stream.admit_alert(alert, now) for alert in alerts]
 
 
 @settings(deadline=None)
@@ -37,22 +58,22 @@ def test_oldest_pick_decides_whether_a_warning_starts(age_s, expected_warning_id
 
 
 def test_expired_versions_continue_a_warning():
-    delivery_filter = DeliveryFilter()
-    assert delivery_filter.admit(build_alert(), NOW) == "a"
-    assert delivery_filter.admit(build_alert(revision=2), NOW + 100) == "a"
-    assert delivery_filter.admit(build_alert(status="cancelled"), NOW + 3600) == "a"
+    stream = Stream()
+    assert stream.admit_alert(build_alert(), NOW) == "a"
+    assert stream.admit_alert(build_alert(revision=2), NOW + 100) == "a"
+    assert stream.admit_alert(build_alert(status="cancelled"), NOW + 3600) == "a"
 
 
 def test_merges_of_a_thousand_old_warnings_are_delivered_and_displace_no_current_quake():
-    delivery_filter = DeliveryFilter()
+    stream = Stream()
     solutions = {f"{index}b": build_solution(NOW - 100 * index) for index in range(1000, 0, -1)}
     for event_id, solution in solutions.items():
-        assert delivery_filter.admit(build_alert(event_id, solution=solution), NOW) == event_id
-    assert delivery_filter.admit(build_alert("current"), NOW) == "current"
+        assert stream.admit_alert(build_alert(event_id, solution=solution), NOW) == event_id
+    assert stream.admit_alert(build_alert("current"), NOW) == "current"
     for event_id, solution in solutions.items():
         survivor = build_alert(event_id + "a", solution=solution, linked_event_ids=(event_id,))
-        assert delivery_filter.admit(survivor, NOW + 100) == event_id
-    assert delivery_filter.admit(build_alert("duplicate"), NOW) == "current"
+        assert stream.admit_alert(survivor, NOW + 100) == event_id
+    assert stream.admit_alert(build_alert("duplicate"), NOW) == "current"
 
 
 def test_update_never_follows_a_cancellation():
@@ -86,6 +107,10 @@ def test_merged_id_of_a_cancelled_event_does_not_absorb_a_new_quake():
 def test_aftershock_starts_its_own_warning():
     aftershock = build_alert("b", evidence=sign_evidence(arrival_time=NOW + 25))
     assert admit_alerts(build_alert(), aftershock, now=NOW + 26) == ["a", "b"]
+
+
+def test_quake_after_a_step_of_all_clocks_is_another_warning():
+    assert admit_alerts(build_alert(), build_alert("b", clock_step_count=1)) == ["a", "b"]
 
 
 def test_drill_and_simultaneous_quake_are_separate_warnings():
