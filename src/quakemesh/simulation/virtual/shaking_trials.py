@@ -61,9 +61,10 @@ def _draw_slow_rupture(rng: random.Random) -> _Sequence:
         return _Sequence([_draw_quake(rng, 0, (7.5, 8.3), (30, 120))], tail_s=100)
     pause_s, magnitude_max = rng.uniform(10, 35), rng.uniform(6.3, 6.9)
     quakes = [_draw_quake(rng, 0, (5.8, 6.3), (0, 10), 250)]
+    # The P arrivals span less than the 30 s that one alarm serves.
     for index in range(8):
         magnitude = min(magnitude_max, 5.5 + 0.3 * index)
-        quakes.append(_draw_quake(rng, pause_s + 4 * index, (magnitude, magnitude), (0, 3), 178 - 24 * index))
+        quakes.append(_draw_quake(rng, pause_s + 3 * index, (magnitude, magnitude), (0, 3), 178 - 24 * index))
     return _Sequence(quakes)
 
 
