@@ -4,14 +4,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, build_zone
+from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, build_zone, compute_area_intensity, merge_areas
 from quakemesh.seismology.ground_motion import compute_intensity
+from quakemesh.seismology.types import Station
 from quakemesh.simulation.checker.ground_truth import GroundTruth
 from quakemesh.simulation.checker.history import Exemption, Outage, Partition, TrueShaking
 from quakemesh.simulation.checker.strong_shaking import (
     ALARM_INTENSITY,
     STRONG_INTENSITY,
     check_strong_shaking,
+    compute_alarm_mask,
 )
 from quakemesh.simulation.plan import Plan, RunSettings
 from quakemesh.simulation.scenario import LinkSpec, QuakeSpec, Scenario
@@ -60,6 +62,18 @@ def test_only_a_live_version_that_covers_the_receiver_alarms_it(time, fields, ex
     history = build_shaken_history()
     deliver_alert(history, build_alert(history, **{"alarm_area": build_area(50)} | fields), time)
     assert count_violations(history) == expected
+
+
+def test_checker_reads_an_area_as_receivers_do():
+    rng = np.random.default_rng(1)
+    positions = rng.uniform((-36, -124), (-30, -118), (2000, 2))
+    stations = [Station("node", "site", *position, 0.0) for position in positions.tolist()]
+    area = merge_areas(
+        *(build_zone(*center, np.linspace(rng.uniform(5, 9), 1, 14)) for center in positions[:8])
+    )
+    expected = (compute_area_intensity(area, *positions.T) >= ALARM_INTENSITY).tolist()
+    assert 100 < sum(expected) < 1900
+    assert compute_alarm_mask(build_alert(build_silent_history(), alarm_area=area), stations) == expected
 
 
 def test_deadline_follows_shaking_that_grows_slowly():

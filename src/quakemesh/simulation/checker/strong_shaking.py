@@ -1,16 +1,20 @@
 """Strong shaking always alarms, whichever event the detector assigns it to."""
 
 import math
+import struct
 from collections import defaultdict
 from collections.abc import Sequence
 
 import numpy as np
 
 from quakemesh.formats.timestamps import format_time
-from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.types import FloatArray, Station
 from quakemesh.simulation.checker.detection import DELIVERY_WINDOW_S, SLOW_WARNING_DELAY_S_MAX, is_warning_due
-from quakemesh.simulation.checker.geometry import QUORUM_DISTANCE_KM_MAX, compute_distances_km
+from quakemesh.simulation.checker.geometry import (
+    QUORUM_DISTANCE_KM_MAX,
+    compute_distances_km,
+    compute_positions_km,
+)
 from quakemesh.simulation.checker.ground_truth import (
     ALERT_LATENCY_S_MAX,
     PICK_AGE_S_MAX,
@@ -30,11 +34,26 @@ _ALARM_DELAY_S_MAX = ALERT_LATENCY_S_MAX + DELIVERY_WINDOW_S
 _ALARM_DURATION_S = 30.0
 _NEIGHBOR_SITE_COUNT = 8
 
+# The signed format of an area. The checker deliberately shares no code with the receivers that it judges.
+_ZONE = struct.Struct(">hh14B")
+_ZONE_DISTANCES_KM = (0, 3, 6, 10, 15, 22, 32, 46, 66, 94, 135, 200, 380, 1000)
+_CENTER_STEPS_PER_DEGREE, _STEPS_PER_INTENSITY = 50, 25
+
 
 def compute_alarm_mask(alert: AlertRecord, stations: Sequence[Station]) -> list[bool]:
     """Return whether `alert` forecasts `ALARM_INTENSITY` at each of `stations`."""
-    latitudes, longitudes = [item.latitude for item in stations], [item.longitude for item in stations]
-    return list((compute_area_intensity(alert.alarm_area, latitudes, longitudes) >= ALARM_INTENSITY).tolist())
+    positions_km = compute_positions_km(
+        [station.latitude for station in stations], [station.longitude for station in stations]
+    )
+    mask = np.zeros(len(stations), np.bool_)
+    for latitude, longitude, *codes in _ZONE.iter_unpack(alert.alarm_area):
+        center_km = compute_positions_km(*np.divide((latitude, longitude), _CENTER_STEPS_PER_DEGREE))
+        distances_km = compute_distances_km(positions_km, center_km)
+        mask |= (
+            np.interp(distances_km, _ZONE_DISTANCES_KM, codes, right=0)
+            >= ALARM_INTENSITY * _STEPS_PER_INTENSITY
+        )
+    return list(mask.tolist())
 
 
 def check_strong_shaking(truth: GroundTruth) -> Verdict:
