@@ -6,6 +6,7 @@ import math
 import socket
 import time
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -94,6 +95,27 @@ async def test_sirens_sound_although_every_disk_has_failed(tmp_path):
         await wait_until(lambda: all(path.exists() for path in siren_files))
         await wait_until(lambda: all(observer.emitted_picks for observer in observers))
     assert not any(observer.saved_picks for observer in observers)
+
+
+async def test_node_does_not_pick_its_own_siren(tmp_path):
+    config = replace(write_network(tmp_path)[0], siren=SirenConfig(("true",)))
+    observer, signal = RecordingObserver(), Signal(25).add_wave(20, 3.0)
+    signal.samples[:, 1010:1500] += np.random.default_rng(1).normal(0, 0.2, (3, 490))
+    blocks, runtimes = signal.build_blocks(start_time=time.time() - 10), []
+
+    async def keep_runtime(runtime):
+        runtimes.append(runtime)
+
+    async def stream_blocks():
+        for index, block in enumerate(blocks):
+            if index == 40:
+                await wait_until(lambda: runtimes)
+                await runtimes[0].siren.run_test()
+            yield block
+
+    async with run_tasks(run_node(config, stream_blocks(), Environment(observer=observer), [keep_runtime])):
+        await wait_until(lambda: observer.emitted_picks)
+    assert observer.emitted_picks[0].arrival_time - blocks[0].start_time == pytest.approx(20, abs=0.1)
 
 
 async def test_nodes_without_a_quorum_save_their_picks(tmp_path):

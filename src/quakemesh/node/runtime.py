@@ -65,6 +65,7 @@ class NodeRuntime:
         if siren is not None:
             self.siren, siren.is_catching_up = siren, endpoint.node.is_catching_up
             siren.set_station(member.station)
+            siren.on_start = self.sensing.handle_siren_start
         _logger.info(
             "node started",
             extra={"node_id": member.station.node_id, "roster_version": endpoint.node.roster.version},

@@ -40,11 +40,12 @@ class Sensing:
         self._logged_summary = {"state": self.monitor.state, "faults": ""}
         self._foreign_upload_time = self._pick_time = -math.inf
         self._is_witness = False
+        self._picker = Picker()
 
     async def process_samples(
         self, blocks: AsyncIterator[SampleBlock], record_block: Callable[[SampleBlock], None]
     ) -> None:
-        picker, endpoint = Picker(), self._endpoint
+        picker, endpoint = self._picker, self._endpoint
         async for block in blocks:
             state = self.monitor.state
             self.monitor.add_block(block, endpoint.read_clock())
@@ -81,9 +82,16 @@ class Sensing:
             is_healthy = set(faults) <= {"tilt"} and not self.is_cloned()
             is_late = is_healthy and self.monitor.state == "ok" and self.monitor.is_late(*self._read_clocks())
             is_healthy &= self._config is None or self.monitor.would_pick_in_time(*self._read_clocks())
+            is_healthy &= not ((artifacts := self._picker.artifact_filter) and artifacts.is_muting)
             has_fresh_pick = self._endpoint.read_clock().monotonic - self._pick_time < PICK_AGE_S_MAX
             is_running = self.monitor.state == "ok"
             self._set_sensing(is_running and is_healthy, is_running and (is_late or has_fresh_pick))
+
+    def handle_siren_start(self, is_drill: bool) -> None:
+        """A siren can shake its own sensor, and all sirens start together, as if at a quake's P wave."""
+        if (artifacts := self._picker.artifact_filter) is not None:
+            delay_s = self.measure_sample_delay_s() or 0.0
+            artifacts.expect_siren(min(max(0.0, delay_s), PICK_AGE_S_MAX), is_drill)
 
     def list_faults(self) -> list[Finding]:
         return [finding for finding in self.monitor.list_findings(*self._read_clocks()) if finding.remedy]

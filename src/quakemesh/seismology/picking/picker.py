@@ -17,6 +17,7 @@ from itertools import islice, pairwise
 from statistics import fmean
 
 from quakemesh.seismology.picking.amplitude import AmplitudeTracker
+from quakemesh.seismology.picking.artifact_filter import ArtifactFilter
 from quakemesh.seismology.picking.onset import (
     find_onset_index,
     measure_deglitched_energy,
@@ -83,6 +84,10 @@ class Picker:
         """Whether the latest samples were usable, and outside the warm-up and the holdoff after a gap."""
         return self._stream is not None and self._stream.is_armed
 
+    @property
+    def artifact_filter(self) -> ArtifactFilter | None:
+        return None if self._stream is None else self._stream.artifact_filter
+
     def process_block(self, block: SampleBlock) -> list[Trigger | AmplitudeUpdate]:
         return [output for _, output in self.iterate_outputs(block)]
 
@@ -108,6 +113,7 @@ class _StreamPicker:
         history_length = self._count_samples(_ONSET_SEARCH_S) + 3 * self._sta_length
         self._sta_lta = StaLta(sample_rate_hz, self._sta_length, self._count_samples(LTA_S), history_length)
         self._retrigger = RetriggerThreshold(self._sta_lta, sample_rate_hz)
+        self.artifact_filter = ArtifactFilter(self._sta_lta, sample_rate_hz)
         # Halfway between two samples, where rounding errors cannot change the comparison.
         self._gap_s_max = (self._count_samples(GAP_S_MAX) + 0.5) / sample_rate_hz
         self._latest_time = self._end_time = start_time
@@ -145,6 +151,8 @@ class _StreamPicker:
             if accepted_count := sta_lta.sample_count - previous_count:
                 self._latest_time = sample_time + (accepted_count - 1) / block.sample_rate_hz
                 self._advance_state(outputs)
+                if outputs or self.artifact_filter.due_count <= sta_lta.sample_count:
+                    outputs = self.artifact_filter.filter_outputs(outputs, self._latest_time)
                 while outputs:
                     yield index, outputs.pop(0)
 
@@ -157,7 +165,7 @@ class _StreamPicker:
     def _get_due_count(self) -> int:
         if self._sta_lta.sample_count < self._early_count:
             return self._sta_lta.sample_count + 1
-        due_count = self._retrigger.due_count
+        due_count = min(self._retrigger.due_count, self.artifact_filter.due_count)
         for tracker in self._trackers:
             due_count = min(due_count, tracker.due_count)
         return due_count if self._crossing is None else min(due_count, self._crossing.due_count)

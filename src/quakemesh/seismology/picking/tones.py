@@ -1,0 +1,73 @@
+"""Tests whether samples are one sinusoid, without estimating its frequency.
+
+At any lag k, a sinusoid satisfies x[i-k] + x[i+k] = c x[i] with one c for all axes, and its Teager energy
+x[i]² - x[i-k] x[i+k] is constant. Ground motion has many frequencies, and grows or decays.
+`samples` has a row of three axes for each time, without an offset. `noise_energy` is the sum over the axes.
+"""
+
+import math
+
+import numpy as np
+
+from quakemesh.seismology.types import FloatArray
+
+_NOISE_SIGMA_COUNT = 3.5
+_DISTORTION_SHARE = 0.001
+_NARROWBAND_DISTORTION_SHARE = 0.04
+_AMPLITUDE_TOLERANCE = 0.03
+
+
+def has_one_frequency(samples: FloatArray, noise_energy: float) -> bool:
+    for lag in _list_lags(len(samples)):
+        middle, sums = samples[lag:-lag], samples[: -2 * lag] + samples[2 * lag :]
+        energy, product = float(np.vdot(middle, middle)), float(np.vdot(middle, sums))
+        factor = max(-2.0, min(2.0, product / energy)) if energy else 0.0
+        residual = float(np.vdot(sums, sums)) - 2 * factor * product + factor**2 * energy
+        noise_sum = _bound_noise_sum(noise_energy, len(middle))
+        if residual > (2 + factor**2) * (noise_sum + _DISTORTION_SHARE * energy):
+            return False
+    return True
+
+
+def is_narrowband(samples: FloatArray, noise_energy: float) -> bool:
+    """Like `has_one_frequency`, but the sinusoid may grow or decay, and is less pure."""
+    for lag in _list_lags(len(samples)):
+        latest = samples[2 * lag :].ravel()
+        earlier = np.column_stack([samples[lag:-lag].ravel(), samples[: -2 * lag].ravel()])
+        factors = np.linalg.lstsq(earlier, latest, rcond=None)[0]
+        residual = latest - earlier @ factors
+        noise_sum = (1 + factors @ factors) * _bound_noise_sum(noise_energy, len(samples) - 2 * lag)
+        if residual @ residual > noise_sum + _NARROWBAND_DISTORTION_SHARE * latest @ latest:
+            return False
+    return True
+
+
+def has_constant_amplitude(samples: FloatArray, noise_energy: float) -> bool:
+    """Compare the Teager energies of the first and the second half."""
+    count = len(samples)
+    energies = max(
+        (
+            (samples[lag:-lag] ** 2 - samples[: -2 * lag] * samples[2 * lag :]).sum(axis=1)
+            for lag in {1, max(1, count // 8), max(1, count // 4)}
+        ),
+        key=np.mean,
+    )
+    length = len(energies) // 2
+    first, second = float(energies[:length].mean()), float(energies[-length:].mean())
+    sigma = math.sqrt(4 * float(np.vdot(samples, samples)) / count * noise_energy / length)
+    return abs(first - second) <= _NOISE_SIGMA_COUNT * sigma + _AMPLITUDE_TOLERANCE * (first + second)
+
+
+def is_steady_tone(samples: FloatArray, noise_energy: float) -> bool:
+    """Return whether `samples`, of which there are at least four, could be a steady tone with noise."""
+    return has_one_frequency(samples, noise_energy) and has_constant_amplitude(samples, noise_energy)
+
+
+def _list_lags(sample_count: int) -> list[int]:
+    """The longest lag comes first, because it refutes the most."""
+    return sorted({1, *(max(1, sample_count // divisor) for divisor in (3, 5, 8))}, reverse=True)
+
+
+def _bound_noise_sum(noise_energy: float, sample_count: int) -> float:
+    """The bound is that for one axis, since one can dominate the noise."""
+    return noise_energy * (sample_count + _NOISE_SIGMA_COUNT * math.sqrt(2 * sample_count))
