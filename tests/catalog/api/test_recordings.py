@@ -53,6 +53,33 @@ async def test_obspy_reads_overlapping_recordings_as_one_trace_with_an_operator_
     assert (await network.send_request(QUERY_PATH, token=OPERATOR_TOKEN))[0] == 413
 
 
+@pytest.mark.parametrize(
+    ("location", "expected_status"), [("??", 200), ("--", 200), ("*", 200), ("00,", 200), ("0?", 204)]
+)
+async def test_location_patterns_match_the_blank_location(sqlite_network, location, expected_status):
+    network = sqlite_network
+    await network.upload_records(0, certificates=[network.build_certificate("e1")])
+    await upload_recording(network, 0, "e1")
+    assert (await network.send_request(f"{QUERY_PATH}&loc={location}", token=OPERATOR_TOKEN))[
+        0
+    ] == expected_status
+
+
+async def test_obspy_reads_a_bulk_request(sqlite_network):
+    network, origin = sqlite_network, UTCDateTime(ORIGIN_TIME)
+    await network.upload_records(0, certificates=[network.build_certificate("e1")])
+    for node_index in (3, 4, 5):
+        await upload_recording(network, node_index, "e1")
+    bulk = [("XX", "3", "", "HNZ", origin, origin + 2), ("XX", "4", "*", "HNE", origin + 1, origin + 2)]
+    stream = await asyncio.to_thread(
+        lambda: Client(network.url, user=OPERATOR_TOKEN, password="").get_waveforms_bulk(bulk)
+    )
+    assert {trace.id: len(trace) for trace in stream} == {"XX.3..HNZ": 200, "XX.4..HNE": 100}
+    path = QUERY_PATH.partition("?")[0]
+    assert (await network.send_request(path, b"XX 3 --", OPERATOR_TOKEN))[0] == 400
+    assert (await network.send_request(path, b"XX 3 -- HNZ 2020-01-01 2030-01-01"))[0] == 401
+
+
 async def test_samples_with_jittered_times_are_all_served(sqlite_network):
     network = sqlite_network
     await network.upload_records(0, certificates=[network.build_certificate("e1")])

@@ -27,6 +27,10 @@ def parse_parameters(
 ) -> _ParametersT:
     """Return the query and path parameters of `request`, or raise HTTP 400 naming the invalid one."""
     texts = {aliases.get(name, name): text for name, text in request.query.items()} | request.match_info
+    return convert_parameters(texts, parameters_type)
+
+
+def convert_parameters(texts: Mapping[str, str], parameters_type: type[_ParametersT]) -> _ParametersT:
     field_types = get_field_types(parameters_type)
     values = {name: _normalize_value(text, field_types.get(name)) for name, text in texts.items()}
     try:
