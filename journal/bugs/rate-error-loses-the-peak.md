@@ -6,11 +6,11 @@
 
 **Cause:** A recording counted as complete if its samples, at the nominal rate, made 90 ± 2 s. A rate that is 2.2% off exceeds that without a gap.
 
-**Fix:** Gaps and overlaps between segments count as drift if a rate error of 5% over one block explains them.
+**First fix:** Gaps and overlaps between segments counted as drift if a rate error of 5% over one block explained them. Jitter looks like drift to that rule, so a recording
+with the nominal number of samples also counted as complete. A sensor that was too fast and lost just as many samples then had a peak despite its gaps.
 
-**Cost:** Real losses of under 5% of the longest block can pass for drift.
+**Fix:** The rate error is the median over spans of 1 s or one block, which neither jitter nor occasional gaps move.
 
-**Open, as before:** A recording with the nominal number of samples counts as complete, so that jitter of the blocks' times costs no peak. A sensor that is too fast and
-loses just as many samples therefore has a peak despite its gaps. Those two cases of the test are expected to fail.
+**Cost:** Losses of under 5% that occur in most seconds pass for drift.
 
 **Test:** `test_error_of_the_nominal_rate_is_no_gap`

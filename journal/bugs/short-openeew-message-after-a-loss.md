@@ -22,7 +22,11 @@ on a shared topic another device's came first, as a tester (a model) showed.
 
 **Cost:** Such a message is picked up to half its length later.
 
-**Open:** A delay that grows by one message and stays gives the same receipts and the same seconds as a loss, until `device_t` changes. Those
+**Limit:** A delay that grows by one message and stays gives the same receipts and the same seconds as a loss, until `device_t` changes. Those
 messages are dated late by that delay. On a link whose jitter approaches the message length, a loss still looks like a delay.
 
-**Test:** `test_short_message_in_whole_seconds_is_dated_after_a_fault`, whose lasting delay is expected to fail.
+`sensor check` therefore fails on whole seconds unless the host allows them. Refusing such messages in the running node was rejected: an
+upgrade would silence every device with the Watson or AWS firmware, to avoid an occasional error of one message.
+
+**Test:** `test_short_message_in_whole_seconds_is_dated_after_a_fault`, which bounds the error after a lasting delay, and
+`test_check_requires_fractional_timestamps_by_default`.

@@ -78,16 +78,16 @@ def test_gap_is_kept_and_makes_the_peak_unknown():
 @pytest.mark.parametrize("block_length", [1, 10, 400])
 @pytest.mark.parametrize("sample_rate_hz", [95.5, 100, 103, 105])
 @pytest.mark.parametrize("is_data_missing", [False, True])
-def test_error_of_the_nominal_rate_is_no_gap(request, sample_rate_hz, block_length, is_data_missing):
+@pytest.mark.parametrize("jitter_s", [0, 0.03])
+def test_error_of_the_nominal_rate_is_no_gap(jitter_s, sample_rate_hz, block_length, is_data_missing):
     """The true rate is 100 Hz. With `is_data_missing`, 0.4 s are lost in every 10 s, or one long block."""
-    if is_data_missing and sample_rate_hz < 100 and block_length < 400:
-        reason = "a loss that offsets the rate error looks like jitter"
-        request.applymarker(pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError))
-    buffer, samples = WaveformBuffer(), np.random.default_rng(0).normal(size=(3, 10_000))
+    buffer, rng = WaveformBuffer(), np.random.default_rng(0)
+    samples = rng.normal(size=(3, 10_000))
     for index in range(0, 10_000, block_length):
         if not (is_data_missing and index % 1000 < 40):
+            start_time = index / 100 + rng.uniform(0, jitter_s)
             buffer.add_block(
-                SampleBlock(index / 100, sample_rate_hz, *samples[:, index : index + block_length])
+                SampleBlock(start_time, sample_rate_hz, *samples[:, index : index + block_length])
             )
     assert (buffer.build_recording("e1", 0, 90, (15, 90)).peak_acceleration is None) == is_data_missing
 

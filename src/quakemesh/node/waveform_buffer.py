@@ -4,7 +4,9 @@ from array import array
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import accumulate, chain, pairwise
+from itertools import accumulate, chain
+
+import numpy as np
 
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.node.sensors.calibration import SAMPLE_RATE_TOLERANCE
@@ -15,6 +17,7 @@ from quakemesh.seismology.types import SampleBlock
 _DURATION_S = 180.0
 _SEGMENT_DURATION_S = 10.0
 _GAP_S_MAX = 2.0
+_RATE_SPAN_S = 1.0
 _SEGMENT_HEADER_BYTES = 24
 _RECORDING_BYTES_MAX = UPLOAD_BYTES_MAX - 1024
 
@@ -80,8 +83,7 @@ class WaveformBuffer:
         resume_time = max((item.end_time for item in saved_segments), default=start_time)
         segments = [*saved_segments, *self.select_segments(resume_time, end_time)]
         missing_s = end_time - start_time - sum(item.duration_s for item in segments)
-        # Jitter of the blocks' times can look like drift, so either figure suffices.
-        is_complete = min(abs(missing_s), abs(missing_s - self._measure_drift_s(segments))) <= _GAP_S_MAX
+        is_complete = abs(missing_s - self._measure_drift_s(segments)) <= _GAP_S_MAX
         byte_counts = accumulate(_SEGMENT_HEADER_BYTES + len(item.data) for item in segments)
         if not (segment_count := sum(count <= _RECORDING_BYTES_MAX for count in byte_counts)):
             return None
@@ -91,14 +93,18 @@ class WaveformBuffer:
         return Recording(event_id, peak, tuple(segments[:segment_count]))
 
     def _measure_drift_s(self, segments: Sequence[Segment]) -> float:
-        """Sum the gaps and overlaps that an accepted error of the sample rate explains."""
-        drift_s = 0.0
-        for segment, successor in pairwise(segments):
-            gap_s = successor.start_time - segment.end_time
-            block_duration_s = min(segment.duration_s, self._block_duration_s_max)
-            if abs(gap_s) <= SAMPLE_RATE_TOLERANCE * block_duration_s + 0.5 / segment.sample_rate_hz:
-                drift_s += gap_s
-        return drift_s
+        """Return the missing time that the error of the nominal sample rate explains.
+
+        That error is the median over short spans, which ignores jitter and the few spans with a gap.
+        """
+        span_s = max(_RATE_SPAN_S, self._block_duration_s_max)
+        starts_s = np.cumsum([0, *(item.duration_s for item in segments)])
+        offsets_s = np.array([item.start_time for item in segments]) - starts_s[:-1]
+        indexes = np.searchsorted(starts_s, np.arange(span_s / 2, starts_s[-1], span_s), side="right") - 1
+        if len(indexes) < 2:
+            return 0.0
+        rate_error = np.median(np.diff(offsets_s[indexes])) / span_s
+        return float(starts_s[-1] * np.clip(rate_error, -SAMPLE_RATE_TOLERANCE, SAMPLE_RATE_TOLERANCE))
 
 
 def _can_extend(segment: Segment, successor: Segment) -> bool:

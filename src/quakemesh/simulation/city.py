@@ -22,7 +22,8 @@ CLOCK_JITTER_S = 0.030
 DISTURBANCES_PER_HOUR = 2.5
 SITE_AMPLIFICATION_LOG10_SIGMA = 0.2
 
-# RMS noise per axis in m/s², and share of the nodes: ADXL355, Raspberry Shake 4D, ADXL345, MPU-6050.
+# RMS noise per axis in m/s², and share of the nodes: ADXL355, Raspberry Shake 4D, and two cheaper grades.
+# An ADXL345 or MPU-6050 is noisier than these; benchmarks/sensor_noise.py measures networks of them.
 SENSOR_GRADE_SHARES = {0.0011: 0.45, 0.003: 0.40, 0.014: 0.10, 0.02: 0.05}
 
 _SCHOOL_NODE_SHARE = 0.06

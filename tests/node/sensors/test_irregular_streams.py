@@ -155,6 +155,25 @@ async def test_seedlink_skips_and_logs_an_unusable_record(kind, caplog):
     assert kind in caplog.text
 
 
+@pytest.mark.parametrize(
+    ("vertical_order", "expected_seconds"),
+    [
+        pytest.param([0, 2, 1, 3, 5, 4, 6, 7, 8, 9], range(10), id="swapped"),
+        pytest.param([0, 1, 3, 4, 2, 5, 6, 7, 8, 9], range(10), id="two records late"),
+        pytest.param([0, 1, None, 3, 4, 5, 6, 7, 8, 9], [0, 1, *range(3, 10)], id="lost"),
+    ],
+)
+def test_seedlink_puts_records_in_order(vertical_order, expected_seconds):
+    decoder, blocks = seedlink.RecordDecoder(SeedLinkConfig("127.0.0.1", "XX", "HOME", 1.0)), []
+    for received_time, vertical_second in enumerate(vertical_order):
+        for axis, second in zip("ENZ", (received_time, received_time, vertical_second), strict=True):
+            if second is not None:
+                counts = np.full((1, 100), second, np.int32)
+                record = encode_records(axes=axis, counts=counts, start_time=START_TIME + second)
+                blocks += decoder.decode_blocks(record, received_time)
+    assert join_samples(blocks).tolist() == [np.repeat(expected_seconds, 100).tolist()] * 3
+
+
 def test_seedlink_follows_a_station_whose_clock_has_stepped_back():
     decoder = seedlink.RecordDecoder(SeedLinkConfig("127.0.0.1", "XX", "HOME", 1.0))
     decoder.decode_blocks(encode_records(), monotonic_time=0)
@@ -168,6 +187,8 @@ def test_seedlink_record_from_the_future_does_not_hide_the_next_ones(axes):
     decoder.decode_blocks(encode_records(), monotonic_time=0)
     decoder.decode_blocks(encode_records(axes=axes, start_time=START_TIME + 3600), monotonic_time=1)
     blocks = decoder.decode_blocks(encode_records(start_time=START_TIME + 11), monotonic_time=2)
+    # They follow a gap, and so wait for any later record.
+    blocks += decoder.decode_blocks(encode_records(axes="E", start_time=START_TIME + 21), monotonic_time=5)
     assert np.array_equal(join_samples(blocks), COUNTS)
 
 

@@ -10,11 +10,12 @@ from unittest.mock import AsyncMock, Mock
 
 import aiomqtt
 import pytest
+from msgspec.structs import astuple, replace
 
 from quakemesh.node.sensors import openeew
+from quakemesh.node.sensors.calibration import ReceivedBlock, check_recording
 from quakemesh.node.sensors.config import OpenEewConfig
 from quakemesh.node.sensors.openeew import OpenEewDecoder
-from quakemesh.seismology.types import SampleBlock
 from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, wait_for_port, wait_until
 from tests.node.sensors.collector import collect_blocks
@@ -40,7 +41,7 @@ def encode_message(**fields):
 def test_each_message_shape_is_decoded_once(fields, start_time, sample_rate_hz):
     decoder = OpenEewDecoder(CONFIG)
     block = decoder.decode_block(encode_message(**fields), received_time=101.0)
-    assert block == SampleBlock(pytest.approx(start_time), sample_rate_hz, [3, 4], [5, 6], [1, 2])
+    assert astuple(block) == (pytest.approx(start_time), sample_rate_hz, [3, 4], [5, 6], [1, 2])
     assert decoder.decode_block(encode_message(**fields), received_time=102.0) is None
 
 
@@ -67,16 +68,19 @@ def test_malformed_message_is_rejected(payload):
 
 
 @pytest.mark.parametrize(
-    "fault",
-    [
-        "loss",
-        "delay",
-        pytest.param(
-            "lasting delay",
-            marks=pytest.mark.xfail(reason="it looks like a loss", strict=True, raises=AssertionError),
-        ),
-    ],
+    ("time_type", "is_allowed", "fails"), [(float, False, False), (int, False, True), (int, True, False)]
 )
+def test_check_requires_fractional_timestamps_by_default(time_type, is_allowed, fails):
+    decoder, recording = OpenEewDecoder(config := replace(CONFIG, allow_whole_seconds=is_allowed)), []
+    for index in range(10):
+        end_time, counts = 100.3 + 1.024 * index, [0.1 * ((index + item) % 11) for item in range(32)]
+        payload = encode_message(device_t=time_type(end_time), x=counts, y=counts, z=counts)
+        recording.append(ReceivedBlock(decoder.decode_block(payload, end_time), end_time - 0.1))
+    faults = [finding.name for finding in check_recording(recording, config) if finding.remedy]
+    assert faults == ["timestamps"] * fails
+
+
+@pytest.mark.parametrize("fault", ["loss", "delay", "lasting delay"])
 @pytest.mark.parametrize("fault_index", [9, 10])
 @pytest.mark.parametrize("is_topic_shared", [False, True])
 def test_short_message_in_whole_seconds_is_dated_after_a_fault(
@@ -104,7 +108,9 @@ def test_short_message_in_whole_seconds_is_dated_after_a_fault(
     async def check_blocks():
         async for block in openeew._receive_blocks(CONFIG, None, Mock()):
             index = round(100 * block.vertical[0])
-            assert block.start_time == pytest.approx((index - 1) / 4, abs=0.02), f"{index=}"
+            # A lasting delay gives the same input as a loss, so its error is only bounded, by one message.
+            lateness_s_max = 0.25 * (fault == "lasting delay" and index >= fault_index)
+            assert -0.02 <= block.start_time - (index - 1) / 4 <= lateness_s_max + 0.02, f"{index=}"
 
     arrivals = [(index / 4, index) for index in range(16) if (fault, index) != ("loss", fault_index)]
     if fault != "loss":

@@ -8,6 +8,7 @@ from datetime import UTC, datetime
 
 import numpy as np
 import obspy
+import pymseed
 import pytest
 
 from quakemesh.errors import InputError
@@ -50,6 +51,35 @@ def encode_packets(records):
     return b"".join(
         b"SL%06X" % (offset // 512) + records[offset : offset + 512] for offset in range(0, len(records), 512)
     )
+
+
+def encode_version_3_records():
+    traces = pymseed.MS3TraceList()
+    for axis, counts in zip("ENZ", COUNTS, strict=True):
+        traces.add_data(f"FDSN:XX_HOME__H_N_{axis}", counts, "i", 100.0, starttime_seconds=START_TIME)
+    return list(
+        traces.generate(max_record_length=700, encoding=pymseed.DataEncoding.STEIM2, format_version=3)
+    )
+
+
+def test_miniseed_3_file_is_read_without_the_record_whose_checksum_is_wrong(tmp_path, caplog):
+    records = encode_version_3_records()
+    (path := tmp_path / "record.mseed").write_bytes(records[0][:-1] + b"?" + b"".join(records))
+    assert np.array_equal(join_samples(read_miniseed_blocks(path, "XX.HOME", 1.0, 1.0)), COUNTS)
+    assert "CRC" in caplog.text
+
+
+@pytest.mark.parametrize("padded_size", [0, 1024])
+async def test_seedlink_carries_miniseed_3(padded_size):
+    packets = b"".join(
+        b"SL000001" + record.ljust(padded_size, b"\0") for record in encode_version_3_records()
+    )
+    async with (
+        serve_seedlink([packets]) as port,
+        collect_blocks(SeedLinkConfig("127.0.0.1", "XX", "HOME", 1.0, port)) as blocks,
+    ):
+        await wait_until(lambda: sum(len(block.vertical) for block in blocks) >= 1000)
+    assert np.array_equal(join_samples(blocks), COUNTS)
 
 
 def test_miniseed_agrees_with_the_pleasant_hill_csv_export():

@@ -3,15 +3,17 @@
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 
 from quakemesh.node.sensors.calibration import ReceivedBlock, check_recording
 from quakemesh.node.sensors.config import StdinConfig
 from quakemesh.node.sensors.stdin import LineDecoder
 from quakemesh.seismology.types import SampleBlock
-from support.seismology.signals import Signal
+from support.seismology.signals import Signal, pick_triggers
 from support.waiting import wait_until
 from tests.node.sensors.collector import collect_blocks
+from tests.node.sensors.test_monitor import list_faults
 
 STDIN_TABLE = '[sensor]\nkind = "stdin"\nsample_rate_hz = 100\ncounts_per_m_s2 = 1\n'
 
@@ -44,6 +46,22 @@ async def test_command_is_restarted_when_it_exits_or_stalls(monkeypatch, last_co
     assert {(*block.east, *block.north, *block.vertical) for block in blocks} == {(1, 2, 3)}
 
 
+@pytest.mark.parametrize(
+    ("noise", "resolution"),
+    [((0.029, 0.029, 0.042), 0.0383), ((0.057, 0.057, 0.084), 0.0383), ((0.08, 0.08, 0.08), 0.0006)],
+    ids=["ADXL345", "ADXL345 at 400 Hz", "unfiltered MPU-6050"],
+)
+def test_chip_with_the_noise_of_its_data_sheet_is_healthy(noise, resolution):
+    signal = Signal(200)
+    samples = np.random.default_rng(1).normal([0.3, -0.3, 9.9], noise, (len(signal.times), 3)).T
+    signal.samples = resolution * np.round(samples / resolution)
+    blocks = signal.build_blocks()
+    findings = check_recording([ReceivedBlock(block, block.start_time + 0.3) for block in blocks[:60]])
+    assert [finding for finding in findings if finding.remedy] == []
+    assert not any(list_faults(blocks))
+    assert pick_triggers(blocks) == []
+
+
 def test_gap_in_the_times_starts_a_new_block():
     assert [block.start_time for block in decode_chunks(b"1.0 1 1 1\n1.01 2 2 2\n5.0 3 3 3\n")] == [1.0, 5.0]
 
@@ -59,7 +77,7 @@ def test_gap_in_the_times_starts_a_new_block():
         (lambda samples: (samples - samples[:, :1]) / 100, 0.3, 1, ["scale"]),
         (lambda samples: samples[::-1], 0.3, 1, ["tilt"]),
         (lambda samples: samples * [[0], [1], [1]], 0.3, 1, ["noise"]),
-        (lambda samples: (samples - samples[:, :1]) * 20, 0.3, 1, ["noise"]),
+        (lambda samples: (samples - samples[:, :1]) * 50, 0.3, 1, ["noise"]),
         (lambda samples: samples * float("nan"), 0.3, 1, ["data"]),
         (lambda samples: samples[:, :0], 0.3, 1, ["data"]),
         (lambda samples: samples, 4.0, 1, ["delay"]),

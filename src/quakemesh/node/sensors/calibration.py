@@ -19,8 +19,8 @@ from quakemesh.node.sensors.checks import (
     check_gaps,
     check_rest_state,
 )
-from quakemesh.node.sensors.config import SensorConfig
-from quakemesh.node.sensors.feed import BlockStream
+from quakemesh.node.sensors.config import OpenEewConfig, SensorConfig
+from quakemesh.node.sensors.feed import BlockStream, ReceiptDatedBlock
 from quakemesh.protocol.waveforms import select_valid_samples
 from quakemesh.seismology.picking.picker import WARM_UP_S, Picker
 from quakemesh.seismology.types import SampleBlock
@@ -70,6 +70,7 @@ def check_recording(recording: Sequence[ReceivedBlock], config: SensorConfig | N
         ]
     return [
         *_check_sample_rate(blocks),
+        *_check_timestamps(blocks, config),
         *check_gaps(_measure_armed_share(blocks)),
         *check_rest_state(RestState.from_samples(samples), config, GRAVITY_TOLERANCE),
         check_delay(_measure_delay_s(recording), -_CLOCK_LEAD_S_MAX, DELAY_S_MAX),
@@ -85,6 +86,18 @@ def _check_sample_rate(blocks: Sequence[SampleBlock]) -> list[Finding]:
     measurement = f"{measured_hz:.1f} Hz received, {blocks[0].sample_rate_hz:g} Hz expected"
     remedy = "Correct sample_rate_hz. If it is correct, samples are being lost: use a wired connection."
     return [Finding("sample rate", measurement, None if is_valid else remedy)]
+
+
+def _check_timestamps(blocks: Sequence[SampleBlock], config: SensorConfig | None) -> list[Finding]:
+    if 2 * sum(isinstance(block, ReceiptDatedBlock) for block in blocks) <= len(blocks):
+        return []
+    remedy = (
+        "Install firmware that sends fractions of a second in device_t. "
+        "If the broker is on the same wired network, you can set allow_whole_seconds = true instead."
+    )
+    is_allowed = isinstance(config, OpenEewConfig) and config.allow_whole_seconds
+    measurement = "whole seconds, so a lost or delayed message can misdate a pick"
+    return [Finding("timestamps", measurement, None if is_allowed else remedy)]
 
 
 def _measure_armed_share(blocks: Sequence[SampleBlock]) -> float:

@@ -10,14 +10,16 @@ from quakemesh.seismology.types import FloatArray
 
 GRAVITY_TOLERANCE = 0.15
 TILT_DEGREES_MAX = 15.0
-NOISE_M_S2_MAX = 0.03
+NOISE_M_S2_MAX = 0.1
+"""Above an ADXL345 at up to 400 Hz (0.084) and an unfiltered MPU-6050 (0.08). See journal/sensor-noise.md."""
 DELAY_S_MAX = 0.5
 """A longer delay leaves too little of the alert's latency budget."""
 
 # A smaller constant offset means that the sensor subtracts gravity itself, or that its unit is wrong.
 _GRAVITY_OFFSET_M_S2_MIN = 0.7
 _UNIT_ERROR_FACTORS = (0.01, 0.001)
-# An OpenEEW device, the quietest MEMS board, has 0.0004. The noisiest, read in the wrong unit, has 0.0002.
+_TYPICAL_NOISE_M_S2_MAX = 0.05
+# An OpenEEW device, the quietest MEMS board, has 0.0004.
 _MEMS_NOISE_M_S2_MIN = 2.5e-4
 _PROFESSIONAL_NOISE_M_S2_MIN = 3e-7
 _CONSTANT_NOISE_RATIO = 1e-6
@@ -58,7 +60,7 @@ class RestState(NamedTuple):
         """A small offset is gravity only if it is vertical and has the size that a wrong unit gives it."""
         return math.hypot(*self.offset) >= _GRAVITY_OFFSET_M_S2_MIN or (
             self.tilt_degrees <= TILT_DEGREES_MAX
-            and max(self.noise) <= NOISE_M_S2_MAX * self.gravity_ratio
+            and max(self.noise) <= _TYPICAL_NOISE_M_S2_MAX * self.gravity_ratio
             and any(
                 abs(self.gravity_ratio / factor - 1) <= GRAVITY_TOLERANCE for factor in _UNIT_ERROR_FACTORS
             )

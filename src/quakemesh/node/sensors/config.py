@@ -61,7 +61,10 @@ class RaspberryShakeConfig(_Sensor, frozen=True, tag="raspberry-shake"):
 
 
 class OpenEewConfig(_Sensor, frozen=True, tag="openeew"):
-    """One OpenEEW device through an MQTT broker. `sample_rate_hz` applies to messages without `sr`."""
+    """One OpenEEW device through an MQTT broker. `sample_rate_hz` applies to messages without `sr`.
+
+    Without `allow_whole_seconds`, `sensor check` fails on a device whose times have no fraction.
+    """
 
     host: Host
     device_id: Annotated[str, msgspec.Meta(pattern=r"^[^/+#]+\Z")]
@@ -72,6 +75,7 @@ class OpenEewConfig(_Sensor, frozen=True, tag="openeew"):
     use_tls: bool = False
     sample_rate_hz: SampleRate = 31.25
     vertical_axis: Literal["x", "y", "z"] = "x"
+    allow_whole_seconds: bool = False
 
 
 class SeedLinkConfig(_Sensor, frozen=True, tag="seedlink"):

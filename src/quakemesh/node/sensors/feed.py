@@ -20,6 +20,10 @@ _WARNING_INTERVAL_S = 60.0
 _logger = logging.getLogger(__name__)
 
 
+class ReceiptDatedBlock(SampleBlock, frozen=True):
+    """A block whose device gave only whole seconds. A loss or a delay can misdate it by one block."""
+
+
 class WarningLog:
     """Logs at most one warning a minute, because a misconfigured sensor fails on every sample."""
 

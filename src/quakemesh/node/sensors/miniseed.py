@@ -1,18 +1,15 @@
 """Recorded accelerometer channels from a miniSEED file."""
 
 import asyncio
-import importlib
-import io
 import math
 import re
 import time
-import warnings
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
-from types import ModuleType
-from typing import Any
 
 import msgspec
+import pymseed
 
 from quakemesh.errors import InputError, report_file_errors
 from quakemesh.node.sensors.channels import ChannelAligner, is_accelerometer_channel
@@ -22,92 +19,97 @@ from quakemesh.seismology.types import SampleBlock
 
 _PLAYBACK_BLOCK_S = 0.05
 _TIME_ERROR_S_MAX = 0.0005
-_RECORD_BYTES_MIN = 128
-# A sequence number, a quality code and a reserved byte.
-_DATA_RECORD_START = re.compile(rb"[\d \0]{6}[DRQM][ \0]")
+# In version 2, a sequence number, a quality code and a reserved byte.
+_RECORD_START = re.compile(rb"[\d \0]{6}[DRQM][ \0]|MS\x03")
 
 
-def import_obspy() -> ModuleType:
-    """Import the optional ObsPy package, which is too large to load on nodes that do not need it."""
-    try:
-        return importlib.import_module("obspy")
-    except ImportError as error:
-        raise InputError(f"miniSEED and SeedLink need ObsPy ({error}): install quakemesh[seismic]") from error
+@dataclass
+class Trace:
+    """Evenly spaced samples of one channel. `codes` are the network, station, location and channel."""
+
+    codes: tuple[str, ...]
+    start_time: float
+    sample_rate_hz: float
+    counts: list[float]
+
+    @property
+    def name(self) -> str:
+        return ".".join(self.codes)
+
+    @property
+    def channel(self) -> str:
+        return self.codes[3]
+
+    @property
+    def end_time(self) -> float:
+        return self.start_time + len(self.counts) / self.sample_rate_hz
 
 
-def decode_traces(data: bytes, warning_log: WarningLog | None = None) -> list[Any]:
-    """Return the ObsPy traces of miniSEED `data` in order of time. Raises `ValueError` if it is malformed.
+def decode_traces(data: bytes, warning_log: WarningLog | None = None) -> list[Trace]:
+    """Return the accelerometer traces of miniSEED 2 or 3 in order of time. Raises `ValueError` if malformed.
 
-    With `warning_log`, a record that fails its integrity check is skipped instead.
+    With `warning_log`, an unusable record is skipped instead. Records are joined only while the time and
+    rate of the first one date them correctly, so that no error accumulates.
     """
-    import_obspy()
-    try:
-        with warnings.catch_warnings(action="ignore"):
-            # ObsPy only warns of a failed Steim check, and returns the wrong samples.
-            warnings.filterwarnings("error", ".*integrity check")
-            traces = [trace for run in _join_records(data) for trace in _decode_run(bytes(run), warning_log)]
-    except Exception as error:  # ObsPy raises the base class for several kinds of malformed input.
-        raise ValueError(f"invalid miniSEED: {error}") from error
-    if not traces:
+    traces: list[Trace] = []
+    open_traces: dict[tuple[str, ...], Trace] = {}
+    record_count = 0
+    for record in _split_records(data):
+        record_count += 1
+        try:
+            trace = _decode_record(record)
+        except ValueError as error:
+            if warning_log is None:
+                raise
+            warning_log.log_warning(error)
+            continue
+        if trace is None:
+            continue
+        previous = open_traces.get(trace.codes)
+        if previous is not None and abs(trace.start_time - previous.end_time) <= _TIME_ERROR_S_MAX:
+            previous.counts += trace.counts
+        else:
+            traces.append(trace)
+            open_traces[trace.codes] = trace
+    if not record_count:
         raise ValueError("invalid miniSEED: no data record")
-    return sorted(traces, key=lambda trace: trace.stats.starttime)
+    return sorted(traces, key=lambda trace: trace.start_time)
 
 
-def _decode_run(run: bytes, warning_log: WarningLog | None) -> list[Any]:
+def _split_records(data: bytes) -> Iterator[bytes]:
+    """Yield each complete data record. Padding and SEED control headers are skipped."""
+    offset, view = 0, memoryview(data)
+    while match := _RECORD_START.search(data, offset):
+        try:
+            length = pymseed.MS3Record.parse(view[match.start() :], validate_crc=False).reclen
+        except pymseed.MiniSEEDError:
+            offset = match.start() + 1
+        else:
+            offset = match.start() + length
+            yield data[match.start() : offset]
+
+
+def _decode_record(data: bytes) -> Trace | None:
+    """Return None for a record of another kind of channel, or without samples."""
     try:
-        return list(import_obspy().read(io.BytesIO(run), format="MSEED"))
-    except Warning as error:
-        if warning_log is None:
-            raise
-        warning_log.log_warning(error)
-    records = [record for _, record in _split_records(run) if record != run]
-    return [trace for record in records for trace in _decode_run(record, warning_log)]
+        record = pymseed.MS3Record.parse(data, unpack_data=True)
+    except pymseed.MiniSEEDError as error:
+        raise ValueError(f"invalid miniSEED: {error}") from error
+    # libmseed only warns of a failed Steim check, and returns the wrong samples.
+    if failures := [message for message in pymseed.get_error_messages() if "integrity" in message]:
+        raise ValueError(f"invalid miniSEED: {failures[0]}")
+    codes = tuple(pymseed.sourceid2nslc(record.sourceid))
+    if not (is_accelerometer_channel(codes[3]) and record.numsamples):
+        return None
+    if record.sampletype == "t":
+        raise ValueError(f"a record of {record.sourceid} holds text instead of samples")
+    if not 0 < record.samprate < math.inf:
+        raise ValueError(f"a record of {record.sourceid} has the sample rate {record.samprate} Hz")
+    return Trace(codes, record.starttime_seconds, record.samprate, record.np_datasamples.tolist())
 
 
-def _join_records(data: bytes) -> list[bytearray]:
-    """Return runs of one channel's records, each dated correctly by the time and rate of its first record.
-
-    ObsPy also joins records whose rates and times only nearly agree, so that the error accumulates.
-    """
-    runs: list[bytearray] = []
-    open_runs: dict[tuple[str, ...], tuple[float, float, bytearray]] = {}
-    for header, record in _split_records(data):
-        channel = tuple(header[name] for name in ("network", "station", "location", "channel"))
-        next_time, sample_rate_hz, run = open_runs.get(channel, (math.inf, 0.0, bytearray()))
-        if abs(header["starttime"].timestamp - next_time) > _TIME_ERROR_S_MAX:
-            next_time, sample_rate_hz, run = header["starttime"].timestamp, header["samp_rate"], bytearray()
-            runs.append(run)
-        run += record
-        if sample_rate_hz:  # A log channel has no rate.
-            open_runs[channel] = (next_time + header["npts"] / sample_rate_hz, sample_rate_hz, run)
-    return runs
-
-
-def _split_records(data: bytes) -> Iterator[tuple[dict[str, Any], bytes]]:
-    """Yield each complete data record with its header. Padding and SEED control headers are skipped."""
-    from obspy.io.mseed.util import get_record_information
-
-    # With a partial block at the end, `get_record_information` would read the first record every time.
-    offset, size = 0, len(data) - len(data) % _RECORD_BYTES_MIN
-    file = io.BytesIO(data[:size])
-    while offset < size:
-        length = _RECORD_BYTES_MIN
-        if _DATA_RECORD_START.match(data, offset):
-            header = get_record_information(file, offset)
-            length = header["record_length"]
-            if offset + length <= size:
-                yield header, data[offset : offset + length]
-        offset += length
-
-
-def align_trace(aligner: ChannelAligner, trace: Any) -> list[SampleBlock]:
-    """Raises `ValueError` if `trace` is on an accelerometer's channel, but is not a series of samples."""
-    stats = trace.stats
-    if is_accelerometer_channel(stats.channel) and trace.data.dtype.kind not in "if":
-        raise ValueError(f"a record of {trace.id} holds text instead of samples")
-    return aligner.add_segment(
-        stats.channel, stats.starttime.timestamp, stats.sampling_rate, trace.data.tolist()
-    )
+def align_trace(aligner: ChannelAligner, trace: Trace) -> list[SampleBlock]:
+    return aligner.add_segment(trace.channel, trace.start_time, trace.sample_rate_hz, trace.counts)
 
 
 def read_miniseed_blocks(
@@ -125,7 +127,7 @@ def read_miniseed_blocks(
         traces = decode_traces(data, warning_log)
     except ValueError as error:
         raise InputError(f"{path}: {error}") from error
-    instruments = sorted({trace.id[:-1] for trace in traces if is_accelerometer_channel(trace.stats.channel)})
+    instruments = sorted({trace.name[:-1] for trace in traces})
     matches = [
         instrument
         for instrument in instruments
@@ -139,7 +141,7 @@ def read_miniseed_blocks(
     aligner, spans = ChannelAligner(counts_per_m_s2), []
     for trace in traces:
         try:
-            spans += align_trace(aligner, trace) if trace.id[:-1] == matches[0] else []
+            spans += align_trace(aligner, trace) if trace.name[:-1] == matches[0] else []
         except ValueError as error:
             warning_log.log_warning(error)
     if not spans:

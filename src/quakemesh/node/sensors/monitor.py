@@ -18,7 +18,7 @@ from quakemesh.node.sensors.checks import (
     check_rest_state,
 )
 from quakemesh.node.sensors.config import SeedLinkConfig, SensorConfig
-from quakemesh.node.sensors.seedlink import compute_record_timeout_s
+from quakemesh.node.sensors.record_timing import compute_record_timeout_s
 from quakemesh.protocol.health import SensorState
 from quakemesh.protocol.waveforms import select_valid_samples
 from quakemesh.seismology.types import SampleBlock

@@ -22,6 +22,7 @@ from quakemesh.node.sensors.config import OpenEewConfig, SampleRate
 from quakemesh.node.sensors.feed import (
     UNIX_TIME_MAX,
     BlockStream,
+    ReceiptDatedBlock,
     WarningLog,
     compute_start_time,
     stream_with_reconnect,
@@ -66,7 +67,7 @@ class OpenEewDecoder:
         self._axis_names = "xyz".replace(config.vertical_axis, "") + config.vertical_axis
         self._recent_counts: deque[list[list[float]]] = deque(maxlen=_RECENT_BLOCK_COUNT)
         self._clock = SampleClock()
-        self._is_time_whole = False
+        self._is_time_whole = self._is_dated_by_receipt = False
         self._offset_s = math.inf
         """The receipt time minus `device_t` of the promptest message."""
         self._received_time: float | None = None
@@ -94,7 +95,10 @@ class OpenEewDecoder:
         self._recent_counts.append(counts)
         sample_rate_hz = message.sr or self._config.sample_rate_hz
         start_time = self._assign_start_time(message.device_t, received_time, lengths[0], sample_rate_hz)
-        return None if start_time is None else build_block(start_time, sample_rate_hz, counts, _GAL_PER_M_S2)
+        if start_time is None:
+            return None
+        block = build_block(start_time, sample_rate_hz, counts, _GAL_PER_M_S2)
+        return ReceiptDatedBlock(*msgspec.structs.astuple(block)) if self._is_dated_by_receipt else block
 
     def _assign_start_time(
         self, device_time: float, received_time: float, sample_count: int, sample_rate_hz: float
@@ -103,7 +107,8 @@ class OpenEewDecoder:
         interval_s = 0.0 if self._received_time is None else received_time - self._received_time
         self._received_time, self.suspected_loss = received_time, None
         was_whole, self._is_time_whole = self._is_time_whole, device_time % 1 == 0
-        if not (isinstance(device_time, int) or (was_whole and self._is_time_whole)):
+        self._is_dated_by_receipt = isinstance(device_time, int) or (was_whole and self._is_time_whole)
+        if not self._is_dated_by_receipt:
             return compute_start_time(device_time, sample_count, sample_rate_hz)
         start_time = self._clock.assign_start_time(received_time, sample_count, sample_rate_hz)
         latest_time = compute_start_time(received_time, sample_count, sample_rate_hz)

@@ -1,16 +1,18 @@
 """Real accelerograms, adapted to a node's distance from the hypocenter."""
 
+import importlib
 import math
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
+from types import ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from quakemesh.errors import InputError
 from quakemesh.formats.csv_table import TableRow, read_table
-from quakemesh.node.sensors.miniseed import decode_traces, import_obspy
+from quakemesh.node.sensors.miniseed import decode_traces
 from quakemesh.seismology.types import FloatArray, IndexArray, Station
 from quakemesh.simulation.accelerograms.traces import (
     DISTANCE_STEP_RATIO,
@@ -120,7 +122,7 @@ def read_samples(record: Record) -> FloatArray:
     axes = []
     for axis, sensitivity in zip("ENZ", record.counts_per_m_s2, strict=True):
         trace = _read_trace(record.path, record.station.node_id, axis)
-        trace.trim(import_obspy().UTCDateTime(record.p_time - PRE_EVENT_S))
+        trace.trim(_import_obspy().UTCDateTime(record.p_time - PRE_EVENT_S))
         trace.data = (trace.data - trace.data[: count_samples(PRE_EVENT_S / 2)].mean()) / sensitivity
         if trace.stats.sampling_rate != SAMPLE_RATE_HZ:
             trace.decimate(round(trace.stats.sampling_rate / SAMPLE_RATE_HZ))
@@ -140,10 +142,24 @@ def build_record(directory: Path, row: TableRow, quake: Quake, epicentral_km: fl
 
 @cache
 def _read_stream(path: Path) -> Any:
+    obspy = _import_obspy()
     try:
-        return import_obspy().Stream(decode_traces(path.read_bytes()))
+        traces = decode_traces(path.read_bytes())
     except ValueError as error:
         raise InputError(f"{path}: {error}") from error
+    stream = obspy.Stream()
+    for trace in traces:
+        header = {"starttime": trace.start_time, "sampling_rate": trace.sample_rate_hz}
+        stream += obspy.Trace(np.array(trace.counts), header)
+        stream[-1].id = trace.name
+    return stream
+
+
+def _import_obspy() -> ModuleType:
+    try:
+        return importlib.import_module("obspy")
+    except ImportError as error:
+        raise InputError(f"real records need ObsPy ({error}): install quakemesh[seismic]") from error
 
 
 def _read_trace(path: Path, station_code: str, axis: str) -> Any:

@@ -1,0 +1,84 @@
+"""Measures the picker and the mesh with sensors that are as noisy as their data sheets allow.
+
+python -m benchmarks.sensor_noise FIRST_SEED SEED_COUNT [--workers N]
+
+Every quake runs in virtual time on 30 nodes, once for each mix of sensors.
+"""
+
+import argparse
+import random
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from unittest import mock
+
+import numpy as np
+
+from quakemesh.seismology.picking.picker import Picker
+from quakemesh.seismology.types import SampleBlock, Trigger
+from quakemesh.simulation import city
+from quakemesh.simulation.plan import Plan, RunSettings
+from quakemesh.simulation.scenario import BurstSpec, QuakeSpec, Scenario
+from quakemesh.simulation.virtual.cluster import VirtualCluster
+from quakemesh.simulation.virtual.host import START_TIME
+
+FIRST_P_S = 12.0
+MAGNITUDES = (None, 3.5, 4.5, 5.5, 6.5)
+"""None is a burst of noise."""
+# The generator's axes have equal noise, so the ADXL345's 0.029, 0.029 and 0.042 m/s² become their RMS.
+MIXES = {
+    "default": dict(city.SENSOR_GRADE_SHARES),
+    "half ADXL345": {0.003: 0.5, 0.034: 0.5},
+    "all ADXL345": {0.034: 1.0},
+    "all unfiltered MPU-6050": {0.08: 1.0},
+}
+
+
+def count_noise_picks(hour_count=10):
+    rng, picker, resolution = np.random.default_rng(1), Picker(), 0.0383
+    samples = (rng.normal(0, [0.029, 0.029, 0.042], (6000, 3)).T for _ in range(60 * hour_count))
+    blocks = (
+        SampleBlock(60 * index, 100, *(resolution * np.round(item / resolution)).tolist())
+        for index, item in enumerate(samples)
+    )
+    count = sum(isinstance(output, Trigger) for block in blocks for output in picker.process_block(block))
+    print(f"{count} picks in {hour_count} h of an ADXL345's quantized noise")
+
+
+def run_case(seed, magnitude, mix):
+    """Return the time from the first P wave to the first alert, and the last version's magnitude."""
+    quakes, bursts = ((QuakeSpec(FIRST_P_S, magnitude),), ()) if magnitude else ((), (BurstSpec(FIRST_P_S),))
+    layout = random.Random(seed).choice(["citywide", "district"])
+    with mock.patch.dict(city.SENSOR_GRADE_SHARES, MIXES[mix], clear=True):
+        plan = Plan(RunSettings(Scenario(26, quakes=quakes, bursts=bursts), 30, layout, seed, 0.2, 0))
+        (cluster := VirtualCluster(plan)).run_scenario()
+    if not (receipts := cluster.history.receipts):
+        return None
+    return receipts[0].received_time - START_TIME - FIRST_P_S, receipts[-1].alert.magnitude
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("first_seed", type=int)
+    parser.add_argument("seed_count", type=int)
+    parser.add_argument("--workers", type=int, default=2)
+    arguments = parser.parse_args()
+    count_noise_picks()
+    futures = defaultdict(list)
+    with ProcessPoolExecutor(arguments.workers) as pool:
+        for magnitude in MAGNITUDES:
+            for mix in MIXES:
+                for seed in range(arguments.first_seed, arguments.first_seed + arguments.seed_count):
+                    futures[magnitude, mix].append(pool.submit(run_case, seed, magnitude, mix))
+        for (magnitude, mix), items in futures.items():
+            alerts = [result for item in items if (result := item.result())]
+            text = (
+                f"{f'M{magnitude}' if magnitude else 'noise'}, {mix}: {len(alerts)} of {len(items)} alerted"
+            )
+            if alerts:
+                latency_s, estimate = np.median(alerts, axis=0)
+                text += f"; medians {latency_s:.2f} s and M{estimate:.1f}"
+            print(text, flush=True)
+
+
+if __name__ == "__main__":
+    main()
