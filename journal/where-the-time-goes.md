@@ -2,7 +2,7 @@
 
 ## The question for many machines
 
-One machine of 32 cores holds 3,000 nodes and 100,000 subscribers (`examples/city-phases.toml`, or three quakes in four minutes). That is a
+One machine of 32 cores holds 3,000 nodes and 100,000 subscribers (three large quakes took p50 2.1 to 2.8 s there at 07bd3b8). That is a
 thirteenth of the city's density and a twentieth of its subscribers, and nodes, gateways and subscribers share the cores, so each delays the others.
 It cannot tell how the time from the first P wave to the alarm divides at full size: whether the decision slows with 1,536 nodes in every district,
 and whether the slowest residents wait for the decision, for a gateway's queue or for retransmissions between machines. The only run of that size,
@@ -10,3 +10,73 @@ of release 0.2.0, recorded no phases and no time accounting.
 
 The smallest cluster that answers this has the 64 gateway cores of the target, 99 nodes a core (at 158, nodes starved; see `city-runs.md`),
 and enough cores for the subscribers' clients that they do not limit the measurement. Six quakes suffice for the phases, but not for a p99 over quakes.
+
+## Run 1: the alarm from the source alone
+
+Commit `aa235aa`, which is 07bd3b8 with protocol 2 and no disk write at the first alert. One run, seed 7102, on 113 virtual machines: 48 of 8 cores
+for 38,000 nodes, one for the catalog, 32 of 2 cores for 248 gateways, and 32 of 4 cores for 2.1 million TLS subscribers with backup streams.
+The machines were joined by tunnels that use their own cores. Their clocks agree within tens of milliseconds, and their speeds differ.
+
+```sh
+quakemesh simulate examples/city-phases.toml --nodes 38000 --subscribers 2100000 --site-delay 0.2 --seed 7102 \
+    --nodes-per-process 50 --fanout-hosts 32 --settle 45 --hosts ...
+python -m benchmarks.latency.phases --first-quake 2 HOST_DIRECTORY...
+```
+
+**The run has a flaw.** 220 s were allowed for 4.2 million TLS handshakes, and the saturated gateways needed about 490. Streams were still opening
+during every quake, so handshakes competed with alarms, and 3.4% of the strongly shaken receivers had no alarm (6.3% in the first quake, 0.9% in the last).
+The phases below leave out the first two quakes, in which this was worst. A rehearsal with one gateway host had not shown it, because the clients' ports ran out first.
+
+### The time, and the limit
+
+| First P to the alarm at intensity V or more, s | p50 | p99 |
+|---|--:|--:|
+| Measured: six quakes, 10.0 million alarms | 2.88 | 6.92 |
+| Of that, until the sounding version is certified | 2.22 | 5.74 |
+| Of that, its delivery | 0.51 | 2.12 |
+| Limit: an oracle's decision | 0.55 | 1.96 |
+| Limit: agreement and the way to a gateway, four links of 15 ms | 0.06 | 0.06 |
+| Limit: one write for each resident on 64 cores | 0.27 | 0.53 |
+| **Limit, summed** | **0.9** | **2.5** |
+
+The oracle knows each site's response and the radiation so far, and alarms when that implies intensity III, but not before the first alert. Its figures
+come from a replay of other simulated quakes of M6 and more at this density, a third of them with a weak start. A gateway core makes 61,000 TLS writes a second on
+loopback. Summing the p99s overstates the limit somewhat. The run took **3.2 and 2.8 times the limit**.
+
+### Phases
+
+Seconds from the first P wave: the median of four quakes, and the worst in parentheses. For single alarms, 50% is the typical one, and 99% begins the slowest 1%.
+
+| Phase finished | 50% | 90% | 99% | Last | Up to the 90%, the processes were | Why the last were last |
+|---|--:|--:|--:|--:|---|---|
+| Associators that proposed before the first alert | 0.69 (1.16) | 0.71 (1.17) | 0.71 (1.18) | 0.71 (1.18) | Associators: computing 21%, sending 1%, waiting for a core 7%, **for messages 71%** | No tail |
+| First alert at the nodes | 1.11 (1.56) | 1.92 (2.45) | 9.2 (10.3) | 30 (30) | Ordinary nodes, 50 to a process: computing 12%, sending 1%, **waiting for a core 33%**, for input 54% | Slower machines, and Wi-Fi dropouts |
+| A resident's sounding version is certified | **2.67** (3.67) | 3.47 (4.75) | 4.49 (6.26) | 25 (29) | Aggregators: 13%, 2%, 17%, **68%**. Committee: 12%, 2%, 6%, **81%** | Waiting for the magnitude to grow. The last connected late, and got a late version. |
+| The resident's gateway begins to deliver it | 2.91 (4.02) | 3.69 (5.00) | 4.80 (6.57) | 30 (30) | The two gateways in the mesh: 2%, 1%, 1%, 97% | Waiting for a core |
+| Residents alarmed | 3.21 (4.43) | 4.17 (5.47) | 6.24 (7.77) | 31 (69) | Chained gateways, four to a core: computing 6%, sending 4%, **waiting for a core 85%**, for input 5% | See below |
+| Hosts of residents with 99% alarmed | 4.99 (6.44) | 10.3 (28.3) | 16.6 (28.6) | 17.5 (28.7) | Their cores: 45% idle | Streams that were still opening |
+| Sirens alarmed | 2.25 (3.83) | 3.27 (4.40) | 9.6 (11.7) | 30 (30) | As for the first alert | As for the first alert |
+
+The shares come from the kernel's accounting every 0.1 s. "Sending" is all time in the kernel. The first four rows with shares use the interval from the first P
+wave until 90% of the sounding versions were certified. Disk waits were 2% of the cores' time on the nodes' hosts, and none on the gateways'.
+
+| Residents | Decision, mean s | To the gateway's first write | Gateway to resident | First gateway killed | On the one worst host, of 32 |
+|---|--:|--:|--:|--:|--:|
+| Fastest 90% | 2.43 | 0.24 | 0.27 | 0.1% | 4% |
+| 90 to 99% | 3.74 | 0.22 | 0.81 | 2.9% | 8% |
+| Slowest 1% | 8.81 | 0.74 | 4.05 | 3.5% | 18% |
+
+### What it shows
+
+1. **The decision waits; it does not compute.** The first alert took 0.58 s at the median, and the sounding version another 1.6 s, in which the busiest associator was
+   about 55% busy. That is 83% of a typical resident's time. The remedy is coordination: report what can widen the alarm at once, and alarm from the observed shaking.
+2. **The gateways are busy.** Their cores were 0.5% idle. The gateway processes got about 40% of them; the hypervisor took 23%, and the tunnels and the kernel the rest.
+   Each quake had 11 to 39 versions, and each version costs a write. TCP retransmitted 0.9% of the segments. The remedy is fewer writes.
+3. **The nodes' tail is a few slow machines.** 1,217 of the 1,220 missed warnings of connected nodes were on one host, which lost 24% of its time to the hypervisor. With one that
+   lost 35%, it had 62% of the warnings that came over 2 s after the first. Their nodes fell up to 187 s behind their sensors. Seventeen hosts had no late warning.
+   This is the stand-in's limit, since a real node has its own processor, but 99 nodes a core leave too little slack.
+4. **The catalog is saturated after a large quake.** Its one process used 1.17 cores throughout, and uploads timed out. 439 of 306,385 picks had not arrived 45 s after the end,
+   339 of them from those two hosts. The last two events had no picks assigned yet.
+5. The mesh sent 177 datagrams for each node and quake, the quiet intervals included. 56% were acknowledgements, pings and heartbeats.
+
+The run failed `durable` and `no_missed_quake`, for the reasons above. It passed `quorum`, `timely`, `one_event` and `no_false_alert`. 7.3% were alarmed after their S wave.

@@ -185,12 +185,20 @@ def print_time_split(run, quakes):
     print_table(["Processes, by phase and role", *columns], rows)
 
 
-def main(host_directories: list[Path]):
+def main(host_directories: list[Path], first_quake: int = 0):
+    """`first_quake` is the index of the first quake to include."""
     gc.disable()
     run = load_run(host_directories)
     truth = GroundTruth(run.history)
+    ready_times = [
+        item.time for item in run.select_records(records.Ready) if item.member in run.plan.resident_groups
+    ]
+    print(
+        f"{len(ready_times)} of {len(run.plan.resident_groups)} groups opened all their streams,",
+        f"the last at second {max(ready_times, default=np.nan) - run.start_time:.0f}",
+    )
     quakes = [QuakePhases(run, alarms, truth.reachability) for alarms in collect_alarms(run, truth)]
-    quakes = [quake for quake in quakes if len(quake.alarm_s) >= 100]
+    quakes = [quake for quake in quakes[first_quake:] if len(quake.alarm_s) >= 100]
     print(f"{run.plan.node_count} nodes, {run.host_count} hosts, {len(quakes)} quakes that alarmed residents")
     print_phases(quakes)
     print_tail(quakes)
