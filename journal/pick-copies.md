@@ -13,6 +13,10 @@ picks, and forgot them after 30 s. They now store them and upload them.
 
 Those times are the CPU time of `ingest_uploads` with decoding, on SQLite, for 46,080 picks in uploads of 96; one run each, on a busy core.
 
+That holds only for a copy that follows its original. After a quake, the first of three aggregators' upload slots precedes the node's own three times in four,
+and the catalog would verify most picks twice, just when it is saturated. Copies, and recordings too, therefore wait for four slot periods after the last alert:
+152 s with 38,000 nodes. A destroyed node's picks arrive that much later.
+
 A node's own backlog goes first: an upload carries copies only if it ends that backlog, and at most 16 kB of them. After a power cut or a
 loss of Wi-Fi there are no copies, because the aggregators received nothing. After an outage of the catalog, the rest follows
 in one upload every 36 to 57 s.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from quakemesh.protocol import wire
 from quakemesh.simulation.scenario import ClockFault, KillFault, OfflineFault, PartitionFault
 from support.mesh.harness import FIRST_P_S, ScriptedCluster
 
@@ -51,6 +52,21 @@ def test_saved_picks_of_unknown_or_excessive_age_are_not_reported(outage_s, step
     cluster.run_until(kill_s + outage_s + 7)
     assert len(cluster.history.picks) >= 10
     assert not cluster.get_event_ids()
+
+
+def test_restarted_node_reports_its_pick_only_with_the_latest_update():
+    cluster = ScriptedCluster(FIRST_P_S + 12)
+    (node,) = cluster.select_neighbors(1)
+    kill_s, reports = cluster.get_pick_time_s(node) + 1.5, []
+    outputs = [item for item in cluster.get_picker_outputs(node) if item.emitted_s < kill_s]
+    cluster.schedule_picker_outputs(node, outputs)
+    cluster.add_fault(KillFault(at_s=kill_s, duration_s=1), [node])
+    cluster.run_until(kill_s)
+    cluster.hosts[node].send_hooks.append(
+        lambda item: item.message_type == "PickReport" and reports.append(wire.decode_message(item.payload))
+    )
+    cluster.run_for(2)
+    assert {report.duration_s for report in reports} == {1.0}
 
 
 @pytest.mark.parametrize("is_first_node_killed", [False, True])

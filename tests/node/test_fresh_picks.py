@@ -4,6 +4,7 @@ import pytest
 
 from quakemesh.member.environment import Environment
 from quakemesh.node import recorder
+from quakemesh.node.fresh_picks import read_fresh_picks
 from quakemesh.node.runtime import run_node
 from support.waiting import wait_until
 from tests.node.loopback import NODE_COUNT, run_tasks, write_network
@@ -17,6 +18,8 @@ async def test_restarted_node_reports_its_fresh_pick_only_on_the_same_boot(
     configs, reported_picks = write_network(tmp_path)[:NODE_COUNT], []
     async with run_quake(configs[:1]) as (observer,):
         await wait_until(lambda: observer.saved_picks)
+        directory = configs[0].data_directory
+        await wait_until(lambda: read_fresh_picks(directory, recorder.read_boot_id())[0].update)
     if has_host_rebooted:
         monkeypatch.setattr(recorder, "read_boot_id", lambda: "another boot")
     monkeypatch.setattr(

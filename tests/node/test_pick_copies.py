@@ -115,6 +115,12 @@ async def test_copies_are_bounded_for_each_node_and_written_after_the_delay_or_o
     assert drain_files(PickCopyFiles(tmp_path)) == [*picks[:2], picks[3]]
 
 
+async def test_copies_wait_while_the_catalog_is_busy(tmp_path):
+    PickCopyFiles(tmp_path).append_picks([pick := Network(tmp_path).build_pick(1)], DAY_S)
+    copies = PickCopies(tmp_path, Mock(side_effect=[True, False]))
+    assert [(await copies.read_batch(1000)).picks for _ in range(2)] == [(), (pick,)]
+
+
 @pytest.mark.parametrize("fault", ["failed", "hung"])
 async def test_faulty_disk_of_the_copies_does_not_stop_the_nodes_own_uploads(tmp_path, monkeypatch, fault):
     is_released = threading.Event()

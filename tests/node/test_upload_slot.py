@@ -25,6 +25,15 @@ def test_no_slot_lies_within_the_hold(tmp_path):
     assert 4 <= slot.get_delay_s(1000, hold_s=4) < 5
 
 
+def test_only_a_large_network_is_busy_for_long_after_an_alert(tmp_path):
+    slot = UploadSlot()
+    assert not slot.is_network_uploading(NODE_COUNT)
+    slot.handle_effects(Effects(deliveries=[Delivery(Network(tmp_path).build_certificate("e1"), "e1")]))
+    slot._alert_time -= 100
+    assert slot.is_network_uploading(NODE_COUNT)
+    assert not slot.is_network_uploading(1000)
+
+
 def test_nobody_waits_without_a_quake_and_a_committee_member_never_does(tmp_path):
     network = Network(tmp_path)
     certificate, drill = network.build_certificate("e1"), network.build_certificate("d1", drill=True)

@@ -311,6 +311,20 @@ async def test_recording_is_sent_again_after_a_restore(tmp_path, monkeypatch, fa
     uploader.send_request.assert_called_once_with(RECORDINGS, build_recording("a"))
 
 
+async def test_recording_yields_to_picks(tmp_path, monkeypatch):
+    monkeypatch.setattr(waveform_service, "UPLOAD_INTERVAL_S_MIN", 0.01)
+    RecordingFiles(tmp_path).save_recording(build_recording("a"))
+    uploader, must_yield = Mock(), AsyncMock(return_value=True)
+    task = asyncio.create_task(
+        WaveformService(tmp_path).run_uploads(uploader, lambda: 0, AsyncMock(), must_yield)
+    )
+    await wait_until(lambda: must_yield.call_count > 2)
+    assert not uploader.send_request.called
+    must_yield.return_value = False
+    await wait_until(lambda: uploader.send_request.called)
+    await cancel_task(task)
+
+
 async def test_recording_stays_pending_until_the_cursor_has_advanced(tmp_path, monkeypatch):
     monkeypatch.setattr(waveform_service, "UPLOAD_INTERVAL_S_MIN", 0.01)
     files, service, uploader = RecordingFiles(tmp_path), WaveformService(tmp_path), Mock()

@@ -217,7 +217,7 @@ class MeshNode:
         self._begin_input(now)
         for saved in saved_picks:
             if saved.has_known_age(now) and saved.pick.node_index == self.node_index:
-                self._reporter.report_pick(saved.pick, saved.trigger, saved.emitted.monotonic)
+                self._reporter.report_pick(saved.pick, saved.trigger, saved.emitted.monotonic, saved.update)
         return self._finish_input()
 
     def run_timers(self, now: Instant, has_unread_datagrams: bool = False) -> Effects:

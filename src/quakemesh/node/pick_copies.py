@@ -41,7 +41,9 @@ logger = logging.getLogger(__name__)
 class PickCopies:
     """No method raises, or waits over `_DISK_TIMEOUT_S`, when the disk fails."""
 
-    def __init__(self, data_directory: Path) -> None:
+    def __init__(self, data_directory: Path, is_catalog_busy: Callable[[], bool] = lambda: False) -> None:
+        """Copies wait while `is_catalog_busy`: one that precedes its original doubles that pick's cost."""
+        self._is_catalog_busy = is_catalog_busy
         self._files = PickCopyFiles(data_directory)
         self._file_lock = asyncio.Lock()
         self._call: asyncio.Task[Any] | None = None
@@ -56,7 +58,9 @@ class PickCopies:
 
     @property
     def is_upload_due(self) -> bool:
-        return self._pending_bytes >= (1 if self._is_urgent else _URGENT_BYTES)
+        return (
+            self._pending_bytes >= (1 if self._is_urgent else _URGENT_BYTES) and not self._is_catalog_busy()
+        )
 
     def add_pick(self, pick: Pick, roster: Roster, own_index: int) -> None:
         """The catalog checks the signature."""
@@ -88,6 +92,8 @@ class PickCopies:
                 await asyncio.wait_for(self._save_picks(get_time()), _DISK_TIMEOUT_S)
 
     async def read_batch(self, byte_count_max: int) -> CopyBatch:
+        if self._is_catalog_busy():
+            return CopyBatch()
         if self._needs_refill:
             await self.request_refill()
         batch = CopyBatch()

@@ -25,6 +25,7 @@ from quakemesh.node.process_info import read_boot_id
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.upload import INITIAL_RECEIPT, LivenessSnapshot, Receipt, Record
+from quakemesh.seismology.types import AmplitudeUpdate
 from quakemesh.waiting import wait_for_event
 
 UNSAVED_RECORD_COUNT_MAX = 4096
@@ -60,6 +61,7 @@ class Recorder:
         self.fresh_picks: list[SavedPick] = []
         """The latest picks since the host booted, also those of earlier processes."""
         self._boot_id = read_boot_id()
+        self._is_update_queued = False
         self._data_directory = data_directory
         self._on_pick_saved = on_pick_saved
         self._open_pick_log = open_pick_log
@@ -95,6 +97,13 @@ class Recorder:
         """Like `save_pick`, but the next process also finds `saved` in `fresh_picks`."""
         self.fresh_picks = [*self.fresh_picks, saved][-SAVED_PICK_COUNT_MAX:]
         self.save_pick(saved.pick)
+
+    def save_update(self, update: AmplitudeUpdate) -> None:
+        """Add `update` to its pick in `fresh_picks`."""
+        self.fresh_picks = [saved.apply_update(update) for saved in self.fresh_picks]
+        if not (self._is_update_queued or self._closing.is_set()):
+            self._is_update_queued = True
+            self._executor.submit(self._write_fresh_picks)
 
     def save_certificate(self, certificate: Certificate) -> None:
         self._queue_record(certificate)
@@ -177,7 +186,7 @@ class Recorder:
     async def _write_unsaved(self) -> None:
         while records := self._unsaved.copy():
             try:
-                await self._call_log(self._append_records, records, self.fresh_picks)
+                await self._call_log(self._append_records, records)
             except LOG_ERRORS:
                 if self._closing.is_set():
                     return
@@ -191,9 +200,13 @@ class Recorder:
                 if isinstance(record, Pick):
                     self._on_pick_saved(record)
 
-    def _append_records(self, log: PickLog, records: list[Record], fresh_picks: list[SavedPick]) -> None:
-        if fresh_picks and fresh_picks[-1].pick in records:
-            write_fresh_picks(self._data_directory, self._boot_id, fresh_picks)
+    def _write_fresh_picks(self) -> None:
+        self._is_update_queued = False
+        write_fresh_picks(self._data_directory, self._boot_id, self.fresh_picks)
+
+    def _append_records(self, log: PickLog, records: list[Record]) -> None:
+        if any(saved.pick in records for saved in self.fresh_picks):
+            self._write_fresh_picks()
         log.append_records(records)
 
     async def _call_log(

@@ -28,7 +28,7 @@ from quakemesh.node.upload_slot import UploadSlot
 from quakemesh.node.waveform_service import WaveformService
 from quakemesh.protocol.health import NOISE_M_S2_LIMIT, UPSTREAM_PEER_COUNT_MAX, Health
 from quakemesh.protocol.upload import Receipt
-from quakemesh.seismology.types import SampleBlock
+from quakemesh.seismology.types import AmplitudeUpdate, SampleBlock
 from quakemesh.service import open_task_group
 
 _DEFAULT_ENVIRONMENT = Environment()
@@ -51,7 +51,7 @@ class NodeRuntime:
         self._upload_slot = UploadSlot()
         self.activity_log = ActivityLog(config.data_directory)
         self.waveforms = WaveformService(config.data_directory)
-        self.pick_copies = PickCopies(config.data_directory)
+        self.pick_copies = PickCopies(config.data_directory, self.is_catalog_busy)
         self.save_schedule = SaveSchedule(self._request_saves)
 
     def attach_endpoint(self, endpoint: MeshEndpoint, siren: Siren | None) -> None:
@@ -102,6 +102,10 @@ class NodeRuntime:
     def get_slot_delay_s(self) -> float:
         return self._upload_slot.get_delay_s(len(self.endpoint.node.roster), self.save_schedule.get_hold_s())
 
+    def is_catalog_busy(self) -> bool:
+        """Return whether recordings and copies must yield to the network's own picks."""
+        return self._upload_slot.is_network_uploading(len(self.endpoint.node.roster))
+
     def handle_effects(self, effects: Effects) -> None:
         if self.siren is not None:
             for state in effects.warnings:
@@ -125,6 +129,10 @@ class NodeRuntime:
         if self.config.records_waveforms:
             correction_s, now = self.sensing.get_sample_correction_s(), self.endpoint.read_clock()
             self.waveforms.buffer.add_block(block, correction_s, now.wall - now.monotonic)
+
+    def record_update(self, update: AmplitudeUpdate) -> None:
+        if not self.save_schedule.get_hold_s():
+            self.recorder.save_update(update)
 
     def _record_delivery(self, delivery: Delivery) -> None:
         node, alert = self.endpoint.node, delivery.certificate.alert
@@ -195,7 +203,7 @@ async def run_node(
             runtime.save_schedule.run_saves(),
         ]
         if blocks is not None:
-            coroutines.append(sensing.process_samples(blocks, runtime.record_block))
+            coroutines.append(sensing.process_samples(blocks, runtime.record_block, runtime.record_update))
         if config.catalog_url is not None:
             coroutines += _create_upload_coroutines(runtime, config.catalog_url, environment)
         async with open_task_group() as tasks:
@@ -223,7 +231,12 @@ def _create_upload_coroutines(
     coroutines = [forwarder, save_upload_identity(runtime.config.data_directory, identity)]
     if not runtime.config.records_waveforms:
         return coroutines
+
+    async def must_yield() -> bool:
+        return runtime.is_catalog_busy() or bool(await runtime.recorder.poll_backlog())
+
+    advance_cursor = runtime.recorder.advance_cursor
     return [
         *coroutines,
-        runtime.waveforms.run_uploads(uploader, lambda: len(node.roster), runtime.recorder.advance_cursor),
+        runtime.waveforms.run_uploads(uploader, lambda: len(node.roster), advance_cursor, must_yield),
     ]

@@ -19,7 +19,7 @@ from quakemesh.node.sensors.config import MiniseedConfig, SensorConfig
 from quakemesh.node.sensors.monitor import SensorMonitor
 from quakemesh.protocol.upload import HEALTH_INTERVAL_S
 from quakemesh.seismology.picking.picker import Picker
-from quakemesh.seismology.types import PICK_AGE_S_MAX, SampleBlock, Trigger
+from quakemesh.seismology.types import PICK_AGE_S_MAX, AmplitudeUpdate, SampleBlock, Trigger
 
 _CLONE_TIMEOUT_S = 3 * HEALTH_INTERVAL_S
 _WITNESS_CHECK_INTERVAL_S = 1.0
@@ -43,7 +43,10 @@ class Sensing:
         self._picker = Picker()
 
     async def process_samples(
-        self, blocks: AsyncIterator[SampleBlock], record_block: Callable[[SampleBlock], None]
+        self,
+        blocks: AsyncIterator[SampleBlock],
+        record_block: Callable[[SampleBlock], None],
+        record_update: Callable[[AmplitudeUpdate], None] = lambda _update: None,
     ) -> None:
         picker, endpoint = self._picker, self._endpoint
         async for block in blocks:
@@ -59,6 +62,7 @@ class Sensing:
                     self._emit_pick(output)
                 else:
                     endpoint.execute_effects(endpoint.node.report_amplitude(output, endpoint.read_clock()))
+                    record_update(output)
             self.monitor.record_picker_state(block, picker.is_armed)
             record_block(block)
 

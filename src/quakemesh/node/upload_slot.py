@@ -10,6 +10,8 @@ NETWORK_UPLOADS_PER_S = 1000
 """About half of what one core of the catalog can take, which leaves time for the console and for backlog."""
 
 _QUAKE_DURATION_S = 60.0
+# The P picks take one period, the later picks another, and retries at a saturated catalog two more.
+_BUSY_PERIOD_COUNT = 4
 
 
 class UploadSlot:
@@ -25,6 +27,10 @@ class UploadSlot:
                 self._alert_time = time.monotonic()
         if effects.certificates_to_upload:
             self._certificate_time = time.monotonic()
+
+    def is_network_uploading(self, node_count: int) -> bool:
+        """Return whether the picks of the latest quake may still be on their way to the catalog."""
+        return time.monotonic() - self._alert_time < _BUSY_PERIOD_COUNT * node_count / NETWORK_UPLOADS_PER_S
 
     def get_delay_s(self, node_count: int, hold_s: float = 0.0) -> float:
         """Return the time to the first slot after `hold_s`.

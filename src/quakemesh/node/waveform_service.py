@@ -117,6 +117,7 @@ class WaveformService:
         uploader: Uploader,
         count_nodes: Callable[[], int],
         advance_cursor: Callable[[], Awaitable[None]],
+        must_yield: Callable[[], Awaitable[bool]] | None = None,
     ) -> None:
         """Only the cursor shows a restore, so a recording counts as delivered once that has advanced too."""
         while True:
@@ -124,7 +125,7 @@ class WaveformService:
             await asyncio.sleep(interval_s * random.uniform(0, 2))
             event_ids = await self._access_files(self._list_undelivered_ids, "cannot list the recordings")
             event_ids = (event_ids or set()) | self._unsaved_recordings.keys()
-            if not (candidates := event_ids - self._uploaded_ids):
+            if not (candidates := event_ids - self._uploaded_ids) or (must_yield and await must_yield()):
                 continue
             # At random, so that one whose event the catalog lacks does not block the others.
             self._uploaded_ids.add(event_id := random.choice(sorted(candidates)))

@@ -45,10 +45,15 @@ class Reporter:
         self.report_pick(pick, trigger, self._clock.monotonic)
         return pick
 
-    def report_pick(self, pick: Pick, trigger: Trigger, created_time: float) -> None:
+    def report_pick(
+        self, pick: Pick, trigger: Trigger, created_time: float, update: AmplitudeUpdate | None = None
+    ) -> None:
         report = PickReport(pick, pick.peak_amplitude, trigger.frequency_hz, phase_hint=trigger.phase_hint)
         self._open_picks[trigger.arrival_time] = _OpenPick(report, created_time)
-        self._send_report(report, needs_ack=True)
+        if update is None:
+            self._send_report(report, needs_ack=True)
+        else:
+            self.report_amplitude(update)
 
     def report_amplitude(self, update: AmplitudeUpdate) -> None:
         if (open_pick := self._open_picks.get(update.arrival_time)) is None:

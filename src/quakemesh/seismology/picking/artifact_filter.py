@@ -160,9 +160,8 @@ class ArtifactFilter:
         trigger = pick.withheld.get(Trigger)
         if len(pick.withheld) == 1 and trigger and trigger.frequency_hz >= _P_FREQUENCY_HZ_MIN:
             return False
-        energy_min = pick.noise_energy * (
-            _PICK_ENERGY_RATIO_MIN if trigger else _TONE_ENERGY_SUM_MIN / length
-        )
+        update_ratio_min = max(_SIGNAL_ENERGY_RATIO_MIN, _TONE_ENERGY_SUM_MIN / length)
+        energy_min = pick.noise_energy * (_PICK_ENERGY_RATIO_MIN if trigger else update_ratio_min)
         if 3 * peak**2 < energy_min:
             return False
         # The first sample may precede the tone.

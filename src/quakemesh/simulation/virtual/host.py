@@ -14,6 +14,7 @@ from quakemesh.mesh.clock import STEP_CHECK_INTERVAL_S, Instant
 from quakemesh.mesh.effects import Datagram, Effects
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.mesh.saved_pick import SAVED_PICK_COUNT_MAX, SavedPick
+from quakemesh.node.save_schedule import HOLD_S
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.roster import Address, Roster
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
@@ -51,6 +52,7 @@ class VirtualHost:
         self._pause_count = 0
         self._paused_inputs: list[NodeInput] = []
         self._pick_count = 0
+        self._delivery_time = -math.inf
         self.node: MeshNode | None = None
         self.boot_time = 0.0
         self.installs_peer_rosters = True
@@ -111,6 +113,9 @@ class VirtualHost:
 
         def report_output(node: MeshNode, now: Instant) -> Effects:
             if isinstance(stamped, AmplitudeUpdate):
+                if now.monotonic - self._delivery_time > HOLD_S:  # As a real node, which then writes nothing.
+                    for index, saved in enumerate(list(self.saved_picks)):
+                        self.saved_picks[index] = saved.apply_update(stamped)
                 return node.report_amplitude(stamped, now)
             self._pick_count += 1
             pick, effects = node.report_trigger(stamped, self._pick_count, now)
@@ -178,6 +183,7 @@ class VirtualHost:
             store = partial(self._store_certificate, self.node, certificate)
             self._network.schedule_call(self._network.now + _WRITE_DELAY_S, store)
         for delivery in effects.deliveries:
+            self._delivery_time = self._network.now
             alert = convert_certificate(delivery.certificate, self._get_member_id)
             member_id, now = self._get_member_id(self._member), START_TIME + self._network.now
             self._history.receipts.append(Receipt(member_id, self._kind, now, alert, delivery.warning_id))
