@@ -1,10 +1,11 @@
-"""A gateway keeps its epoch changes across a restart."""
+"""Members keep the epoch changes that they need across a restart."""
 
 import pytest
 from msgspec.structs import replace
 
 from quakemesh.member.endpoint import MeshConfig, open_endpoint
 from quakemesh.member.environment import Environment
+from quakemesh.node.recorder import open_recorder
 from quakemesh.protocol.keys import write_signing_key
 from support.protocol.signing import (
     INITIAL_EPOCH,
@@ -30,3 +31,14 @@ async def test_restarted_gateway_has_its_epoch_before_any_peer_answers(tmp_path,
         config.epochs_file.write_bytes(config.epochs_file.read_bytes()[:100])
     async with open_endpoint(config, Environment(), lambda _effects: None) as endpoint:
         assert endpoint.node.chain.current.number == (0 if is_damaged else 7)
+
+
+async def test_pick_log_drops_the_changes_before_a_checkpoint(tmp_path):
+    changes = build_epoch_history(INITIAL_EPOCH, 5, 7)
+    for discarded_number, new_changes in ((0, changes[:6]), (4, changes[6:])):
+        async with open_recorder(tmp_path, lambda _pick: None) as recorder:
+            recorder.discard_epoch_changes(discarded_number)
+            for change in new_changes:
+                recorder.save_epoch_change(change)
+    async with open_recorder(tmp_path, lambda _pick: None) as recorder:
+        assert recorder.epoch_changes == changes[4:]

@@ -5,6 +5,7 @@ import shutil
 import numpy as np
 import pytest
 
+from quakemesh.administration import membership, network
 from quakemesh.administration.registrar import run_registrar
 from quakemesh.catalog.config import CatalogConfig
 from quakemesh.errors import InputError
@@ -13,9 +14,12 @@ from quakemesh.formats.toml_file import read_toml
 from quakemesh.gateway.config import GatewayConfig
 from quakemesh.node.config import NodeConfig
 from quakemesh.protocol.keys import read_signing_key
+from quakemesh.protocol.roster import MEMBER_COUNT_MAX
+from quakemesh.protocol.roster_transfer import ROSTER_BYTES_MAX
 from quakemesh.seismology.coverage import CoverageModel
 from quakemesh.seismology.types import Station, StationTable
 from support.administration.organizer import MEMBERS_CSV, NODE_IDS, PASSPHRASE_INPUT, run_command, run_server
+from support.protocol.signing import build_members, sign_roster
 
 MOVE_OPTIONS = ("--site", "school", "--latitude", "37.5", "--longitude", "-122.5", "--elevation-m", "3")
 
@@ -218,3 +222,24 @@ def test_mode_is_that_of_the_published_roster(organizer):
     organizer.publish_roster()
     organizer.run_command("mode", "shadow", "--yes")
     assert organizer.run_command("mode").startswith("Live mode")
+
+
+def test_member_beyond_the_limit_is_refused_and_blocks_no_publication(organizer, monkeypatch):
+    monkeypatch.setattr(membership, "MEMBER_COUNT_MAX", 5)
+    with pytest.raises(InputError, match="has 5 members"):
+        organizer.register_members(*NODE_IDS)
+    assert len(organizer.publish_roster()) == 5
+
+
+def test_roster_that_members_cannot_download_is_not_published(organizer, monkeypatch):
+    organizer.register_members(*NODE_IDS[:5])
+    monkeypatch.setattr(network, "ROSTER_BYTES_MAX", len(organizer.publish_roster().data))
+    organizer.register_members(NODE_IDS[5])
+    with pytest.raises(InputError, match="members download at most"):
+        organizer.publish_roster()
+    assert "Roster version: 1, with changes to publish" in organizer.run_command("list")
+
+
+def test_download_limit_holds_the_largest_roster():
+    small, large = (len(sign_roster(build_members(count)).data) for count in (10, 20))
+    assert (large - small) / 10 * MEMBER_COUNT_MAX + 15 * 2**20 < ROSTER_BYTES_MAX

@@ -83,6 +83,7 @@ def test_members_with_empty_disks_warn_of_a_quake_three_seconds_after_their_star
     cluster.start_sensors()
     cluster.run_until(FIRST_P_S + 2)
     assert cluster.get_warning_counts() == {1}
+    assert cluster.get_node(cluster.gateways[0]).describe_committee_problem() is None
 
 
 @pytest.mark.parametrize("change_count", [120, 123])
@@ -95,6 +96,7 @@ def test_gateway_reports_no_committee_until_it_has_the_current_epoch(change_coun
         assert cluster.network.now < 10
         cluster.run_for(0.01)
     assert gateway.chain.current.number == change_count
+    assert "since the last checkpoint" in gateway.describe_committee_problem()
 
 
 def test_gateway_on_another_branch_has_not_reached_the_peers_epoch():

@@ -138,16 +138,17 @@ def test_three_brief_restarts_during_a_quake_give_it_one_id(start_s, spacing_s):
     assert len(cluster.get_event_ids()) == 1
 
 
-NEEDS_WITNESSES = pytest.mark.xfail(reason="two failed members need half of the witnesses", strict=True)
-
-
-@pytest.mark.parametrize("offline_count", [5, pytest.param(6, marks=NEEDS_WITNESSES)])
-def test_failed_member_is_replaced_while_many_nodes_are_offline(offline_count):
-    cluster = ScriptedCluster(75, quakes=(), node_count=10)
+@pytest.mark.parametrize(("offline_count", "is_replaced"), [(5, True), (6, False)])
+def test_two_failed_members_are_replaced_or_reported_while_many_nodes_are_offline(offline_count, is_replaced):
+    """Without half of the witnesses, a replacement could fork the chain."""
+    cluster = ScriptedCluster(320, quakes=(), node_count=10)
     others = [node for node in cluster.nodes if node not in cluster.committee]
     cluster.add_fault(KillFault(at_s=5), (cluster.committee[3:] + others)[:offline_count])
     cluster.run_until(74)
-    assert cluster.get_node(cluster.gateways[0]).chain.current.number > 0
+    gateway = cluster.get_node(cluster.gateways[0])
+    assert (gateway.chain.current.number > 0, gateway.describe_committee_problem()) == (is_replaced, None)
+    cluster.run_until(319)
+    assert ("2 members do not answer" in str(gateway.describe_committee_problem())) != is_replaced
 
 
 def test_members_that_fail_in_turn_are_replaced_without_witnesses():
@@ -180,3 +181,14 @@ def test_member_that_a_restored_roster_lacks_does_not_stop_the_committee():
     cluster.start_sensors()
     cluster.run_until(FIRST_P_S - 1)
     assert cluster.get_node(cluster.gateways[0]).is_committee_reachable()
+
+
+@pytest.mark.parametrize("seed", range(1, 7))
+def test_committee_that_restarts_after_telling_only_the_gateways_keeps_the_id(seed):
+    cluster = ScriptedCluster(duration_s=18, node_count=NODE_COUNT, seed=seed)
+    cluster.add_fault(
+        KillFault(at_s=FIRST_P_S - 1, duration_s=0.1, after_sending=("Announcement",)), cluster.committee
+    )
+    cluster.start_sensors()
+    cluster.assert_promises()
+    assert len(cluster.get_event_ids()) == 1

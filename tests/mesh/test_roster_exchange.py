@@ -9,10 +9,19 @@ from nacl.signing import SigningKey
 from quakemesh.mesh.clock import Instant
 from quakemesh.mesh.mesh_node import MeshNode
 from quakemesh.protocol import roster_datagrams
-from quakemesh.protocol.roster_datagrams import MANIFEST_INDEX, BlockFragment, BlockRequest, RosterOffer
+from quakemesh.protocol.roster import REVOCATION_GROUP_SIZE
+from quakemesh.protocol.roster_datagrams import (
+    MANIFEST_INDEX,
+    BlockFragment,
+    BlockRequest,
+    RevocationNotice,
+    RosterOffer,
+)
+from quakemesh.protocol.wire import MESSAGE_DATAGRAM_BYTES_MAX
+from quakemesh.seismology.types import Trigger
 from quakemesh.simulation.scenario import LinkSpec, PartitionFault
 from quakemesh.simulation.virtual.random_operations import build_operated_cluster
-from support.mesh.harness import ScriptedCluster
+from support.mesh.harness import FIRST_P_S, ScriptedCluster
 from support.protocol.signing import (
     NETWORK_SIGNING_KEY,
     NOW,
@@ -151,9 +160,59 @@ def test_roster_datagrams_of_one_peer_are_rate_limited():
 
 
 def test_committee_gets_a_roster_first_while_many_peers_download_it():
-    cluster = ScriptedCluster(quakes=(), node_count=400, layout="district")
-    roster = cluster.build_next_roster(revoked=set(cluster.ordinary_nodes[::25]))
-    cluster.run_until(4)
-    cluster.hosts[cluster.list_holders("associator")[0]].replace_roster(roster)
-    cluster.run_for(1.2)
-    assert {cluster.get_node(member).roster.version for member in cluster.committee} == {2}
+    node, request = start_node(FIRST, RECEIVER), BlockRequest(1, (1, 2, 3, 4))
+    candidates = {RECEIVER, REVOKED, *FIRST.initial_epoch.members, *FIRST.topology.committee_ranking}
+    *peers, last_peer = [index for index in range(100) if index not in candidates]
+    for peer in peers:
+        send_message(node, peer, request)
+    assert send_message(node, last_peer, request).datagrams == []
+    for member in FIRST.initial_epoch.members:
+        assert send_message(node, member, BlockRequest(1, (MANIFEST_INDEX, 0))).datagrams
+
+
+def test_revoked_nodes_without_a_catalog_do_not_alert_among_themselves():
+    cluster = ScriptedCluster(duration_s=FIRST_P_S + 5)
+    revoked = set(cluster.select_neighbors(8))
+    cluster.schedule_call(
+        3, cluster.hosts[cluster.gateways[0]].replace_roster, cluster.build_next_roster(revoked)
+    )
+    cluster.start_sensors()
+    cluster.run_until(FIRST_P_S + 5)
+    assert cluster.get_warning_counts(set(cluster.members) - revoked) == {1}
+    assert cluster.get_warning_counts(revoked) == {0}
+
+
+ROTATED_KEYS = (NETWORK_SIGNING_KEY, SigningKey(b"y" * 32))
+
+
+def build_notice(revoked=(RECEIVER,), keys=ROTATED_KEYS):
+    return RevocationNotice.from_roster(sign_rotated_roster(build_members(12, revoked), keys), revoked[0])
+
+
+def test_largest_revocation_notice_fits_a_datagram():
+    keys = [NETWORK_SIGNING_KEY, *(SigningKey(bytes([index + 1]) * 32) for index in range(9))]
+    notice = replace(
+        build_notice(keys=keys), node_indexes=(2**32 - 1,) * REVOCATION_GROUP_SIZE, counter=2**63
+    )
+    assert (
+        len(roster_datagrams.encode_datagram(bytes(32), 0, bytes(32), notice)) <= MESSAGE_DATAGRAM_BYTES_MAX
+    )
+
+
+@pytest.mark.parametrize(
+    ("notice", "is_valid"),
+    [
+        pytest.param(build_notice(), True, id="after a rotation"),
+        pytest.param(
+            build_notice(keys=[SigningKey(b"x" * 32), SigningKey(b"y" * 32)]), False, id="another network"
+        ),
+        pytest.param(build_notice([REVOKED]), False, id="another member"),
+        pytest.param(replace(build_notice([REVOKED]), node_indexes=(RECEIVER,)), False, id="changed index"),
+        pytest.param(build_notice(keys=[NETWORK_SIGNING_KEY]), False, id="before the own roster"),
+    ],
+)
+def test_only_its_own_signed_revocation_silences_a_node(notice, is_valid):
+    node = start_node(sign_roster(build_members(12), version=5), RECEIVER)
+    send_message(node, 0, notice)
+    _, effects = node.report_trigger(Trigger(NOW, 0.2, 0.9), 1, INSTANT)
+    assert any(datagram.message_type == "PickReport" for datagram in effects.datagrams) != is_valid

@@ -14,7 +14,7 @@ from quakemesh.administration.registry import Entry, Registry, build_gateway_sta
 from quakemesh.errors import InputError
 from quakemesh.formats.csv_table import normalize_text
 from quakemesh.formats.stations_csv import ELEVATION_M_MAX, ELEVATION_M_MIN, read_station_rows
-from quakemesh.protocol.roster import GATEWAY_COUNT_MAX, ID_BYTES_MAX, Address
+from quakemesh.protocol.roster import GATEWAY_COUNT_MAX, ID_BYTES_MAX, MEMBER_COUNT_MAX, Address
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.types import Station
 
@@ -103,7 +103,11 @@ def register_key(
             f"public key {public_key.hex()} belongs to another member; "
             "to reuse a machine, stop its node and empty its directory"
         )
-    node_index = registry.get_next_index()
+    if (node_index := registry.get_next_index()) >= MEMBER_COUNT_MAX:
+        # A roster that cannot be published would also hold up every revocation.
+        raise InputError(
+            f"the network has {MEMBER_COUNT_MAX:,} members, revoked ones included, which is the limit"
+        )
     entry = replace(entry, public_key=public_key, node_index=node_index, address=address or entry.address)
     entry = replace(entry, is_reachable=is_reachable and entry.address is not None)
     registry.save_entry(entry)

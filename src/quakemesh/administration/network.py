@@ -23,6 +23,7 @@ from quakemesh.protocol.catalog_key_file import CATALOG_KEY_FILE_NAME, add_catal
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.keys import encode_signing_key, read_signing_key, write_signing_key
 from quakemesh.protocol.roster import Roster, read_roster
+from quakemesh.protocol.roster_transfer import ROSTER_BYTES_MAX
 
 SETTINGS_FILE_NAME = "network.toml"
 KEY_FILE_NAME = "network.key"
@@ -109,6 +110,10 @@ class Network:
             registry.save_action(Action(self.roster_file.stat().st_mtime, "(interrupted)", description))
 
     def write_roster(self, content: bytes) -> None:
+        if len(content) > ROSTER_BYTES_MAX:
+            raise InputError(
+                f"the roster has {len(content):,} bytes; members download at most {ROSTER_BYTES_MAX:,}"
+            )
         add_catalog_key(self.directory, self.read_signing_key())
         # The catalog may run as another user of the same group.
         replace_file(self.roster_file, content, mode=0o640)

@@ -98,7 +98,10 @@ class SilentTester:
                 _logger.error("the silent test failed: %s", failure)
             self.state = SilentTestState(self._interval_s, attempt_time, success_time, latency_s, failure)
             self._publish(self.state)
-            if self._conditions.is_change(notice := _describe_change(failure)):
+            notices = [_describe_change(failure)]
+            if (endpoint := self._source.endpoint) is not None:
+                notices.append(_describe_committee(endpoint.node.describe_committee_problem()))
+            for notice in filter(self._conditions.is_change, notices):
                 self._conditions.publish_notice(notice)
 
     async def _wait_for_mesh(self) -> None:
@@ -171,3 +174,10 @@ def _describe_change(failure: str | None) -> OperatorNotice:
     else:
         title, body = "The silent test failed", f"Residents may not be warned: {failure}."
     return OperatorNotice("silent_test", title, body, failure is not None, time.time())
+
+
+def _describe_committee(problem: str | None) -> OperatorNotice:
+    title = "The committee works again" if problem is None else "The committee needs attention"
+    return OperatorNotice(
+        "committee", title, problem or "No action is needed.", problem is not None, time.time()
+    )

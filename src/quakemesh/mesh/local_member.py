@@ -42,7 +42,8 @@ class LocalMember:
         self.active_roles: set[Role] = set()
         self.is_sensing = True
         self.is_late = False
-        self.is_revoked = False
+        self.is_revoked_by_catalog = False
+        self._has_revocation_notice = False
         self.is_cell_dense = _is_cell_dense(roster, node_index)
         self._clock = clock
         self._replaced_rosters: list[tuple[float, int]] = []
@@ -69,7 +70,15 @@ class LocalMember:
         """If so, peers may still rank the candidates differently."""
         return any(time > self._clock.monotonic - _ROSTER_SPREAD_S for time, _ in self._replaced_rosters)
 
+    @property
+    def is_revoked(self) -> bool:
+        return self.is_revoked_by_catalog or self._has_revocation_notice
+
+    def record_revocation_notice(self) -> None:
+        self._has_revocation_notice = True
+
     def replace_roster(self, roster: Roster) -> None:
+        self._has_revocation_notice = False  # A restored server may have lost the revocation.
         cutoff = self._clock.monotonic - _ROSTER_SPREAD_S
         self._replaced_rosters = [(time, size) for time, size in self._replaced_rosters if time > cutoff]
         self._replaced_rosters.append((self._clock.monotonic, len(self.roster)))

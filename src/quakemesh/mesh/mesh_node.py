@@ -13,6 +13,7 @@ from nacl.signing import SigningKey
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.clock import Clock, Instant
 from quakemesh.mesh.clock_monitor import ClockMonitor
+from quakemesh.mesh.consensus.problems import describe_committee_problem
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.dissemination.gossip import Gossip
 from quakemesh.mesh.effects import EffectQueue, Effects
@@ -124,6 +125,8 @@ class MeshNode:
         )
         detector.on_result = partial(self._results_timer.start_throttled, _RESULTS_INTERVAL_S)
         detector.on_suspects_changed = partial(self._suspects_timer.start_throttled, _SUSPECTS_INTERVAL_S)
+        links.on_refused = self._roster_exchange.notify_revoked_sender
+        self._roster_exchange.on_revoked = member.record_revocation_notice
         channel.on_roster_version = self._roster_exchange.handle_peer_version
         self.chain.restore_changes(epoch_changes)
 
@@ -169,6 +172,9 @@ class MeshNode:
             for replica in replicas
         )
         return answered_count >= self.chain.current.majority
+
+    def describe_committee_problem(self) -> str | None:
+        return describe_committee_problem(self.chain, self._detector)
 
     def list_upstream_peers(self) -> tuple[int, ...]:
         """Return the replicas that answer this node's heartbeats, at every tier that it addresses."""
@@ -274,7 +280,7 @@ class MeshNode:
 
     def set_revoked(self, is_revoked: bool) -> None:
         """Revoked nodes keep their last roster, so their picks would otherwise form a quorum of their own."""
-        self._member.is_revoked = is_revoked
+        self._member.is_revoked_by_catalog = is_revoked
 
     def submit_order(self, certificate: Certificate, now: Instant) -> Effects:
         """Deliver and spread a drill or cancellation. Raises VerificationError if it is invalid."""

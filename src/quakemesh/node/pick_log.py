@@ -146,6 +146,10 @@ class PickLog:
             for record in records:
                 self._insert_record(record, secrets.randbits(53))
 
+    def delete_epoch_changes(self, last_number: int) -> None:
+        with self._connection:
+            self._connection.execute("DELETE FROM epoch_changes WHERE number <= ?", (last_number,))
+
     def read_epoch_changes(self) -> list[EpochChange]:
         rows = self._connection.execute("SELECT CAST(frame AS BLOB) FROM epoch_changes ORDER BY number")
         records = [_decode_stored_frame(frame) for (frame,) in rows.fetchall()]

@@ -66,6 +66,7 @@ class Recorder:
         self._on_pick_saved = on_pick_saved
         self._open_pick_log = open_pick_log
         self._epoch_changes: dict[int, EpochChange] = {}
+        self._discarded_epoch_number = 0
         self._unsaved: list[Record] = []
         self._writer: asyncio.Task[None] | None = None
         self._closing = asyncio.Event()
@@ -110,6 +111,11 @@ class Recorder:
 
     def save_snapshot(self, snapshot: LivenessSnapshot) -> None:
         self._queue_record(snapshot)
+
+    def discard_epoch_changes(self, last_number: int) -> None:
+        """Drop the changes up to epoch `last_number`. The next saved change deletes their rows."""
+        self._discarded_epoch_number = last_number
+        self._epoch_changes = {key: item for key, item in self._epoch_changes.items() if key > last_number}
 
     def save_epoch_change(self, change: EpochChange) -> None:
         self._epoch_changes[change.successor.number] = change
@@ -208,6 +214,9 @@ class Recorder:
         if any(saved.pick in records for saved in self.fresh_picks):
             self._write_fresh_picks()
         log.append_records(records)
+        if any(isinstance(record, EpochChange) for record in records):
+            with contextlib.suppress(*LOG_ERRORS):  # The records are saved, and must not be appended again.
+                log.delete_epoch_changes(self._discarded_epoch_number)
 
     async def _call_log(
         self, method: Callable[[PickLog, *_ArgumentsT], _ResultT], *arguments: *_ArgumentsT

@@ -114,6 +114,8 @@ class NodeRuntime:
                 self.siren.handle_state(state)
         for delivery in effects.deliveries:
             self._record_delivery(delivery)
+        if effects.epoch_changes:
+            self.recorder.discard_epoch_changes(self.endpoint.node.chain.discarded_number)
         for change in effects.epoch_changes:
             self.recorder.save_epoch_change(change)
         for certificate in effects.certificates_to_upload:

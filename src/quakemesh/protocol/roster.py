@@ -44,12 +44,17 @@ from quakemesh.seismology.types import BoolArray, IndexArray, Station, StationTa
 
 ID_BYTES_MAX = 48
 GATEWAY_COUNT_MAX = 16
+MEMBER_COUNT_MAX = 400_000
+"""Revoked members count, because they keep their indexes."""
+REVOCATION_DOMAIN = "revocation"
+REVOCATION_GROUP_SIZE = 128
 
 Address = tuple[str, int]
 
 _SENSOR, _GATEWAY, _REVOKED = range(3)
 _QUARANTINED_FLAG, _UNREACHABLE_FLAG = 1, 2
 _DIGEST_CHUNK_BYTES = 2**20
+_SIGNED_REVOCATION_COUNT_MAX = 8 * REVOCATION_GROUP_SIZE
 _RECORD = np.dtype(
     [
         ("latitude", "<f8"),
@@ -145,6 +150,12 @@ class Roster:
     def revocation_times(self) -> dict[int, float]:
         """By node index. A revocation that release 0.1 or 0.2 published has no time."""
         return dict(self.timeline.revocation_times)
+
+    @cached_property
+    def signed_revocations(self) -> list[tuple[tuple[int, ...], bytes]]:
+        """The latest revoked indexes in groups that fit a datagram, each with its signature."""
+        groups = _group_revocations(self._records, self.timeline)
+        return list(zip(groups, self._header.revocation_signatures, strict=False))
 
     def was_shadow_mode(self, time: float) -> bool:
         return bisect_right(self.timeline.mode_change_times, time) % 2 == 1
@@ -300,6 +311,10 @@ def build_roster(
         is_shadow_mode=is_shadow_mode,
         root_epochs=root_epochs,
         format_version=FORMAT_VERSION,
+        revocation_signatures=tuple(
+            sign_value(network_signing_key, REVOCATION_DOMAIN, (version, group))
+            for group in _group_revocations(records, timeline or RosterTimeline())
+        ),
         catalog_key=bytes(derive_catalog_key(network_signing_key).public_key),
         quarantined_site_ids=quarantined_site_ids,
         timeline=timeline,
@@ -312,7 +327,16 @@ def build_roster(
     return content + sign_value(network_signing_key, "roster", hashlib.blake2b(content).digest())
 
 
+def _group_revocations(records: NDArray[np.void], timeline: RosterTimeline) -> list[tuple[int, ...]]:
+    times, indexes = dict(timeline.revocation_times), np.flatnonzero(records["kind"] == _REVOKED).tolist()
+    latest = sorted(indexes, key=lambda index: times.get(index, 0.0))[-_SIGNED_REVOCATION_COUNT_MAX:]
+    starts = range(0, len(latest), REVOCATION_GROUP_SIZE)
+    return [tuple(latest[start : start + REVOCATION_GROUP_SIZE]) for start in starts]
+
+
 def _validate_members(members: Sequence[Member]) -> None:
+    if len(members) > MEMBER_COUNT_MAX:
+        raise InputError(f"the roster has {len(members):,} members; the limit is {MEMBER_COUNT_MAX:,}")
     active_members = [member for member in members if not member.is_revoked]
     gateway_count = sum(member.is_gateway for member in active_members)
     if gateway_count == len(active_members):

@@ -18,8 +18,8 @@ from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import EpochChange
 from quakemesh.protocol.key_chain import VERSIONS_PER_KEY, KeyChain, KeyRotation
 from quakemesh.protocol.keys import PUBLIC_KEY_BYTES, Signature
-from quakemesh.protocol.picks import SafeInteger
-from quakemesh.protocol.roster import Roster
+from quakemesh.protocol.picks import NodeIndex, SafeInteger
+from quakemesh.protocol.roster import REVOCATION_DOMAIN, REVOCATION_GROUP_SIZE, Roster
 from quakemesh.protocol.roster_transfer import BLOCK_COUNT_MAX, HASH_BYTES
 from quakemesh.protocol.wire import MESSAGE_DATAGRAM_BYTES_MAX
 
@@ -38,10 +38,12 @@ EPOCH_PAGE_SIZE = 3
 REQUESTED_BLOCK_COUNT_MAX = 4
 OFFERED_ROTATION_COUNT_MAX = 8
 
+_NOTICE_ROTATION_COUNT_MAX = 4
 _FRAGMENT_COUNT_MAX = MANIFEST_BYTES_MAX // FRAGMENT_BYTES + 1
 _HEADER = struct.Struct(f"<cI{PUBLIC_KEY_BYTES}s")
 
 _BlockIndex = Annotated[int, Meta(ge=MANIFEST_INDEX, lt=BLOCK_COUNT_MAX)]
+_Rotations = Annotated[tuple[KeyRotation, ...], Meta(max_length=OFFERED_ROTATION_COUNT_MAX)]
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
@@ -55,7 +57,7 @@ class RosterOffer(_Message, frozen=True, tag=0):
     version: SafeInteger
     digest: bytes
     signature: Signature
-    latest_rotations: Annotated[tuple[KeyRotation, ...], Meta(max_length=OFFERED_ROTATION_COUNT_MAX)] = ()
+    latest_rotations: _Rotations = ()
 
     @classmethod
     def from_roster(cls, roster: Roster) -> Self:
@@ -64,9 +66,7 @@ class RosterOffer(_Message, frozen=True, tag=0):
 
     def verify_signature(self, own_chain: KeyChain) -> KeyChain:
         """Return the signer's chain. Raise VerificationError unless it is `own_chain` or extends it."""
-        missed_count = self.version // VERSIONS_PER_KEY - len(own_chain.rotations)
-        missed_rotations = self.latest_rotations[len(self.latest_rotations) - missed_count :]
-        chain = KeyChain(own_chain.first_key, own_chain.rotations + missed_rotations)
+        chain = _extend_key_chain(own_chain, self.version, self.latest_rotations)
         chain.verify_publication(own_chain.current_key, self.version, "roster", self.digest, self.signature)
         return chain
 
@@ -97,7 +97,41 @@ class EpochPage(_Message, frozen=True, tag=4):
     changes: Annotated[tuple[EpochChange, ...], Meta(max_length=EPOCH_PAGE_SIZE)]
 
 
-RosterMessage = RosterOffer | BlockRequest | BlockFragment | EpochRequest | EpochPage
+class RevocationNotice(_Message, frozen=True, tag=5):
+    """To one of `node_indexes`, which cannot download the roster `version` that revokes them."""
+
+    version: SafeInteger
+    node_indexes: Annotated[tuple[NodeIndex, ...], Meta(max_length=REVOCATION_GROUP_SIZE)]
+    signature: Signature
+    latest_rotations: _Rotations
+
+    @classmethod
+    def from_roster(cls, roster: Roster, node_index: int) -> Self | None:
+        rotations = roster.key_chain.rotations[-_NOTICE_ROTATION_COUNT_MAX:]
+        groups = (item for item in roster.signed_revocations if node_index in item[0])
+        return next((cls(roster.version, *item, rotations) for item in groups), None)
+
+    def verify_revocation(self, own_roster: Roster, node_index: int) -> None:
+        """Raise VerificationError unless a later version than `own_roster` revokes `node_index`."""
+        if self.version <= own_roster.version or node_index not in self.node_indexes:
+            raise VerificationError(
+                f"the notice of roster version {self.version} is old or for other members"
+            )
+        chain = _extend_key_chain(own_roster.key_chain, self.version, self.latest_rotations)
+        value = (self.version, self.node_indexes)
+        chain.verify_publication(
+            own_roster.current_key, self.version, REVOCATION_DOMAIN, value, self.signature
+        )
+
+
+def _extend_key_chain(chain: KeyChain, roster_version: int, latest_rotations: _Rotations) -> KeyChain:
+    missed_count = roster_version // VERSIONS_PER_KEY - len(chain.rotations)
+    return KeyChain(
+        chain.first_key, chain.rotations + latest_rotations[len(latest_rotations) - missed_count :]
+    )
+
+
+RosterMessage = RevocationNotice | RosterOffer | BlockRequest | BlockFragment | EpochRequest | EpochPage
 
 _DECODER: msgspec.msgpack.Decoder[RosterMessage] = msgspec.msgpack.Decoder(RosterMessage)
 

@@ -9,7 +9,7 @@ from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.decoding import decode_untrusted
 from quakemesh.protocol.key_chain import KeyChain
-from quakemesh.protocol.keys import PublicKey
+from quakemesh.protocol.keys import PublicKey, Signature
 from quakemesh.seismology.settings import DetectorSettings
 from quakemesh.seismology.types import Station
 
@@ -57,6 +57,8 @@ class RosterHeader(msgspec.Struct, frozen=True):
     renewed_explanations: tuple[bytes, ...] = ()
     """See `list_renewed_explanations`."""
     format_version: int = 0
+    revocation_signatures: tuple[Signature, ...] = ()
+    """One for each of `Roster.signed_revocations`."""
 
     def build_detector_settings(self) -> DetectorSettings:
         """Ignore the settings of later releases."""

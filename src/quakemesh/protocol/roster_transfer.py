@@ -27,13 +27,14 @@ ROSTER_PATH = "/v1/roster"
 ROSTER_VERSION_PATH = "/v1/roster/version"
 ROSTER_EPOCHS_PATH = "/v1/roster/epochs"
 LOST_ROSTER_PATH = "/v1/lost-rosters"
-ROSTER_BYTES_MAX = 32 * 1024 * 1024
-"""About 200,000 members."""
+ROSTER_BYTES_MAX = 80 * 1024 * 1024
+"""`MEMBER_COUNT_MAX` members, and 15 MiB for the header."""
 
 _BLOCK_BYTES = 8192
 HASH_BYTES = 8
 _SIGNATURE_DOMAIN = "roster request"
-BLOCK_COUNT_MAX = ROSTER_BYTES_MAX // _BLOCK_BYTES
+# Each of the three sections ends with a partial block.
+BLOCK_COUNT_MAX = ROSTER_BYTES_MAX // _BLOCK_BYTES + 3
 
 Block = bytes | memoryview
 

@@ -1,5 +1,6 @@
 """The committee role of one node: dispatches its messages and runs its timers."""
 
+import math
 import random
 
 from quakemesh.mesh.consensus.driver import Driver
@@ -25,6 +26,7 @@ from quakemesh.protocol.messages import (
     CommitteeMessage,
     Endorsement,
     Heartbeat,
+    Inventory,
     LeaderRequest,
     Promise,
     Proposal,
@@ -101,6 +103,7 @@ class CommitteeMember(RoleMachine):
         self._review_timer = activation.create_timer(self.handle_suspects_changed)
         self._heartbeat_timer = activation.create_timer(self._send_heartbeats)
         self._heartbeat_timer.start()
+        self._catch_up_deadline = self._fetch_gateway_events()
         self.handle_events_changed()
 
     def can_vote(self) -> bool:
@@ -158,6 +161,18 @@ class CommitteeMember(RoleMachine):
         self._planner.remove_detections()
         self._proposals.discard_proposals(cutoff_time)
 
+    def _fetch_gateway_events(self) -> float:
+        """Return the time by which a gateway has answered or counts as unreachable.
+
+        A committee announces an ID to the gateways first, so only they may hold it after its restart.
+        """
+        member = self._member
+        if member.node_index not in member.chain.current.members or not member.roster.gateway_indexes:
+            return -math.inf
+        inventory = Inventory(member.chain.current.number, self._events.list_inventory(), needs_reply=False)
+        self._channel.broadcast(member.roster.gateway_indexes, Inventory, inventory)
+        return self._clock.monotonic + self._detector.health.timeout_s
+
     def _handle_proposal(self, sender: int, proposal: Proposal) -> None:
         is_new_quake = proposal.event_id is None
         if is_new_quake:
@@ -196,7 +211,8 @@ class CommitteeMember(RoleMachine):
         if is_quake_waiting:
             self._monitor.handle_waiting_quake()
         self._driver.run_step(is_quake_waiting)
-        if is_emergency and self._monitor.is_rechecking_majority:
+        is_catching_up = self._clock.monotonic < self._catch_up_deadline
+        if is_catching_up or (is_emergency and self._monitor.is_rechecking_majority):
             self._step_timer.start(_BUSY_INTERVAL_S / 4)
         else:
             self._driver.propose_alerts()

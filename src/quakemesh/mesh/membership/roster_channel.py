@@ -1,5 +1,6 @@
 """Sends and authenticates roster datagrams."""
 
+import contextlib
 from typing import NamedTuple
 
 from cachetools import LRUCache
@@ -9,14 +10,17 @@ from nacl.signing import SigningKey
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.transport.link_table import Link, LinkTable, create_rate_limit
 from quakemesh.mesh.transport.token_bucket import TokenBucket
-from quakemesh.protocol import roster_datagrams
+from quakemesh.protocol import roster_datagrams, wire
 from quakemesh.protocol.roster import Address
-from quakemesh.protocol.roster_datagrams import RosterMessage
+from quakemesh.protocol.roster_datagrams import RevocationNotice, RosterMessage
 from quakemesh.protocol.wire import derive_link_key
 
 _KEY_COUNT_MAX = 64
 _DERIVATION_RATE_PER_S = 100.0
 _DERIVATION_BURST = 300.0
+# A replayed datagram can direct a notice at any address.
+_NOTICE_RATE_PER_S = 2.0
+_NOTICE_BURST = 16.0
 
 
 class Contact(NamedTuple):
@@ -39,6 +43,7 @@ class RosterChannel:
         }
         self._counter = 0
         self._derivation_budget = TokenBucket(_DERIVATION_RATE_PER_S, _DERIVATION_BURST)
+        self._notice_budget = TokenBucket(_NOTICE_RATE_PER_S, _NOTICE_BURST)
 
     def send_to_member(self, peer: int, message: RosterMessage) -> None:
         """Send to the confirmed address of `peer`, unless it is unknown or revoked."""
@@ -82,6 +87,17 @@ class RosterChannel:
         if not self._table.take_token(link):
             return None
         return Contact(sender, link.key, source, network_key), replace(message, counter=None)
+
+    def notify_revoked_sender(self, payload: bytes, source: Address) -> None:
+        """Answer a mesh datagram that has been refused, if a revoked member has authenticated it."""
+        roster, now = self._table.roster, self._table.clock.monotonic
+        with contextlib.suppress(VerificationError):
+            sender = wire.decode_header(payload).sender
+            notice = RevocationNotice.from_roster(roster, sender) if roster.is_revoked(sender) else None
+            if notice is not None and self._notice_budget.take_token(now):
+                link_key = self._derive_key(roster.get_public_key(sender, allow_revoked=True))
+                wire.verify_tag(link_key, payload)
+                self.send_to_contact(Contact(sender, link_key, source), notice)
 
     def _derive_key(self, public_key: bytes) -> bytes:
         if not self._derivation_budget.take_token(self._table.clock.monotonic):

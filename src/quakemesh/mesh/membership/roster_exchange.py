@@ -30,6 +30,7 @@ from quakemesh.protocol.roster_datagrams import (
     BlockRequest,
     EpochPage,
     EpochRequest,
+    RevocationNotice,
     RosterOffer,
 )
 from quakemesh.protocol.roster_transfer import Block, RosterBlocks
@@ -60,11 +61,13 @@ class RosterExchange:
         on_downloaded: Callable[[list[Block]], None],
     ) -> None:
         self.peer_version_max = 0
+        self.on_revoked: Callable[[], None] = lambda: None
         self._table = table
         self._chain = chain
         self._rng = rng
         self._on_downloaded = on_downloaded
         self._channel = RosterChannel(table, key)
+        self.notify_revoked_sender = self._channel.notify_revoked_sender
         self._own_blocks = RosterBlocks(table.roster)
         self._offered_peers: TTLCache[int, None] = TTLCache(
             _OFFERED_PEER_COUNT_MAX, _OFFER_INTERVAL_S, lambda: table.clock.monotonic
@@ -117,6 +120,9 @@ class RosterExchange:
                     self._channel.send_reply(contact, RosterOffer.from_roster(self._table.roster))
                 case RosterOffer():
                     self._handle_offer(contact, message)
+                case RevocationNotice():
+                    message.verify_revocation(self._table.roster, self._table.node_index)
+                    self.on_revoked()
                 case BlockRequest():
                     self._serve_request(contact, message)
                 case BlockFragment():

@@ -43,6 +43,7 @@ class Links:
         self._relay = DatagramRelay(table, self._validator)
         self._puncher = HolePuncher(table, self._validator, self._relay)
         self.paths = PathMaintainer(table, self._validator, self._puncher)
+        self.on_refused: Callable[[bytes, Address], None] = lambda payload, source: None
         self.received_via: int | None = None
         """The `via` with which the latest result of `receive_datagram` was sent."""
         self.get_path_timeout_s: Callable[[int], float] = lambda peer: 0.0
@@ -95,6 +96,7 @@ class Links:
             link = self.table.authenticate_sender(header.sender, payload, source)
         except VerificationError:
             self._counters["dropped.unauthenticated"] += 1
+            self.on_refused(payload, source)
             return None
         if not link.register_counter(header.counter):
             self._counters["dropped.replayed"] += 1
