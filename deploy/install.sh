@@ -1,7 +1,7 @@
 #!/bin/sh
 # Installs or upgrades quakemesh in /opt/quakemesh, with the users, directories and systemd units of one
-# role, and restarts the services that were running. PACKAGE is anything that pip accepts, and defaults to
-# this checkout.
+# role and with chrony, and restarts the services that were running. PACKAGE is anything that pip accepts,
+# and defaults to this checkout.
 set -eu
 umask 022
 
@@ -29,6 +29,13 @@ create_account() {
         useradd --system --user-group --home-dir "$2" --shell /usr/sbin/nologin "$1"
     install -d -o "$1" -g "$1" -m "$3" "$2"
 }
+
+# Detection compares arrival times, and most boards have no real-time clock. The package enables its service,
+# and replaces systemd-timesyncd, which follows a single server.
+if ! command -v chronyd >/dev/null; then
+    { apt-get --quiet update && apt-get --quiet --yes install chrony; } >/dev/null ||
+        echo "Could not install chrony. Install it, or make sure that another NTP client runs." >&2
+fi
 
 # The system's interpreter, because the services cannot read one in a home directory.
 /usr/bin/python3 -m venv /opt/quakemesh

@@ -74,6 +74,6 @@ class PartitionedCluster(ScriptedCluster):
             node = self.get_node(member)
             node._begin_input(self.read_clock())
             entry = node._events.add_certificate(certificate, self.wall_time)
-            entry.is_trusted = True
+            entry.is_trusted, entry.deadline = True, certificate.alert.expiry_time - START_TIME
             node._gossip._deliverer.emit_delivery(entry)
             self.hosts[member]._record_effects(node._finish_input())

@@ -1,11 +1,13 @@
 """Wrong clocks on slow links, shared by many nodes, or stepped on all hosts at once."""
 
 import pytest
+from msgspec.structs import replace
 
 from quakemesh.mesh.clock import Clock, Instant
+from quakemesh.protocol import wire
 from quakemesh.protocol.messages import Announcement, Role
 from quakemesh.simulation.scenario import ClockFault, KillFault, OfflineFault, PauseFault, QuakeSpec
-from support.mesh.harness import FIRST_P_S, ScriptedCluster
+from support.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
 from support.mesh.impostor import Impostor, Signers
 from support.protocol.signing import sign_certificate
 
@@ -232,14 +234,9 @@ def test_delayed_answer_of_a_wrong_peer_is_no_step_that_discards_samples():
     assert clock.wall == now.wall
 
 
-TRUSTS_THE_HOST = pytest.mark.xfail(
-    reason="after 1.5 s without samples, the host's clock dates the alert", raises=AssertionError, strict=True
-)
-
-
 @pytest.mark.parametrize(
     ("pause_s", "dropout_s", "warning_count"),
-    [(45, 0, 0), pytest.param(45, 3, 0, marks=TRUSTS_THE_HOST), (20, 0, 1)],
+    [(45, 0, 0), (45, 3, 0), (20, 0, 1)],
 )
 def test_alert_that_waited_during_a_pause_is_not_dated_by_an_unchecked_clock(
     pause_s, dropout_s, warning_count
@@ -259,12 +256,7 @@ def test_alert_that_waited_during_a_pause_is_not_dated_by_an_unchecked_clock(
     assert cluster.get_node(node).list_trusted_certificates()
 
 
-POLLS_NOBODY = pytest.mark.xfail(
-    reason="a node whose peers all share its error has no doubt", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize("offset_s", [0, pytest.param(3600, marks=POLLS_NOBODY)])
+@pytest.mark.parametrize("offset_s", [0, 3600])
 def test_nodes_whose_aggregators_share_their_clock_error_report_a_quake(offset_s):
     cluster = ScriptedCluster(node_count=24)
     witnesses = cluster.select_neighbors(6)
@@ -275,6 +267,76 @@ def test_nodes_whose_aggregators_share_their_clock_error_report_a_quake(offset_s
     cluster.start_sensors(witnesses)
     cluster.run_until(FIRST_P_S + 4)
     assert cluster.get_warning_counts() == {1}
+
+
+@pytest.mark.parametrize("offset_s", [20, 3600])
+def test_node_that_corrects_its_fast_clock_still_warns_a_returning_peer(offset_s):
+    cluster = ScriptedCluster(30, node_count=20)
+    node, aggregators = cluster.ordinary_nodes[0], cluster.list_holders("aggregator")
+    cluster.cut_links([node], set(cluster.members) - {node, *aggregators})
+    cluster.add_fault(ClockFault(at_s=0, duration_s=FIRST_P_S + 5, offset_s=offset_s), aggregators)
+    cluster.add_fault(OfflineFault(at_s=8, duration_s=FIRST_P_S), [node])
+    cluster.start_sensors(set(cluster.nodes) - {node})
+    cluster.run_until(FIRST_P_S + 12)
+    assert cluster.get_warning_counts([node]) == {1}
+
+
+def test_node_that_is_told_of_an_expiry_by_one_peer_asks_its_replicas():
+    cluster = ScriptedCluster(quakes=())
+    node, sender = cluster.ordinary_nodes[0], Impostor(cluster, cluster.gateways[1])
+    cluster.run_until(8)
+    alert = Signers(cluster).forge_alert(age_s=10)
+    certificate = sign_certificate(alert, cluster.roster.initial_epoch, get_key=cluster.plan.derive_key)
+    cluster.add_fault(OfflineFault(at_s=8, duration_s=0.5), [node])
+    sender.send_message(cluster.list_holders("aggregator"), Announcement(Role.MEMBER, certificate, 10_000))
+    cluster.run_for(0.5)
+    sender.send_message([node], Announcement(Role.MEMBER, certificate, age_ms=40_000))
+    cluster.run_for(0.2)
+    assert cluster.get_warning_counts([node]) == {1}
+
+
+def test_replayed_alert_that_is_called_young_starts_no_warning():
+    cluster = ScriptedCluster(quakes=())
+    sender = Impostor(cluster, cluster.gateways[1])
+    cluster.run_until(8)
+    alert = Signers(cluster).forge_alert(age_s=45, issued_time_ms=round((cluster.wall_time - 44) * 1000))
+    certificate = sign_certificate(alert, cluster.roster.initial_epoch, get_key=cluster.plan.derive_key)
+    sender.send_message(cluster.nodes, Announcement(Role.MEMBER, certificate, age_ms=0))
+    cluster.run_for(3)
+    assert cluster.get_node(cluster.nodes[0]).list_trusted_certificates()
+    assert cluster.history.receipts == []
+
+
+def test_each_retransmission_carries_the_current_age():
+    cluster = ScriptedCluster(quakes=(), links=replace(LINKS, loss=0))
+    member, aggregator = Impostor(cluster, cluster.ordinary_nodes[0]), cluster.list_holders("aggregator")[0]
+    member.unacknowledged_types = (Announcement,)
+    cluster.run_until(8)
+    alert = Signers(cluster).forge_alert(age_s=10)
+    certificate = sign_certificate(alert, cluster.roster.initial_epoch, get_key=cluster.plan.derive_key)
+    Impostor(cluster, cluster.gateways[1]).send_message(
+        [aggregator], Announcement(Role.AGGREGATOR, certificate, 10_000)
+    )
+    datagrams = cluster.record_datagrams(aggregator)
+    cluster.run_for(0.8)
+    copies = [item for item in datagrams if (item.peer, item.message_type) == (member.member, "Announcement")]
+    ages_ms = [wire.decode_message(item.payload).age_ms for item in copies]
+    assert 10_000 <= ages_ms[0] < ages_ms[1] < ages_ms[2] < 11_000
+
+
+@pytest.mark.parametrize(("age_s", "warning_count"), [(5, 1), (40, 0)])
+def test_age_alone_dates_an_alert_on_a_slow_clock_that_no_peer_can_check(age_s, warning_count):
+    cluster = ScriptedCluster(quakes=())
+    node, sender = cluster.ordinary_nodes[0], Impostor(cluster, cluster.gateways[1])
+    cluster.cut_links([node], cluster.nodes + cluster.gateways[:1])
+    cluster.add_fault(ClockFault(at_s=0, offset_s=-86_400), [node])
+    cluster.run_until(8)
+    alert = Signers(cluster).forge_alert(age_s=age_s)
+    certificate = sign_certificate(alert, cluster.roster.initial_epoch, get_key=cluster.plan.derive_key)
+    sender.send_message([node], Announcement(Role.MEMBER, certificate, age_s * 1000))
+    cluster.run_for(1)
+    assert cluster.get_node(node).list_trusted_certificates()
+    assert cluster.get_warning_counts([node]) == {warning_count}
 
 
 def test_node_with_one_reachable_peer_is_warned_of_a_quake_after_a_long_pause():

@@ -30,10 +30,11 @@ def node():
 
 
 def announce_alert(node, alert, now, counter=1, is_expired=False):
-    # A node whose timers have not run takes that for a pause, and first asks its peers for the time.
+    # A node whose timers have not run takes that for a pause.
     while (deadline := node.get_next_deadline()) < now.monotonic:
         node.run_timers(Instant(deadline, NOW + deadline))
-    announcement = Announcement(Role.MEMBER, sign_certificate(alert), is_expired)
+    age_ms = 60_000 if is_expired else round(max(0, NOW + now.monotonic - alert.expiry_time + 30) * 1000)
+    announcement = Announcement(Role.MEMBER, sign_certificate(alert), age_ms)
     payload = encode_datagram(SENDER, RECEIVER, announcement, counter)
     return node.receive_datagram(payload, ROSTER.get_address(SENDER), now)
 

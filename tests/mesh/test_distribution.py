@@ -198,7 +198,7 @@ def test_announcement_for_a_returning_suspect_outlives_the_timeout_of_its_predec
         for _ in range(round(delay_s / 0.01)):
             cluster.run_for(0.01)
             cluster.hosts[sender].apply_input(lambda node, now: node.run_timers(now))
-    assert announcements[-1] in peer.received_messages
+    assert replace(announcements[-1], age_ms=None) in peer.received_messages
 
 
 def test_congested_aggregator_sends_no_digests_to_members_that_it_asked_for_no_acknowledgement(monkeypatch):
@@ -215,3 +215,15 @@ def test_congested_aggregator_sends_no_digests_to_members_that_it_asked_for_no_a
     counts = Counter(item.message_type for item in datagrams if item.peer in cluster.ordinary_nodes)
     assert counts["Announcement"] > len(cluster.ordinary_nodes)
     assert counts["Heartbeat"] < len(cluster.ordinary_nodes) / 3
+
+
+def test_restarted_node_has_synchronized_once_it_holds_the_versions_of_its_replicas():
+    cluster = ScriptedCluster(25, links=LOSSLESS_LINKS)
+    node = cluster.ordinary_nodes[0]
+    cluster.start_sensors(set(cluster.nodes) - {node})
+    cluster.run_until(22)
+    cluster.restart_member(node)
+    while not cluster.get_node(node).has_synchronized_events:
+        assert cluster.network.now < 25
+        cluster.run_for(0.005)
+    assert cluster.get_node(node).list_trusted_certificates()

@@ -205,7 +205,7 @@ def test_peer_that_keeps_offering_an_unverifiable_certificate_is_not_rate_limite
 
 
 def test_one_peer_cannot_suppress_a_warning_by_marking_it_expired(node):
-    marked = replace(ANNOUNCEMENT, is_expired=True)
+    marked = replace(ANNOUNCEMENT, age_ms=60_000)
     assert receive_datagram(node, encode_datagram(3, RECEIVER, marked)).deliveries == []
     assert len(receive_datagram(node, DATAGRAM).deliveries) == 1
 

@@ -105,7 +105,9 @@ def test_new_quake_after_a_cancellation_is_a_new_warning():
     foreshock = QuakeSpec(QUAKE.first_p_s, magnitude=4.0)
     cluster = ScriptedCluster(duration_s=42, quakes=[foreshock, QuakeSpec(FIRST_P_S + 25, magnitude=6.5)])
     cluster.start_sensors()
-    cluster.cancel_event(cluster.run_until_warned(cluster.gateways[0]))
+    event_id = cluster.run_until_warned(cluster.gateways[0])
+    cluster.run_for(0.5)  # A member that the cancellation reaches first is never warned.
+    cluster.cancel_event(event_id)
     cluster.assert_promises()
     assert list(cluster.get_statuses(cluster.gateways[0]).values()) == ["cancelled", "active"]
     assert cluster.get_warning_counts() == {2}

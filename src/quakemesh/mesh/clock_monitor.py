@@ -1,30 +1,36 @@
-"""Asks more peers for the time when the few regular ones leave doubt about this node's clock."""
+"""Asks random members for the time, because neighbors can share a wrong one after a power cut.
 
-import math
+As in Trickle (RFC 6206), the interval is shortest after news of a disagreement, and doubles with each poll.
+"""
+
 import random
 from collections.abc import Callable
-from functools import partial
 
-from quakemesh.mesh.clock import CLOCK_TOLERANCE_S, SAMPLE_COUNT_MAX, STORED_SAMPLE_COUNT_MAX
+from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
-from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, LocalMember
+from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.mesh.transport.token_bucket import TokenBucket
 from quakemesh.protocol.messages import Heartbeat, Role
 
-_PROBE_INTERVAL_S_MIN = HEARTBEAT_INTERVAL_S / 3
-_RETRY_INTERVAL_S = 0.5
-_RETRY_COUNT = 6
-# Clocks that one event steps do not step at the same instant.
-_RENEWAL_DELAY_S = 0.2
-_RECHECK_DELAY_SHARE = 0.25
-_SAMPLE_WAIT_S_MAX = 1.5
+_INTERVAL_S_MIN = 0.2
+_INTERVAL_S_MAX = 60.0
+# While all peers agree, polls are rarer still: behind NAT, each one opens new paths.
+_CHECK_INTERVAL_S = 300.0
+_REVIEW_DELAY_S = 0.05
+# The sources take turns, and are replaced only when they fail, so polls do not fill the link table.
+_SOURCE_COUNT = 45
+_ROUTINE_POLL_SIZE = 3
+_DISPUTED_POLL_SIZE = 15
+# The hosts of one network can step over many seconds.
+_RESTART_BURST = 16
+_RESTART_RATE_PER_S = 0.1
 
 
 class ClockMonitor:
-    """`on_corrected` is called after the answers have changed the clock."""
+    """`on_corrected` is called after the corrected clock has stepped."""
 
     def __init__(
         self,
@@ -43,98 +49,58 @@ class ClockMonitor:
         self._events = events
         self._rng = rng
         self._on_corrected = on_corrected
-        self._correction_s = 0.0
-        self._sample_count_before_probe = 0
-        self._wait_end_time = -math.inf
-        self._probe_timer = scheduler.create_timer(self._probe_peers)
-        self._review_timer = scheduler.create_timer(self._review_samples)
-        self._retry_timer = scheduler.create_timer(self._retry_probe)
-        self._retry_budget = TokenBucket(1 / _PROBE_INTERVAL_S_MIN, _RETRY_COUNT)
-        self._contradicting_time = 0.0
-        self._renewal_timer = scheduler.create_timer(self._renew_samples)
-        self._recheck_timer = scheduler.create_timer(self._recheck_correction)
-        self._clock.on_step = partial(self._renewal_timer.start, _RENEWAL_DELAY_S)
-        self._clock.on_dissent = self.schedule_review
+        self._sources: list[int] = []
+        self._interval_s = _INTERVAL_S_MAX
+        self._offset_s = self._next_check_time = 0.0
+        self._step_time, self._was_disputed = self._clock.step_time, False
+        self._restart_budget = TokenBucket(_RESTART_RATE_PER_S, _RESTART_BURST)
+        self._poll_timer = scheduler.create_timer(self._poll_sources)
+        review_timer = scheduler.create_timer(self._review_clock)
+        self._clock.on_disagreement = lambda: review_timer.start(_REVIEW_DELAY_S)
 
-    @property
-    def is_awaiting_samples(self) -> bool:
-        """If so, a datagram may have waited through a pause, and no peer has confirmed the clock."""
-        return self._clock.monotonic < self._wait_end_time and self._clock.measured_offset_s is None
+    def start(self, delay_s: float) -> None:
+        self._offset_s = self._clock.wall - self._clock.monotonic
+        self._poll_timer.start(delay_s)
 
-    def handle_pause(self, duration_s: float) -> None:
-        """Without samples, a slow clock would take an alert that expired during the pause for a live one."""
-        now = self._clock.monotonic
-        # A starved node pauses again and again, which must not prolong the wait.
-        if self._clock.measured_offset_s is None and now - self._wait_end_time > _SAMPLE_WAIT_S_MAX:
-            self._wait_end_time = now + min(duration_s, _SAMPLE_WAIT_S_MAX)
-            self._probe_timer.start()
+    def restart_polls(self) -> None:
+        """Call when something contradicts the clock. One peer can do that at will, so there is a budget."""
+        if self._interval_s > _INTERVAL_S_MIN and self._restart_budget.take_token(self._clock.monotonic):
+            self._interval_s = _INTERVAL_S_MIN
+            self._poll_timer.start(_INTERVAL_S_MIN)
 
-    def schedule_review(self) -> None:
-        """Call after sending heartbeats, whose acknowledgements are the clock's samples."""
-        self._review_timer.start(self._detector.health.timeout_s / 2)
-
-    def request_samples(self, time: float) -> None:
-        """Call when the `time` of a live certificate, or of its first pick, contradicts the clock."""
-        self._contradicting_time = time
-        self._probe_timer.start_throttled(_PROBE_INTERVAL_S_MIN)
-        self._retry_timer.start(_RETRY_INTERVAL_S)
-
-    def _retry_probe(self) -> None:
-        """Most peers of one sample can share this node's error, and the alert expires before the next."""
-        is_doubtful = not self._clock.is_fresh(self._contradicting_time) and self._clock.has_dissenting_peer()
-        if is_doubtful and self._retry_budget.take_token(self._clock.monotonic):
-            self._retry_timer.start(_RETRY_INTERVAL_S)
-            self._probe_peers()
-
-    def _probe_peers(self) -> None:
-        # Neighbors can share a wrong time after a power cut, so ask nodes from all over the network.
-        member_count, sampled_peers = len(self._member.roster), self._clock.list_sampled_peers()
-        self._sample_count_before_probe = len(sampled_peers)
-        peers = self._rng.sample(
-            range(member_count), min(member_count, SAMPLE_COUNT_MAX + len(sampled_peers))
-        )
-        self._send_heartbeats(sorted(peers, key=sampled_peers.__contains__)[:SAMPLE_COUNT_MAX])
-
-    def _renew_samples(self) -> None:
-        """If all clocks have stepped, the old samples would keep this node on a time that no host has."""
-        self._recheck_timer.start(_RETRY_INTERVAL_S)
-        if self._retry_budget.take_token(self._clock.monotonic):
-            self._send_heartbeats(self._clock.list_sampled_peers())
-            self._probe_timer.start()
-        else:
-            self._renewal_timer.start(_RETRY_INTERVAL_S)
-
-    def _recheck_correction(self) -> None:
-        """The peers that outvote a step of this host may make it too, a few seconds later."""
-        elapsed_s = self._clock.monotonic - self._clock.host_step_time
-        if elapsed_s < HEARTBEAT_INTERVAL_S:
-            self._recheck_timer.start(max(_RETRY_INTERVAL_S, _RECHECK_DELAY_SHARE * elapsed_s))
-            if self._clock.correction_s:
-                self._send_heartbeats(self._clock.list_sampled_peers())
-            elif self._clock.is_disputed():
-                self._probe_peers()
-
-    def _send_heartbeats(self, peers: list[int]) -> None:
-        for peer in peers:
-            self._channel.send_reliably(
-                peer, Heartbeat, self._member.build_heartbeat(self._events.digest, Role.MEMBER)
-            )
-        self.schedule_review()
-
-    def _review_samples(self) -> None:
-        clock = self._clock
-        if abs(clock.correction_s - self._correction_s) > CLOCK_TOLERANCE_S:
-            self._correction_s = clock.correction_s
+    def _review_clock(self) -> None:
+        clock, is_disputed = self._clock, self._clock.is_disputed()
+        if abs(clock.wall - clock.monotonic - self._offset_s) > CLOCK_TOLERANCE_S:
+            self._offset_s = clock.wall - clock.monotonic
             self._on_corrected()
-        if not clock.is_disputed():
-            return
-        elapsed_s = clock.monotonic - self._probe_timer.last_run_time
-        if elapsed_s > _PROBE_INTERVAL_S_MIN:
-            self._probe_timer.start()
-        elif self._can_add_samples():
-            self._probe_timer.start_throttled(_RETRY_INTERVAL_S)
+        if clock.step_time > self._step_time or is_disputed > self._was_disputed:
+            self.restart_polls()
+        self._step_time, self._was_disputed = clock.step_time, is_disputed
 
-    def _can_add_samples(self) -> bool:
-        """Return whether the last probe reached new peers, and the clock has room for further ones."""
-        count_max = min(STORED_SAMPLE_COUNT_MAX, len(self._member.roster) - 1)
-        return self._sample_count_before_probe < len(self._clock.list_sampled_peers()) < count_max
+    def _poll_sources(self) -> None:
+        clock, is_routine = self._clock, self._interval_s == _INTERVAL_S_MAX
+        clock.discard_samples(self._detector.suspects)
+        # The peers that outvote a step of this host may make it too, a few seconds later.
+        is_outvoted = clock.correction_s != 0 and not is_routine
+        if self._interval_s == _INTERVAL_S_MIN or is_outvoted or clock.is_disputed():
+            peers = clock.list_outdated_peers() + self._select_sources(_DISPUTED_POLL_SIZE)
+        elif is_routine and (clock.has_dissenting_peer() or clock.monotonic >= self._next_check_time):
+            self._next_check_time = clock.monotonic + _CHECK_INTERVAL_S
+            peers = self._select_sources(_ROUTINE_POLL_SIZE)
+        else:
+            peers = []
+        self._interval_s = min(2 * self._interval_s, _INTERVAL_S_MAX)
+        self._poll_timer.start(self._interval_s)
+        heartbeat = self._member.build_heartbeat(self._events.digest, Role.MEMBER)
+        self._channel.broadcast(dict.fromkeys(peers), Heartbeat, heartbeat)
+
+    def _select_sources(self, count: int) -> list[int]:
+        roster = self._member.roster
+        drawn = self._rng.sample(range(len(roster)), min(len(roster), _SOURCE_COUNT + 1))
+        working = (peer for peer in self._sources if not self._detector.is_suspected(peer))
+        candidates = (peer for peer in dict.fromkeys((*working, *drawn)) if peer < len(roster))
+        sources = [
+            peer for peer in candidates if peer != self._member.node_index and not roster.is_revoked(peer)
+        ][:_SOURCE_COUNT]
+        self._sources = sources[count:] + sources[:count]
+        return sources[:count]

@@ -146,7 +146,12 @@ class MeshNode:
     @property
     def clock_offset_s(self) -> float | None:
         """The peers' time minus the host's, or None if it is unknown."""
-        return self._clock.measured_offset_s
+        return self._clock.compute_offset_s(Instant(self._clock.monotonic, self._clock.host_wall))
+
+    @property
+    def has_synchronized_events(self) -> bool:
+        """Whether this process has caught up with a replica, and has passed on that replica's versions."""
+        return self._gossip.is_synchronized
 
     def compute_clock_offset_s(self, now: Instant) -> float | None:
         """Like `clock_offset_s`, but also right if the host's clock has stepped since the last input."""
@@ -178,16 +183,9 @@ class MeshNode:
 
     def list_upstream_peers(self) -> tuple[int, ...]:
         """Return the replicas that answer this node's heartbeats, at every tier that it addresses."""
-        routes = []
-        if self._member.cell is not None:
-            routes.append(self._routes.get_cell_route(self._member.cell))
-        if self._member.district is not None and Role.AGGREGATOR in self._member.active_roles:
-            routes.append(self._routes.get_district_route(self._member.district))
-        if self.has_regular_majority() is not None:
-            routes.append(self._routes.get_committee_route())
-        replicas = {replica for route in routes for replica in route.get_replicas()} - {self.node_index}
+        replicas = self._routes.list_upstream_replicas()
         start_time = self._clock.monotonic - IDLE_TIMEOUT_S
-        return tuple(sorted(peer for peer in replicas if self._detector.is_reachable(peer, start_time)))
+        return tuple(peer for peer in replicas if self._detector.is_reachable(peer, start_time))
 
     def has_regular_majority(self) -> bool | None:
         """Return whether most regular committee members are unsuspected, or None if none is addressed."""
@@ -204,7 +202,9 @@ class MeshNode:
         self._gossip.start()
         self._path_timer.start()
         is_gateway = self._member.cell is None
-        self._heartbeat_timer.start(0 if is_gateway else self._rng.uniform(0, _FIRST_HEARTBEAT_DELAY_S_MAX))
+        delay_s = 0 if is_gateway else self._rng.uniform(0, _FIRST_HEARTBEAT_DELAY_S_MAX)
+        self._heartbeat_timer.start(delay_s)
+        self._clock_monitor.start(delay_s + _FIRST_HEARTBEAT_DELAY_S_MAX)
         self._handle_epoch_changed()
         return self._finish_input()
 
@@ -287,6 +287,7 @@ class MeshNode:
         self._begin_input(now)
         verify_certificate(self.chain, certificate)
         self._channel.send(self.node_index, messages.Announcement(Role.MEMBER, certificate))
+        self._drain_loopback()  # The announcement gets its age from the table.
         # Whichever candidates answer relay it, as they would their own certificate.
         announcement = messages.Announcement(Role.COMMITTEE, certificate)
         self._routes.get_committee_route().publish(certificate.alert.event_id, announcement)
@@ -317,23 +318,20 @@ class MeshNode:
         return self._finish_input()
 
     def _begin_input(self, now: Instant) -> None:
+        idle_s = now.monotonic - self._clock.monotonic
         lag_s = now.monotonic - max(self._scheduler.get_next_deadline(), self._clock.monotonic)
         if self._clock.advance(now):
             self._discard_old_picks()
             self._discard_timer.cancel()
             self._discard_timer.start(_PICK_LIFE_AFTER_STEP_S)
-        if self._detector.health.add_lag(lag_s):
+        if self._detector.health.add_lag(lag_s, idle_s):
             self._detector.discard_suspicions()
-            self._clock_monitor.handle_pause(lag_s)
 
     def _discard_old_picks(self) -> None:
         """If the peers' clocks stepped back with this one, they would take old picks for fresh ones."""
         cutoff_time = self._clock.monotonic - _PICK_LIFE_AFTER_STEP_S
         self._routes.discard_publications(cutoff_time)
         self._reporter.discard_picks(cutoff_time)
-        for entry in self._events:
-            if entry.received_time < cutoff_time:
-                entry.predates_clock_step = True
         for role in self._roles:
             role.discard_picks(cutoff_time)
 
@@ -387,7 +385,6 @@ class MeshNode:
         else:
             self._heartbeat_timer.start(self._scheduler.add_jitter(HEARTBEAT_INTERVAL_S))
             self._routes.get_cell_route(self._member.cell).send_heartbeat()
-        self._clock_monitor.schedule_review()
         self._roles.request_regular_membership()
         self._roles.stop_idle_roles()
 
@@ -404,7 +401,7 @@ class MeshNode:
             role.handle_suspects_changed()
 
     def _handle_clock_corrected(self) -> None:
-        self._gossip.retry_deliveries()
+        self._gossip.handle_clock_corrected()
         # The digest in a heartbeat fetches the certificates that seemed to come from the future.
         self._heartbeat_timer.start()
 

@@ -30,6 +30,7 @@ EVENT_RECORD_COUNT_MAX = 5
 EPOCH_CHANGE_COUNT_MAX = 4
 ARCHIVE_PAGE_SIZE = 24
 REQUESTED_EVENT_COUNT_MAX = 4
+AGE_MS_MAX = 2**32 - 1
 
 _Measurement = Annotated[float, Meta(ge=0, le=1e9)]
 
@@ -67,6 +68,7 @@ class Ack(_Record, frozen=True, tag=1):
     """The sender's current epoch."""
     lacks_majority: bool = False
     """The sender is a regular committee member that has just timed out on a majority of the members."""
+    event_digest: int | None = None
 
 
 class Heartbeat(_Record, frozen=True, tag=2):
@@ -222,13 +224,13 @@ class Endorsement(_Record, frozen=True, tag=14):
 class Announcement(_Record, frozen=True, tag=15):
     """A certificate, which the receiver relays to the tier below `role`.
 
-    `is_expired` protects receivers whose clocks all stopped in the same power cut from a late warning.
+    `age_ms` is the time from its earliest pick to this transmission, or None if the sender does not know it.
     `is_archived` marks an answer to an `ArchiveQuery`, which the receiver does not spread if it is untrusted.
     """
 
     role: Role
     certificate: Certificate
-    is_expired: bool = False
+    age_ms: Annotated[int, Meta(ge=0, le=AGE_MS_MAX)] | None = 0
     is_archived: bool = False
     is_untrusted: bool = False
 

@@ -185,7 +185,7 @@ class ProposalTable:
 
     def review_emergency_alerts(self) -> None:
         for entry in self._events:
-            if entry.is_emergency and entry.can_start_warning(self._clock.wall):
+            if entry.is_emergency and entry.can_start_warning(self._clock):
                 self._review_emergency_alert(entry.alert, entry.is_trusted)
 
     def _is_deferrable(self, entry: _Entry) -> bool:

@@ -47,7 +47,7 @@ class ArchiveServer:
     def handle_query(self, sender: int, query: ArchiveQuery) -> None:
         for event_id in query.event_ids:
             for entry in self._events.list_entries(event_id):
-                announcement = Announcement(Role.MEMBER, entry.certificate, is_expired=True, is_archived=True)
+                announcement = Announcement(Role.MEMBER, entry.certificate, is_archived=True)
                 self._channel.send(sender, announcement)
         if query.event_ids:
             page = ArchivePage(self._archive_id, self._events.archive.last_sequence, 0, ())

@@ -111,26 +111,17 @@ class CellRelay:
         return [] if cell is None else self._routes.get_cell_route(cell).get_replicas()
 
     def _has_live_alert(self) -> bool:
-        now = self._clock.wall
-        return any(entry.can_start_warning(now) for entry in self._entries.values())
+        return any(entry.can_start_warning(self._clock) for entry in self._entries.values())
 
     def _send_to_all_members(self, entry: TableEntry, cell: int) -> None:
         """Each aggregator begins with another third of the members."""
         members = self._list_members()
         position = self._routes.get_cell_route(cell).get_own_position()
         start = position * len(members) // REPLICA_COUNT
-        needs_ack = entry.is_first_delivery and entry.can_start_warning(self._clock.wall)
+        needs_ack = entry.is_first_delivery and entry.can_start_warning(self._clock)
         if needs_ack:
             self._sent_times = dict.fromkeys(members, self._clock.monotonic)
-        announce_entry(
-            self._channel,
-            self._member.roster,
-            self._clock,
-            members[start:] + members[:start],
-            Role.MEMBER,
-            entry,
-            needs_ack,
-        )
+        announce_entry(self._channel, members[start:] + members[:start], Role.MEMBER, entry, needs_ack)
         self._digest_timer.start(DIGEST_INTERVAL_S * (position + 1) / REPLICA_COUNT)
 
     def _list_share(self, rotation: int) -> list[int]:
@@ -145,12 +136,10 @@ class CellRelay:
     def _send_update(self, entry: TableEntry, rotation: int) -> None:
         if (members := self._list_share(rotation)) and self._entries.get(entry.alert.event_id) is entry:
             # Any live update can be the first version that sounds at a member.
-            needs_ack = entry.can_start_warning(self._clock.wall) and not self._detector.health.is_congested
+            needs_ack = entry.can_start_warning(self._clock) and not self._detector.health.is_congested
             if needs_ack:
                 self._sent_times |= dict.fromkeys(members, self._clock.monotonic)
-            announce_entry(
-                self._channel, self._member.roster, self._clock, members, Role.MEMBER, entry, needs_ack
-            )
+            announce_entry(self._channel, members, Role.MEMBER, entry, needs_ack)
 
     def _send_digests_to_absent_members(self) -> None:
         """A node does not notice the end of a dropout, and its next heartbeat may be too late."""

@@ -1,9 +1,6 @@
 """Passes trusted certificates to this member's runtime and to the relay."""
 
-import math
 from collections.abc import Callable
-
-from cachetools import FIFOCache
 
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.mesh.dissemination.event_table import EventTable
@@ -15,14 +12,13 @@ from quakemesh.mesh.liveness.local_health import TIMEOUT_S_MIN
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.timers import Scheduler
-from quakemesh.protocol.alerts import Alert, Certificate
+from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.messages import Announcement, Role
 from quakemesh.warning.policy import select_stream_reports
 from quakemesh.warning.state import AlertVersion
 from quakemesh.warning.tables import AppliedTable, WarningTable
 
 _SIGNER_DELIVERY_DELAY_S_MAX = 0.12
-_WARNING_COUNT_MAX = 64
 
 
 class Deliverer:
@@ -45,8 +41,6 @@ class Deliverer:
         self._relay = relay
         self._on_events_changed = on_events_changed
         self._warnings, self._delivered = WarningTable(), AppliedTable()
-        self._warning_offsets_s: FIFOCache[str, float] = FIFOCache(_WARNING_COUNT_MAX)
-        """The wall clock minus the monotonic one, at the first delivery of each event."""
         self._delivery_timer = scheduler.create_timer(self._emit_pending_deliveries)
         self._catch_up_timer = scheduler.create_timer(self._finish_catch_up)
         channel.on_announced = self._handle_acknowledgement
@@ -57,12 +51,6 @@ class Deliverer:
     def restore_version(self, certificate: Certificate) -> None:
         """Drop the versions below that of `certificate`, which an earlier process has received."""
         self._warnings.add_version(AlertVersion(certificate), self._clock.monotonic)
-
-    def retry_deliveries(self) -> None:
-        """Deliver the alerts that looked expired on a wrong clock."""
-        for entry in self._events:
-            if entry.is_trusted and entry.warning_id is None and entry.alert.is_live(self._clock.wall):
-                self.deliver_again(entry)
 
     def deliver_again(self, entry: TableEntry) -> None:
         entry.relayed_roles.clear()
@@ -83,7 +71,7 @@ class Deliverer:
         if entry.awaits_catch_up:
             entry.is_delivery_pending = True
             self._catch_up_timer.start(TIMEOUT_S_MIN)
-        elif is_signer and entry.is_first_delivery and entry.can_start_warning(self._clock.wall):
+        elif is_signer and entry.is_first_delivery and entry.can_start_warning(self._clock):
             # If the committee crashed now, only a siren or a log would have seen this ID.
             entry.is_delivery_pending = True
             self._delivery_timer.start(_SIGNER_DELIVERY_DELAY_S_MAX)
@@ -94,15 +82,10 @@ class Deliverer:
     def emit_delivery(self, entry: TableEntry) -> None:
         alert = entry.alert
         entry.is_delivery_pending = entry.awaits_catch_up = False
-        is_expired = entry.is_expired or entry.predates_clock_step
-        # The picks may be older than these clocks say.
-        can_start = not is_expired and self._clock.wall + CLOCK_TOLERANCE_S <= alert.expiry_time
-        if can_start or any(map(self.has_delivered, alert.related_event_ids)):
-            deadline = self._compute_deadline(alert, is_expired)
-        elif (
-            deadline := self._clock.monotonic + alert.expiry_time - self._clock.wall
-        ) >= self._clock.monotonic:
-            deadline = -math.inf
+        deadline = entry.deadline
+        if deadline < self._clock.monotonic + CLOCK_TOLERANCE_S and not self.has_delivered(alert.event_id):
+            # The picks may be older than these clocks say.
+            deadline -= CLOCK_TOLERANCE_S
         entry.warning_id = self._report_version(AlertVersion(entry.certificate, deadline))
         # The cited nodes keep a copy too, so that the alert outlives the loss of its whole committee.
         # An order has no signer in the mesh, and may follow the loss of the committee.
@@ -129,18 +112,6 @@ class Deliverer:
                         self._phase.record_warning(alert)
         applied = self._delivered.get_state([alert.event_id])
         return applied.warning_id if alert.event_id in applied.reports else None
-
-    def _compute_deadline(self, alert: Alert, is_reported_expired: bool) -> float:
-        """Return the monotonic time at which `alert` expires.
-
-        If the wall clock has stepped during the warning, the sender's report selects the reading to use.
-        The report alone decides nothing, so one sender cannot silence an update.
-        """
-        offset_s = self._clock.wall - self._clock.monotonic
-        offsets_s = (offset_s, self._warning_offsets_s.setdefault(alert.event_id, offset_s))
-        deadline = alert.expiry_time - (max(offsets_s) if is_reported_expired else min(offsets_s))
-        # However slow the clock is, the version has already been issued.
-        return min(deadline, self._clock.monotonic + alert.expiry_time - alert.issued_time)
 
     def _handle_acknowledgement(self, peer: int, announcement: Announcement) -> None:
         """A signer delivers a new ID once a node outside the regular committee holds it."""

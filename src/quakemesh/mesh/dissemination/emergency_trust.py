@@ -71,7 +71,7 @@ class EmergencyTrust:
         if self._quorum.count_answering_members() >= self._member.chain.current.majority:
             return
         for entry in self._events:
-            if not entry.is_trusted and entry.can_start_warning(self._clock.wall) and self._may_trust(entry):
+            if not entry.is_trusted and entry.can_start_warning(self._clock) and self._may_trust(entry):
                 self._deliverer.relay_untrusted_entry(entry)
 
     def handle_suspects_changed(self) -> None:
@@ -89,14 +89,7 @@ class EmergencyTrust:
         alert = entry.alert
         if self._member.cell is None:
             # A gateway may reach both sides of a partition, so it passes the certificate on.
-            announce_entry(
-                self._channel,
-                self._member.roster,
-                self._clock,
-                self._member.chain.current.members,
-                Role.MEMBER,
-                entry,
-            )
+            announce_entry(self._channel, self._member.chain.current.members, Role.MEMBER, entry)
         elif alert.is_live(self._clock.wall) or any(
             map(self._deliverer.has_delivered, alert.related_event_ids)
         ):
@@ -104,7 +97,7 @@ class EmergencyTrust:
 
     def _exchange_with_committee(self) -> None:
         """Give the majority the certificates that this member has refused, and fetch the regular ones."""
-        if not self._events.list_unconfirmed_entries(self._clock.wall):
+        if not self._events.list_unconfirmed_entries(self._clock):
             return
         self._exchange_timer.start(self._add_jitter(_EXCHANGE_INTERVAL_S * self._detector.health.slowdown))
         members = self._member.chain.current.members
@@ -113,7 +106,7 @@ class EmergencyTrust:
 
     def _review_relayed_entries(self) -> None:
         """This member's own replicas miss the majority, so less evidence of its failure is needed."""
-        unconfirmed = self._events.list_unconfirmed_entries(self._clock.wall)
+        unconfirmed = self._events.list_unconfirmed_entries(self._clock)
         if not (entries := [entry for entry in unconfirmed if entry.is_relayed_by_replica]):
             return
         self._review_timer.start(_EXCHANGE_INTERVAL_S)

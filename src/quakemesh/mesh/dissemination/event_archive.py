@@ -28,9 +28,7 @@ class ArchiveRecord(NamedTuple):
 
     def decode_entry(self) -> TableEntry:
         certificate = msgspec.msgpack.decode(self.encoded_certificate, type=Certificate)
-        return TableEntry(
-            certificate, self.is_trusted, self.warning_id, has_authority=self.has_authority, is_expired=True
-        )
+        return TableEntry(certificate, self.is_trusted, self.warning_id, has_authority=self.has_authority)
 
 
 class EventArchive:

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from quakemesh.mesh.clock import Clock
 from quakemesh.mesh.consensus.event_merging import KnownEvent, match_event
 from quakemesh.mesh.dissemination.event_archive import EventArchive
 from quakemesh.mesh.dissemination.table_entry import TableEntry
@@ -46,7 +47,7 @@ class EventTable:
         entries = [entry for key, entry in self._entries.items() if key[0] == event_id]
         return entries + [record.decode_entry() for record in self.archive.list_records(event_id)]
 
-    def list_unconfirmed_entries(self, now: float) -> list[TableEntry]:
+    def list_unconfirmed_entries(self, clock: Clock) -> list[TableEntry]:
         """Return the live, untrusted entries of quakes of which this member has delivered no warning."""
         known_events = [KnownEvent(entry.alert) for entry in self if entry.warning_id]
         return [
@@ -54,7 +55,7 @@ class EventTable:
             for entry in self
             if entry.has_authority
             and not entry.is_trusted
-            and entry.can_start_warning(now)
+            and entry.can_start_warning(clock)
             and match_event(entry.alert.solution, known_events) is None
         ]
 

@@ -3,7 +3,6 @@
 import contextlib
 import math
 import random
-from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 
 from quakemesh.errors import VerificationError
@@ -12,6 +11,7 @@ from quakemesh.mesh.consensus.tally import Tally
 from quakemesh.mesh.dissemination.announcements import announce_entry
 from quakemesh.mesh.dissemination.archive_reader import ArchiveReader
 from quakemesh.mesh.dissemination.archive_server import POLL_INTERVAL_S, ArchiveServer
+from quakemesh.mesh.dissemination.deadlines import Deadlines
 from quakemesh.mesh.dissemination.deliverer import Deliverer
 from quakemesh.mesh.dissemination.emergency_trust import EmergencyTrust
 from quakemesh.mesh.dissemination.event_table import EventTable, is_superseded
@@ -47,8 +47,6 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 _RESTORE_DELAY_S = 4.0
 _RESTORE_INTERVAL_S = 0.02
-_DEFERRED_COUNT_MAX = 256
-_DEFERRAL_INTERVAL_S = 0.02
 
 
 class Gossip:
@@ -75,12 +73,15 @@ class Gossip:
         self._channel = channel
         self._events = events
         self._effects = effects
-        self._clock_monitor = clock_monitor
         self._relay = Relay(member, scheduler, channel, detector, probes, events, routes)
         self._deliverer = Deliverer(
             member, scheduler, channel, phase, events, effects, self._relay, on_events_changed
         )
         self._repair = Repair(member, scheduler.clock, channel, detector, events)
+        self._deadlines = Deadlines(
+            member, scheduler, detector.health, events, routes, self._repair, clock_monitor
+        )
+        channel.stamp_announcement = self._deadlines.stamp_announcement
         self._emergency_trust = EmergencyTrust(
             member,
             scheduler,
@@ -103,20 +104,19 @@ class Gossip:
         )
         channel.on_peer_epoch = self._fork_resolver.handle_peer_epoch
         self._gateway_tally = Tally(member, scheduler.clock, channel, detector, events)
-        self._deferred_announcements: deque[tuple[int, Announcement]] = deque(maxlen=_DEFERRED_COUNT_MAX)
-        self._deferral_timer = scheduler.create_timer(self._handle_deferred_announcement)
         self._start_time = -math.inf
         self._on_events_changed = on_events_changed
         self._on_epoch_changed = on_epoch_changed
+
+    @property
+    def is_synchronized(self) -> bool:
+        return self._repair.is_synchronized
 
     def start(self) -> None:
         self._start_time = self._clock.monotonic
 
     def handle_message(self, sender: int, message: GossipMessage) -> None:
         match message:
-            case Announcement() if self._clock_monitor.is_awaiting_samples:
-                self._deferred_announcements.append((sender, message))
-                self._deferral_timer.start(_DEFERRAL_INTERVAL_S)
             case Announcement():
                 self._handle_announcement(sender, message)
             case ArchiveQuery():
@@ -160,7 +160,7 @@ class Gossip:
         def announce_certificate() -> None:
             if certificate := next((item for item in pending if not self._is_in_future(item.alert)), None):
                 pending.remove(certificate)
-                announcement = Announcement(Role.MEMBER, certificate, is_expired=True)
+                announcement = Announcement(Role.MEMBER, certificate, age_ms=None)
                 self._channel.send(self._member.node_index, announcement)
                 timer.start(_RESTORE_INTERVAL_S)
             elif pending:
@@ -204,8 +204,8 @@ class Gossip:
         self._relay.handle_suspects_changed()
         self._emergency_trust.handle_suspects_changed()
 
-    def retry_deliveries(self) -> None:
-        self._deliverer.retry_deliveries()
+    def handle_clock_corrected(self) -> None:
+        self._deadlines.review_entries()
 
     def _handle_record_archived(self) -> None:
         self._archive_server.handle_record_added()
@@ -240,26 +240,17 @@ class Gossip:
         # The live certificates of that branch have been refused so far.
         self._repair.send_inventory(peer)
 
-    def _handle_deferred_announcement(self) -> None:
-        if self._clock_monitor.is_awaiting_samples:
-            self._deferral_timer.start(_DEFERRAL_INTERVAL_S)
-        elif self._deferred_announcements:
-            self._deferral_timer.start()
-            self._handle_announcement(*self._deferred_announcements.popleft())
-
     def _handle_announcement(self, sender: int, announcement: Announcement) -> None:
         certificate = announcement.certificate
         if is_superseded(certificate, self._events.versions):
             if (entry := self._events.find_entry(certificate)) is not None:
                 self._handle_duplicate(entry, sender, announcement)
             return
-        for time in (certificate.alert.issued_time, certificate.alert.expiry_time - PICK_AGE_S_MAX):
-            if not announcement.is_expired and not self._clock.is_fresh(time):
-                self._clock_monitor.request_samples(time)
+        deadline = self._deadlines.compute_deadline(sender, certificate.alert, announcement.age_ms)
         if self._verify_certificate(sender, certificate):
-            self._store_certificate(sender, announcement)
+            self._store_certificate(sender, announcement, deadline)
 
-    def _store_certificate(self, sender: int, announcement: Announcement) -> None:
+    def _store_certificate(self, sender: int, announcement: Announcement, deadline: float) -> None:
         certificate = announcement.certificate
         roster, chain = self._member.roster, self._member.chain
         is_authorized = has_authority(roster, certificate) and chain.has_authority(certificate.epoch)
@@ -274,45 +265,31 @@ class Gossip:
         entry = self._events.archive.find_superseding_entry(certificate, is_trusted or is_recent)
         if entry is not None:
             if entry.is_trusted and entry.alert.version > certificate.alert.version:
-                announce_entry(
-                    self._channel,
-                    self._member.roster,
-                    self._clock,
-                    [sender],
-                    Role.MEMBER,
-                    entry,
-                    needs_ack=False,
-                )
+                announce_entry(self._channel, [sender], Role.MEMBER, entry, needs_ack=False)
         elif is_recent:
-            self._add_recent_certificate(sender, announcement, is_trusted)
+            self._add_recent_certificate(sender, announcement, is_trusted, deadline)
         else:
-            entry = TableEntry(certificate, is_trusted, has_authority=is_authorized, is_expired=True)
+            entry = TableEntry(certificate, is_trusted, has_authority=is_authorized, deadline=deadline)
             alert = certificate.alert
             is_needed = alert.linked_event_ids or self._deliverer.has_delivered(alert.event_id)
             if is_trusted and is_authorized and is_needed:
                 self._deliverer.emit_delivery(entry)
             self._events.archive.add_entry(entry)
 
-    def _add_recent_certificate(self, sender: int, announcement: Announcement, is_trusted: bool) -> None:
+    def _add_recent_certificate(
+        self, sender: int, announcement: Announcement, is_trusted: bool, deadline: float
+    ) -> None:
         certificate = announcement.certificate
         can_replace = is_trusted and certificate.alert.status == "active"
         for other in self._events:
             is_due = other.is_delivery_pending and not (other.awaits_catch_up and can_replace)
             if is_due and other.alert.event_id == certificate.alert.event_id:
                 self._deliverer.emit_delivery(other)
-        # A later version of an alert is as old as the evidence that they share.
-        predates_clock_step = any(
-            other.predates_clock_step and set(other.alert.evidence) & set(certificate.alert.evidence)
-            for other in self._events
-        )
-        is_expired = announcement.is_expired or (
-            sender == self._member.node_index and self._links_expired_events(certificate.alert)
-        )
         entry = self._events.add_certificate(certificate, self._clock.wall)
-        entry.is_expired, entry.predates_clock_step = is_expired, predates_clock_step
+        entry.deadline = deadline
         entry.received_time = entry.announced_time = self._clock.monotonic
         entry.requested_roles.add(announcement.role)
-        if self._clock.is_fresh(certificate.alert.issued_time):
+        if entry.can_start_warning(self._clock) or self._clock.is_fresh(certificate.alert.issued_time):
             # However it arrived, those who depend on this node's roles may not have it yet.
             entry.requested_roles |= self._member.active_roles - {Role.COMMITTEE}
         if is_trusted:
@@ -326,32 +303,25 @@ class Gossip:
         if self._events.find_entry(certificate) is None:
             # The table evicted `entry` at once, so its archived record lacks the trust that it has gained.
             self._events.archive.add_entry(entry)
+        self._deadlines.review_entries()
         self._on_events_changed()
-
-    def _links_expired_events(self, alert: Alert) -> bool:
-        """A merge needs no fresh picks, so on stopped clocks it would otherwise revive a restored alert."""
-        related = [entry for entry in self._events if entry.alert.event_id in alert.related_event_ids]
-        return bool(alert.linked_event_ids and related) and all(
-            entry.is_expired or entry.predates_clock_step for entry in related
-        )
 
     def _may_be_outdated(self, entry: TableEntry) -> bool:
         """Return whether an earlier process of this member can have delivered a later version of `entry`."""
-        age_s = self._clock.wall - entry.alert.issued_time
+        issued_time = entry.deadline - (entry.alert.expiry_time - entry.alert.issued_time)
         return (
-            self._clock.monotonic - self._start_time < age_s
-            and entry.can_start_warning(self._clock.wall)
+            issued_time < self._start_time
+            and entry.can_start_warning(self._clock)
             and not self._deliverer.has_delivered(entry.alert.event_id)
         )
 
     def _handle_duplicate(self, entry: TableEntry, sender: int, announcement: Announcement) -> None:
         entry.announced_time = self._clock.monotonic
         entry.requested_roles.add(announcement.role)
-        if entry.is_expired and not announcement.is_expired:
-            # One sender must not be able to suppress a warning by calling it expired.
-            entry.is_expired = False
-            if entry.is_trusted and entry.warning_id is None:
-                self._deliverer.deliver_again(entry)
+        was_live = entry.can_start_warning(self._clock)
+        entry.deadline = self._deadlines.compute_deadline(sender, entry.alert, announcement.age_ms)
+        if entry.is_trusted and entry.can_start_warning(self._clock) and not was_live:
+            self._deliverer.deliver_again(entry)
         self._emergency_trust.handle_announcement(entry, sender, announcement)
         if entry.is_trusted or entry.relayed_roles:
             self._relay.relay_entry(entry)
@@ -377,4 +347,4 @@ class Gossip:
         now = self._clock.wall
         # The evidence of a cancelled event may have been dated by clocks that were corrected since.
         expiry_time = now if alert.status == "cancelled" else alert.expiry_time
-        return max(alert.issued_time, expiry_time) > now + 2 * PICK_AGE_S_MAX
+        return self._clock.is_synchronized and max(alert.issued_time, expiry_time) > now + 2 * PICK_AGE_S_MAX

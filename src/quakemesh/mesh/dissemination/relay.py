@@ -63,7 +63,7 @@ class Relay:
         if Role.AGGREGATOR in roles:
             self._cell_relay.relay_entry(entry, cell)
         is_leaf = roles == {Role.MEMBER} and not self._member.active_roles
-        if is_leaf and entry.is_trusted and entry.can_start_warning(self._clock.wall):
+        if is_leaf and entry.is_trusted and entry.can_start_warning(self._clock):
             # Each aggregator now sends its cell a burst, behind which its acknowledgements wait.
             self._detector.health.expect_queue(_CELL_BURST_S)
 
@@ -72,17 +72,8 @@ class Relay:
 
     def _relay_from_committee(self, entry: TableEntry, own_district: int) -> None:
         roster = self._member.roster
-        announce_entry(
-            self._channel, self._member.roster, self._clock, roster.gateway_indexes, Role.MEMBER, entry
-        )
-        announce_entry(
-            self._channel,
-            self._member.roster,
-            self._clock,
-            entry.certificate.epoch.members,
-            Role.COMMITTEE,
-            entry,
-        )
+        announce_entry(self._channel, roster.gateway_indexes, Role.MEMBER, entry)
+        announce_entry(self._channel, entry.certificate.epoch.members, Role.COMMITTEE, entry)
         # The districts of the evidence are shaken first; district 0 is the root of the tree.
         shaken = [roster.topology.get_district(pick.node_index) for pick in entry.alert.evidence]
         districts = [district for district in shaken if district is not None]
@@ -96,10 +87,10 @@ class Relay:
         position = self._routes.get_district_route(district).get_own_position()
         self._announce_to_districts([*children, *topology.get_adjacent_districts(district)], entry, position)
         self._announce_to_districts([district], entry)
-        if entry.can_start_warning(self._clock.wall):
+        if entry.can_start_warning(self._clock):
             self._sent_time = self._clock.monotonic
             self._digest_timer.start(DIGEST_INTERVAL_S * (position + 1) / REPLICA_COUNT)
-        announcement = build_announcement(self._member.roster, self._clock, Role.AGGREGATOR, entry)
+        announcement = build_announcement(Role.AGGREGATOR, entry)
         for cell in topology.district_cells[district]:
             route = self._routes.get_cell_route(cell)
             route.publish(entry.alert.event_id, announcement, position=position)
@@ -111,9 +102,9 @@ class Relay:
 
     def _send_digests_to_absent_cells(self) -> None:
         """A cell that was cut off as a whole has no aggregator that knows of the alert."""
-        district, now = self._member.district, self._clock.wall
+        district = self._member.district
         if district is None or not any(
-            entry.is_trusted and entry.can_start_warning(now) for entry in self._events
+            entry.is_trusted and entry.can_start_warning(self._clock) for entry in self._events
         ):
             return
         self._digest_timer.start(DIGEST_INTERVAL_S)
@@ -131,7 +122,7 @@ class Relay:
     def _announce_to_districts(
         self, districts: Iterable[int], entry: TableEntry, position: int | None = None
     ) -> None:
-        announcement = build_announcement(self._member.roster, self._clock, Role.ASSOCIATOR, entry)
+        announcement = build_announcement(Role.ASSOCIATOR, entry)
         for district in dict.fromkeys(districts):
             self._routes.get_district_route(district).publish(
                 entry.alert.event_id, announcement, position=position

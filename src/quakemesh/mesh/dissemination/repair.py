@@ -6,6 +6,8 @@ therefore causes less repair traffic, not more.
 
 import heapq
 import math
+from collections import deque
+from collections.abc import Container
 
 from cachetools import LRUCache
 
@@ -17,6 +19,7 @@ from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.messages import EPOCH_CHANGE_COUNT_MAX, EpochUpdate, Heartbeat, Inventory, Role
+from quakemesh.protocol.topology import REPLICA_COUNT
 
 _EXCHANGE_INTERVAL_S = 0.4
 _EXCLUSION_INTERVAL_S = 4.0
@@ -43,10 +46,23 @@ class Repair:
         self._request_times: LRUCache[tuple[int, int], float] = LRUCache(_CACHE_SIZE)
         self._search_times: LRUCache[tuple[int, Epoch], float] = LRUCache(_CACHE_SIZE)
         self._response_times: LRUCache[int, float] = LRUCache(_CACHE_SIZE)
+        self._upstream_digests: deque[int] = deque(maxlen=REPLICA_COUNT)
+        self._is_synchronized = False
+        channel.get_event_digest, channel.on_peer_digest = (
+            lambda: events.digest,
+            self._upstream_digests.append,
+        )
 
     def is_catching_up(self) -> bool:
         """Return whether the events differ from those of the last peer that sent its digest."""
         return self._peer_digest not in (None, self._events.digest)
+
+    @property
+    def is_synchronized(self) -> bool:
+        """Whether this process has, at some time, held the same versions as a replica above it."""
+        is_delivered = not any(entry.is_delivery_pending for entry in self._events)
+        self._is_synchronized |= is_delivered and self._events.digest in self._upstream_digests
+        return self._is_synchronized
 
     def compare_digest(self, sender: int, heartbeat: Heartbeat) -> None:
         self._peer_digest = heartbeat.event_digest
@@ -64,11 +80,13 @@ class Repair:
                 self._request_times[digest] = self._clock.monotonic
             self.send_inventory(sender)
 
-    def send_inventory(self, peer: int, needs_reply: bool = True) -> None:
+    def send_inventory(self, peer: int, needs_reply: bool = True, omitted_ids: Container[str] = ()) -> None:
+        """`peer` sends the certificates of `omitted_ids` again."""
         if peer != self._member.node_index:
-            inventory = Inventory(
-                self._member.chain.current.number, self._events.list_inventory(), needs_reply
+            entries = tuple(
+                item for item in self._events.list_inventory() if item.event_id not in omitted_ids
             )
+            inventory = Inventory(self._member.chain.current.number, entries, needs_reply)
             self._channel.send_reliably(peer, Inventory, inventory)
 
     def request_epochs(self, peer: int, epoch_number: int) -> None:
@@ -114,13 +132,11 @@ class Repair:
         for entry in self._events:
             if not is_superseded(entry.certificate, versions):
                 self._response_times[peer] = self._clock.monotonic
-                if self._clock.wall - entry.alert.issued_time < _RECENT_AGE_S_MAX:
+                is_urgent = entry.can_start_warning(self._clock)
+                if is_urgent or self._clock.wall - entry.alert.issued_time < _RECENT_AGE_S_MAX:
                     # A peer that has just returned is still a suspect, and may not ask again in time.
-                    is_urgent = entry.can_start_warning(self._clock.wall)
                     needs_ack = not is_congested and (is_urgent or peer not in self._detector.suspects)
-                    announce_entry(
-                        self._channel, self._member.roster, self._clock, [peer], Role.MEMBER, entry, needs_ack
-                    )
+                    announce_entry(self._channel, [peer], Role.MEMBER, entry, needs_ack)
                 elif not is_congested:
                     old_entries.append(entry)
         # An overloaded peer falls behind, and would fall further if its repair traffic grew with the gap.
@@ -131,6 +147,4 @@ class Repair:
             old_entries,
             lambda entry: (entry.alert.event_id in known_ids, entry.alert.issued_time),
         ):
-            announce_entry(
-                self._channel, self._member.roster, self._clock, [peer], Role.MEMBER, entry, needs_ack=False
-            )
+            announce_entry(self._channel, [peer], Role.MEMBER, entry, needs_ack=False)

@@ -1,7 +1,9 @@
 """A stored certificate, with what this node has done with it."""
 
+import math
 from dataclasses import dataclass, field
 
+from quakemesh.mesh.clock import Clock
 from quakemesh.protocol.alerts import Alert, Certificate
 from quakemesh.protocol.messages import Role
 
@@ -17,8 +19,8 @@ class TableEntry:
     """False once its signers are revoked: receivers with that roster need the alert issued again."""
     is_relayed_by_replica: bool = False
     """A holder of a role above this member has acted on this emergency certificate."""
-    predates_clock_step: bool = False
-    is_expired: bool = False
+    deadline: float = -math.inf
+    """When the alert expires on the monotonic clock. It is -inf while the age is unknown."""
     is_first_delivery: bool = False
     is_delivery_pending: bool = False
     awaits_catch_up: bool = False
@@ -34,5 +36,5 @@ class TableEntry:
     def is_emergency(self) -> bool:
         return self.certificate.epoch.emergency
 
-    def can_start_warning(self, now: float) -> bool:
-        return self.alert.is_live(now) and not (self.is_expired or self.predates_clock_step)
+    def can_start_warning(self, clock: Clock) -> bool:
+        return self.alert.status == "active" and clock.monotonic <= self.deadline

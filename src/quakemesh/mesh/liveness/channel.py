@@ -13,7 +13,7 @@ from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.mesh.transport.links import PEER_COUNT_MAX, Links
 from quakemesh.protocol.epoch_chain import EpochId, compute_epoch_id
-from quakemesh.protocol.messages import Ack, Announcement, Heartbeat, Message, Ping
+from quakemesh.protocol.messages import Ack, Announcement, Heartbeat, Message, Ping, Role
 from quakemesh.protocol.roster import Address
 
 # Transmissions that are due within this time share one scan.
@@ -67,6 +67,10 @@ class Channel:
         self._scan_timer = scheduler.create_timer(self._scan_pending)
         links.get_path_timeout_s = lambda peer: _PATH_TIMEOUT_SHARE * detector.get_timeout_s(peer)
         self.loopback: deque[Message] = deque()
+        self.stamp_announcement: Callable[[Announcement], Announcement] = lambda announcement: announcement
+        """Returns the form in which an announcement is transmitted now."""
+        self.get_event_digest: Callable[[], int | None] = lambda: None
+        self.on_peer_digest: Callable[[int], None] = lambda event_digest: None
         self.on_announced: Callable[[int, Announcement], None] = lambda peer, announcement: None
         """Called when a peer has acknowledged an announcement."""
         self.on_received: Callable[[int, float], None] = lambda peer, outage_s: None
@@ -81,6 +85,7 @@ class Channel:
         if peer == self._member.node_index:
             self.loopback.append(message)
         else:
+            message = self._stamp_message(message)
             self._links.send_message(peer, message, needs_ack=False)
             # A full uplink also leads to a relay, and copies of bulk traffic would keep it full.
             if (
@@ -148,6 +153,9 @@ class Channel:
         self.on_received(peer, outage_s)
         return None if isinstance(message, Ack | Ping) else (peer, message)
 
+    def _stamp_message(self, message: Message) -> Message:
+        return self.stamp_announcement(message) if isinstance(message, Announcement) else message
+
     def _get_path(self, peer: int) -> _Path:
         return self._paths.get(peer) or self._paths.setdefault(peer, _Path())
 
@@ -170,6 +178,7 @@ class Channel:
             roster_version,
             compute_epoch_id(epoch),
             self._member.node_index in epoch.members and self._detector.has_lacked_majority(epoch),
+            self.get_event_digest(),
         )
         self._links.send_message(peer, ack, needs_ack=False, via=self._links.received_via)
 
@@ -193,7 +202,9 @@ class Channel:
         relay: int | None = None,
         is_redundant: bool = False,
     ) -> None:
-        counter = self._links.send_message(peer, transmission.message, True, relay, is_redundant)
+        counter = self._links.send_message(
+            peer, self._stamp_message(transmission.message), True, relay, is_redundant
+        )
         if counter is not None:
             path.transmissions[counter] = transmission
             if len(path.transmissions) > _TRANSMISSION_COUNT_MAX:
@@ -223,6 +234,12 @@ class Channel:
         )
         if peer in self._pending:
             self._complete_transmission(peer, transmission)
+        if (
+            ack.event_digest is not None
+            and isinstance(message, Heartbeat)
+            and message.role is not Role.MEMBER
+        ):
+            self.on_peer_digest(ack.event_digest)
         if isinstance(message, Announcement):
             self.on_announced(peer, message)
         elif ack.epoch is not None and isinstance(message, Heartbeat | Ping):

@@ -36,6 +36,7 @@ _IDLE_ROUND_TRIP_S = 0.05
 _QUEUE_MARGIN = 2.0
 _PAUSE_INTERVAL_S_MIN = 5.0
 _RESUMPTION_S = 0.02
+_SOCKET_DRAIN_S = 0.4
 _BASE_WINDOW_S = 120.0
 _BASE_SAMPLE_COUNT_MIN = 3
 
@@ -105,6 +106,7 @@ class LocalHealth:
         self._lag_penalty = _Penalty(clock)
         self._network_penalty = _Penalty(clock)
         self._resume_time = -math.inf
+        self._pause_s = 0.0
         self._datagram_cost_s = _DATAGRAM_COST_S_MIN
         self._sender_times: OrderedDict[int, float] = OrderedDict()
         self.has_unread_datagrams = False
@@ -170,6 +172,11 @@ class LocalHealth:
         """True while the datagrams being read may have arrived during a pause of this process."""
         return self._clock.monotonic - self._resume_time < _RESUMPTION_S
 
+    @property
+    def socket_wait_s_max(self) -> float:
+        """How long the datagram that is being read can have waited for this process to resume."""
+        return self._pause_s if self._clock.monotonic - self._resume_time < _SOCKET_DRAIN_S else 0.0
+
     def has_paused_since(self, start_time: float) -> bool:
         return start_time < self._resume_time
 
@@ -211,8 +218,11 @@ class LocalHealth:
         step = _COST_STEP_RATIO if duration_s > self._datagram_cost_s else 1 / _COST_STEP_RATIO
         self._datagram_cost_s = max(_DATAGRAM_COST_S_MIN, self._datagram_cost_s * step)
 
-    def add_lag(self, lag_s: float) -> bool:
-        """This process ran `lag_s` late, so its peers probably do too. Return whether it was paused."""
+    def add_lag(self, lag_s: float, idle_s: float = 0.0) -> bool:
+        """This process ran `lag_s` late, so its peers probably do too. Return whether it was paused.
+
+        A pause can have begun at any time in the `idle_s` since the previous input.
+        """
         if lag_s < _LAG_S_MIN:
             return False
         now, was_paused = self._clock.monotonic, lag_s >= 2 * self.timeout_s
@@ -220,5 +230,5 @@ class LocalHealth:
         if not was_paused or now - self._resume_time < _PAUSE_INTERVAL_S_MIN:
             self._lag_penalty.raise_to(compute_penalty_s(_IDLE_ROUND_TRIP_S + lag_s))
         if was_paused:
-            self._resume_time = now
+            self._pause_s, self._resume_time = self.socket_wait_s_max + idle_s, now
         return was_paused

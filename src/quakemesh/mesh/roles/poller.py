@@ -121,7 +121,7 @@ class Poller:
         topology, (_, district) = self._member.roster.topology, self._member.get_groups()
         return any(
             topology.get_cell(entry.alert.evidence[0].node_index) in topology.get_covered_cells(district)
-            for entry in self._events.list_unconfirmed_entries(self._clock.wall)
+            for entry in self._events.list_unconfirmed_entries(self._clock)
         )
 
     def _poll_for_unconfirmed_alert(self) -> None:

@@ -39,6 +39,17 @@ class Routes:
             route.is_replica(peer) for route in (self.get_committee_route(), *map(self.get_own_route, roles))
         )
 
+    def list_upstream_replicas(self) -> list[int]:
+        """Return the other members that answer this one's heartbeats, at every tier that it addresses."""
+        member, routes = self._member, []
+        if member.cell is not None:
+            routes.append(self.get_own_route(Role.AGGREGATOR))
+        if Role.AGGREGATOR in member.active_roles:
+            routes.append(self.get_own_route(Role.ASSOCIATOR))
+        if member.has_upper_role or member.cell is None:
+            routes.append(self.get_committee_route())
+        return sorted({replica for route in routes for replica in route.get_replicas()} - {member.node_index})
+
     def handle_results(self) -> None:
         for route in self._routes.values():
             if not route.is_settled:
