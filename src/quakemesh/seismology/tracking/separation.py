@@ -145,7 +145,7 @@ def _repeats_p_wave(quake: KnownQuake, track: Track) -> bool:
         return False
     is_shared = known.site_has_pick & track.site_has_pick
     return bool(
-        is_shared.sum() >= max(_REPEAT_SITE_COUNT_MIN, _REPEAT_SITE_SHARE_MIN * quake.solution.site_count)
+        is_shared.sum() >= max(_REPEAT_SITE_COUNT_MIN, _REPEAT_SITE_SHARE_MIN * known.count_live_sites())
         and (known.site_is_horizontal == track.site_is_horizontal)[is_shared].mean() > 0.5
         and repeats_moveout(known.site_times[is_shared], track.site_times[is_shared])
     )

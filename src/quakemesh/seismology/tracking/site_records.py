@@ -1,6 +1,6 @@
 """The shaking that the sites of one quake have reported since its wave arrived."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import chain, compress
 from operator import attrgetter
 
@@ -8,12 +8,15 @@ import numpy as np
 
 from quakemesh.seismology.association.pick_buffer import PickBuffer
 from quakemesh.seismology.association.wave_search import select_evenly
+from quakemesh.seismology.picking.amplitude import DECAY_UPDATE_DURATIONS_S, UPDATE_DURATIONS_S
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.source import repeats_moveout
-from quakemesh.seismology.types import FloatArray, IndexArray, Observation, PhaseHint
+from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, Observation, PhaseHint
 
 RECORD_COUNT_MAX = 96
 
+# Earlier updates follow each other so closely that the network can reorder them.
+_DUE_DURATIONS_S = (UPDATE_DURATIONS_S[-1], *DECAY_UPDATE_DURATIONS_S)
 _OTHER_QUAKE_MARGIN_S = 0.5
 _DECAYED_SHARE = 0.5
 _UPDATE_DELAY_S_MAX = 2.0
@@ -24,18 +27,32 @@ _S_FREQUENCY_RATIO_MAX = 0.8
 _S_RECORD_SHARE_MIN = 0.33
 
 
+def is_decayed(record: Observation) -> bool:
+    return 0 < record.recent_amplitude < _DECAYED_SHARE * record.peak_amplitude
+
+
+def _find_abandoned_records(records: Sequence[Observation], first_picks: Sequence[Observation]) -> BoolArray:
+    """Return which of `records`, in order of arrival, end during shaking because their node has failed.
+
+    Such a record lacks an update that a site which the wave reached later has already sent.
+    """
+    durations_s = np.array([item.duration_s for item in first_picks])
+    later_durations_s = np.maximum.accumulate(durations_s[::-1])[::-1]
+    indexes = np.searchsorted(_DUE_DURATIONS_S, [item.duration_s for item in records], side="right")
+    is_overdue = later_durations_s >= np.append(_DUE_DURATIONS_S, np.inf)[indexes]
+    return is_overdue & ~np.fromiter(map(is_decayed, records), np.bool_)
+
+
 class SWaveRecords:
     """Finds an S wave that did not trigger: after the first second, the peak grows at a lower frequency."""
 
     def __init__(self) -> None:
         self._p_records: dict[int, Observation] = {}
         self._s_nodes: set[int] = set()
+        self.has_s_wave = False
 
-    @property
-    def has_s_wave(self) -> bool:
-        return len(self._s_nodes) >= max(QUORUM_SITE_COUNT, _S_RECORD_SHARE_MIN * len(self._p_records))
-
-    def add_records(self, records: Iterable[Observation]) -> None:
+    def add_records(self, records: Sequence[Observation]) -> None:
+        """`records` are those of the nodes that still report."""
         for record in records:
             if 0 < record.duration_s <= _P_DURATION_S_MAX:
                 self._p_records[record.node_index] = record
@@ -45,6 +62,8 @@ class SWaveRecords:
                 and record.frequency_hz < _S_FREQUENCY_RATIO_MAX * p_record.frequency_hz
             ):
                 self._s_nodes.add(record.node_index)
+        nodes = self._s_nodes | (self._p_records.keys() & {record.node_index for record in records})
+        self.has_s_wave = len(self._s_nodes) >= max(QUORUM_SITE_COUNT, _S_RECORD_SHARE_MIN * len(nodes))
 
 
 class SiteRecords:
@@ -53,6 +72,7 @@ class SiteRecords:
     All shaking counts for this quake until another arrives, at one of `other_arrivals`. So a main shock that
     cannot be separated from its foreshock raises the magnitude. `observations` has every node's pick in order
     of arrival, and `records` a sample of the records that end before another quake, one for each of `sites`.
+    `current_records` leaves out those whose updates are missing.
     """
 
     def __init__(self, picks: PickBuffer, rows: IndexArray, other_arrivals: Iterable[FloatArray]) -> None:
@@ -68,20 +88,21 @@ class SiteRecords:
         self.records: list[Observation] = [joined[index][0] for index in indexes.tolist()]
         self.sites: IndexArray = sites[indexes]
         self._end_times = end_times[indexes]
-        # After a failover, many sites have only their signed picks, which cannot show a decay.
-        due_time = record_end_times.max(initial=-np.inf) - _UPDATE_DELAY_S_MAX
         first_picks = picks.get_first_observations(rows[indexes])
         self.last_update_time = max(
             (item.arrival_time + item.duration_s for item in first_picks if item.duration_s), default=-np.inf
         )
-        is_current = (item.duration_s > 0 or item.arrival_time > due_time for item in first_picks)
-        self._current_records = list(compress(self.records, is_current))
+        # After a failover, many sites have only their signed picks, which cannot show a decay.
+        due_time = record_end_times.max(initial=-np.inf) - _UPDATE_DELAY_S_MAX
+        is_current = np.array([item.duration_s > 0 or item.arrival_time > due_time for item in first_picks])
+        is_current = is_current.astype(np.bool_) & ~_find_abandoned_records(self.records, first_picks)
+        self.current_records = list(compress(self.records, is_current))
 
     @property
     def has_decayed(self) -> bool:
         """Whether the shaking has decayed at most of the sites that the wave reached first."""
-        records = self._current_records[: len(self._current_records) // 3 + 1]
-        count = sum(0 < item.recent_amplitude < _DECAYED_SHARE * item.peak_amplitude for item in records)
+        records = self.current_records[: len(self.current_records) // 3 + 1]
+        count = sum(map(is_decayed, records))
         return 2 * count > len(records)
 
     def find_s_picks(self, picks: PickBuffer) -> FloatArray:

@@ -210,6 +210,10 @@ class Track:
         due_s = 2 * state.updated_duration_s * (1 + _UPDATE_INTERVAL_AGE_SHARE) + _UPDATE_DELAY_S_MAX
         return state.is_sustained and elapsed_s < due_s
 
+    def count_live_sites(self) -> int:
+        """Return how many of the sites that have picked this wave can still pick another."""
+        return int(np.count_nonzero(self.site_has_pick & self._sites.is_live))
+
     def measure_s_delay_s(self, later_arrivals: FloatArray) -> float:
         """Return the median time from P to S, or infinity if no S wave was picked before `later_arrivals`."""
         picks, rows = self._picks, self._find_s_wave_rows(later_arrivals - _S_PICK_LEAD_S_MIN)
@@ -317,9 +321,8 @@ class Track:
         rows = np.flatnonzero(is_s_pick & is_counted[picks.sites])
         rows = rows[(-picks.times[rows]).argsort()]
         rows = rows[mark_first_occurrences(picks.sites[rows], self._sites.site_count)]
-        return (
-            rows if len(rows) >= max(QUORUM_SITE_COUNT, _S_PICKING_SHARE_MIN * is_counted.sum()) else rows[:0]
-        )
+        live_count = np.count_nonzero(is_counted & self._sites.is_live)
+        return rows if len(rows) >= max(QUORUM_SITE_COUNT, _S_PICKING_SHARE_MIN * live_count) else rows[:0]
 
     def _list_undecided_arrivals(self, now: float) -> list[FloatArray]:
         """Return the site times of renewed shaking, if any, that may yet be confirmed as another quake."""
@@ -370,7 +373,7 @@ class Track:
         self._windows = build_phase_windows(self.wave, self._sites.positions, self.site_times, self._picks)
         shaking = SiteRecords(self._picks, select_evenly(candidate.rows, count_max), other_arrivals)
         self._observations, self._last_update_time = shaking.observations, shaking.last_update_time
-        self._s_wave_records.add_records(shaking.records)
+        self._s_wave_records.add_records(shaking.current_records)
         if len(shaking.records) >= QUORUM_SITE_COUNT or not other_arrivals:
             self._update_source(shaking)
 
