@@ -24,3 +24,7 @@ def test_sites_that_a_coda_masks_are_no_witnesses_against_the_next_quake():
 
 def test_first_quake_does_not_absorb_a_diffuse_second_one():
     assert identity.run_seed("sequence", (8, 80), 7_700_106)[1] == [(0, "due"), (1, "due")]
+
+
+def test_aftershock_in_the_coda_of_a_large_quake_gets_its_own_id_in_time():
+    assert identity.run_seed("aftershock", (8, 80), 7_700_012)[1] == [(0, "due"), (1, "due")]

@@ -161,7 +161,6 @@ def test_second_of_two_crossing_quakes_in_a_city_gets_its_own_id_in_time():
     [
         ("aftershock", (8, 40), 8_200_012),
         ("pair", (8, 40), 8_200_014),
-        ("aftershock", (8, 80), 7_700_012),
         ("pair", (300, 3000), 7_800_008),
     ],
 )

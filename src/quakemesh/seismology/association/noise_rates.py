@@ -28,10 +28,14 @@ _AMPLITUDE_DECAY_S = 3.0
 
 
 class Coda(NamedTuple):
-    """The shaking behind `wave`. The pick buffer has all its picks from `observed_time` on."""
+    """The shaking behind `wave`. The pick buffer has all its picks from `observed_time` on.
+
+    `is_excessive` marks the rows of the pick buffer that are too strong to be that shaking.
+    """
 
     wave: Wave
     observed_time: float
+    is_excessive: BoolArray
 
 
 def compute_precursor_rates(sites: SiteMap, picks: PickBuffer, rows: IndexArray) -> FloatArray:
@@ -75,7 +79,8 @@ def compute_coda_rates(
             np.exp(-lapse_s / _S_WAVE_DECAY_S),
             np.exp(-lapse_s / _CODA_DECAY_S) * _estimate_coda_share(coda, sites, picks, times.min()),
         )
-        rates_hz = np.maximum(rates_hz, _CODA_RATE_HZ * decay * (times > p_times + _P_MARGIN_S))
+        is_shaken = (times > p_times + _P_MARGIN_S) & ~coda.is_excessive[rows]
+        rates_hz = np.maximum(rates_hz, _CODA_RATE_HZ * decay * is_shaken)
     return rates_hz
 
 

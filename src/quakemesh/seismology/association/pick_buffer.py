@@ -15,16 +15,18 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, IndexArray, O
 
 RETENTION_S = PICK_AGE_S_MAX + 5.0
 UNCLAIMED = 0
+ONSET_DURATION_S = 1.0
 
 _QUIET_EXPIRY_INTERVAL_S = 10.0  # Saves CPU time.
 _BUSY_EXPIRY_INTERVAL_S = 2.0  # Saves memory.
 _SITE_COINCIDENCE_S = 0.85  # A noisy sensor picks a weak onset this much later than a good one.
 CLOCK_LEAD_S_MAX = 2.0
+_DECAYING_SHARE = 0.7  # Below it, the picker too takes a vertical onset for a new source.
 _CHANCE_REPEAT_COUNT_MAX = 3
 _REPEAT_COUNT_MAX = 16
 _ROWS_PER_SITE = 5
 _ROW_COUNT_MIN = 2048
-_TIME, _NOISE_RATE, _DELAY = range(3)
+_TIME, _NOISE_RATE, _DELAY, _ONSET_PEAK = range(4)
 _SITE, _CLAIM, _PHASE_HINT = range(3)
 
 
@@ -56,7 +58,7 @@ class PickBuffer:
     def __init__(self, sites: SiteMap) -> None:
         self._site_map = sites
         self._capacity = max(_ROW_COUNT_MIN, _ROWS_PER_SITE * sites.site_count)
-        self._floats = np.zeros((3, self._capacity))
+        self._floats = np.zeros((4, self._capacity))
         self._integers = np.zeros((3, self._capacity), dtype=np.int64)
         self._picks: list[_SitePick] = []
         self._site_picks: list[tuple[_SitePick, ...]] = [()] * sites.site_count
@@ -85,6 +87,11 @@ class PickBuffer:
     def delays_s(self) -> FloatArray:
         """The time from each arrival until the detector saw the pick."""
         return self._floats[_DELAY, : self._admitted_count]
+
+    @property
+    def onset_peaks(self) -> FloatArray:
+        """The highest known peak (m/s²) within `ONSET_DURATION_S` of each arrival."""
+        return self._floats[_ONSET_PEAK, : self._admitted_count]
 
     @property
     def sites(self) -> IndexArray:
@@ -119,6 +126,18 @@ class PickBuffer:
             if pick.first.arrival_time < later.first.arrival_time < end_time:
                 records[0] = _append_record(records[0], later.first)
         return records
+
+    def find_next_source_time(self, row: int) -> float:
+        """Return when the site of `row` next picked a vertical onset in decaying shaking, or infinity."""
+        pick = self._picks[row]
+        record = pick.first
+        for later in self._site_picks[pick.site]:
+            if later.first.arrival_time > pick.first.arrival_time:
+                is_decaying = 0 < record.recent_amplitude < _DECAYING_SHARE * record.peak_amplitude
+                if is_decaying and later.phase_hint is PhaseHint.P:
+                    return later.first.arrival_time
+                record = _append_record(record, later.first)
+        return math.inf
 
     def list_earlier_quake_picks(self, row: int) -> list[Observation]:
         """Return the claimed picks that the site of `row` made before that row."""
@@ -184,12 +203,13 @@ class PickBuffer:
         for pick in self._picks[start:]:
             row, time = pick.row, pick.first.arrival_time
             self._floats[_TIME, row], self._floats[_DELAY, row] = time, now - time
+            self._floats[_ONSET_PEAK, row] = _get_onset_peak(pick.first)
             self._integers[:, row] = pick.site, UNCLAIMED, pick.phase_hint
         self._admitted_count = stop
         return range(start, stop)
 
     def pop_extended_times(self) -> set[float]:
-        """Return the times of the rows that a further node of their site has joined since the last call."""
+        """Return the times of the rows that were released, or joined by a node, since the last call."""
         times, self._extended_times = self._extended_times, set()
         return times
 
@@ -198,6 +218,11 @@ class PickBuffer:
         self.claims[rows] = track_number
         self._count_triggers()
         self._counts.remove_triggers(self.sites[rows])
+
+    def release_rows(self, rows: IndexArray) -> None:
+        """Return claimed `rows` to the search for further quakes."""
+        self.claims[rows] = UNCLAIMED
+        self._extended_times.update(self.times[rows].tolist())
 
     def _remove_expired_mutes(self, now: float) -> None:
         self.chatter.remove_expired(now)
@@ -271,6 +296,8 @@ class PickBuffer:
             if len(others) == len(pick.others):
                 self._extended_times.add(pick.first.arrival_time)
             pick.others = (*others, second)
+        peak = self._floats.item(_ONSET_PEAK, pick.row)
+        self._floats[_ONSET_PEAK, pick.row] = max(peak, _get_onset_peak(pick.first))
 
     def _count_triggers(self) -> None:
         """Compute the missing noise rates. That is deferred, because a batch costs as much as one row."""
@@ -308,6 +335,11 @@ def _drop_s_picks(picks: Iterable[_SitePick]) -> list[_SitePick]:
 
 def _get_trigger_amplitude(observation: Observation) -> float:
     return observation.first_amplitude if observation.duration_s else observation.peak_amplitude
+
+
+def _get_onset_peak(observation: Observation) -> float:
+    is_short = observation.duration_s <= ONSET_DURATION_S
+    return observation.peak_amplitude if is_short else observation.first_amplitude
 
 
 def _append_record(record: Observation, later: Observation) -> Observation:

@@ -196,11 +196,11 @@ def needs_own_warning(quake: KnownQuake, track: Track) -> bool:
 
     The uncertain distance of a tiny quake allows an S wave half a minute later, when that alert has expired.
     """
-    return (
-        _is_late(quake, track)
-        and _exceeds_s_wave(quake, track)
-        and not _is_inseparable(quake.solution, track)
-    )
+    is_too_strong = _is_late(quake, track) and _exceeds_s_wave(quake, track)
+    if quake.track is not None:
+        rows = track.find_rows()
+        is_too_strong |= 2 * int(quake.track.find_excessive_picks()[rows].sum()) > len(rows)
+    return is_too_strong and not _is_inseparable(quake.solution, track)
 
 
 def _exceeds_s_wave(quake: KnownQuake, track: Track) -> bool:
@@ -388,6 +388,8 @@ def compute_rupture_s(magnitude: float) -> float:
 
 def _compute_rupture_s_max(quake: KnownQuake, track: Track) -> float:
     """Return how long the rupture can last. The shaking of `track` may be a new quake, and does not count."""
+    if quake.track is not None and quake.track.has_decayed_at_sites(track):
+        return _NUCLEATION_S_MAX
     time = track.onset.time
     state = quake.track.get_state_before(time) if quake.track else ShakingState(time, quake.solution, False)
     magnitude = min(item.magnitude + item.magnitude_uncertainty for item in (quake.solution, state.solution))

@@ -31,6 +31,15 @@ def is_decayed(record: Observation) -> bool:
     return 0 < record.recent_amplitude < _DECAYED_SHARE * record.peak_amplitude
 
 
+def find_end_times(picks: PickBuffer, rows: IndexArray, other_arrivals: Iterable[FloatArray]) -> FloatArray:
+    """Return when the shaking after each of `rows` begins to include a quake with `other_arrivals`."""
+    end_times = np.full(len(rows), np.inf)
+    for site_arrivals in other_arrivals:
+        times = site_arrivals[picks.sites[rows]] - _OTHER_QUAKE_MARGIN_S
+        np.minimum(end_times, times, out=end_times, where=times > picks.times[rows])
+    return end_times
+
+
 def _find_abandoned_records(records: Sequence[Observation], first_picks: Sequence[Observation]) -> BoolArray:
     """Return which of `records`, in order of arrival, end during shaking because their node has failed.
 
@@ -69,25 +78,23 @@ class SWaveRecords:
 class SiteRecords:
     """A record is a site's pick in `rows`, continued by its later picks.
 
-    All shaking counts for this quake until another arrives, at one of `other_arrivals`. So a main shock that
-    cannot be separated from its foreshock raises the magnitude. `observations` has every node's pick in order
-    of arrival, and `records` a sample of the records that end before another quake, one for each of `sites`.
+    It ends where another quake arrives, at one of `other_arrivals`, or at a vertical onset in decaying
+    shaking. `observations` has every node's pick in order of arrival, and `records` a sample of the records
+    that hold no other quake, one for each of `sites`.
     `current_records` leaves out those whose updates are missing.
     """
 
     def __init__(self, picks: PickBuffer, rows: IndexArray, other_arrivals: Iterable[FloatArray]) -> None:
-        sites, end_times = picks.sites[rows], np.full(len(rows), np.inf)
-        for site_arrivals in other_arrivals:
-            times = site_arrivals[sites] - _OTHER_QUAKE_MARGIN_S
-            np.minimum(end_times, times, out=end_times, where=times > picks.times[rows])
-        joined = list(map(picks.join_records, rows.tolist(), end_times.tolist()))
+        sites, end_times = picks.sites[rows], find_end_times(picks, rows, other_arrivals)
+        join_end_times = np.minimum(end_times, list(map(picks.find_next_source_time, rows.tolist())))
+        joined = list(map(picks.join_records, rows.tolist(), join_end_times.tolist()))
         self.observations = tuple(sorted(chain.from_iterable(joined), key=attrgetter("arrival_time")))
         record_end_times = np.array([record.arrival_time + record.duration_s for record, *_ in joined])
         is_unmixed = record_end_times < end_times + _OTHER_QUAKE_MARGIN_S
         indexes = select_evenly(np.flatnonzero(is_unmixed), RECORD_COUNT_MAX)
         self.records: list[Observation] = [joined[index][0] for index in indexes.tolist()]
         self.sites: IndexArray = sites[indexes]
-        self._end_times = end_times[indexes]
+        self._end_times = join_end_times[indexes]
         first_picks = picks.get_first_observations(rows[indexes])
         self.last_update_time = max(
             (item.arrival_time + item.duration_s for item in first_picks if item.duration_s), default=-np.inf

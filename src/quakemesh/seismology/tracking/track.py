@@ -15,7 +15,7 @@ from quakemesh.seismology.association.candidate import (
     associate_picks,
     build_window,
 )
-from quakemesh.seismology.association.pick_buffer import UNCLAIMED, PickBuffer
+from quakemesh.seismology.association.pick_buffer import ONSET_DURATION_S, UNCLAIMED, PickBuffer
 from quakemesh.seismology.association.site_map import SMALL_SITE_COUNT, SiteMap, mark_first_occurrences
 from quakemesh.seismology.association.wave import Wave, WaveData
 from quakemesh.seismology.association.wave_fit import fit_wave
@@ -26,6 +26,7 @@ from quakemesh.seismology.picking.amplitude import UPDATE_DURATIONS_S
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.claims import build_phase_windows
 from quakemesh.seismology.tracking.location import sample_hypocenters
+from quakemesh.seismology.tracking.peak_limit import PeakLimit
 from quakemesh.seismology.tracking.site_records import RECORD_COUNT_MAX, SiteRecords, SWaveRecords
 from quakemesh.seismology.tracking.solutions import Onset, build_solution, get_onset
 from quakemesh.seismology.tracking.source import OriginEstimate, estimate_origin, estimate_source
@@ -38,6 +39,7 @@ _SUSTAINED_UPDATE_INTERVAL_S_MAX = 0.5
 _UPDATE_INTERVAL_AGE_SHARE = 0.35
 _ONSET_PICK_COUNT = 4
 _ONSET_DECIMAL_COUNT = 2
+_WEAK_ONSET_SHARE = 0.2
 _FIT_MARGIN_S = 1.5
 _FIT_PICK_COUNT_MAX = 320
 _GLOBAL_SEARCH_PICK_COUNT_MAX = 60
@@ -102,6 +104,7 @@ class ShakingState(NamedTuple):
     updated_duration_s: float = 0.0
     """The time from the onset to the latest amplitude update."""
     has_recorded_s_wave: bool = False
+    site_peaks: FloatArray | None = None
 
 
 class Track:
@@ -132,6 +135,9 @@ class Track:
         error_s = _PICK_DELAY_S - compute_median(picks.delays_s[candidate.rows[:_ONSET_PICK_COUNT]]).item()
         self.clock_error_s = error_s if abs(error_s) > _CLOCK_ERROR_S_MIN else 0.0
         self._magnitude_max = -math.inf
+        self._path_km_max = math.inf
+        self._site_peaks = np.zeros(sites.site_count)
+        self._other_arrivals: list[FloatArray] = []
         self._has_decayed = False
         self._backlog_end_time = -math.inf
         self._other_quake_count = 0
@@ -208,7 +214,18 @@ class Track:
         state = self.get_state_before(later.onset.time)
         elapsed_s = later.onset.time + min(later.clock_error_s, 0.0) - self.onset.time
         due_s = 2 * state.updated_duration_s * (1 + _UPDATE_INTERVAL_AGE_SHARE) + _UPDATE_DELAY_S_MAX
-        return state.is_sustained and elapsed_s < due_s
+        return state.is_sustained and elapsed_s < due_s and not self.has_decayed_at_sites(later)
+
+    def has_decayed_at_sites(self, later: "Track") -> bool:
+        """Return whether most onsets of `later` are far weaker than the earlier shaking of their sites.
+
+        That shaking must then have decayed. Unlike a record, this needs no update from any other node.
+        """
+        state, rows = self.get_state_before(later.onset.time), later.find_rows()
+        if state.site_peaks is None or state.time > later.onset.time:
+            return False
+        peaks, earlier_peaks = self._picks.onset_peaks[rows], state.site_peaks[self._picks.sites[rows]]
+        return 2 * int(((peaks > 0) & (peaks < _WEAK_ONSET_SHARE * earlier_peaks)).sum()) > len(rows)
 
     def count_live_sites(self) -> int:
         """Return how many of the sites that have picked this wave can still pick another."""
@@ -231,28 +248,38 @@ class Track:
     def update(
         self, now: float, other_quakes: Sequence["Track"], untracked_arrivals: Sequence[FloatArray]
     ) -> None:
-        """Fit the wave again if it has gained picks, and rebuild the detection.
+        """Fit the wave again if it has gained or lost picks, and rebuild the detection.
 
         The shaking counts until one of `other_quakes` arrives, or one with `untracked_arrivals` at the sites.
         """
         picks, sites = self._picks, self._sites
         self.updated_time, self._updated_revision = now, picks.revision
-        is_usable = self._find_usable_picks(other_quakes)
+        self._other_arrivals = [*(other.site_arrivals for other in other_quakes), *untracked_arrivals]
+        end_time = math.inf
+        if (
+            self.is_reported
+            and picks.has_amplitude_updates
+            and now - self.onset.time > UPDATE_DURATIONS_S[-1]
+        ):
+            # A further pick adds little by now, so it can wait until its onset shows which source caused it.
+            end_time = now - ONSET_DURATION_S - _PICK_DELAY_S
+        is_usable = self._find_usable_picks(other_quakes) & (picks.times < end_time)
         if self.is_reported:
-            self._search_first_arrivals(is_usable, now)
+            self._search_first_arrivals(is_usable, now, end_time)
         is_near = np.abs(picks.times - self.site_arrivals[picks.sites]) < _FIT_MARGIN_S
         rows = picks.drop_repeats(np.flatnonzero(is_near & is_usable & ~self._find_s_picks()))
-        has_grown = len(rows) > _REFIT_GROWTH_RATIO * self._fitted_row_count
+        fewer, more = sorted((len(rows), self._fitted_row_count))
+        needs_fit = more > _REFIT_GROWTH_RATIO * fewer
         has_changed = (
             picks.has_amplitude_updates or self._origin is None or len(rows) > self._updated_row_count
         )
         # What was taken for the S wave may since have become another quake.
         has_changed |= len(other_quakes) != self._other_quake_count
-        if len(rows) < QUORUM_SITE_COUNT or not (has_grown or has_changed):
+        if len(rows) < QUORUM_SITE_COUNT or not (needs_fit or has_changed):
             return
         self._updated_row_count, self._other_quake_count = len(rows), len(other_quakes)
-        window = build_window(sites, picks, rows, picks.noise_rates_hz[rows], now, math.inf)
-        if has_grown:
+        window = build_window(sites, picks, rows, picks.noise_rates_hz[rows], now, end_time)
+        if needs_fit:
             self._fitted_row_count = len(rows)
             sample = thin_data(window.data, _FIT_PICK_COUNT_MAX)
             fits = [fit_wave(sample, self.wave)]
@@ -264,11 +291,7 @@ class Track:
             needs_evidence = now - self.reported_time < _EVIDENCE_DURATION_S
             self._set_picks(
                 candidate,
-                [
-                    *(other.site_arrivals for other in other_quakes),
-                    *untracked_arrivals,
-                    *self._list_undecided_arrivals(now),
-                ],
+                [*self._other_arrivals, *self._list_undecided_arrivals(now)],
                 _EVIDENCE_SITE_COUNT_MAX if needs_evidence else RECORD_COUNT_MAX,
             )
             self.solution = replace(self._build_solution(), separation_ms=self.solution.separation_ms)
@@ -278,7 +301,22 @@ class Track:
         includes_p = self.is_reported or self.phase_hint is not PhaseHint.S
         rows = self._windows.find_unclaimed_rows(self._picks, includes_p)
         if len(rows) and not self.solution.is_refuted:
-            self._picks.claim_rows(rows, self._number)
+            self._picks.claim_rows(rows[~self.find_excessive_picks()[rows]], self._number)
+
+    def release_picks(self) -> None:
+        """Give up the picks whose updates have shown that this source cannot have caused them."""
+        picks = self._picks
+        picks.release_rows(np.flatnonzero(self.find_excessive_picks() & (picks.claims == self._number)))
+
+    def find_excessive_picks(self) -> BoolArray:
+        """Return the rows that are too strong for this quake. A later phase has no such limit of its own."""
+        if self.is_reported:
+            return self._peak_limit.find_excessive_picks()
+        return np.zeros(len(self._picks.times), dtype=np.bool_)
+
+    def find_rows(self) -> IndexArray:
+        """Return the present rows of this wave's picks."""
+        return np.flatnonzero(self._picks.times == self.site_times[self._picks.sites])
 
     def _set_wave(self, wave: Wave, data: WaveData) -> None:
         self.wave, self._hypocenters = wave, sample_hypocenters(data, wave)
@@ -297,7 +335,7 @@ class Track:
         is_usable &= (picks.claims == UNCLAIMED) | (picks.claims == self._number) | self.is_reported
         for other in other_quakes:
             is_usable &= picks.claims != other._number
-        return is_usable
+        return is_usable & ~self.find_excessive_picks()
 
     def _find_s_picks(self) -> BoolArray:
         """Return the horizontal picks that are nearer in time to the S wave than to this P wave.
@@ -335,7 +373,7 @@ class Track:
         )
         return [times] if has_ended and picks.has_amplitude_updates and is_undecided.any() else []
 
-    def _search_first_arrivals(self, is_usable: BoolArray, now: float) -> None:
+    def _search_first_arrivals(self, is_usable: BoolArray, now: float, end_time: float) -> None:
         """Leave a local optimum: a track that began with noise follows only one band of its quake."""
         picks = self._picks
         rows = picks.drop_repeats(np.flatnonzero(is_usable & (picks.phase_hints != PhaseHint.S)))
@@ -345,7 +383,7 @@ class Track:
             return
         self._searched_row_count = len(rows)
         sample = thin_data(
-            build_window(self._sites, picks, rows, picks.noise_rates_hz[rows], now, math.inf).data
+            build_window(self._sites, picks, rows, picks.noise_rates_hz[rows], now, end_time).data
         )
         wave, evidence = search_wave(sample)
         if not wave.is_s_wave and evidence > _RELOCATION_EVIDENCE_RATIO * max(
@@ -373,9 +411,12 @@ class Track:
         self._windows = build_phase_windows(self.wave, self._sites.positions, self.site_times, self._picks)
         shaking = SiteRecords(self._picks, select_evenly(candidate.rows, count_max), other_arrivals)
         self._observations, self._last_update_time = shaking.observations, shaking.last_update_time
+        peaks = [item.peak_amplitude for item in shaking.records]
+        self._site_peaks[shaking.sites] = np.maximum(self._site_peaks[shaking.sites], peaks)
         self._s_wave_records.add_records(shaking.current_records)
         if len(shaking.records) >= QUORUM_SITE_COUNT or not other_arrivals:
             self._update_source(shaking)
+        self._peak_limit = PeakLimit(self._picks, candidate, self._path_km_max, self._other_arrivals)
 
     def _update_source(self, shaking: SiteRecords) -> None:
         if self.wave.is_s_wave:
@@ -385,6 +426,11 @@ class Track:
             self._origin = estimate_origin(*shaking.find_s_picks(self._picks))
         positions = self._sites.positions[:, shaking.sites]
         self._source = estimate_source(self._hypocenters, self._origin, positions, shaking.records)
+        source, onset_km = self._source, self._sites.projection.to_km(*self.onset[1:])
+        path_km = math.dist(source[:3], (*onset_km, 0.0))
+        path_km += math.hypot(source.horizontal_uncertainty_km, source.depth_uncertainty_km)
+        # The picks of another quake make a source seem distant, so the limit never rises.
+        self._path_km_max = min(self._path_km_max, path_km)
         # Most quakes are tiny, and their first estimate is mostly the prior.
         shown_magnitude = self._source.magnitude - self._source.magnitude_uncertainty / 2
         self._magnitude_max = max(self._magnitude_max, shown_magnitude)
@@ -402,6 +448,7 @@ class Track:
             duration_s,
             updated_s,
             self._s_wave_records.has_s_wave,
+            self._site_peaks.copy(),
         )
 
     def _build_solution(self) -> Solution:

@@ -65,11 +65,15 @@ class Tracker:
     def list_codas(self, now: float) -> list[Coda]:
         """Return the codas that can still cause picks. That of a negligible quake cannot."""
         return [
-            Coda(track.wave, now - RETENTION_S)
+            Coda(track.wave, now - RETENTION_S, track.find_excessive_picks())
             for track in self._tracks
             if not (track.solution.is_refuted or track.is_negligible(self.settings.magnitude_min))
         ] or [
-            Coda(build_p_wave(self._sites.projection, solution), now)
+            Coda(
+                build_p_wave(self._sites.projection, solution),
+                now,
+                np.zeros(len(self._picks.times), dtype=np.bool_),
+            )
             for solution in self.known_events
             if abs(now - get_onset(solution).time) < _CODA_DURATION_S and not solution.is_refuted
         ]
@@ -94,6 +98,7 @@ class Tracker:
         }
         for track in self._tracks:
             is_due = now >= track.next_update_time and now - track.onset.time < PICK_AGE_S_MAX
+            track.release_picks()
             if is_due:
                 self._update_track(track, now)
                 self._review_identity(track, now)
