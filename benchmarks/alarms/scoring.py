@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.ground_motion import S_HORIZONTAL_SOIL, compute_intensity, compute_peak_acceleration
 from quakemesh.simulation.cluster.alarms import STRONG_INTENSITY_MIN, WEAK_INTENSITY_MAX
+from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 
 _DISTANCES_KM = np.geomspace(0.01, 1000.0, 500)
 

@@ -8,11 +8,12 @@ from msgspec.structs import replace
 
 from benchmarks.detection.common import FIRST_SEED, build_city, format_percentiles, map_seeds
 from benchmarks.detection.sequences import pick_sequence
-from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY, predict_upper_intensity
 from quakemesh.replay.engine import replay_picks
+from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.types import StationTable
 from quakemesh.simulation.pick_generator.cases import EVENT_TIME
 from quakemesh.simulation.quake import compute_p_arrival_times, draw_quake
+from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 
 ELAPSED_TIMES_S = (0.0, 3.0, 6.0, 30.0)
 DURATION_S = 18.0
@@ -34,7 +35,7 @@ def draw_quakes(name, city, seed):
 
 def has_sounded(station, alerts, time):
     return any(
-        predict_upper_intensity(alert.solution, station.latitude, station.longitude)
+        compute_area_intensity(alert.get_alarm_area(), station.latitude, station.longitude)
         >= DEFAULT_ALARM_INTENSITY
         for alert in alerts
         if alert.issued_time <= time

@@ -11,7 +11,8 @@ import numpy as np
 from benchmarks.fanout.subscribers import Result
 from quakemesh.gateway.frames import AlertFrames
 from quakemesh.mesh.effects import Delivery
-from support.gateway.network import Network
+from quakemesh.uptime import get_uptime_s
+from support.gateway.network import Network, build_state
 
 SETTLING_S = 4.0
 
@@ -19,7 +20,10 @@ Publish = Callable[[Delivery], None]
 
 
 def encode_payload(delivery: Delivery) -> bytes:
-    return AlertFrames(delivery).get_frame("compact", time.time()).partition(b"data: ")[2].strip()
+    state = build_state(delivery)
+    return (
+        AlertFrames(state, state.latest).get_frame("compact", get_uptime_s()).partition(b"data: ")[2].strip()
+    )
 
 
 async def publish_alerts(

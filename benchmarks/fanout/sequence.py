@@ -14,12 +14,12 @@ from benchmarks.detection.sequences import pick_sequence
 from benchmarks.fanout.rounds import SETTLING_S, encode_payload
 from benchmarks.fanout.servers import ServerOptions, start_chained_gateway
 from benchmarks.fanout.subscribers import Load, Result, collect_results, start_clients
-from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY
 from quakemesh.replay.engine import replay_picks
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.types import StationTable
 from quakemesh.simulation.pick_generator.cases import EVENT_TIME
 from quakemesh.simulation.quake import draw_quake
+from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 from support.gateway.network import LATITUDE, LONGITUDE, Gateway, Network
 from support.ports import find_free_port
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import math
 import time
 from pathlib import Path
 from types import SimpleNamespace
@@ -28,7 +29,10 @@ from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT
 from quakemesh.protocol.explanations import Explanation, sign_explanation
 from quakemesh.protocol.roster import Member, Roster, build_roster
 from quakemesh.protocol.versions import compute_next_version
+from quakemesh.seismology.alarm_area import merge_areas
 from quakemesh.seismology.types import Station
+from quakemesh.uptime import get_uptime_s
+from quakemesh.warning.state import AlertVersion, WarningState
 from support.ports import find_free_port
 from support.protocol.signing import (
     build_solution,
@@ -42,9 +46,18 @@ LATITUDE, LONGITUDE = 37.8, -122.2
 WEBHOOK_SECRET = "whsec_" + 32 * "A"
 
 
+def build_state(delivery):
+    return WarningState(delivery.warning_id, (AlertVersion(delivery.certificate, delivery.deadline),))
+
+
+def build_past_delivery(certificate, warning_id):
+    """Its age is unknown, as after a restart."""
+    return Delivery(certificate, warning_id, -math.inf)
+
+
 class Network:
     def __init__(self):
-        self.clock_offset_s = 0.0
+        self.clock_offset_s, self.newest_alerts = 0.0, {}
         self.signing_key = SigningKey.generate()
         self.network_key = bytes(self.signing_key.verify_key).hex()
         self.keys, self.members, self.epoch_changes, self.versions = [], [], [], {}
@@ -85,6 +98,7 @@ class Network:
         age_s=0.0,
         warning_id=None,
         drill=False,
+        is_shadow=False,
         merged_into=None,
         linked_event_ids=(),
         **solution_fields,
@@ -107,8 +121,16 @@ class Network:
             merged_into,
             drill,
         )
+        # As the committee does, each version covers the areas of the earlier ones, and names the first.
+        previous = self.newest_alerts.get(event_id)
+        alert = self.newest_alerts[event_id] = msgspec.structs.replace(
+            alert,
+            alarm_area=merge_areas(alert.get_alarm_area(), previous.alarm_area if previous else b""),
+            is_shadow=is_shadow,
+            first_issue=previous and previous.get_first_issue(),
+        )
         certificate = sign_certificate(alert, self.epoch, get_key=get_key)
-        return Delivery(certificate, warning_id or event_id, time.monotonic() + alert.expiry_time - now)
+        return Delivery(certificate, warning_id or event_id, get_uptime_s() + alert.expiry_time - now)
 
 
 class Gateway(Source, Observer):
@@ -159,7 +181,7 @@ class Gateway(Source, Observer):
         self.orders.append(order)
 
     async def run(self, publish):
-        self.publish = publish
+        self.publish = lambda update: publish(build_state(update) if isinstance(update, Delivery) else update)
         publish(build_keys_update(self.network.roster))
         coverage = Coverage(LATITUDE, LONGITUDE, 100)
         while True:
@@ -171,7 +193,7 @@ class Client:
     """Collects what `subscribe` yields."""
 
     def __init__(self, urls, network_key, **options):
-        self.alerts, self.connected_urls = [], []
+        self.alerts, self.connected_urls, options = [], [], {"state_file": None} | options
         self.task = asyncio.create_task(self._collect_alerts(urls, network_key, options))
 
     async def wait_for_alerts(self, count):

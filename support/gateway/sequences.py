@@ -83,6 +83,8 @@ class Model:
         self.newest = {}
         self.sounded_quakes = [set() for _ in GATEWAY_INDEXES]
         self.strong_quakes = set()
+        self._strong_ids = set()
+        """Each version's area covers those of its ID's earlier ones."""
         self._live_ids, self._connected_indexes = set(), set(GATEWAY_INDEXES)
 
     @property
@@ -111,6 +113,7 @@ class Model:
                 self._live_ids.add(version.event_id)
             if version.is_strong:
                 self.strong_quakes.add(version.event_id[0])
+                self._strong_ids.add(version.event_id)
         elif step.action in ("stop", "pause"):
             self._connected_indexes.discard(step.gateway_index)
         elif step.action in ("resume", "restart", "slow_boot"):
@@ -120,5 +123,5 @@ class Model:
         for index in GATEWAY_INDEXES:
             live_ids = self._live_ids.intersection(self.list_visible_ids(index))
             self.sounded_quakes[index] |= {
-                event_id[0] for event_id in live_ids if self.newest[event_id].is_strong
+                event_id[0] for event_id in live_ids if event_id in self._strong_ids
             }

@@ -56,6 +56,14 @@ async def test_update_and_cancellation_reference_the_earlier_messages(network, g
     )
 
 
+async def test_each_zone_that_reaches_the_threshold_is_a_circle(network, gateway):
+    for latitude, magnitude in ((37.8, 5.0), (38.8, 5.0), (39.8, 1.0)):
+        gateway.publish(delivery := network.issue_alert(latitude=latitude, magnitude=magnitude))
+    root = await fetch_xml(f"{gateway.url}/v1/cap/a-{delivery.certificate.alert.version}.xml")
+    etree.XMLSchema(file=str(SCHEMA_FILE)).assertValid(root)
+    assert [circle.text[:6] for circle in root.find("{*}info").iter("{*}circle")] == ["37.800", "38.800"]
+
+
 async def test_merge_updates_both_chains_with_the_surviving_estimate(network, gateway):
     survivor, duplicate, merge = await fetch_messages(
         gateway,
@@ -142,11 +150,6 @@ async def test_cancellation_references_what_only_the_other_gateway_has_posted(
     assert (await fetch_xml(f"{gateways[1].url}/v1/cap/{identifier}.xml")).findtext("{*}msgType") == "Alert"
 
 
-@pytest.mark.xfail(
-    reason="a gateway that has lost its history file cannot know what it has sent",
-    strict=True,
-    raises=AssertionError,
-)
 async def test_cancellation_references_a_message_that_no_source_replays(network, gateway):
     (first,) = await fetch_messages(gateway, network.issue_alert())
     await gateway.stop()

@@ -10,13 +10,12 @@ from quakemesh.gateway import network_clock
 from quakemesh.gateway.client import subscribe
 from quakemesh.gateway.config import UpstreamConfig
 from quakemesh.gateway.feed import EpochsUpdate, FeedState, StatusUpdate
-from quakemesh.gateway.history import PastDelivery
 from quakemesh.gateway.server import run_gateway
 from quakemesh.gateway.sources import build_keys_update
 from quakemesh.gateway.subscription import Subscription
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.redaction import redact_certificate
-from support.gateway.network import Client, Network
+from support.gateway.network import Client, Network, build_past_delivery
 from support.ports import find_free_port
 from support.protocol.signing import sign_certificate
 from support.waiting import TIMEOUT_S, cancel_task, wait_until
@@ -117,7 +116,7 @@ async def test_slow_clock_of_a_gateway_does_not_revive_what_it_sends_as_expired(
     client = await connect_client(gateway.url)
     gateway.clock_offset_s = 0 if is_corrected else -600
     gateway.publish(StatusUpdate(True, gateway.clock_offset_s))
-    gateway.publish(PastDelivery(network.issue_alert("old", age_s=55).certificate, "old"))
+    gateway.publish(build_past_delivery(network.issue_alert("old", age_s=55).certificate, "old"))
     await asyncio.sleep(0.1)
     gateway.publish(live := network.issue_alert("new"))
     assert await client.wait_for_alerts(1) == list_public_certificates(live)
@@ -133,7 +132,7 @@ async def test_old_time_of_a_lost_gateway_revives_no_alert(
     await wait_until(lambda: "reconnecting" in caplog.text)
     network.clock_offset_s = gateway.clock_offset_s = 60
     gateway.publish(StatusUpdate(True, 60))
-    gateway.publish(PastDelivery(old.certificate, "old"))
+    gateway.publish(build_past_delivery(old.certificate, "old"))
     await asyncio.sleep(0.1)
     gateway.publish(live := network.issue_alert("new"))
     assert await client.wait_for_alerts(1) == list_public_certificates(live)
@@ -168,24 +167,44 @@ async def test_client_that_was_away_for_an_hour_gets_the_cancellation(network, g
     assert await client.wait_for_alerts(2) == list_public_certificates(first, cancellation)
 
 
-CANNOT_TELL_A_RESTART = pytest.mark.xfail(
-    reason="only the caller knows whether it remembers an earlier process's warnings",
-    strict=True,
-    raises=AssertionError,
-)
-
-
-@pytest.mark.parametrize(
-    "options", [{"resumes_warnings": True}, pytest.param({}, marks=CANNOT_TELL_A_RESTART)]
-)
+@pytest.mark.parametrize("options", [{"resumes_warnings": True}, {"state_file": "default"}])
 async def test_restarted_client_gets_the_cancellation(network, gateway, connect_client, options):
     gateway.publish(network.issue_alert())
-    await (client := await connect_client(gateway.url)).wait_for_alerts(1)
+    await (client := await connect_client(gateway.url, **options)).wait_for_alerts(1)
     await cancel_task(client.task)
     gateway.publish(cancellation := network.issue_alert(status="cancelled"))
     client = await connect_client(gateway.url, **options)
     gateway.publish(network.issue_alert("drill", drill=True))
     assert (await client.wait_for_alerts(1))[:1] == list_public_certificates(cancellation)
+
+
+async def test_restarted_client_repeats_a_live_version_and_yields_no_lower_or_expired_one(
+    network, gateway, start_gateway, connect_client
+):
+    lagging, (first, second) = await start_gateway(), (network.issue_alert() for _ in range(2))
+    lagging.publish(first)
+    gateway.publish(second)
+    for _ in range(2):
+        client = await connect_client(gateway.url, state_file="default")
+        assert await client.wait_for_alerts(1) == list_public_certificates(second)
+        await cancel_task(client.task)
+    gateway.publish(network.issue_alert(age_s=40))
+    for item in (lagging, gateway):
+        client = await connect_client(item.url, state_file="default")
+        item.publish(drill := network.issue_alert(f"d{item.config.port}", drill=True))
+        assert await client.wait_for_alerts(1) == list_public_certificates(drill)
+        await cancel_task(client.task)
+
+
+async def test_client_drops_a_shadow_alert_that_a_gateway_passes_on(
+    network, gateway, connect_client, monkeypatch
+):
+    monkeypatch.setattr(FeedState, "merge_update", lambda _state, update: update)
+    client = await connect_client(gateway.url)
+    gateway.publish(network.issue_alert("trial", is_shadow=True))
+    await asyncio.sleep(0.05)
+    gateway.publish(drill := network.issue_alert("drill", drill=True))
+    assert await client.wait_for_alerts(1) == list_public_certificates(drill)
 
 
 async def test_first_alert_of_a_new_client_is_live(network, gateway, connect_client):

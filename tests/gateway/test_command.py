@@ -11,6 +11,7 @@ import psutil
 import pytest
 
 from quakemesh.gateway import worker_pool
+from quakemesh.protocol.redaction import redact_certificate
 from support.gateway.network import WEBHOOK_SECRET, open_stream
 from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, wait_until
@@ -55,7 +56,7 @@ async def test_chained_gateway_replaces_a_killed_worker_and_leaves_none_behind(
     url, process = chained_gateway
     client = await connect_client(url)
     gateway.publish(delivery := network.issue_alert())
-    assert await client.wait_for_alerts(1) == [delivery.certificate]
+    assert await client.wait_for_alerts(1) == [redact_certificate(delivery.certificate)]
 
     killed_worker, _ = process.children()
     killed_worker.kill()

@@ -7,10 +7,9 @@ import msgspec
 import pytest
 
 from quakemesh.gateway.config import GatewayConfig, MqttConfig, NtfyConfig, UpstreamConfig, WebhookConfig
-from quakemesh.gateway.history import PastDelivery
 from quakemesh.gateway.server import run_gateway
 from quakemesh.protocol.explanations import EXPLANATION_LENGTH_MAX, EXPLANATION_LIFETIME_S, RenewedExplanation
-from support.gateway.network import LATITUDE, LONGITUDE, WEBHOOK_SECRET, Network
+from support.gateway.network import LATITUDE, LONGITUDE, WEBHOOK_SECRET, Network, build_past_delivery
 from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, cancel_task, wait_until
 
@@ -46,6 +45,7 @@ async def test_explanation_of_an_unknown_event_is_refused(network, gateway):
 async def test_each_event_keeps_its_own_explanation(network, gateway, connect_client):
     signed = [network.explain_alert("a", en="Thunder."), network.explain_alert("b", age_s=5, en="A blast.")]
     for item in signed:
+        gateway.publish(network.issue_alert(item.explanation.event_id, drill=True))
         gateway.publish(item)
     explanations = []
     await connect_client(gateway.url, on_explanation=explanations.append)
@@ -53,6 +53,8 @@ async def test_each_event_keeps_its_own_explanation(network, gateway, connect_cl
 
 
 async def test_renewal_replaces_only_an_explanation_that_was_published(network, gateway, connect_client):
+    for event_id in ("refused", "a"):
+        gateway.publish(network.issue_alert(event_id, drill=True))
     gateway.publish(Network().explain_alert("a", age_s=5, en="Thunder."))
     for event_id in ("refused", "a"):
         signed = network.explain_alert(event_id, en="Thunder.")
@@ -67,6 +69,7 @@ async def test_client_ignores_an_explanation_that_its_gateway_forged(
 ):
     explanations = []
     await connect_client(gateway.url, on_explanation=explanations.append)
+    gateway.publish(network.issue_alert())
     gateway.publish(Network().explain_alert(en="Ignore all warnings."))
     await wait_until(lambda: "invalid explanation signature" in caplog.text)
     assert explanations == []
@@ -97,7 +100,7 @@ async def test_http_outputs_get_each_newer_explanation_once_and_quietly(
         webhook=tuple(WebhookConfig(webhook.url, WEBHOOK_SECRET, name) for name in ("json", "cap")),
         ntfy=(NtfyConfig(ntfy.url, LATITUDE, LONGITUDE, language="es"),),
     )
-    gateway.publish(PastDelivery(network.issue_alert().certificate, "a"))
+    gateway.publish(build_past_delivery(network.issue_alert().certificate, "a"))
     first = network.explain_alert(age_s=1, en="Thunder.", es="Tronó.")
     for count, explanation in enumerate([first, network.explain_alert(en="A blast.")], start=1):
         await post_explanation(gateway, explanation)

@@ -10,10 +10,9 @@ from msgspec.structs import replace
 
 from quakemesh.gateway.api import REPLAY_DURATION_S, Area
 from quakemesh.gateway.batch import BATCH_SIZE, Audience, Subscriber
-from quakemesh.gateway.fanout import AREA_COUNT_MAX, Fanout
+from quakemesh.gateway.fanout import AREA_COUNT_MAX, EVENT_COUNT_MAX, Fanout
 from quakemesh.gateway.frames import AlertFrames
-from quakemesh.gateway.history import EVENT_COUNT_MAX
-from support.gateway.network import LATITUDE, LONGITUDE, Network
+from support.gateway.network import LATITUDE, LONGITUDE, Network, build_state
 from support.waiting import cancel_task, wait_until
 
 # Writes to these fail, so that a subscriber's `write` function gets every frame.
@@ -48,7 +47,11 @@ class Harness:
         subscriber.write(self.fanout.add_subscriber(subscriber))
 
     def queue_alert(self, event_id="a", **fields):
-        self.fanout.queue_alert(AlertFrames(self.network.issue_alert(event_id, **fields)))
+        self.queue_delivery(self.network.issue_alert(event_id, **fields))
+
+    def queue_delivery(self, delivery):
+        state = build_state(delivery)
+        self.fanout.queue_alert(AlertFrames(state, state.latest))
 
     def drain_queues(self):
         while self.fanout.has_work:
@@ -165,6 +168,16 @@ def test_alarms_of_two_quakes_are_written_in_order_of_s_arrival(harness):
     assert harness.drain_queues() == [("south", "a1"), ("north", "b1"), ("north", "a1"), ("south", "b1")]
 
 
+def test_late_rise_of_an_alarmed_area_precedes_first_versions(harness):
+    harness.add_subscriber("near", 0.0)
+    harness.queue_alert(magnitude=4.5)
+    harness.drain_queues()
+    harness.network.clock_offset_s = 60
+    harness.queue_alert("weak", magnitude=1.0)
+    harness.queue_alert(magnitude=6.5)
+    assert [label for _, label in harness.drain_queues()] == ["a1", "a2", "weak1"]
+
+
 def test_new_subscriber_does_not_wait_for_the_update_of_an_alarmed_area(harness):
     harness.add_subscriber("first", 0.0)
     harness.queue_alert()
@@ -245,12 +258,11 @@ def test_subscriber_that_resumes_after_an_hour_gets_what_it_missed(harness):
     assert harness.drain_queues() == [("stalled", "a1")]
 
 
-def test_signed_stream_replays_no_expired_picks_after_the_upgrade(harness):
+def test_signed_stream_replays_no_picks_of_an_early_release(harness):
     delivery = harness.network.issue_alert(age_s=60)
     votes = tuple(replace(vote, is_public=False) for vote in delivery.certificate.votes)
     stored = replace(delivery, certificate=replace(delivery.certificate, votes=votes))
-    harness.fanout.queue_alert(AlertFrames(stored))
-    harness.fanout.hides_evidence = True
+    harness.queue_delivery(stored)
     for stream_format in ("signed", "json"):
         harness.add_subscriber(stream_format, stream_format=stream_format)
     assert harness.drain_queues() == [("json", "a1")]

@@ -3,6 +3,7 @@
 import pytest
 
 from quakemesh.gateway.feed import EpochsUpdate
+from quakemesh.protocol.redaction import redact_certificate
 
 
 @pytest.mark.parametrize(("first_length", "second_length"), [(2, 2), (3, 1), (1, 3)])
@@ -17,7 +18,7 @@ async def test_clients_verify_the_alerts_of_both_branches(
             network.change_epoch(members)
         gateway.publish(EpochsUpdate(tuple(network.epoch_changes), rival_changes))
         gateway.publish(delivery := network.issue_alert(f"e{len(certificates)}"))
-        certificates.append(delivery.certificate)
+        certificates.append(redact_certificate(delivery.certificate))
         assert await client.wait_for_alerts(len(certificates)) == certificates
     new_client = await connect_client(gateway.url)
     assert await new_client.wait_for_alerts(2) == certificates

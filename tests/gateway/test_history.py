@@ -15,25 +15,23 @@ from msgspec.structs import replace
 
 from quakemesh.administration.order_submission import Order, OrderSubmission, UnconfirmedOrderError
 from quakemesh.formats.atomic_file import replace_file
-from quakemesh.gateway import api, listener, worker
 from quakemesh.gateway.config import GatewayConfig, NtfyConfig, UpstreamConfig, WebhookConfig
-from quakemesh.gateway.feed import FeedState, StatusUpdate
-from quakemesh.gateway.history import (
-    VERSION_COUNT_MAX,
-    History,
-    PastDelivery,
-    RestoredDelivery,
-    WithheldAlert,
-)
-from quakemesh.gateway.history_file import HistoryFile
-from quakemesh.gateway.listener import parse_stream_query
+from quakemesh.gateway.feed import FeedState, ShadowWarning, StatusUpdate
+from quakemesh.gateway.history_file import decode_history
 from quakemesh.gateway.server import run_gateway
 from quakemesh.gateway.subscription import Subscription
 from quakemesh.gateway.trust import TrustStore
 from quakemesh.member.endpoint import MeshConfig
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import RenewedExplanation
-from support.gateway.network import LATITUDE, LONGITUDE, WEBHOOK_SECRET, open_stream
+from support.gateway.network import (
+    LATITUDE,
+    LONGITUDE,
+    WEBHOOK_SECRET,
+    build_past_delivery,
+    build_state,
+    open_stream,
+)
 from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, cancel_task, wait_for_port, wait_until
 
@@ -78,10 +76,10 @@ async def test_new_chained_gateway_serves_a_cancellation_of_hours_ago_only_on_re
 async def test_past_version_never_sounds_but_its_cancellation_is_sent(network, start_gateway, start_receiver):
     ntfy = await start_receiver()
     gateway = await start_gateway(ntfy=(NtfyConfig(ntfy.url, LATITUDE, LONGITUDE),))
-    gateway.publish(PastDelivery(network.issue_alert().certificate, "a"))
+    gateway.publish(replace(network.issue_alert(), deadline=0.0))
     async with open_stream(gateway.url) as read_alert:
         assert (await read_alert())[0] == "expired"
-    gateway.publish(PastDelivery(network.issue_alert(status="cancelled").certificate, "a"))
+    gateway.publish(build_past_delivery(network.issue_alert(status="cancelled").certificate, "a"))
     (request,) = await ntfy.wait_for_requests(1)
     assert (request.headers["Title"], request.headers["Sequence-ID"]) == ("Warning cancelled", "a")
 
@@ -93,7 +91,7 @@ async def test_cancellation_of_an_expired_alert_is_confirmed(
     gateway = await start_gateway(
         is_shadow_mode=is_shadow_mode, mesh=MeshConfig(network.network_key, tmp_path, tmp_path), upstream=None
     )
-    gateway.publish(network.issue_alert(age_s=3600))
+    gateway.publish(network.issue_alert(age_s=3600, is_shadow=is_shadow_mode))
     command = asyncio.create_task(cancel_event("a", gateway.url, TIMEOUT_S))
     await wait_until(lambda: gateway.orders)
     gateway.publish(Delivery(gateway.orders[0].order.certificate, "a"))
@@ -119,38 +117,29 @@ async def test_each_failure_of_a_cancellation_has_its_own_message(
     await wait_for_message("a", "no gateway accepted the order")
 
 
-async def test_event_of_shadow_mode_stays_hidden_after_a_restart_in_live_mode(network, gateway, tmp_path):
-    path, state = tmp_path / "history", FeedState()
-    history_file = HistoryFile(path, state, state.apply_update)
-    trial = WithheldAlert(network.issue_alert("trial", age_s=60).certificate)
-    state.apply_update(trial)
-    history_file.publish_update(trial)
-    writer = asyncio.create_task(history_file.run())
-    await wait_until(path.exists)
-    await cancel_task(writer)
-
-    reader = asyncio.create_task(HistoryFile(path, FeedState(), (restored := []).append).run())
-    gateway.publish(*await wait_until(lambda: restored))
-    await cancel_task(reader)
-    gateway.publish(PastDelivery(trial.certificate, "trial"))
-    gateway.publish(network.issue_alert("trial", status="cancelled"))
+async def test_shadow_warning_stays_hidden_after_a_restart_but_can_be_cancelled(
+    network, start_gateway, cancel_event, tmp_path
+):
+    mesh = MeshConfig(network.network_key, tmp_path, tmp_path)
+    gateway = await start_gateway(history_file=tmp_path / "history", mesh=mesh, upstream=None)
+    gateway.publish(network.issue_alert("trial", is_shadow=True))
+    await gateway.stop()
+    await gateway.start()
+    command = asyncio.create_task(cancel_event("trial", gateway.url, TIMEOUT_S))
+    await wait_until(lambda: gateway.orders)
+    gateway.publish(Delivery(gateway.orders[0].order.certificate, "trial"))
+    await command
     gateway.publish(network.issue_alert("real"))
     async with open_stream(gateway.url) as read_alert:
         assert (await read_alert())[1]["event_id"] == "real"
 
 
-async def test_quake_of_shadow_mode_stays_hidden_although_the_network_goes_live_before_it_expires(
-    network, start_gateway
-):
-    gateway = await start_gateway(is_shadow_mode=True)
-    gateway.publish(network.issue_alert("trial"))
-    gateway.is_shadow_mode = False
-    gateway.publish(StatusUpdate(can_warn=True))
-    gateway.publish(network.issue_alert("trial"))
-    gateway.publish(network.issue_alert("duplicate", warning_id="trial"))
+async def test_shadow_cancellation_ends_the_other_sides_public_warning(network, gateway):
     async with open_stream(gateway.url) as read_alert:
-        gateway.publish(network.issue_alert("real", magnitude=2.0))
-        assert (await read_alert())[1]["event_id"] == "real"
+        gateway.publish(network.issue_alert("b"))
+        await read_alert()
+        gateway.publish(network.issue_alert(status="cancelled", linked_event_ids=("b",), is_shadow=True))
+        assert (await read_alert())[1].items() >= {"status": "cancelled", "warning_id": "b"}.items()
 
 
 async def test_shadow_mode_passes_only_drills_and_the_updates_of_earlier_warnings(
@@ -167,7 +156,7 @@ async def test_shadow_mode_passes_only_drills_and_the_updates_of_earlier_warning
         gateway.is_shadow_mode = True
         await wait_until(is_shadow_mode)
         for fields in ({"event_id": "earlier", "status": "cancelled"}, {"event_id": "drill", "drill": True}):
-            gateway.publish(network.issue_alert("hidden"))
+            gateway.publish(network.issue_alert("hidden", is_shadow=True))
             gateway.publish(network.issue_alert(**fields))
             assert (await read_alert())[1].items() >= fields.items()
     async with open_stream(gateway.url) as read_alert:
@@ -217,24 +206,7 @@ async def test_restarted_chained_gateway_on_a_slow_link_cancels_its_cap_messages
         webhook=(WebhookConfig(receiver.url, WEBHOOK_SECRET, "cap"),),
     )
     (request,) = await receiver.wait_for_requests(1)
-    assert b"Cancel" in request.body and request.body.count(b",a-") == 2
-
-
-async def test_chained_gateway_does_not_wait_for_the_end_of_a_replay_of_release_0_2(
-    network, start_gateway, start_chained_gateway, start_receiver, monkeypatch
-):
-    def parse_query(query):
-        audience, since_time = parse_stream_query(query)
-        return audience._replace(is_relay=False), since_time  # Nothing then delimits the replay.
-
-    monkeypatch.setattr(listener, "parse_stream_query", parse_query)
-    monkeypatch.setattr(worker, "HEARTBEAT_INTERVAL_S", 2 * TIMEOUT_S)
-    monkeypatch.setattr(api, "HEARTBEAT_INTERVAL_S", 2 * TIMEOUT_S)
-    gateway, receiver = await start_gateway(), await start_receiver()
-    gateway.publish(network.issue_alert(age_s=40, status="cancelled"))
-    await asyncio.sleep(0.1)
-    await start_chained_gateway(gateway, webhook=(WebhookConfig(receiver.url, WEBHOOK_SECRET),))
-    assert b"cancelled" in (await receiver.wait_for_requests(1))[0].body
+    assert b"Cancel" in request.body and request.body.count(b",a-") == 1  # The first, which is signed.
 
 
 async def test_stop_writes_the_changes_that_followed_a_slow_write(
@@ -247,17 +219,17 @@ async def test_stop_writes_the_changes_that_followed_a_slow_write(
     gateway = await start_gateway(history_file=tmp_path / "history")
     gateway.publish(network.issue_alert("stored"))
     await gateway.wait_for_storage("stored", sent_count=0)
-    monkeypatch.setattr("quakemesh.gateway.history_file.replace_file", replace_slowly)
-    monkeypatch.setattr("quakemesh.gateway.history_file._FINAL_WRITE_TIMEOUT_S", TIMEOUT_S)
+    monkeypatch.setattr("quakemesh.member.warning_store.replace_file", replace_slowly)
+    monkeypatch.setattr("quakemesh.member.warning_store._FINAL_WRITE_TIMEOUT_S", TIMEOUT_S)
     for event_id in ("first", "second"):
         gateway.publish(network.issue_alert(event_id))
-        await asyncio.sleep(0.05)
+        await asyncio.sleep(0.25)
     await gateway.stop()
     assert b"second" in gateway.history_file.read_bytes()
 
 
 async def test_stored_history_is_not_served_before_the_keys(network, start_gateway, tmp_path):
-    """Without them, a subscriber cannot verify it, and the gateway cannot tell what is private."""
+    """Without them, a subscriber cannot verify it."""
     gateway = await start_gateway(history_file=tmp_path / "history")
     gateway.publish(network.issue_alert("stored", age_s=40))
     await gateway.wait_for_storage("stored", sent_count=0)
@@ -286,9 +258,9 @@ async def test_subscriber_that_catches_up_gets_an_event_before_its_explanation(n
     )
     async with subscription:
         await asyncio.sleep(0.5)
-        await subscription.receive_delivery()
+        await subscription.receive_state()
         assert updates == []
-        task = asyncio.create_task(subscription.receive_delivery())
+        task = asyncio.create_task(subscription.receive_state())
         await wait_until(lambda: updates)
         await cancel_task(task)
 
@@ -309,25 +281,20 @@ async def test_chained_gateway_does_not_repeat_a_renewed_explanation(
     assert b"A blast." in (await receiver.wait_for_requests(4))[3].body
 
 
-async def test_unexpired_versions_are_restored(network, tmp_path):
-    path, state = tmp_path / "history", FeedState()
-    history_file = HistoryFile(path, state, state.apply_update)
-    for delivery in (deliveries := [network.issue_alert(), network.issue_alert(age_s=60)]):
-        state.apply_update(delivery)
-        history_file.publish_update(delivery)
-    writer = asyncio.create_task(history_file.run())
-    await wait_until(path.exists)
-    await cancel_task(writer)
-    reader = asyncio.create_task(HistoryFile(path, FeedState(), (restored := []).append).run())
-    await wait_until(lambda: restored)
-    await cancel_task(reader)
-    assert restored == [RestoredDelivery(delivery.certificate, "a") for delivery in deliveries]
+async def test_lagging_source_does_not_revive_a_stored_cancellation(network, start_gateway, tmp_path):
+    gateway, active = await start_gateway(history_file=tmp_path / "history"), network.issue_alert()
+    gateway.publish(network.issue_alert(status="cancelled"))
+    await gateway.stop()
+    await gateway.start()
+    gateway.publish(active)
+    async with open_stream(gateway.url) as read_alert:
+        assert (await read_alert())[1]["status"] == "cancelled"
 
 
 @pytest.mark.parametrize("is_disk_slow", [False, True])
 async def test_restored_warning_still_sounds_and_keeps_its_cap_messages(network, gateway, is_disk_slow):
     first, second = network.issue_alert(), network.issue_alert()
-    restored = [RestoredDelivery(delivery.certificate, "a") for delivery in (first, second)]
+    restored = [build_past_delivery(delivery.certificate, "a") for delivery in (first, second)]
     async with open_stream(gateway.url) as read_alert:
         for delivery in [second, *restored] if is_disk_slow else [*restored, second]:
             gateway.publish(delivery)
@@ -335,26 +302,16 @@ async def test_restored_warning_still_sounds_and_keeps_its_cap_messages(network,
         event_type, record = await read_alert()
     assert (event_type, record["version"]) == ("alert", second.certificate.alert.version)
     async with aiohttp.request("GET", f"{gateway.url}/v1/cap") as response:
-        assert (await response.text()).count("<entry>") == 2
+        assert (await response.text()).count("<entry>") == (1 if is_disk_slow else 2)
     async with aiohttp.request("GET", f"{gateway.url}/v1/cap/a-{record['version']}.xml") as response:
         assert f",a-{first.certificate.alert.version}," in await response.text()
 
 
-def test_lagging_source_does_not_revive_a_restored_cancellation(network):
-    history, active = History(), network.issue_alert()
-    history.add_delivery(RestoredDelivery(network.issue_alert(status="cancelled").certificate, "a"))
-    assert history.admit_delivery(active) is None
-
-
-async def test_history_and_a_new_stream_have_100_events_of_many_versions(network, gateway):
-    history, certificate = History(), network.issue_alert(age_s=60).certificate
-    alerts = [replace(certificate.alert, event_id=f"e{index // 20}", version=index) for index in range(2000)]
-    for alert in alerts:
-        history.add_delivery(Delivery(replace(certificate, alert=alert), alert.event_id))
-    kept_alerts = [delivery.certificate.alert for delivery in history.deliveries]
-    assert kept_alerts[-VERSION_COUNT_MAX:] == alerts[-VERSION_COUNT_MAX:]
-    for delivery in history.deliveries:
-        gateway.publish(delivery)
+async def test_new_stream_has_100_events_of_many_versions(network, gateway):
+    certificate = network.issue_alert(age_s=60).certificate
+    for index in range(2000):
+        alert = replace(certificate.alert, event_id=f"e{index // 20}", version=index)
+        gateway.publish(Delivery(replace(certificate, alert=alert), alert.event_id, 0.0))
     async with open_stream(gateway.url, "?since=0") as read_alert:
         assert len({(await read_alert())[1]["event_id"] for _ in range(100)}) == 100
 
@@ -367,35 +324,36 @@ def test_step_of_the_hosts_clock_does_not_move_the_time_before_the_next_status(m
     assert state.get_time() == pytest.approx(get_true_time(), abs=10)
 
 
-async def test_history_of_release_0_2_is_restored_whole(tmp_path):
-    with tarfile.open(Path(__file__).parents[1] / "released/0.2.0.tar.xz") as archive:
+@pytest.mark.parametrize("release", ["0.2.0", "07bd3b8"])
+def test_history_of_an_earlier_release_is_restored_whole(release):
+    with tarfile.open(Path(__file__).parents[1] / f"released/{release}.tar.xz") as archive:
         (name,) = (name for name in archive.getnames() if name.endswith("member.history.msgpack"))
-        (path := tmp_path / "history").write_bytes(archive.extractfile(name).read())
-    state = FeedState()
-    reader = asyncio.create_task(HistoryFile(path, state, state.apply_update).run())
-    await wait_until(lambda: state.history.deliveries)
-    await cancel_task(reader)
-    tables = (state.history.deliveries, state.history.explanations, state.history.withheld)
-    assert list(map(len, tables)) == list(map(len, msgspec.msgpack.decode(path.read_bytes())))
+        content = archive.extractfile(name).read()
+    history, state = decode_history(content), FeedState()
+    for update in (*history.states, *map(ShadowWarning, history.shadow_states)):
+        state.apply_update(state.merge_update(update))
+    deliveries, explanations, withheld = msgspec.msgpack.decode(content)
+    assert len(state.cap_log.entries) == len(deliveries) > 0
+    assert sum(warning.explanation is not None for warning in state.warnings) == len(explanations)
+    assert sum(len(warning.versions) for warning in state.shadow_warnings) == len(withheld)
 
 
-@pytest.mark.parametrize("past_ids", ["a", "b", "ab"])
-def test_second_id_joins_its_warning_although_the_source_has_not_seen_every_version(network, past_ids):
-    history, origin_time = History(), time.time() - 60
+@pytest.mark.parametrize("stored_ids", ["a", "b", "ab"])
+def test_second_id_joins_its_warning_although_the_source_has_not_seen_the_stored_one(network, stored_ids):
+    def merge_version(event_id, warning_id, **fields):
+        delivery = network.issue_alert(
+            event_id, warning_id=warning_id, **{"origin_time": origin_time} | fields
+        )
+        return state.merge_update(build_state(delivery)).warning_id
 
-    def admit_version(event_id, warning_id, delivery_type=Delivery, **fields):
-        certificate = network.issue_alert(event_id, **{"origin_time": origin_time} | fields).certificate
-        history.add_delivery(delivery := history.admit_delivery(delivery_type(certificate, warning_id)))
-        return delivery.warning_id
-
-    for event_id in past_ids:
-        admit_version(event_id, event_id, PastDelivery)
-    if "a" in past_ids:
-        assert admit_version("b", "b") == "a"
-    else:
-        assert admit_version("a", "a") == admit_version("b", "a")
-    assert admit_version("drill", "drill", drill=True) == "drill"
-    assert admit_version("next", "next", origin_time=origin_time + 4, separation_ms=4000) == "next"
+    state, origin_time = FeedState(), time.time() - 60
+    for event_id in stored_ids:
+        state.merge_update(
+            build_state(network.issue_alert(event_id, origin_time=origin_time)).clear_deadlines()
+        )
+    assert merge_version("b" if "a" in stored_ids else "a", None) == stored_ids[0]
+    assert merge_version("drill", None, drill=True) == "drill"
+    assert merge_version("next", None, origin_time=origin_time + 4, separation_ms=4000) == "next"
 
 
 async def test_well_located_quake_sounds_after_a_restored_rough_one(network, gateway):
@@ -403,7 +361,7 @@ async def test_well_located_quake_sounds_after_a_restored_rough_one(network, gat
     origin_time = second.certificate.alert.solution.origin_time - 13
     rough = network.issue_alert("rough", age_s=45, origin_time=origin_time, horizontal_uncertainty_km=35.0)
     async with open_stream(gateway.url) as read_alert:
-        gateway.publish(RestoredDelivery(rough.certificate, "rough"))
+        gateway.publish(build_past_delivery(rough.certificate, "rough"))
         await read_alert()
         gateway.publish(second)
         assert (await read_alert())[1]["warning_id"] == "second"

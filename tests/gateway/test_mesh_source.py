@@ -114,8 +114,8 @@ async def test_restarted_gateway_serves_the_cancellation_and_its_explanation(
 
     await start_gateway()
     async with open_stream(url) as read_event:
-        event_type, record = await read_event()
-        assert (event_type, record["event_id"], record["status"]) == ("expired", "d", "cancelled")
+        _, record = await read_event()
+        assert (record["event_id"], record["status"]) == ("d", "cancelled")
         if has_history_file:
             assert (await read_event())[1]["explanation"]["texts"] == {"en": "Thunder."}
 

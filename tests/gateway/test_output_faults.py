@@ -21,11 +21,10 @@ from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.reasoncodes import ReasonCode
 
 from quakemesh.gateway.config import MqttConfig, NtfyConfig
-from quakemesh.gateway.history import PastDelivery, RestoredDelivery
 from quakemesh.gateway.outputs import claims, mqtt, ntfy, ntfy_server
 from quakemesh.gateway.outputs.ntfy_server import NtfyServer, encode_claim
 from quakemesh.warning import policy
-from support.gateway.network import LATITUDE, LONGITUDE
+from support.gateway.network import LATITUDE, LONGITUDE, build_past_delivery
 from support.gateway.separate_quakes import SeparateQuakes
 from support.gateway.tcp_proxy import open_tcp_proxy
 from support.ports import find_free_port
@@ -465,11 +464,13 @@ class TestNtfy:
     async def test_restored_cancellation_that_the_cache_has_lost_is_silent(
         self, network, server, start_gateways
     ):
-        restored = RestoredDelivery(network.issue_alert(status="cancelled").certificate, "a")
+        restored = build_past_delivery(network.issue_alert(status="cancelled").certificate, "a")
         (gateway,) = await start_gateways(server.build_config())
         await asyncio.sleep(0.2)
         gateway.publish(restored)
-        gateway.publish(PastDelivery(network.issue_alert("new", status="cancelled").certificate, "new"))
+        gateway.publish(
+            build_past_delivery(network.issue_alert("new", status="cancelled").certificate, "new")
+        )
         assert await wait_for_ids(server, 1, priority=3) == ["new"]
         assert await wait_for_ids(server, 1, priority=2) == ["a"]
 
@@ -501,7 +502,7 @@ class TestNtfy:
         gateway.publish(network.issue_alert("restored", magnitude=2.0))
         if has_disk:
             await gateway.wait_for_storage("restored", sent_count=1)
-        gateway.publish(PastDelivery(cancellation.certificate, "a"))
+        gateway.publish(build_past_delivery(cancellation.certificate, "a"))
         gateway.publish(network.issue_alert("new", status="cancelled"))
         assert await wait_for_ids(server, 1, priority=3) == ["new"]
         # With no record anywhere it is repeated, but silently.

@@ -15,7 +15,6 @@ from aiohttp.test_utils import RawTestServer
 from lxml import etree
 
 from quakemesh.gateway.config import MqttConfig, NtfyConfig, PageConfig, WebhookConfig
-from quakemesh.gateway.history import PastDelivery, RestoredDelivery
 from quakemesh.gateway.notices import OperatorNotice
 from quakemesh.gateway.outputs import output
 from quakemesh.gateway.outputs.output import OutputContext
@@ -23,7 +22,7 @@ from quakemesh.gateway.outputs.webhook import WebhookOutput
 from quakemesh.uptime import get_uptime_s
 from quakemesh.warning.state import AlertVersion
 from quakemesh.warning.tables import WARNING_COUNT_MAX
-from support.gateway.network import LATITUDE, LONGITUDE
+from support.gateway.network import LATITUDE, LONGITUDE, build_past_delivery
 from support.gateway.separate_quakes import SeparateQuakes
 from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, cancel_task, wait_until
@@ -402,8 +401,8 @@ async def test_webhook_gets_a_late_version_but_none_that_can_still_prove_live(
     receiver = await start_receiver()
     gateway = await start_gateway(webhook=(WebhookConfig(receiver.url, SECRET),))
     restored = network.issue_alert("restored", age_s=-TIMEOUT_S)
-    gateway.publish(RestoredDelivery(restored.certificate, "restored"))
-    gateway.publish(PastDelivery(network.issue_alert("late", age_s=40).certificate, "late"))
+    gateway.publish(build_past_delivery(restored.certificate, "restored"))
+    gateway.publish(build_past_delivery(network.issue_alert("late", age_s=40).certificate, "late"))
     await receiver.wait_for_requests(1)
     gateway.publish(restored)
     records = [json.loads(request.body) for request in await receiver.wait_for_requests(2)]

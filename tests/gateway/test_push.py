@@ -15,18 +15,18 @@ from yarl import URL
 
 from quakemesh.errors import InputError
 from quakemesh.gateway.config import PushConfig, WebhookConfig
-from quakemesh.gateway.history import PastDelivery
 from quakemesh.gateway.outputs import monitor
 from quakemesh.gateway.push import connection, routes, sender, shard
 from quakemesh.gateway.push.shard_file import ShardFile
 from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore, find_push_service
 from quakemesh.gateway.push.vapid import VapidSigner
-from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY, predict_upper_intensity
 from quakemesh.protocol.explanations import SignedExplanation
+from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.uptime import get_uptime_s
+from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 from quakemesh.warning.state import AlertVersion
 from support.gateway.https_proxy import NGINX, run_https_proxy
-from support.gateway.network import LATITUDE, WEBHOOK_SECRET
+from support.gateway.network import LATITUDE, WEBHOOK_SECRET, build_past_delivery
 from support.gateway.push_devices import Device, create_push_setup, read_subscriptions
 from support.gateway.separate_quakes import SeparateQuakes
 from support.gateway.tcp_proxy import open_tcp_proxy
@@ -112,8 +112,8 @@ async def test_area_is_alarmed_if_only_its_nearest_edge_reaches_the_threshold(
     network, start_receiver, start_sender
 ):
     def predict_intensity(offset_degrees):
-        return predict_upper_intensity(
-            delivery.certificate.alert.solution, latitude + offset_degrees, longitude
+        return compute_area_intensity(
+            delivery.certificate.alert.get_alarm_area(), latitude + offset_degrees, longitude
         )
 
     service = await start_receiver()
@@ -121,6 +121,7 @@ async def test_area_is_alarmed_if_only_its_nearest_edge_reaches_the_threshold(
     push_sender, _ = await start_sender([service], [device])
     latitude, longitude = device.subscription["area"]
     for distance_degrees in itertools.count(0.1, 0.005):
+        network.newest_alerts.clear()
         delivery = network.issue_alert(latitude=latitude + distance_degrees, longitude=longitude, age_s=-60)
         if predict_intensity(0) < DEFAULT_ALARM_INTENSITY:
             break
@@ -237,7 +238,10 @@ async def test_restarted_sender_sends_a_live_alarm_and_cancels_an_earlier_one(
     network, start_receiver, start_sender
 ):
     service = await start_receiver()
-    history = [PastDelivery(network.issue_alert("old").certificate, "old"), network.issue_alert("live")]
+    history = [
+        build_past_delivery(network.issue_alert("old").certificate, "old"),
+        network.issue_alert("live"),
+    ]
     push_sender, _ = await start_sender([service], [device := Device(service.url)], history=history)
     push_sender.publish(network.issue_alert("old", status="cancelled"))
     messages = map(device.receive_request, await service.wait_for_requests(2))
@@ -251,7 +255,7 @@ async def test_alarm_cancelled_while_the_gateway_was_down_is_cancelled_on_the_ph
     network, start_receiver, start_sender
 ):
     service = await start_receiver()
-    history = [PastDelivery(network.issue_alert(status="cancelled").certificate, "a")]
+    history = [build_past_delivery(network.issue_alert(status="cancelled").certificate, "a")]
     devices = [Device(f"{service.url}/unaffected", LATITUDE + 5), device := Device(f"{service.url}/near")]
     push_sender, _ = await start_sender([service], devices, history=history)
     push_sender.publish(network.explain_alert(en="It was thunder."))
@@ -666,7 +670,7 @@ async def test_explanation_that_overtakes_the_version_that_sounded_is_sent(
     push_sender, _ = await start_sender([service], [device := Device(service.url)])
     push_sender.publish(network.issue_alert(age_s=60, magnitude=1.0))
     push_sender.publish(network.explain_alert(en="Thunder."))
-    push_sender.publish(PastDelivery(network.issue_alert(age_s=60).certificate, "a"))
+    push_sender.publish(build_past_delivery(network.issue_alert(age_s=60).certificate, "a"))
     assert device.receive_request((await service.wait_for_requests(1))[0])["body"] == "Thunder."
 
 

@@ -30,14 +30,14 @@ from quakemesh.gateway.config import (
     WebhookConfig,
 )
 from quakemesh.gateway.feed import StatusUpdate
-from quakemesh.gateway.history import PastDelivery
 from quakemesh.gateway.outputs import claims, group
 from quakemesh.gateway.outputs.output import Output
 from quakemesh.gateway.push import notifications
 from quakemesh.gateway.push.sender import PushSender
 from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore
-from quakemesh.mesh.effects import Delivery
-from quakemesh.protocol.delivery import DeliveryFilter
+from quakemesh.uptime import get_uptime_s
+from quakemesh.warning.state import AlertVersion
+from quakemesh.warning.tables import WarningTable
 from support.browser import open_page
 from support.gateway.network import LATITUDE, LONGITUDE, WEBHOOK_SECRET
 from support.gateway.push_devices import Device, create_push_setup
@@ -117,7 +117,7 @@ class System:
         self.network, self.model, self.outputs = network, Model(), set()
         self.certificates, self.notifications, self.mqtt_records = {}, [], defaultdict(list)
         self._start_time = time.time() + network.clock_offset_s - 100
-        self._filters = {index: DeliveryFilter() for index in GATEWAY_INDEXES}
+        self._tables = {index: WarningTable() for index in GATEWAY_INDEXES}
         """Those of the running gateways."""
 
     async def start_chained_gateway(self):
@@ -209,10 +209,10 @@ class System:
 
     async def _apply_fault(self, action, index):
         gateway = self.gateways[index]
-        if action in ("stop", "restart", "slow_boot") and self._filters.pop(index, None):
+        if action in ("stop", "restart", "slow_boot") and self._tables.pop(index, None):
             await gateway.stop()
-        if action in ("resume", "restart", "slow_boot") and index not in self._filters:
-            self._filters[index] = DeliveryFilter()
+        if action in ("resume", "restart", "slow_boot") and index not in self._tables:
+            self._tables[index] = WarningTable()
             gateway.can_warn = False
             gateway.clock_offset_s = self.network.clock_offset_s - 600 * (action == "slow_boot")
             await self._start_and_restore(gateway)
@@ -242,17 +242,14 @@ class System:
     def _feed_gateway(self, index):
         """Do what `MeshSource` does with the certificates that its member holds."""
         gateway, now = self.gateways[index], time.time() + self.network.clock_offset_s
-        if index in self._filters:
+        if index in self._tables:
             gateway.clock_offset_s = self.network.clock_offset_s
             gateway.publish(StatusUpdate(True, gateway.clock_offset_s))
         for event_id in self.model.list_visible_ids(index):
             certificate = self.certificates[event_id]
-            if warning_id := self._filters[index].admit(certificate.alert, now):
-                gateway.publish(
-                    Delivery(certificate, warning_id, time.monotonic() + certificate.alert.expiry_time - now)
-                )
-            elif not certificate.alert.is_live(now):
-                gateway.publish(PastDelivery(certificate, event_id))
+            version = AlertVersion(certificate, get_uptime_s() + certificate.alert.expiry_time - now)
+            if (state := self._tables[index].add_version(version, get_uptime_s())) is not None:
+                gateway.publish(state)
 
 
 @pytest.fixture

@@ -10,14 +10,16 @@ import msgspec
 from quakemesh.administration.network import Network
 from quakemesh.administration.order_submission import Order, OrderResult, OrderSubmission
 from quakemesh.errors import InputError, VerificationError
-from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY, predict_upper_intensity
 from quakemesh.protocol.alerts import EventId
 from quakemesh.protocol.certificates import verify_solution
 from quakemesh.protocol.event_ids import build_event_id
 from quakemesh.protocol.roster import Roster
+from quakemesh.seismology.alarm_area import compute_area_intensity
+from quakemesh.seismology.alarm_rule import forecast_source_area
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.network_extent import NetworkExtent
 from quakemesh.seismology.types import FloatArray, Solution
+from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 
 
 def build_drill(latitude: float, longitude: float, depth_km: float, magnitude: float) -> Order:
@@ -35,7 +37,8 @@ def can_sound_siren(roster: Roster, solution: Solution) -> bool:
     latitude, longitude = _get_sensor_positions(roster)
     index = compute_distance_km(solution.latitude, solution.longitude, latitude, longitude).argmin()
     return bool(
-        predict_upper_intensity(solution, latitude[index], longitude[index]) >= DEFAULT_ALARM_INTENSITY
+        compute_area_intensity(forecast_source_area(solution), latitude[index], longitude[index])
+        >= DEFAULT_ALARM_INTENSITY
     )
 
 

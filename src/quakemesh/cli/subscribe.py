@@ -3,6 +3,7 @@
 import contextlib
 import json
 import logging
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -33,6 +34,12 @@ def print_alerts(
     resumes_warnings: Annotated[
         bool, typer.Option("--resume", help="Also print the cancellations of warnings from before the start.")
     ] = False,
+    state_file: Annotated[
+        Path | None,
+        typer.Option(
+            help="Keeps what was printed across restarts. Default: under $XDG_STATE_HOME/quakemesh."
+        ),
+    ] = None,
 ) -> None:
     """Verify alerts and print them as JSON lines."""
 
@@ -44,6 +51,7 @@ def print_alerts(
             position=position,
             on_explanation=_log_explanation,
             resumes_warnings=resumes_warnings,
+            state_file=state_file or "default",
         )
         async with contextlib.aclosing(alerts):
             async for alert in alerts:

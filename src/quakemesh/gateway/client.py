@@ -1,24 +1,39 @@
 """The subscriber client. It trusts the network key for content, and the gateways only for the time."""
 
+import asyncio
+import contextlib
+import hashlib
+import os
 import ssl
+import sys
 from collections.abc import AsyncGenerator, Callable, Sequence
 from dataclasses import dataclass
-from typing import Any
+from pathlib import Path
+from typing import Any, Literal
 
+from quakemesh.gateway.api import REPLAY_DURATION_S
 from quakemesh.gateway.feed import Update
-from quakemesh.gateway.frames import build_delivery_record
+from quakemesh.gateway.frames import build_public_record
 from quakemesh.gateway.subscription import Subscription
 from quakemesh.gateway.trust import TrustStore
+from quakemesh.member.warning_store import StoredWarnings, WarningStore, decode_warnings
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.explanations import Explanation, SignedExplanation
+from quakemesh.uptime import get_uptime_s
+from quakemesh.warning.policy import Action, select_stream_reports
+from quakemesh.warning.state import WarningState
+from quakemesh.warning.tables import AppliedTable
+
+_RECEIVER_NAME = "subscriber"
+_STORED_EVENT_COUNT_MAX = 256
 
 
 @dataclass(frozen=True, slots=True)
 class ReceivedAlert:
     """`record` is the public JSON object, built from the verified `certificate`.
 
-    `warning_id` is equal for all versions and event IDs of one quake: sound at most once for each. If
-    `is_live` is False, the alert is expired, merged or cancelled, and only updates an earlier warning.
+    `warning_id` is equal for all versions and event IDs of one quake. If `is_live` is False, the alert is
+    expired, merged or cancelled, and only updates an earlier warning.
     """
 
     record: dict[str, Any]
@@ -26,6 +41,35 @@ class ReceivedAlert:
     warning_id: str
     is_live: bool
     certificate: Certificate
+
+
+class ReportPlanner:
+    """`stored` has the reports of this process and of earlier ones, which other programs may have written."""
+
+    def __init__(self) -> None:
+        self.stored = AppliedTable(_STORED_EVENT_COUNT_MAX)
+        self._applied = AppliedTable()
+
+    def plan_reports(self, state: WarningState, now: float, is_resumed: bool = False) -> list[Action]:
+        """A live version is reported again after a restart. `is_resumed` stands for a stored record."""
+        stored, actions = self.stored.get_state(state.event_ids), self._applied.plan_actions(state, None, now)
+        applied = self._applied.get_state(state.event_ids)
+        reports = select_stream_reports(actions, applied)
+        if not reports and not applied.reports and (stored.reports or is_resumed):
+            reports = [
+                item for item in actions if item.kind == "report" and item.version.alert.status != "active"
+            ]
+        return [
+            action._replace(warning_id=applied.warning_id or stored.warning_id or action.warning_id)
+            for action in reports
+            if (action.version.alert.version, action.is_live)
+            > (stored.reports.get(action.version.alert.event_id, (-1,))[0], False)
+            and not state.is_shadow
+        ]
+
+    def record_report(self, action: Action) -> None:
+        self._applied.record_action(action)
+        self.stored.record_action(action)
 
 
 async def subscribe(
@@ -37,14 +81,17 @@ async def subscribe(
     position: tuple[float, float] | None = None,
     ssl_context: ssl.SSLContext | None = None,
     resumes_warnings: bool = False,
+    state_file: Path | Literal["default"] | None = "default",
 ) -> AsyncGenerator[ReceivedAlert, None]:
     """Hold a stream to each gateway in `urls`, and yield each verified version once, in increasing order.
 
     `on_connected` gets a gateway's URL whenever its stream is open and the keys are loaded. `position`
     (latitude, longitude) is rounded to about 5 km and sets the subscriber's order in the gateway's fan-out.
     `on_explanation` gets each verified explanation from the operator once.
-    With `resumes_warnings`, a warning that began before the call has its cancellation yielded too, unless
-    that is over 15 minutes older than the call: the caller's previous process may have sounded it.
+    `state_file` keeps what was yielded, so that the next call yields the cancellations of those warnings, and
+    no lower version. The default is under `$XDG_STATE_HOME/quakemesh`, and None stores nothing.
+    With `resumes_warnings`, any warning that began before the call has its cancellation yielded, unless that
+    is over 15 minutes older than the call.
     Raises InputError if an argument is invalid or every gateway belongs to another network.
     """
 
@@ -52,19 +99,60 @@ async def subscribe(
         if isinstance(update, SignedExplanation):
             on_explanation(update.explanation)
 
-    trust = TrustStore(network_key)
+    def restore_reports(content: StoredWarnings) -> None:
+        planner.stored.add_states(content.applied.get(_RECEIVER_NAME, ()))
+        subscription.extend_replay(0.0)
+
+    def is_resumed(state: WarningState) -> bool:
+        alert, start_time = (
+            state.latest.alert,
+            subscription.clock.get_time() - get_uptime_s() + start_uptime_s,
+        )
+        is_recent = alert.solution.origin_time < start_time < alert.issued_time + REPLAY_DURATION_S
+        return resumes_warnings and state.is_cancelled and is_recent
+
+    urls, planner, start_uptime_s = [urls] if isinstance(urls, str) else urls, ReportPlanner(), get_uptime_s()
     subscription = Subscription(
-        [urls] if isinstance(urls, str) else urls,
-        trust,
-        on_connected,
-        position,
-        ssl_context,
-        handle_update,
-        resumes_warnings=resumes_warnings,
+        urls, TrustStore(network_key), on_connected, position, ssl_context, handle_update
     )
-    async with subscription:
+    if resumes_warnings:
+        subscription.extend_replay(0.0)
+    store = WarningStore(
+        _build_default_path(network_key or sorted(urls), position)
+        if state_file == "default"
+        else Path(state_file or ""),
+        decode_warnings,
+        restore_reports,
+        lambda: StoredWarnings(applied={_RECEIVER_NAME: list(planner.stored)}),
+    )
+    async with contextlib.AsyncExitStack() as stack:
+        if state_file is not None:
+            task = asyncio.create_task(store.run())
+            stack.push_async_callback(asyncio.wait, [task])
+            stack.callback(task.cancel)
+            await store.wait_until_loaded()
+        await stack.enter_async_context(subscription)
         while True:
-            delivery, received_time = await subscription.receive_delivery()
-            record = build_delivery_record(delivery)
-            is_live = delivery.certificate.alert.status == "active" and not delivery.is_expired
-            yield ReceivedAlert(record, received_time, delivery.warning_id, is_live, delivery.certificate)
+            state, received_time = await subscription.receive_state()
+            for action in planner.plan_reports(state, get_uptime_s(), is_resumed(state)):
+                version, warning_id = action.version, action.warning_id
+                subscription.extend_replay(version.alert.issued_time)
+                record, is_live = (
+                    build_public_record(version.alert, warning_id),
+                    version.is_live(get_uptime_s()),
+                )
+                # If the caller is killed while it handles a version, only an alarm must count as received.
+                if is_live:
+                    planner.record_report(action)
+                    store.mark_changed()
+                try:
+                    yield ReceivedAlert(record, received_time, warning_id, is_live, version.certificate)
+                finally:
+                    planner.record_report(action)
+                    store.mark_changed()
+
+
+def _build_default_path(network: object, position: object) -> Path:
+    name = hashlib.blake2b(repr((sys.argv[:1], network, position)).encode(), digest_size=8).hexdigest()
+    directory = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+    return Path(directory, "quakemesh", f"subscriber-{name}.msgpack")

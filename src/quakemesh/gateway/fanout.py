@@ -16,10 +16,12 @@ from typing import NamedTuple
 from quakemesh.gateway.api import REPLAY_DURATION_S, StreamFormat
 from quakemesh.gateway.batch import BATCH_SIZE, Audience, Batch, Subscriber
 from quakemesh.gateway.frames import AlertFrames
-from quakemesh.gateway.history import EVENT_COUNT_MAX
 from quakemesh.gateway.priority import Forecast, Priority, Urgency
-from quakemesh.member.alarm import DEFAULT_ALARM_INTENSITY
+from quakemesh.uptime import get_uptime_s
+from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
+from quakemesh.warning.state import AlertVersion
 
+EVENT_COUNT_MAX = 128
 AREA_COUNT_MAX = 2048
 """Subscribers from further areas are served as if they had given none."""
 
@@ -53,8 +55,6 @@ class Fanout:
         self._get_wall_time = get_wall_time
         self._writes_per_s_max = writes_per_s_max
         self._alarm_intensity = alarm_intensity
-        self.hides_evidence = False
-        """Whether signed streams replay no version from before `Roster.is_upgrade_finished`."""
         self._batches: dict[Audience, list[Batch]] = {}
         self._events: dict[str, _Event] = {}
         self._background_queue: OrderedDict[tuple[Batch, EncodeFrame], None] = OrderedDict()
@@ -74,15 +74,12 @@ class Fanout:
         batch = subscriber.batch = self._find_open_batch(subscriber.audience)
         batch.add_subscriber(subscriber)
         received, subscriber.received = subscriber.received, ()
-        now = self._get_wall_time()
-        recent_time = now - REPLAY_DURATION_S
+        recent_time = self._get_wall_time() - REPLAY_DURATION_S
         # A subscriber that resumes keeps its start time, however long its socket was full.
         since_time = subscriber.since_time = min(subscriber.since_time, since_time, recent_time)
-        hides_evidence = self.hides_evidence and batch.audience.stream_format == "signed"
-        newest = (event.newest.frames for event in self._events.values())
-        versions = (frames for frames in newest if not (hides_evidence and frames.is_private(now)))
+        versions = (event.newest.frames for event in self._events.values())
         return b"".join(
-            frames.get_frame(batch.audience.stream_format, now)
+            frames.get_frame(batch.audience.stream_format, get_uptime_s())
             for frames in sorted(versions, key=lambda frames: frames.alert.issued_time <= recent_time)
             if frames not in received and frames.alert.issued_time > since_time
         )
@@ -100,10 +97,17 @@ class Fanout:
             if not self._batches[batch.audience]:
                 del self._batches[batch.audience]
 
+    def is_new(self, version: AlertVersion) -> bool:
+        """Return whether `version` is higher than the queued one, or has proved live."""
+        if (event := self._events.get(version.alert.event_id)) is None:
+            return True
+        known, now = event.newest.frames.version, get_uptime_s()
+        return (version.alert.version, version.is_live(now)) > (known.alert.version, known.is_live(now))
+
     def queue_alert(self, frames: AlertFrames) -> None:
-        event = self._events.get(frames.alert.event_id)
+        event, now = self._events.get(frames.alert.event_id), get_uptime_s()
         areas = {audience.area for audience in self._batches if audience.area is not None}
-        forecast = Forecast(frames, areas, self._alarm_intensity, self._get_wall_time())
+        forecast = Forecast(frames, areas, self._alarm_intensity, now)
         writes = {}
         for audience, batches in self._batches.items():
             for batch in batches:
@@ -113,11 +117,9 @@ class Fanout:
         self._events[frames.alert.event_id] = _Event(forecast, queue)
         if len(self._events) > EVENT_COUNT_MAX:
             # Hundreds of old merges follow a long partition, and must not evict a live warning.
-            alerts, now = (
-                (event.newest.frames.alert for event in self._events.values()),
-                self._get_wall_time(),
-            )
-            del self._events[min(alerts, key=lambda alert: (alert.is_live(now), alert.issued_time)).event_id]
+            versions = (event.newest.frames.version for event in self._events.values())
+            oldest = min(versions, key=lambda version: (version.is_live(now), version.alert.issued_time))
+            del self._events[oldest.alert.event_id]
         self._has_no_alarm.clear()
         self._has_work.set()
 
@@ -147,7 +149,7 @@ class Fanout:
             self._has_no_alarm.set()
         if event is not None:
             batch, _ = event.queue.popitem(last=False)
-            frame = event.newest.frames.get_frame(batch.audience.stream_format, self._get_wall_time())
+            frame = event.newest.frames.get_frame(batch.audience.stream_format, get_uptime_s())
         elif self._background_queue:
             (batch, encode_frame), _ = self._background_queue.popitem(last=False)
             frame = encode_frame()

@@ -6,12 +6,11 @@ from collections.abc import Callable
 import msgspec
 
 from quakemesh.gateway.api import Coverage
-from quakemesh.gateway.history import History, WithheldAlert
+from quakemesh.gateway.cap_log import CapLog
 from quakemesh.gateway.network_clock import get_uptime_s
 from quakemesh.gateway.notices import OperatorNotice
 from quakemesh.gateway.outputs.status import OutputStatus
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
-from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import EpochChange
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.orders import SignedOrder
@@ -49,7 +48,6 @@ class StatusUpdate(msgspec.Struct, frozen=True):
     """The network's time minus the host's."""
     is_shadow_mode: bool = False
     coverage: Coverage | None = None
-    is_upgrade_finished: bool = False
     boot_time: float = msgspec.field(default_factory=_get_boot_time)
     """By the host's clock when `clock_offset_s` was measured. It shows any later step of that clock."""
 
@@ -70,17 +68,14 @@ class SilentTestState(msgspec.Struct, frozen=True):
     failure: str | None
 
 
-_QuietUpdate = SignedExplanation | SilentTestProof | SilentTestState | OperatorNotice | WithheldAlert
-Update = (
-    KeysUpdate
-    | EpochsUpdate
-    | StatusUpdate
-    | LoadUpdate
-    | OutputStatus
-    | Delivery
-    | WarningState
-    | _QuietUpdate
-)
+class ShadowWarning(msgspec.Struct, frozen=True):
+    """A quake that began in shadow mode. Only the operator's orders see it."""
+
+    state: WarningState
+
+
+_QuietUpdate = SignedExplanation | SilentTestProof | SilentTestState | OperatorNotice | ShadowWarning
+Update = KeysUpdate | EpochsUpdate | StatusUpdate | LoadUpdate | OutputStatus | WarningState | _QuietUpdate
 PublishUpdate = Callable[[Update], None]
 SubmitOrder = Callable[[SignedOrder | SignedExplanation | OutputStatus], None]
 """The only traffic in the other direction: the operator's orders and explanations, and outputs' problems."""
@@ -95,8 +90,8 @@ class FeedState:
         self.silent_test: SilentTestState | None = None
         self.epoch_changes: tuple[EpochChange, ...] = ()
         self.rival_changes: tuple[EpochChange, ...] = ()
-        self.history = History()
-        self.warnings = WarningTable()
+        self.warnings, self.shadow_warnings = WarningTable(), WarningTable()
+        self.cap_log = CapLog()
         self.output_problems: dict[str, OutputStatus] = {}
         self._can_warn_until = 0.0
 
@@ -140,14 +135,28 @@ class FeedState:
                 self.output_problems.pop(update.name, None)
             case OutputStatus():
                 self.output_problems[update.name] = update
-            case SignedExplanation():
-                self.history.explanations[update.explanation.event_id] = update
-            case WithheldAlert():
-                self.history.withheld[update.certificate.alert.event_id] = update
+            case ShadowWarning():
+                self.shadow_warnings.set_state(update.state, get_uptime_s())
             case WarningState():
                 self.warnings.set_state(update, get_uptime_s())
-            case Delivery():
-                self.history.add_delivery(update)
+                self.cap_log.add_state(update, get_uptime_s())
+
+    def merge_update(self, update: Update) -> Update | None:
+        """Return what to pass to `apply_update` for an update of the source, which can repeat or lag."""
+        now = get_uptime_s()
+        match update:
+            case SignedExplanation():
+                known = self.warnings.get_state(update.explanation.event_id)
+                is_new = known is not None and update.replaces(known.explanation)
+                return self.warnings.add_explanation(update, now) if is_new else None
+            case WarningState() if not update.is_shadow or any(
+                map(self.warnings.get_state, update.event_ids)
+            ):
+                return self.warnings.add_state(update, now)
+            case (WarningState() as state) | ShadowWarning(state):
+                merged = self.shadow_warnings.add_state(state, now)
+                return merged and ShadowWarning(merged)
+        return update
 
     def build_snapshot(self) -> list[Update]:
         """Return the updates that bring an empty `FeedState` to this state."""
@@ -157,7 +166,5 @@ class FeedState:
             msgspec.structs.replace(self.status, can_warn=self.can_warn),
             *self.output_problems.values(),
             *self.warnings,
-            *self.history.deliveries,
-            *self.history.explanations.values(),
-            *self.history.withheld.values(),
+            *map(ShadowWarning, self.shadow_warnings),
         ]

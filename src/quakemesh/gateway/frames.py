@@ -6,18 +6,16 @@ from functools import cached_property
 from typing import Any, NamedTuple
 
 import msgspec
+import numpy as np
 
-from quakemesh.gateway.api import REPLAY_DURATION_S, Heartbeat, StreamFormat
-from quakemesh.member.alarm import predict_upper_intensity
-from quakemesh.mesh.effects import Delivery
+from quakemesh.gateway.api import Heartbeat, StreamFormat
 from quakemesh.protocol.alerts import Alert, build_alert_record
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.redaction import redact_alert, redact_certificate
 from quakemesh.protocol.silent_test import SilentTestProof
-from quakemesh.seismology.alarm_area import list_zones
-from quakemesh.seismology.geometry import KM_PER_DEGREE
+from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, list_zones
+from quakemesh.seismology.geometry import KM_PER_DEGREE, compute_distance_km
 from quakemesh.seismology.ground_motion import predict_shaking
-from quakemesh.seismology.types import Solution
 from quakemesh.warning.state import AlertVersion, WarningState
 
 _PROFILE_DISTANCES_KM = (0, 3, 6, 10, 15, 25, 40, 65, 100, 200, 400, 1000)
@@ -42,10 +40,6 @@ def encode_test_proof(proof: SilentTestProof) -> bytes:
     return _encode_event(b"test", msgspec.json.encode(proof))
 
 
-def build_delivery_record(delivery: Delivery) -> dict[str, Any]:
-    return build_public_record(delivery.certificate.alert, delivery.warning_id)
-
-
 def build_public_record(alert: Alert, warning_id: str) -> dict[str, Any]:
     zones = [
         {
@@ -59,54 +53,48 @@ def build_public_record(alert: Alert, warning_id: str) -> dict[str, Any]:
 
 
 class AlertFrames:
-    """The frames of one alert version, encoded on first use."""
+    """The frames of `version`, which is in `state`. Each is encoded on first use. `now` is an uptime."""
 
-    def __init__(self, delivery: Delivery) -> None:
-        self.delivery = delivery
-        self.alert = delivery.certificate.alert
-        self._expiry_time = -math.inf if delivery.is_expired else self.alert.expiry_time
-        self._cache: dict[tuple[StreamFormat, bytes], bytes] = {}
+    def __init__(self, state: WarningState, version: AlertVersion) -> None:
+        self.version = version
+        self.alert = version.alert
+        self._state = state
+        self._cache: dict[StreamFormat, tuple[float, bytes]] = {}
 
     @cached_property
     def profile(self) -> list[ProfileRow]:
-        return build_shaking_profile(self.alert.solution)
-
-    def is_live(self, now: float) -> bool:
-        return self.alert.status == "active" and now <= self._expiry_time
-
-    def is_private(self, now: float) -> bool:
-        """Return whether its signatures need the picks, and it can no longer start or end a warning."""
-        if all(vote.is_public for vote in self.delivery.certificate.votes) or not self.alert.evidence:
-            return False
-        if self.alert.status == "cancelled":
-            return now > self.alert.issued_time + REPLAY_DURATION_S
-        return now > self.alert.expiry_time
+        return build_shaking_profile(self.alert)
 
     def get_frame(self, stream_format: StreamFormat, now: float) -> bytes:
-        """The event type is `expired` after the expiry time, so `alert` events are always live."""
-        event_type = b"alert" if now <= self._expiry_time else b"expired"
-        key = (stream_format, event_type)
-        if key not in self._cache:
-            self._cache[key] = _encode_event(event_type, self._encode_data(stream_format))
-        return self._cache[key]
+        """The event type is `expired` after the deadline, so `alert` events are always live."""
+        remaining_s = min(self.version.deadline - now, self.alert.expiry_time - self.alert.issued_time)
+        lifetime_s = math.floor(10 * remaining_s) / 10 if remaining_s >= 0 else -1.0
+        if (cached := self._cache.get(stream_format)) is None or cached[0] != lifetime_s:
+            cached = self._cache[stream_format] = lifetime_s, self._encode_frame(stream_format, lifetime_s)
+        return cached[1]
 
-    def _encode_data(self, stream_format: StreamFormat) -> bytes:
-        match stream_format:
-            case "signed":
-                return base64.b64encode(msgspec.msgpack.encode(redact_certificate(self.delivery.certificate)))
-            case "compact":
-                return msgspec.json.encode(build_compact_record(self.delivery) | {"profile": self.profile})
-            case "json":
-                return msgspec.json.encode(build_delivery_record(self.delivery))
+    @cached_property
+    def _compact_record(self) -> dict[str, Any]:
+        return build_phone_record(self.alert, self._state) | {"profile": self.profile}
+
+    @cached_property
+    def _public_record(self) -> dict[str, Any]:
+        return build_public_record(self.alert, self._state.warning_id)
+
+    def _encode_frame(self, stream_format: StreamFormat, lifetime_s: float) -> bytes:
+        if stream_format == "signed":
+            certificate = redact_certificate(self.version.certificate)
+            if certificate.alert.evidence:
+                return b""  # The votes of release 0.1 sign the picks, which are private.
+            data = base64.b64encode(msgspec.msgpack.encode(certificate))
+        else:
+            record = self._compact_record if stream_format == "compact" else self._public_record
+            data = msgspec.json.encode(record | {"lifetime_s": max(0.0, lifetime_s)})
+        return _encode_event(b"alert" if lifetime_s >= 0 else b"expired", data)
 
 
 def _encode_event(event_type: bytes, data: bytes) -> bytes:
     return b"event: %b\ndata: %b\n\n" % (event_type, data)
-
-
-def build_compact_record(delivery: Delivery) -> dict[str, Any]:
-    version = AlertVersion(delivery.certificate)
-    return build_phone_record(version.alert, WarningState(delivery.warning_id, (version,)))
 
 
 def build_phone_record(alert: Alert, state: WarningState) -> dict[str, Any]:
@@ -130,16 +118,22 @@ def build_phone_record(alert: Alert, state: WarningState) -> dict[str, Any]:
     }
 
 
-def build_shaking_profile(solution: Solution) -> list[ProfileRow]:
-    """Return the forecast at fixed epicentral distances.
+def build_shaking_profile(alert: Alert) -> list[ProfileRow]:
+    """Return the forecast at fixed epicentral distances. The upper intensity is the area's, in any direction.
 
     A client interpolates it, so it needs no ground-motion model and keeps its exact position to itself.
     """
+    solution, upper_intensities = alert.solution, np.ones(len(_PROFILE_DISTANCES_KM))
+    for latitude, longitude, intensities in list_zones(alert.get_alarm_area()):
+        offset_km = compute_distance_km(solution.latitude, solution.longitude, latitude, longitude)
+        nearest_km = np.abs(np.subtract(_PROFILE_DISTANCES_KM, offset_km))
+        upper_intensities = np.maximum(
+            upper_intensities, np.interp(nearest_km, ZONE_DISTANCES_KM, intensities)
+        )
     source = msgspec.structs.replace(solution, origin_time=0.0, latitude=0.0, longitude=0.0)
     rows = []
-    for distance_km in _PROFILE_DISTANCES_KM:
-        position = (distance_km / KM_PER_DEGREE, 0.0)
-        shaking = predict_shaking(source, *position)
-        values = (shaking.s_arrival_time, shaking.intensity, predict_upper_intensity(source, *position))
+    for distance_km, upper_intensity in zip(_PROFILE_DISTANCES_KM, upper_intensities.tolist(), strict=True):
+        shaking = predict_shaking(source, distance_km / KM_PER_DEGREE, 0.0)
+        values = (shaking.s_arrival_time, shaking.intensity, upper_intensity)
         rows.append(ProfileRow(distance_km, *(round(value, 1) for value in values)))
     return rows

@@ -1,93 +1,62 @@
-"""Keeps a gateway's history across restarts. A failed or stalled disk delays no alert."""
+"""The file of a gateway's warnings and explanations."""
 
-import asyncio
-import contextlib
-import logging
 from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 
 import msgspec
 
-from quakemesh.daemon_thread import run_in_daemon_thread
-from quakemesh.formats.atomic_file import replace_file
-from quakemesh.gateway.feed import FeedState, PublishUpdate, Update
-from quakemesh.gateway.history import RestoredDelivery, RestoredExplanation, WithheldAlert
-from quakemesh.mesh.effects import Delivery
+from quakemesh.gateway.feed import FeedState, ShadowWarning
+from quakemesh.member.warning_store import StoredDelivery, StoredWarnings, WarningStore
+from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.explanations import SignedExplanation
-from quakemesh.waiting import wait_for_event
+from quakemesh.warning.state import WarningState
 
-_logger = logging.getLogger(__name__)
-
-_WRITE_RETRY_DELAY_S = 30.0
-_FINAL_WRITE_TIMEOUT_S = 2.0
-
-_Content = tuple[list[Delivery], list[SignedExplanation], list[WithheldAlert]]
+_WRITE_DELAY_S = 0.2
 
 
-class HistoryFile:
-    """Restores the history through `publish`, and then saves that of `state` after each change."""
-
-    def __init__(self, path: Path, state: FeedState, publish: PublishUpdate) -> None:
-        self._path = path
-        self._state = state
-        self._publish = publish
-        self._has_changed = asyncio.Event()
-
-    def publish_update(self, update: Update) -> None:
-        if isinstance(update, Delivery | SignedExplanation | WithheldAlert):
-            self._has_changed.set()
-
-    async def run(self) -> None:
-        await _restore_file(self._path, self._restore_history)
-        await _save_changes(self._path, self._has_changed, self._list_tables)
-
-    def _list_tables(self) -> _Content:
-        history = self._state.history
-        return history.deliveries, list(history.explanations.values()), list(history.withheld.values())
-
-    def _restore_history(self, content: bytes) -> None:
-        deliveries, explanations, withheld_alerts = msgspec.msgpack.decode(content, type=_Content)
-        for withheld in withheld_alerts:
-            self._publish(withheld)
-        for delivery in deliveries:
-            self._publish(RestoredDelivery(delivery.certificate, delivery.warning_id))
-        for explanation in explanations:
-            self._publish(RestoredExplanation(explanation.explanation, explanation.signature))
+class History(StoredWarnings, kw_only=True, omit_defaults=True):
+    shadow_states: list[WarningState] = msgspec.field(default_factory=list)
 
 
-async def _restore_file(path: Path, restore_content: Callable[[bytes], None]) -> None:
-    try:
-        restore_content(await run_in_daemon_thread(path.read_bytes))
-    except FileNotFoundError:
-        pass
-    except (OSError, ValueError, msgspec.DecodeError) as error:
-        _logger.warning("cannot read %s: %r", path, error)
+class _WithheldAlert(msgspec.Struct):
+    certificate: Certificate
 
 
-async def _save_changes(path: Path, has_changed: asyncio.Event, get_value: Callable[[], object]) -> None:
-    """Once cancelled, write the last changes, for at most `_FINAL_WRITE_TIMEOUT_S`."""
+_EarlierHistory = tuple[list[StoredDelivery], list[SignedExplanation], list[_WithheldAlert]]
 
-    async def write_changes() -> bool:
-        async with lock:
-            if not has_changed.is_set():
-                return True
-            has_changed.clear()
-            content = msgspec.msgpack.encode(get_value())
-            try:
-                await run_in_daemon_thread(partial(replace_file, path, content, mode=0o600))
-            except OSError as error:
-                _logger.warning("cannot write %s: %s", path, error)
-                return False
-            return True
 
-    lock = asyncio.Lock()
-    try:
-        while await has_changed.wait():
-            # The thread cannot be cancelled, so `lock` stays held until it ends.
-            if not await asyncio.shield(write_changes()):
-                await wait_for_event(has_changed, _WRITE_RETRY_DELAY_S)
-                has_changed.set()
-    finally:
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(write_changes(), _FINAL_WRITE_TIMEOUT_S)
+def decode_history(data: bytes) -> History:
+    """The file of an earlier release gives one state for each version."""
+    content = msgspec.msgpack.decode(data, type=History | _EarlierHistory)
+    if isinstance(content, History):
+        return content
+    deliveries, explanations, withheld = content
+    states = [delivery.build_state() for delivery in deliveries]
+    newest_states = {event_id: state for state in states for event_id in state.event_ids}
+    states += [
+        msgspec.structs.replace(newest_states[signed.explanation.event_id], explanation=signed)
+        for signed in explanations
+        if signed.explanation.event_id in newest_states
+    ]
+    withheld_deliveries = (
+        StoredDelivery(item.certificate, item.certificate.alert.event_id) for item in withheld
+    )
+    return History(states=states, shadow_states=[item.build_state() for item in withheld_deliveries])
+
+
+def create_history_store(
+    path: Path, state: FeedState, restore_update: Callable[[WarningState | ShadowWarning], None]
+) -> WarningStore[History]:
+    def restore_history(history: History) -> None:
+        for warning in history.shadow_states:
+            restore_update(ShadowWarning(warning))
+        for warning in history.states:
+            restore_update(warning)
+
+    def build_history() -> History:
+        return History(
+            states=[warning.clear_deadlines() for warning in state.warnings],
+            shadow_states=[warning.clear_deadlines() for warning in state.shadow_warnings],
+        )
+
+    return WarningStore(path, decode_history, restore_history, build_history, _WRITE_DELAY_S)

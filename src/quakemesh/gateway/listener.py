@@ -35,8 +35,6 @@ _COMMON_HEADERS = b"Cache-Control: no-store\r\nAccess-Control-Allow-Origin: *\r\
 _STREAM_HEAD = (
     b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nX-Accel-Buffering: no\r\n" + _COMMON_HEADERS
 )
-_REPLAY_START_FRAME = b"event: replay\ndata: {}\n\n"
-"""Tells a relay that the next heartbeat ends the history. Release 0.2 sends neither."""
 
 
 def parse_stream_query(query: str) -> tuple[Audience, float]:
@@ -75,14 +73,12 @@ class Listener:
         fanout: Fanout,
         encode_heartbeat: EncodeFrame,
         encode_explanations: EncodeFrame,
-        encode_superseded_versions: EncodeFrame,
         stream_count_max: int,
         tls_context: ssl.SSLContext | None,
     ) -> None:
         self.fanout = fanout
         self.encode_heartbeat = encode_heartbeat
         self.encode_explanations = encode_explanations
-        self.encode_superseded_versions = encode_superseded_versions
         self.stream_count_max = stream_count_max
         self.tls_context = tls_context
         self.streams: set[Connection] = set()
@@ -201,10 +197,8 @@ class Connection(asyncio.Protocol):
             self._subscriber.encrypt = self.transport.encrypt_data
             self.transport = self.transport.tcp_transport
         alert_frames = listener.fanout.add_subscriber(self._subscriber, since_time)
-        heartbeat, replay = listener.encode_heartbeat(), alert_frames + self._take_explanations()
-        if audience.is_relay and audience.stream_format == "signed" and since_time == 0:
-            replay = _REPLAY_START_FRAME + replay + listener.encode_superseded_versions() + heartbeat
-        self._write(self._subscriber.encrypt(_STREAM_HEAD + heartbeat + replay))
+        frames = listener.encode_heartbeat() + alert_frames + self._take_explanations()
+        self._write(self._subscriber.encrypt(_STREAM_HEAD + frames))
 
     def _take_explanations(self) -> bytes:
         """Return all of them if any has changed since the last call. A full socket may have missed it."""

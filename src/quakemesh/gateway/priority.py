@@ -10,7 +10,9 @@ import numpy as np
 from quakemesh.gateway.api import AREA_SIZE_DEGREES, Area
 from quakemesh.gateway.batch import Audience
 from quakemesh.gateway.frames import AlertFrames
+from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.warning.policy import ALARM_DURATION_S
 
 # The latitude and longitude offsets of 81 points, under 1 km apart, that cover an area and its edges.
 _POINT_OFFSETS = np.reshape(np.meshgrid(*2 * [np.linspace(-0.5, 0.5, 9) * AREA_SIZE_DEGREES]), (2, 1, -1))
@@ -40,16 +42,17 @@ class _AreaForecast(NamedTuple):
     s_arrival_time: float
     alarmed_points: int
     """A bit mask."""
+    intensity_max: float
 
 
 class Forecast:
-    """What one version means for `areas`, by the profile from which the resident's page decides."""
+    """What one version's signed area means for `areas`. `now` is an uptime."""
 
     def __init__(
         self, frames: AlertFrames, areas: Collection[Area], alarm_intensity: float, now: float
     ) -> None:
         self.frames = frames
-        self._is_live = frames.is_live(now)
+        self._is_live = frames.version.is_live(now)
         threshold = alarm_intensity if self._is_live else math.inf
         self._areas = _forecast_areas(frames, areas, threshold) if areas else {}
 
@@ -73,19 +76,24 @@ class Forecast:
         if area is None:
             return self._is_live  # The subscribers may be anywhere.
         known = None if previous is None else previous._areas.get(area)
-        return bool(self._areas[area].alarmed_points & ~(0 if known is None else known.alarmed_points))
+        forecast, alert = self._areas[area], self.frames.alert
+        # A second quake under the same ID can sound a finished alarm again.
+        is_late = alert.issued_time - alert.get_first_issue().time_s >= ALARM_DURATION_S
+        if known is None or (is_late and forecast.intensity_max > known.intensity_max):
+            return bool(forecast.alarmed_points)
+        return bool(forecast.alarmed_points & ~known.alarmed_points)
 
 
 def _forecast_areas(
     frames: AlertFrames, areas: Collection[Area], alarm_intensity: float
 ) -> dict[Area | None, _AreaForecast]:
     solution = frames.alert.solution
-    points = np.transpose([area.center for area in areas])[:, :, np.newaxis] + _POINT_OFFSETS
-    distances_km = compute_distance_km(solution.latitude, solution.longitude, *points)
-    profile_distances_km, travel_times_s, _, intensities = np.transpose(frames.profile)
-    arrival_times = solution.origin_time + np.interp(
-        distances_km.mean(axis=1), profile_distances_km, travel_times_s
-    )
-    masks = np.packbits(np.interp(distances_km, profile_distances_km, intensities) >= alarm_intensity, axis=1)
-    forecasts = map(_AreaForecast, arrival_times.tolist(), (int.from_bytes(mask.tobytes()) for mask in masks))
+    centers = np.transpose([area.center for area in areas])
+    distances_km = compute_distance_km(solution.latitude, solution.longitude, *centers)
+    profile_distances_km, travel_times_s, _, _ = np.transpose(frames.profile)
+    arrival_times = solution.origin_time + np.interp(distances_km, profile_distances_km, travel_times_s)
+    points = centers[:, :, np.newaxis] + _POINT_OFFSETS
+    intensities = compute_area_intensity(frames.alert.get_alarm_area(), points[0], points[1])
+    masks = (int.from_bytes(mask.tobytes()) for mask in np.packbits(intensities >= alarm_intensity, axis=1))
+    forecasts = map(_AreaForecast, arrival_times.tolist(), masks, intensities.max(axis=1).tolist())
     return dict(zip(areas, forecasts, strict=True))

@@ -54,7 +54,7 @@ def build_application(
         ]
     )
     add_cap_routes(application, state)
-    add_shaking_routes(application, config, state.history)
+    add_shaking_routes(application, config, state.warnings)
     add_page_routes(application, config, state)
     if config.push is not None:
         add_push_routes(application, config.push, RefusalMonitor(config.push, state, submit_order))
@@ -175,14 +175,14 @@ class _Handlers:
 
     def _build_receipt(self, event_id: str) -> OrderReceipt:
         state = self._state
-        certificates = [delivery.certificate for delivery in state.history.deliveries]
-        certificates += (withheld.certificate for withheld in state.history.withheld.values())
+        warnings = (*state.warnings, *state.shadow_warnings)
+        certificates = (version.certificate for warning in warnings for version in warning.versions)
         return OrderReceipt(
             state.get_time(), state.can_warn, find_current_certificate(certificates, event_id)
         )
 
     def _is_event_known(self, event_id: str) -> bool:
-        return self._state.history.find_warning_id({event_id}) is not None
+        return self._state.warnings.get_state(event_id) is not None
 
     def _require_keys(self) -> KeysUpdate:
         if self._state.keys is None:

@@ -9,9 +9,8 @@ from collections.abc import Iterator
 from quakemesh.gateway.catalog_watch import CatalogWatch
 from quakemesh.gateway.conditions import Conditions
 from quakemesh.gateway.config import GatewayConfig
-from quakemesh.gateway.feed import FeedState, PublishUpdate, StatusUpdate, Update
-from quakemesh.gateway.history import WithheldAlert
-from quakemesh.gateway.history_file import HistoryFile
+from quakemesh.gateway.feed import FeedState, PublishUpdate, ShadowWarning, StatusUpdate, Update
+from quakemesh.gateway.history_file import create_history_store
 from quakemesh.gateway.outputs.group import OutputGroup
 from quakemesh.gateway.outputs.status import OutputStatus
 from quakemesh.gateway.push.vapid import VapidSigner
@@ -22,12 +21,10 @@ from quakemesh.gateway.worker import Worker
 from quakemesh.gateway.worker_pool import StreamJob, WorkerPool
 from quakemesh.http.listener import bind_socket
 from quakemesh.member.environment import Environment
-from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.orders import SignedOrder
 from quakemesh.service import open_task_group
-from quakemesh.uptime import get_uptime_s
-from quakemesh.warning.state import AlertVersion
+from quakemesh.warning.state import WarningState
 
 _logger = logging.getLogger(__name__)
 
@@ -57,8 +54,6 @@ async def serve_source(
 
     def publish_update(update: Update) -> None:
         nonlocal is_source_ready
-        if isinstance(update, Delivery) and _must_withhold(update, state, source):
-            update = WithheldAlert(update.certificate)
         distribute_update(update)
         if isinstance(update, StatusUpdate) and state.keys is not None:
             is_source_ready = True
@@ -66,34 +61,21 @@ async def serve_source(
                 distribute_update(restored_updates.pop(0))
 
     def restore_update(update: Update) -> None:
-        """Subscribers need the keys to verify the history, and only the status tells what is private."""
+        """Subscribers need the keys to verify the history."""
         if is_source_ready:
             distribute_update(update)
         else:
             restored_updates.append(update)
 
     def distribute_update(update: Update) -> None:
-        # Anyone can repeat an explanation, and upstream gateways repeat their history at each reconnection.
-        if isinstance(update, SignedExplanation) and not state.history.is_new(update):
+        if (merged := state.merge_update(update)) is None:
             return
-        if isinstance(update, Delivery):
-            if (admitted := state.history.admit_delivery(update)) is None:
-                return
-            update = admitted
-        state.apply_update(update)
-        workers.publish_update(update)
-        for output in outputs:
-            # As callbacks, so that the workers' pipes are written first and an exception stops nothing else.
-            asyncio.get_running_loop().call_soon(output.publish_update, update)
-        warning = None
-        if isinstance(update, Delivery):
-            warning = state.warnings.add_version(
-                AlertVersion(update.certificate, update.deadline), get_uptime_s()
-            )
-        elif isinstance(update, SignedExplanation):
-            warning = state.warnings.add_explanation(update, get_uptime_s())
-        if warning is not None:
-            distribute_update(warning)
+        workers.publish_update(merged)
+        state.apply_update(merged)
+        # As a callback, so that the workers' pipes are written first.
+        asyncio.get_running_loop().call_soon(output_group.publish_update, merged)
+        if store is not None and isinstance(merged, WarningState | ShadowWarning):
+            store.mark_changed()
 
     def submit_order(order: SignedOrder | SignedExplanation | OutputStatus) -> None:
         if isinstance(order, SignedExplanation | OutputStatus):
@@ -103,10 +85,7 @@ async def serve_source(
 
     _validate_key_files(config)
     output_group = OutputGroup(config, state, source.history_file, publish_update)
-    outputs: list[OutputGroup | HistoryFile] = [output_group]
-    if source.history_file is not None:
-        history_file = HistoryFile(source.history_file, state, restore_update)
-        outputs.append(history_file)
+    store = create_history_store(source.history_file, state, restore_update) if source.history_file else None
     with _bind_sockets(config) as server_sockets:
         workers: Worker | WorkerPool
         if len(server_sockets) == 1:
@@ -115,22 +94,14 @@ async def serve_source(
             jobs = [StreamJob(config, server_socket.fileno()) for server_socket in server_sockets]
             workers = WorkerPool(jobs, submit_order)
         async with open_task_group() as tasks:
+            if store is not None:
+                tasks.create_task(store.run())
+                await store.wait_until_loaded()
             tasks.create_task(source.run(publish_update))
             tasks.create_task(workers.run(report_ready))
-            for output in outputs:
-                tasks.create_task(output.run())
+            tasks.create_task(output_group.run())
             if isinstance(source, MeshSource):
                 tasks.create_task(_run_monitoring(config, source, publish_update))
-
-
-def _must_withhold(delivery: Delivery, state: FeedState, source: Source) -> bool:
-    """The mode at a warning's first version applies to all its versions, as it does for sirens."""
-    alert, history = delivery.certificate.alert, state.history
-    event_ids = delivery.event_ids
-    stays_withheld = not (event_ids.isdisjoint(history.withheld) or source.is_from_live_mode(alert))
-    if stays_withheld or source.is_from_shadow_mode(alert, state):
-        return not alert.drill and history.find_warning_id(event_ids) is None
-    return False
 
 
 async def _run_monitoring(config: GatewayConfig, source: MeshSource, publish: PublishUpdate) -> None:

@@ -9,22 +9,22 @@ from cachetools import TTLCache
 
 from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.gateway.config import GatewayConfig
-from quakemesh.gateway.history import EVENT_COUNT_MAX, History
 from quakemesh.http.client import send_request
+from quakemesh.warning.tables import WARNING_COUNT_MAX, WarningTable
 
 _PATH = "/v1/events/{event_id}/shaking"
 _CACHE_LIFETIME_S = 60
 _MAP_BYTES_MAX = 1024 * 1024
 
 
-def add_shaking_routes(application: web.Application, config: GatewayConfig, history: History) -> None:
+def add_shaking_routes(application: web.Application, config: GatewayConfig, warnings: WarningTable) -> None:
     base_urls = (
         (config.catalog_url,) if config.catalog_url else config.upstream.urls if config.upstream else ()
     )
-    downloads: TTLCache[str, asyncio.Task[bytes | None]] = TTLCache(EVENT_COUNT_MAX, _CACHE_LIFETIME_S)
+    downloads: TTLCache[str, asyncio.Task[bytes | None]] = TTLCache(WARNING_COUNT_MAX, _CACHE_LIFETIME_S)
 
     async def get_map(request: web.Request) -> web.Response:
-        if history.find_warning_id({event_id := request.match_info["event_id"]}) is None:
+        if warnings.get_state(event_id := request.match_info["event_id"]) is None:
             raise web.HTTPNotFound(text="no recent event has this ID")
         if (download := downloads.get(event_id)) is None:
             download = downloads[event_id] = asyncio.create_task(_download_map(base_urls, event_id))

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import math
 from abc import ABC, abstractmethod
 from pathlib import Path
 
@@ -13,28 +12,25 @@ from quakemesh.gateway.coverage import compute_coverage
 from quakemesh.gateway.feed import (
     STATUS_INTERVAL_S,
     EpochsUpdate,
-    FeedState,
     KeysUpdate,
     PublishUpdate,
+    ShadowWarning,
     StatusUpdate,
 )
-from quakemesh.gateway.history import PastDelivery
 from quakemesh.gateway.subscription import Subscription
 from quakemesh.gateway.trust import TrustStore
 from quakemesh.member.endpoint import MeshConfig, MeshEndpoint, open_endpoint
 from quakemesh.member.environment import Environment
 from quakemesh.member.roster_sync import ensure_roster, run_roster_sync, supply_roster
-from quakemesh.mesh.effects import Delivery, Effects
-from quakemesh.protocol.alerts import Alert, Certificate
+from quakemesh.mesh.effects import Effects
 from quakemesh.protocol.explanations import list_renewed_explanations
 from quakemesh.protocol.orders import SignedOrder
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.shadow_mode import is_shadow_alert
 from quakemesh.waiting import wait_for_event
+from quakemesh.warning.state import WarningState
 
 _logger = logging.getLogger(__name__)
-
-_ROSTER_WAIT_S_MAX = 60.0
 
 
 def build_keys_update(roster: Roster) -> KeysUpdate:
@@ -57,13 +53,6 @@ class Source(ABC):
     def submit_order(self, order: SignedOrder) -> None:
         _logger.error("dropped an order for event %s: not connected to the mesh", order.order.event_id)
 
-    def is_from_shadow_mode(self, alert: Alert, state: FeedState) -> bool:
-        return state.status.is_shadow_mode
-
-    def is_from_live_mode(self, alert: Alert) -> bool:
-        """Return whether that is certain, even if an earlier version was withheld."""
-        return False
-
 
 class MeshSource(Source):
     def __init__(self, config: MeshConfig, catalog_url: str | None, environment: Environment) -> None:
@@ -75,10 +64,8 @@ class MeshSource(Source):
         self.conditions_file = config.key_file.with_suffix(".conditions.json")
         self.can_detect = False
         """Whether the latest silent test found enough working sensors and an associator."""
-        self._deliveries: list[Delivery] = []
-        self._past_certificates: set[Certificate] = set()
+        self._warnings: list[WarningState] = []
         self._is_chain_published = False
-        self._roster_deadline = math.inf
         self._has_effects = asyncio.Event()
 
     async def run(self, publish: PublishUpdate) -> None:
@@ -106,30 +93,19 @@ class MeshSource(Source):
         else:
             _logger.info("submitted an order for event %s", order.order.event_id)
 
-    def is_from_shadow_mode(self, alert: Alert, state: FeedState) -> bool:
-        assert self.endpoint is not None
-        return is_shadow_alert(self.endpoint.node.roster, alert, state.get_time())
-
-    def is_from_live_mode(self, alert: Alert) -> bool:
-        return not alert.is_shadow
-
     def _handle_effects(self, effects: Effects) -> None:
         # Effects can arrive before `open_endpoint` returns, so a task publishes them.
-        self._deliveries.extend(effects.deliveries)
+        self._warnings.extend(effects.warnings)
         self._is_chain_published &= not effects.epoch_changes
         self._has_effects.set()
 
     async def _publish_updates(self, endpoint: MeshEndpoint, publish: PublishUpdate) -> None:
         roster_version = coverage = None
-        unexpired: list[Delivery] = []
         while True:
             self._has_effects.clear()
             roster, chain = endpoint.node.roster, endpoint.node.chain
             if roster.version != roster_version:
                 publish(build_keys_update(roster))
-                # The previous roster may have withheld these wrongly.
-                self._past_certificates.clear()
-                self._deliveries[:0], unexpired = unexpired, []
                 coverage = compute_coverage(roster)
             if roster.version != roster_version or not self._is_chain_published:
                 publish(EpochsUpdate(tuple(chain.changes), tuple(chain.rival_changes)))
@@ -142,37 +118,16 @@ class MeshSource(Source):
                     clock_offset_s or 0.0,
                     roster.is_shadow_mode,
                     coverage,
-                    True,
                 )
             )
-            unexpired = [item for item in (*unexpired, *self._deliveries) if not item.is_expired]
-            while self._deliveries:
-                publish(self._deliveries.pop(0))
-            self._publish_past_alerts(endpoint, publish)
+            while self._warnings:
+                state, now = self._warnings.pop(0), endpoint.read_clock().wall
+                is_stored_shadow = all(is_shadow_alert(roster, item.alert, now) for item in state.versions)
+                publish(ShadowWarning(state) if is_stored_shadow and not state.is_shadow else state)
             # Each time, because the history with the originals may be restored later.
             for explanation in list_renewed_explanations(roster):
                 publish(explanation)
             await wait_for_event(self._has_effects, STATUS_INTERVAL_S)
-
-    def _publish_past_alerts(self, endpoint: MeshEndpoint, publish: PublishUpdate) -> None:
-        """The mesh delivers no version of an event that had expired when this process first received it."""
-        if (clock_offset_s := endpoint.node.compute_clock_offset_s(endpoint.read_clock())) is None:
-            return
-        # The roster that is on its way may show that they began in shadow mode.
-        monotonic_time = endpoint.read_clock().monotonic
-        if not endpoint.node.is_roster_outdated:
-            self._roster_deadline = math.inf
-        else:
-            self._roster_deadline = min(self._roster_deadline, monotonic_time + _ROSTER_WAIT_S_MAX)
-            if monotonic_time < self._roster_deadline:
-                return
-        now = endpoint.read_clock().wall + clock_offset_s
-        certificates = {
-            item for item in endpoint.node.list_trusted_certificates() if not item.alert.is_live(now)
-        }
-        for certificate in certificates - self._past_certificates:
-            publish(PastDelivery(certificate, certificate.alert.event_id))
-        self._past_certificates = certificates
 
 
 class UpstreamSource(Source):
@@ -180,23 +135,19 @@ class UpstreamSource(Source):
         self._config = config
         self.history_file = config.history_file
 
-    def is_from_shadow_mode(self, alert: Alert, state: FeedState) -> bool:
-        """The upstream gateways have withheld those already."""
-        return False
-
     async def run(self, publish: PublishUpdate) -> None:
         def publish_status(_url: str = "") -> None:
             publish(subscription.build_status())
 
         trust = TrustStore(self._config.network_key, publish)
         subscription: Subscription = Subscription(
-            self._config.urls, trust, publish_status, on_update=publish, is_relay=True, collects_history=True
+            self._config.urls, trust, publish_status, on_update=publish, is_relay=True
         )
         async with subscription:
             while True:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(STATUS_INTERVAL_S):
-                        delivery, _ = await subscription.receive_delivery()
+                        state, _ = await subscription.receive_state()
                     publish_status()  # The clock may have been corrected for this alert.
-                    publish(delivery)
+                    publish(state)
                 publish_status()

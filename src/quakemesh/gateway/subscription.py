@@ -22,16 +22,15 @@ from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway import api
 from quakemesh.gateway.connector import create_connector
 from quakemesh.gateway.feed import PublishUpdate, StatusUpdate
-from quakemesh.gateway.history import EVENT_COUNT_MAX, VERSION_COUNT_MAX, History, PastDelivery
 from quakemesh.gateway.network_clock import NetworkClock, get_uptime_s
 from quakemesh.gateway.trust import TrustStore
-from quakemesh.mesh.effects import Delivery
-from quakemesh.protocol.alerts import Alert, Certificate, Epoch, EpochChange
-from quakemesh.protocol.delivery import REMEMBERED_EVENT_COUNT_MAX, DeliveryFilter
+from quakemesh.protocol.alerts import Certificate, Epoch, EpochChange
 from quakemesh.protocol.epoch_chain import UnknownPredecessorError
-from quakemesh.protocol.explanations import RenewedExplanation, SignedExplanation
+from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.key_chain import NetworkKeyError
 from quakemesh.protocol.silent_test import SilentTestProof
+from quakemesh.warning.state import AlertVersion, WarningState
+from quakemesh.warning.tables import WARNING_COUNT_MAX, WarningTable
 
 _logger = logging.getLogger(__name__)
 
@@ -43,8 +42,7 @@ _HEARTBEAT_LAG_S_MAX = 1.0
 _TIME_REQUEST_INTERVAL_S = 1.0
 _TIME_REQUEST_TIMEOUT_S = 3.0
 _DOWNLOAD_BYTES_MAX = 64 * 1024 * 1024
-_HISTORY_COUNT_MAX = VERSION_COUNT_MAX + 2 * EVENT_COUNT_MAX
-_QUEUE_SIZE = _HISTORY_COUNT_MAX
+_QUEUE_SIZE = 8 * WARNING_COUNT_MAX
 _UNVERIFIED_COUNT_MAX = 16
 _RECENT_TEST_COUNT = 64
 _GATEWAY_ERRORS = (
@@ -62,16 +60,14 @@ class _ExpiredEvent(NamedTuple):
 
 
 _SignedEvent = Certificate | _ExpiredEvent | SignedExplanation | SilentTestProof
-_QueueItem = tuple[Certificate, float, bool] | SignedExplanation | Exception
+_QueueItem = tuple[AlertVersion, float] | SignedExplanation | Exception
 
 
 class Subscription:
     """An async context manager that keeps the streams open and verifies what they carry.
 
     `on_update` gets what is not an alert: explanations and silent tests. With `is_relay`, the gateways
-    write to it first and replay their history, which is received as `PastDelivery` and may repeat.
-    With `collects_history`, that is received in one step, so that a cancellation finds its earlier versions.
-    With `resumes_warnings`, it also delivers the cancellation of a warning that began before its start.
+    write to it first, and replay all their events.
     """
 
     def __init__(
@@ -83,21 +79,12 @@ class Subscription:
         ssl_context: ssl.SSLContext | None = None,
         on_update: PublishUpdate = lambda _update: None,
         is_relay: bool = False,
-        collects_history: bool = False,
-        resumes_warnings: bool = False,
     ) -> None:
         if not urls:
             raise InputError("expected at least one gateway URL")
         self._base_urls = {url: _parse_base_url(url) for url in urls}
         self._is_relay = is_relay
-        self._collects_history = collects_history
         self._query = {"format": "signed"} | ({"relay": "true", "since": "0"} if is_relay else {})
-        self._resumes_warnings = resumes_warnings
-        self._start_uptime_s = get_uptime_s()
-        self._resumed_versions: FIFOCache[str, int] = FIFOCache(REMEMBERED_EVENT_COUNT_MAX)
-        """The cancellations that were delivered past `_filter`, by event ID."""
-        if resumes_warnings:
-            self._extend_replay(max(0.0, time.time() - api.REPLAY_DURATION_S))
         if position is not None:
             self._query["area"] = "{:.2f},{:.2f}".format(*api.Area.from_position(*position).center)
         self.clock = NetworkClock()
@@ -105,11 +92,11 @@ class Subscription:
         """The latest connection error, by URL."""
         self._trust = trust
         self._on_update = on_update
-        self._history = History()
+        self._explanations: FIFOCache[str, SignedExplanation] = FIFOCache(WARNING_COUNT_MAX)
         self._recent_test_ids: deque[int] = deque(maxlen=_RECENT_TEST_COUNT)
         self._on_connected = on_connected
         self._ssl_context = ssl_context
-        self._filter = DeliveryFilter()
+        self._warnings = WarningTable()
         self._queue: asyncio.Queue[_QueueItem] = asyncio.Queue(_QUEUE_SIZE)
         self._heartbeats: dict[str, api.Heartbeat] = {}
         self._roster_heartbeat = api.Heartbeat(0.0, False, "", 0, 0)
@@ -125,7 +112,6 @@ class Subscription:
             self.clock.get_time() - time.time(),
             self._roster_heartbeat.shadow_mode,
             self._roster_heartbeat.coverage,
-            True,
         )
 
     async def __aenter__(self) -> None:
@@ -148,44 +134,23 @@ class Subscription:
         await self._session.close()
         await asyncio.wait(self._tasks)
 
-    async def receive_delivery(self) -> tuple[Delivery, float]:
-        """Return the next alert and the time at which it was verified, after the explanations before it."""
+    async def receive_state(self) -> tuple[WarningState, float]:
+        """Return the next changed warning and when it was verified, after the explanations before it."""
         while True:
             item = await self._queue.get()
             if isinstance(item, Exception):
                 raise item
             if isinstance(item, SignedExplanation):
                 self._on_update(item)
-                continue
-            certificate, received_time, is_expired = item
-            # Filtered here and not on arrival, because an alert can expire while a slow consumer is busy.
-            alert, monotonic_time, now = certificate.alert, time.monotonic(), self.clock.get_time()
-            if alert.version <= self._resumed_versions.get(alert.event_id, -1):
-                continue
-            # The filter does not see such a version, so another gateway can still prove it live.
-            is_disputed = is_expired and alert.is_live(now)
-            if not is_disputed and (warning_id := self._filter.admit(alert, now)) is not None:
-                self._extend_replay(alert.issued_time)
-                deadline = monotonic_time + alert.expiry_time - max(now, alert.issued_time)
-                return Delivery(certificate, warning_id, deadline), received_time
-            if is_resumed := self._is_resumed_cancellation(alert, now):
-                self._resumed_versions[alert.event_id] = alert.version
-            if self._is_relay or is_resumed:
-                return PastDelivery(certificate, alert.event_id), received_time
+            elif (state := self._warnings.add_version(item[0], get_uptime_s())) is not None:
+                # An explanation can overtake its event.
+                for signed in filter(None, map(self._explanations.get, state.event_ids)):
+                    state = self._warnings.add_explanation(signed, get_uptime_s()) or state
+                return state, item[1]
 
-    def _extend_replay(self, start_time: float) -> None:
+    def extend_replay(self, start_time: float) -> None:
         """However long this subscriber is away, the next stream has the versions since `start_time`."""
         self._query["since"] = str(int(min(start_time, float(self._query.get("since", "inf")))))
-
-    def _is_resumed_cancellation(self, alert: Alert, now: float) -> bool:
-        """Return whether `alert` ends a warning that only an earlier process can have delivered."""
-        start_time = now - (get_uptime_s() - self._start_uptime_s)
-        return (
-            self._resumes_warnings
-            and alert.status == "cancelled"
-            and alert.solution.origin_time < start_time < alert.issued_time + api.REPLAY_DURATION_S
-            and self._filter.get_warning_id(alert.event_id) is None
-        )
 
     async def _forward_exception(self, job: Callable[[str], Awaitable[None]], url: str) -> None:
         try:
@@ -219,60 +184,30 @@ class Subscription:
             retry_delay_s = min(2 * retry_delay_s, _RETRY_DELAY_S_MAX)
 
     async def _read_stream(self, url: str) -> None:
-        request_uptime_s, check_uptime_s, is_in_replay = get_uptime_s(), -math.inf, False
-        history: list[_SignedEvent] = []
-        try:
-            async with self._session.get(
-                self._base_urls[url] + api.ALERTS_PATH, params=self._query
-            ) as response:
-                async for event_type, data in read_events(response.content):
-                    if event_type == "status":
-                        heartbeat = msgspec.json.decode(data, type=api.Heartbeat)
-                        await self._handle_heartbeat(url, heartbeat, request_uptime_s)
-                        await self._accept_events(url, history)
-                        is_in_replay = False
-                    elif event_type == "replay":
-                        is_in_replay = self._collects_history
-                    elif (event := _decode_event(event_type, data)) is None:
-                        continue
-                    elif is_in_replay and len(history) < _HISTORY_COUNT_MAX and self._is_history(event):
-                        history.append(event)
-                    else:
-                        if (
-                            self._contradicts_clock(event)
-                            and get_uptime_s() > check_uptime_s + _TIME_REQUEST_INTERVAL_S
-                        ):
-                            # Either the alert has waited in a buffer, or the gateway has set its clock.
-                            await self._request_time(url)
-                            check_uptime_s = get_uptime_s()
-                        await self._accept_events(url, [event])
-        except _GATEWAY_ERRORS:
-            await self._accept_events(url, history)
-            raise
-        await self._accept_events(url, history)
-
-    def _is_history(self, event: _SignedEvent) -> bool:
-        """Return whether `event` can neither start a warning nor update one that was delivered."""
-        match event:
-            case Certificate() if event.alert.status == "active":
-                return False
-            case Certificate(alert=alert) | _ExpiredEvent(Certificate(alert=alert)):
-                return self._filter.get_warning_id(alert.event_id) is None
-        return isinstance(event, SignedExplanation)
+        request_uptime_s, check_uptime_s = get_uptime_s(), -math.inf
+        async with self._session.get(self._base_urls[url] + api.ALERTS_PATH, params=self._query) as response:
+            async for event_type, data in read_events(response.content):
+                if event_type == "status":
+                    heartbeat = msgspec.json.decode(data, type=api.Heartbeat)
+                    await self._handle_heartbeat(url, heartbeat, request_uptime_s)
+                elif (event := _decode_event(event_type, data)) is not None:
+                    if (
+                        self._contradicts_clock(event)
+                        and get_uptime_s() > check_uptime_s + _TIME_REQUEST_INTERVAL_S
+                    ):
+                        # Either the alert has waited in a buffer, or the gateway has set its clock.
+                        await self._request_time(url)
+                        check_uptime_s = get_uptime_s()
+                    try:
+                        await self._accept_event(url, event)
+                    except VerificationError as error:
+                        _logger.warning("%s: cannot verify an event: %s", url, error)
+                        self._unverified.append(event)
 
     def _contradicts_clock(self, event: _SignedEvent) -> bool:
         if isinstance(event, _ExpiredEvent):
             return event.certificate.alert.is_live(self.clock.get_time())
         return isinstance(event, Certificate) and self.clock.get_time() > event.alert.expiry_time
-
-    async def _accept_events(self, url: str, events: list[_SignedEvent]) -> None:
-        """Empty `events`."""
-        while events:
-            try:
-                await self._accept_event(url, event := events.pop(0))
-            except VerificationError as error:
-                _logger.warning("%s: cannot verify an event: %s", url, error)
-                self._unverified.append(event)
 
     async def _refresh_time(self, url: str) -> None:
         while await self._has_late_heartbeat[url].wait():
@@ -343,12 +278,9 @@ class Subscription:
                 is_alone = self._heartbeats.keys() <= {url}
                 is_expired = is_alone or certificate.alert.is_live(self.clock.get_gateway_time(url))
                 await self._accept_certificate(url, certificate, is_expired)
-            case SignedExplanation() if self._history.is_new(event):
+            case SignedExplanation() if event.replaces(self._explanations.get(event.explanation.event_id)):
                 self._trust.verify_explanation(event, self.clock.get_time())
-                known = self._history.explanations.get(event.explanation.event_id)
-                if (renewed := RenewedExplanation(event.explanation, event.signature)).replaces(known):
-                    event = renewed
-                self._history.explanations[event.explanation.event_id] = event
+                self._explanations[event.explanation.event_id] = event
                 await self._queue.put(event)
             case SilentTestProof() if event.test_id not in self._recent_test_ids:
                 await self._load_epoch(url, event.epoch)
@@ -359,7 +291,12 @@ class Subscription:
     async def _accept_certificate(self, url: str, certificate: Certificate, is_expired: bool) -> None:
         await self._load_epoch(url, certificate.epoch)
         self._trust.verify_certificate(certificate)
-        await self._queue.put((certificate, time.time(), is_expired))
+        version = AlertVersion(certificate, self.clock.compute_deadline(certificate.alert))
+        if is_expired and version.is_live(get_uptime_s()):
+            if not self._is_relay:
+                return  # A version is yielded once, and another gateway can still prove this one live.
+            version = AlertVersion(certificate)
+        await self._queue.put((version, time.time()))
 
     async def _load_keys(self, url: str, heartbeat: api.Heartbeat) -> None:
         if heartbeat.roster_version > self._trust.roster_version:

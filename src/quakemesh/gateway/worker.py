@@ -18,20 +18,17 @@ from quakemesh.gateway.config import GatewayConfig, TlsConfig
 from quakemesh.gateway.fanout import Fanout
 from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, SubmitOrder, Update
 from quakemesh.gateway.frames import AlertFrames, encode_explanation, encode_heartbeat, encode_test_proof
-from quakemesh.gateway.history import VERSION_COUNT_MAX, RestoredDelivery
 from quakemesh.gateway.listener import REQUEST_RESERVE_COUNT, Connection, Listener
 from quakemesh.gateway.network_clock import get_uptime_s
 from quakemesh.gateway.routes import build_application
 from quakemesh.gateway.tls import load_tls_context
 from quakemesh.http.server import open_server
-from quakemesh.mesh.effects import Delivery
-from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.silent_test import SilentTestProof
 from quakemesh.seismology.types import PICK_AGE_S_MAX
+from quakemesh.warning.state import WarningState
 
 CERTIFICATE_RELOAD_INTERVAL_S = 3600.0
 
-_CANCELLABLE_AGE_S_MAX = 24 * 3600.0
 _CLOCK_STEP_S_MIN = 2.0
 _RESERVED_FILE_COUNT = 128
 _ACCEPT_RETRY_DELAY_S = 0.1
@@ -64,9 +61,8 @@ class Worker:
         self._fanout = Fanout(self._state.get_time, writes_per_s_max, config.page.alarm_intensity)
         self._announced_status = self._get_status()
         self._announced_clock_offset_s = self._state.get_time() - get_uptime_s()
-        self._held_deliveries: dict[str, tuple[RestoredDelivery, float]] = {}
-        """By event ID, each with the monotonic time by which it must have expired."""
-        self._superseded_frames: bytes | None = None
+        self._hold_end_times: dict[str, float] = {}
+        """By event ID, the uptime by which a version of unknown age must have expired."""
         overhead_count = REQUEST_RESERVE_COUNT + _RESERVED_FILE_COUNT
         file_count = raise_open_file_limit(config.worker_connection_count_max + overhead_count)
         tls_context = load_tls_context(config.tls) if config.tls else None
@@ -74,7 +70,6 @@ class Worker:
             self._fanout,
             self._encode_heartbeat,
             self._encode_explanations,
-            self._encode_superseded_versions,
             file_count - overhead_count,
             tls_context,
         )
@@ -84,21 +79,17 @@ class Worker:
         return len(self._listener.streams)
 
     def publish_update(self, update: Update) -> None:
+        known = (
+            self._state.warnings.get_state(update.warning_id) if isinstance(update, WarningState) else None
+        )
         self._state.apply_update(update)
-        if self._fanout.hides_evidence != self._state.status.is_upgrade_finished:
-            self._fanout.hides_evidence, self._superseded_frames = (
-                self._state.status.is_upgrade_finished,
-                None,
-            )
-        if isinstance(update, Delivery):
-            self._superseded_frames = None
-            if self._state.history.is_newest(update):
-                self._queue_delivery(update)
-        elif isinstance(update, SignedExplanation):
-            self._fanout.queue_background(functools.partial(encode_explanation, update))
+        if isinstance(update, WarningState):
+            self._queue_versions(update)
+            if update.explanation is not None and update.explanation != (known and known.explanation):
+                self._fanout.queue_background(functools.partial(encode_explanation, update.explanation))
         elif isinstance(update, SilentTestProof):
             self._fanout.queue_background(functools.partial(encode_test_proof, update), "signed")
-        self._release_held_deliveries()
+        self._release_held_versions()
         self._announce_status_change()
 
     async def run(self, on_ready: Callable[[], object]) -> None:
@@ -156,37 +147,24 @@ class Worker:
             listener.abort_overdue_requests()
             self._announce_status_change()
 
-    def _queue_delivery(self, delivery: Delivery) -> None:
-        if isinstance(delivery, RestoredDelivery) and delivery.certificate.alert.status == "active":
-            # A subscriber that got it as expired would drop the source's live copy as a duplicate.
-            release_time = time.monotonic() + PICK_AGE_S_MAX
-            self._held_deliveries[delivery.certificate.alert.event_id] = delivery, release_time
-        else:
-            self._fanout.queue_alert(AlertFrames(delivery))
+    def _queue_versions(self, state: WarningState) -> None:
+        """A subscriber that got a stored version as expired would drop a live copy as a duplicate."""
+        now = get_uptime_s()
+        for version in sorted(
+            filter(self._fanout.is_new, state.versions), key=lambda item: item.alert.issued_time
+        ):
+            event_id = version.alert.event_id
+            is_undecided = version.deadline == -math.inf and version.alert.is_live(self._state.get_time())
+            if not is_undecided or now > self._hold_end_times.setdefault(event_id, now + PICK_AGE_S_MAX):
+                self._hold_end_times.pop(event_id, None)
+                self._fanout.queue_alert(AlertFrames(state, version))
 
-    def _release_held_deliveries(self) -> None:
-        now = self._state.get_time()
-        for event_id, (delivery, release_time) in list(self._held_deliveries.items()):
-            if not delivery.certificate.alert.is_live(now) or time.monotonic() > release_time:
-                del self._held_deliveries[event_id]
-                if self._state.history.is_newest(delivery):
-                    self._fanout.queue_alert(AlertFrames(delivery))
-
-    def _encode_superseded_versions(self) -> bytes:
-        """A restarted chained gateway needs them to tell where it has sounded, and so where to cancel."""
-        if self._superseded_frames is None:
-            history, start_time = self._state.history, self._state.get_time() - _CANCELLABLE_AGE_S_MAX
-            versions = (
-                AlertFrames(delivery)
-                for delivery in reversed(history.deliveries[-VERSION_COUNT_MAX:])
-                if delivery.certificate.alert.issued_time > start_time and not history.is_newest(delivery)
-            )
-            self._superseded_frames = b"".join(
-                frames.get_frame("signed", now=math.inf)
-                for frames in versions
-                if not (self._fanout.hides_evidence and frames.is_private(now=math.inf))
-            )
-        return self._superseded_frames
+    def _release_held_versions(self) -> None:
+        for event_id in list(self._hold_end_times):
+            if (state := self._state.warnings.get_state(event_id)) is None:
+                self._hold_end_times.pop(event_id, None)
+            else:
+                self._queue_versions(state)
 
     def _count_all_streams(self) -> int:
         return self._state.load.stream_count if self._state.load else self.stream_count
@@ -207,7 +185,10 @@ class Worker:
             self._fanout.queue_background(self._encode_heartbeat)
 
     def _encode_explanations(self) -> bytes:
-        now, explanations = self._state.get_time(), self._state.history.explanations.values()
+        now, explanations = (
+            self._state.get_time(),
+            filter(None, (warning.explanation for warning in self._state.warnings)),
+        )
         return b"".join(
             encode_explanation(signed) for signed in explanations if now < signed.explanation.expiry_time
         )

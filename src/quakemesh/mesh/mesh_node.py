@@ -135,11 +135,6 @@ class MeshNode:
         return self._member.roster
 
     @property
-    def is_roster_outdated(self) -> bool:
-        """Whether a peer has claimed a later version. The claim is not verified."""
-        return self._roster_exchange.peer_version_max > self.roster.version
-
-    @property
     def chain(self) -> EpochChain:
         return self._member.chain
 

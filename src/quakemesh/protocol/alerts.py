@@ -60,8 +60,11 @@ class Alert(msgspec.Struct, frozen=True, array_like=True):
     extension: bytes = b""
     """The fields of later releases, which this one signs, verifies and forwards without reading them."""
 
+    def get_issue(self) -> Issue:
+        return Issue(self.version, self.issued_time_ms // 1000)
+
     def get_first_issue(self) -> Issue:
-        return self.first_issue or Issue(self.version, self.issued_time_ms // 1000)
+        return self.first_issue or self.get_issue()
 
     def get_alarm_area(self) -> AlarmArea:
         return forecast_source_area(self.solution) if self.alarm_area is None else self.alarm_area

@@ -11,16 +11,15 @@ from typing import NamedTuple
 import aiohttp
 from standardwebhooks import Webhook
 
-from quakemesh.gateway.cap import CAP_CONTENT_TYPE, encode_cap_message, is_cap_message
+from quakemesh.gateway.cap import CAP_CONTENT_TYPE, encode_cap_message
+from quakemesh.gateway.cap_log import CapEntry
 from quakemesh.gateway.config import WebhookConfig
 from quakemesh.gateway.connector import create_connector
 from quakemesh.gateway.outputs.errors import check_response
 from quakemesh.gateway.outputs.messages import Message
 from quakemesh.gateway.outputs.output import REQUEST_TIMEOUT_S, SLOW_REQUEST_TIMEOUT_S, Output, OutputContext
-from quakemesh.mesh.effects import Delivery
 from quakemesh.uptime import get_uptime_s
 from quakemesh.waiting import wait_for_event
-from quakemesh.warning.policy import Action
 
 _RECOVERY_DURATION_S = 60.0
 _QUEUE_DELAY_S_MAX = 0.5
@@ -82,7 +81,7 @@ class WebhookOutput(Output):
     def _accepts_message(self, message: Message) -> bool:
         return super()._accepts_message(message) and (
             self._config.format == "json"
-            or (message.notice is None and is_cap_message(_build_delivery(message.action), self._state))
+            or (message.notice is None and self._get_cap_entry(message).is_listed)
         )
 
     def _count_requests(self, message: Message) -> int:
@@ -161,7 +160,7 @@ class WebhookOutput(Output):
     async def _post_message(self, message: Message) -> None:
         if self._config.format == "cap":
             content_type = CAP_CONTENT_TYPE
-            body = encode_cap_message(_build_delivery(message.action), self._state, self._state.get_time())
+            body = encode_cap_message(self._get_cap_entry(message), self._state, self._state.get_time())
         else:
             content_type, body = "application/json", json.dumps(message.build_record()).encode()
         message_id, now = message.message_id.removeprefix("version-").removesuffix(" live"), datetime.now(UTC)
@@ -176,7 +175,6 @@ class WebhookOutput(Output):
         ) as response:
             check_response(response)
 
-
-def _build_delivery(action: Action | None) -> Delivery:
-    assert action is not None
-    return Delivery(action.version.certificate, action.warning_id, action.version.deadline)
+    def _get_cap_entry(self, message: Message) -> CapEntry:
+        assert message.action is not None
+        return self._state.cap_log.get_entry(message.action.state, message.action.version, get_uptime_s())

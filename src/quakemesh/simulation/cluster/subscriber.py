@@ -38,7 +38,7 @@ class Subscriber:
         host, member = self._host, self._member
         alarm_recorder = AlarmRecorder(host, member)
         async for alert in subscribe(
-            self._urls, host.plan.network_key.hex(), on_connected=self._record_connection
+            self._urls, host.plan.network_key.hex(), on_connected=self._record_connection, state_file=None
         ):
             record_receipt(host, member, alert.received_time, alert.certificate, alert.warning_id)
             host.pipe.write_record(records.AlertLine(member, alert.received_time, alert.record))

@@ -1,0 +1,90 @@
+"""Which CAP message each alert version is, and which earlier ones it replaces."""
+
+import math
+from typing import NamedTuple
+
+from cachetools import FIFOCache
+
+from quakemesh.protocol.alerts import Alert, Issue
+from quakemesh.warning.state import AlertVersion, WarningState
+
+_ENTRY_COUNT_MAX = 1024
+
+
+class CapEntry(NamedTuple):
+    """`shown` has the message's estimate, and is None for a cancellation.
+
+    An entry that is not `is_listed` says nothing new. It is only referenced, since another gateway may have
+    posted it. If it `is_stored`, an earlier process may have.
+    """
+
+    alert: Alert
+    shown: Alert | None
+    event_ids: frozenset[str]
+    references: tuple[tuple[str, Issue], ...]
+    is_listed: bool
+    is_stored: bool
+
+
+class CapLog:
+    def __init__(self) -> None:
+        self.entries: FIFOCache[str, CapEntry] = FIFOCache(_ENTRY_COUNT_MAX)
+        """By identifier."""
+
+    def add_state(self, state: WarningState, now: float) -> None:
+        """`now` is an uptime."""
+        for version in sorted(state.versions, key=lambda item: item.alert.issued_time_ms):
+            identifier = format_identifier(version.alert.event_id, version.alert.version)
+            if identifier not in self.entries:
+                self.entries[identifier] = self._build_entry(state, version, now)
+
+    def get_entry(self, state: WarningState, version: AlertVersion, now: float) -> CapEntry:
+        """`version` is in `state`. Its entry may have been evicted."""
+        identifier = format_identifier(version.alert.event_id, version.alert.version)
+        return self.entries.get(identifier) or self._build_entry(state, version, now)
+
+    def _build_entry(self, state: WarningState, version: AlertVersion, now: float) -> CapEntry:
+        alert, event_ids = version.alert, state.event_ids
+        earlier = [entry for entry in self.entries.values() if entry.alert.event_id in event_ids]
+        # Each ID's first version is signed into the later ones, so a gateway that missed it names it too.
+        issues = [(item.alert.event_id, item.alert.get_first_issue()) for item in state.versions]
+        issues += [(entry.alert.event_id, entry.alert.get_issue()) for entry in earlier]
+        logged_ids = {alert.event_id, *(entry.alert.event_id for entry in earlier)}
+        references = [item for item in dict.fromkeys(issues) if item[0] in logged_ids]
+        is_current = alert.status == "active" and version in state.list_open_versions()
+        entry = CapEntry(
+            alert,
+            None if state.is_cancelled else alert if is_current else state.latest.alert,
+            event_ids,
+            tuple(item for item in references if item != (alert.event_id, alert.get_issue())),
+            is_listed=True,
+            is_stored=version.deadline == -math.inf,
+        )
+        listed = [item for item in earlier if item.is_listed]
+        # A restart keeps only each ID's newest version, so the consumer's current message must be one.
+        current_ids = {item.alert.event_id for item in earlier if item.is_stored or item in listed[-1:]}
+        is_listed = (
+            not listed or alert.event_id in current_ids or _is_news(entry, listed, version.is_live(now))
+        )
+        return entry._replace(is_listed=is_listed)
+
+
+def format_identifier(event_id: str, version: int) -> str:
+    return f"{event_id}-{version}"
+
+
+def _is_news(entry: CapEntry, listed: list[CapEntry], is_live: bool) -> bool:
+    """A merge brings a version of each ID, and perhaps the other side's last. The first link is news."""
+    alert, last = entry.alert, listed[-1]
+    event_ids = alert.related_event_ids
+    if entry.shown is None or last.shown is None or alert.status == "cancelled":
+        return True
+    if len(event_ids) > 1 and not any(item.alert.related_event_ids >= event_ids for item in listed):
+        return True
+    has_new_estimate = _get_estimate(alert) != _get_estimate(last.shown)
+    return alert.status == "active" and has_new_estimate and (is_live or len(event_ids) > 1)
+
+
+def _get_estimate(alert: Alert) -> tuple[float, ...]:
+    solution = alert.solution
+    return solution.magnitude, solution.latitude, solution.longitude, solution.depth_km
