@@ -22,3 +22,5 @@
 - **Test:** `tests/catalog/review/test_unknown_liveness.py`.
 - **Open:** If a network consists only of 20 nodes that each pick every 3.6 s, no witness exists, and the noise still fits a wave by chance.
   `test_backlog_of_a_few_very_noisy_nodes_makes_no_event` is expected to fail.
+  The review mutes nodes by the lenient limits for other networks' files. The live limits cut the events of four seeds from 14 to 5, all in the 20 s after
+  the nodes begin to pick together. That did not pass the test, and was not kept.
