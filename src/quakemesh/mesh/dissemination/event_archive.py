@@ -2,13 +2,14 @@
 
 import heapq
 from collections.abc import Callable, Iterator
+from itertools import islice
 from typing import NamedTuple
 
 import msgspec
 
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.protocol.alerts import Certificate
-from quakemesh.protocol.messages import InventoryEntry
+from quakemesh.protocol.messages import ARCHIVE_PAGE_SIZE, InventoryEntry
 from quakemesh.seismology.tracking.solutions import get_onset
 from quakemesh.warning.tables import APPLIED_EVENT_COUNT_MAX
 
@@ -32,7 +33,7 @@ class ArchiveRecord(NamedTuple):
 
 
 class EventArchive:
-    """Holds as many IDs as a receiver remembers. Only the catalog merges earlier ones."""
+    """Holds both IDs of as many quakes as a receiver remembers. Only the catalog merges earlier ones."""
 
     def __init__(self) -> None:
         # Keyed by `is_trusted`: anybody can sign an untrusted certificate, and must not evict a trusted one.
@@ -78,8 +79,12 @@ class EventArchive:
             entry.warning_id,
             msgspec.msgpack.encode(entry.certificate),
         )
-        if len(records) > APPLIED_EVENT_COUNT_MAX:
+        if not entry.is_trusted and len(records) > APPLIED_EVENT_COUNT_MAX:
             del records[next(iter(records))]
+        elif len(records) > 2 * APPLIED_EVENT_COUNT_MAX:
+            # Merges arrive in any order. The last page stays, so that its reader can pass it.
+            candidates = islice(records.values(), len(records) - ARCHIVE_PAGE_SIZE)
+            del records[min(candidates, key=lambda record: record.onset_time).item.event_id]
         self.on_added()
 
     def remove_superseded_entries(self, successor: TableEntry) -> None:
