@@ -14,7 +14,7 @@ alone forks nothing. A confirmation can be 6 s old, so a member that fails in th
 **Cost:** If two of those four lose their disks, the other two and the new member are off, and over two thirds of the witnesses return
 without them, the chain forks. It converged within 10 s of their return in the test.
 
-**Still open:** two members that fail within 60 s of each other, while over half of the witnesses are off.
+**A limit:** two members that fail within 60 s of each other, while over half of the witnesses are off.
 **No rule gives both** a replacement whenever a majority runs, and one successor for each epoch. Take members A to E and
 a candidate X.
 
@@ -27,9 +27,9 @@ and the epoch has two successors. A rule can only choose which case waits. The f
 and the second would not.
 
 **Rejected:** Replacing without witnesses, and leaving such a fork to the poll. Until the poll ends, each branch refuses
-the other's alerts, and during an upgrade it may not end. That would trade a missed warning for drills and cancellations
-that work through a third failure. The organizer can end the wait by revoking the lost nodes or resetting the committee.
+the other's alerts, and during an upgrade it may not end. Drills and cancellations [need no committee](../operator-signed-orders.md), so that
+would gain nothing for a missed warning. The gateways notify the organizer after 5 minutes, who can revoke the lost nodes or reset the committee.
 
-**Test:** `test_failed_member_is_replaced_while_many_nodes_are_offline` in `tests/consensus/test_committee.py`, whose
-second case is expected to fail, `test_members_that_fail_in_turn_are_replaced_without_witnesses` and
+**Test:** `test_two_failed_members_are_replaced_or_reported_while_many_nodes_are_offline` in `tests/consensus/test_committee.py`,
+`test_members_that_fail_in_turn_are_replaced_without_witnesses` and
 `test_replacement_without_witnesses_survives_lost_disks`.

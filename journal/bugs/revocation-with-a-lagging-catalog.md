@@ -9,9 +9,8 @@ nodes refused the chain from there on.
 node's upload.
 
 **Fix:** It also asks every gateway and reachable witness at its mesh address, since the committee tells those of a
-change at once, and each of `gateway_urls` by HTTP. If none answers and the catalog lags, the server cannot know of the
-changes, and `publish --reset-committee` is the remedy.
+change at once. If none answers, and two keys have been revoked within a day, the publication resets the committee.
 
-**Cost:** A revocation waits 2 s if one of those members does not answer, and for the timeout of each such URL.
+**Cost:** A revocation waits 2 s if one of those members does not answer. A reset during a quake can give it a second ID.
 
-**Test:** The last three tests of `tests/administration/test_committee.py`. The one in which no member answers is expected to fail.
+**Test:** The tests of revocations in `tests/administration/test_committee.py`.
