@@ -1,13 +1,15 @@
 """A gateway tells the operator of a committee that needs help."""
 
 import asyncio
+import contextlib
 
 from msgspec.structs import replace
 
 from quakemesh.gateway import silent_test
 from quakemesh.gateway.config import GatewayConfig, SilentTestConfig, WebhookConfig
 from quakemesh.gateway.server import run_gateway
-from quakemesh.member.endpoint import MeshConfig
+from quakemesh.member.endpoint import MeshConfig, open_endpoint
+from quakemesh.member.environment import Environment
 from quakemesh.mesh.consensus import problems
 from quakemesh.protocol.keys import write_signing_key
 from support.gateway.network import WEBHOOK_SECRET, Receiver
@@ -24,10 +26,14 @@ async def test_absent_members_are_reported(tmp_path, monkeypatch):
         for index, member in enumerate(build_members(6))
     ]
     (tmp_path / "roster").write_bytes(sign_roster(members).data)
-    write_signing_key(tmp_path / "member.key", derive_key(5))
-    mesh = MeshConfig(NETWORK_KEY.hex(), tmp_path / "roster", tmp_path / "member.key", "127.0.0.1")
-    operator = Receiver([])
-    async with operator.server:
+    meshes = []
+    for index in (0, 1, 2, 5):
+        write_signing_key(key_file := tmp_path / f"{index}.key", derive_key(index))
+        meshes.append(MeshConfig(NETWORK_KEY.hex(), tmp_path / "roster", key_file, "127.0.0.1"))
+    mesh, operator = meshes.pop(), Receiver([])
+    async with operator.server, contextlib.AsyncExitStack() as stack:
+        for node_mesh in meshes:
+            await stack.enter_async_context(open_endpoint(node_mesh, Environment(), lambda _effects: None))
         webhook = WebhookConfig(operator.url, WEBHOOK_SECRET, notifies_operator=True)
         config = GatewayConfig(
             mesh, port=find_free_port(), silent_test=SilentTestConfig(1), webhook=(webhook,)
@@ -35,7 +41,7 @@ async def test_absent_members_are_reported(tmp_path, monkeypatch):
         task = asyncio.create_task(run_gateway(config))
         try:
             await wait_until(
-                lambda: any(b"5 members do not answer" in item.body for item in operator.requests)
+                lambda: any(b"2 members do not answer" in item.body for item in operator.requests)
             )
         finally:
             await cancel_task(task)
