@@ -83,7 +83,7 @@ def test_members_with_empty_disks_warn_of_a_quake_three_seconds_after_their_star
     cluster.start_sensors()
     cluster.run_until(FIRST_P_S + 2)
     assert cluster.get_warning_counts() == {1}
-    assert cluster.get_node(cluster.gateways[0]).describe_committee_problem() is None
+    assert cluster.get_node(cluster.gateways[0]).describe_committee_problem() == ""
 
 
 @pytest.mark.parametrize("change_count", [120, 123])

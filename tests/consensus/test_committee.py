@@ -146,7 +146,8 @@ def test_two_failed_members_are_replaced_or_reported_while_many_nodes_are_offlin
     cluster.add_fault(KillFault(at_s=5), (cluster.committee[3:] + others)[:offline_count])
     cluster.run_until(74)
     gateway = cluster.get_node(cluster.gateways[0])
-    assert (gateway.chain.current.number > 0, gateway.describe_committee_problem()) == (is_replaced, None)
+    assert (gateway.chain.current.number > 0) == is_replaced
+    assert gateway.describe_committee_problem() == ("" if is_replaced else None)
     cluster.run_until(319)
     assert ("2 members do not answer" in str(gateway.describe_committee_problem())) != is_replaced
 

@@ -99,8 +99,9 @@ class SilentTester:
             self.state = SilentTestState(self._interval_s, attempt_time, success_time, latency_s, failure)
             self._publish(self.state)
             notices = [_describe_change(failure)]
-            if (endpoint := self._source.endpoint) is not None:
-                notices.append(_describe_committee(endpoint.node.describe_committee_problem()))
+            endpoint = self._source.endpoint
+            if endpoint and (problem := endpoint.node.describe_committee_problem()) is not None:
+                notices.append(_describe_committee(problem))
             for notice in filter(self._conditions.is_change, notices):
                 self._conditions.publish_notice(notice)
 
@@ -176,8 +177,6 @@ def _describe_change(failure: str | None) -> OperatorNotice:
     return OperatorNotice("silent_test", title, body, failure is not None, time.time())
 
 
-def _describe_committee(problem: str | None) -> OperatorNotice:
-    title = "The committee works again" if problem is None else "The committee needs attention"
-    return OperatorNotice(
-        "committee", title, problem or "No action is needed.", problem is not None, time.time()
-    )
+def _describe_committee(problem: str) -> OperatorNotice:
+    title = "The committee needs attention" if problem else "The committee works again"
+    return OperatorNotice("committee", title, problem or "No action is needed.", bool(problem), time.time())

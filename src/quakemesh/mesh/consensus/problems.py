@@ -5,11 +5,15 @@ from quakemesh.protocol.epoch_chain import CHECKPOINT_INTERVAL, EpochChain
 
 # Two absent members are replaced after a minute, unless half of the witnesses are absent too.
 _OUTAGE_S_MAX = 300.0
+_ANSWER_AGE_S_MAX = 10.0
 _CHANGE_COUNT_MAX = 4 * CHECKPOINT_INTERVAL
 
 
 def describe_committee_problem(chain: EpochChain, detector: FailureDetector) -> str | None:
-    """`detector` must be that of a gateway, which probes the members continuously."""
+    """Return "" if there is none, or None if that is not known yet.
+
+    `detector` must be that of a gateway, which probes the members continuously.
+    """
     absent_count = sum(detector.get_outage_s(member) > _OUTAGE_S_MAX for member in chain.current.members)
     if absent_count >= 2:
         return (
@@ -21,4 +25,5 @@ def describe_committee_problem(chain: EpochChain, detector: FailureDetector) -> 
             f"It has changed {_CHANGE_COUNT_MAX} times or more since the last checkpoint, which slows every "
             "start. Check that the catalog and the registrar run, or run `quakemesh network publish`."
         )
-    return None
+    answering_indexes = detector.list_reachable(_ANSWER_AGE_S_MAX)
+    return "" if len(set(chain.current.members).difference(answering_indexes)) < 2 else None
