@@ -1,157 +1,124 @@
-"""Fits the alarm rule on the training cases, and compares it with other rules on the test cases."""
+"""Fits the alarm rule on the training cases, and measures the alarms of the test cases."""
 
-import itertools
-import math
-import tempfile
-from collections import Counter
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import numpy as np
 import typer
-from scipy.optimize import differential_evolution
 
-from benchmarks.alarms.case_cache import load_cases
-from benchmarks.alarms.cases import FAMILIES, PLUM_INTENSITIES, PLUM_RADII_KM
-from benchmarks.alarms.scoring import Residents, VersionTable
-from quakemesh.seismology.alarm_rule import DEFAULT_RULE, AlarmRule, compute_alarm_magnitude
+from benchmarks.alarms.cases import FAMILIES, build_city_case, list_case_keys
+from benchmarks.alarms.fit import RuleTable
+from benchmarks.alarms.mesh import run_mesh
+from benchmarks.alarms.noise import NOISE_OUTCOMES, count_noise_outcomes
+from benchmarks.alarms.recording import FIELD_RULES, load_recording
+from benchmarks.alarms.scoring import Residents, build_truth, find_alarm_times
+from quakemesh.replay.engine import replay_picks
+from quakemesh.seismology.alarm_field import DEFAULT_FIELD_RULE
+from quakemesh.seismology.alarm_rule import DEFAULT_RULE
 
-_SMALL, _LARGE = ("generated-small", "small"), ("generated-large", "large")
-_MODERATE = ("generated-moderate", "moderate", "real")
-# Below the target of 1%, which must also hold on other quakes.
-_NEEDLESS_SHARE_MAX = 0.007
-_EXCESS_COST_S = 100.0
-# The costs of an alarm after the S wave, and of a needless one in a moderate quake, in seconds of delay.
-_LATE_COST_S = 3.0
-_NEEDLESS_COST_S = 3.0
-_DELAY_S_MAX = 6.0
-_MAGNITUDE_LIMITS = (2.5, 3.5, 4.0, 4.5, 5.0, 6.0)
-_RULE_BOUNDS = AlarmRule((0.0, 1.5), (2.5, 4.2), (1.0, 6.0), (0.5, 2.0))
+Sizes = Annotated[
+    list[str], typer.Option("--size", help="NODES:SEEDS, repeatable. Each seed has every family.")
+]
+Workers = Annotated[int, typer.Option("--workers")]
+Cache = Annotated[Path, typer.Option("--cache", help="A directory, valid for one picker and detector.")]
 
 app = typer.Typer()
 
 
-@app.callback()
-def select_cases(
-    context: typer.Context,
-    node_counts: Annotated[list[int], typer.Option("--nodes", help="Repeatable.")] = (100, 400, 1500, 3800),
-    seed_count: Annotated[int, typer.Option("--seeds", help="Cases of each family and size.")] = 40,
-    worker_count: Annotated[int, typer.Option("--workers")] = 4,
-    cache_directory: Annotated[Path | None, typer.Option("--cache", help="Valid for one detector.")] = None,
-):
-    split = "train" if context.invoked_subcommand == "fit" else "test"
-    with tempfile.TemporaryDirectory() as directory:
-        context.obj = load_cases(
-            cache_directory or Path(directory), split, node_counts, seed_count, worker_count
-        )
+def list_keys(split, sizes, families=tuple(FAMILIES)):
+    pairs = [map(int, size.split(":")) for size in sizes]
+    return [key for nodes, count in pairs for key in list_case_keys(split, [nodes], range(count), families)]
 
 
-def apply_rule(table, rule):
-    return table.find_alarm_times(partial(compute_alarm_magnitude, rule=rule))
+def load_recordings(cache_directory, split, sizes, worker_count):
+    cache_directory.mkdir(parents=True, exist_ok=True)
+    with ProcessPoolExecutor(worker_count) as executor:
+        return list(executor.map(partial(load_recording, cache_directory), list_keys(split, sizes)))
 
 
-def compute_cost_s(residents, times):
-    delays_s = [
-        residents.select_strong(times, family)[0].clip(max=_DELAY_S_MAX).mean()
-        for family in (*_LARGE, "real", "pilot")
-    ]
-    excesses = [residents.compute_needless_share(times, family) - _NEEDLESS_SHARE_MAX for family in _SMALL]
-    return (
-        np.mean(delays_s)
-        + _LATE_COST_S * residents.compute_late_share(times, *FAMILIES)
-        + _NEEDLESS_COST_S * residents.compute_needless_share(times, *_MODERATE)
-        + _EXCESS_COST_S * np.maximum(excesses, 0.0).sum()
-    )
+def fit_variant(recordings, needless_weight, variant):
+    index, radius_share = variant
+    return RuleTable(recordings, index, radius_share).fit_rule(needless_weight, radius_share=radius_share)
 
 
 @app.command("fit")
-def fit_rule(context: typer.Context):
-    """Print the rule with the soonest alarms among those that rarely sound for a small quake."""
-    table, residents = VersionTable(context.obj), Residents(context.obj)
-
-    def compute_rule_cost_s(values):
-        return compute_cost_s(residents, apply_rule(table, AlarmRule(*values.round(2))))
-
-    result = differential_evolution(
-        compute_rule_cost_s, _RULE_BOUNDS, popsize=10, tol=0.003, polish=False, rng=0
-    )
-    print(f"{AlarmRule(*result.x.round(2).tolist())}, cost {result.fun:.3f} s")
+def fit_rule(sizes: Sizes, cache_directory: Cache, worker_count: Workers = 4, needless_weight: float = 1.0):
+    """Print the best rule for each reduction of the levels, with its cost."""
+    recordings = load_recordings(cache_directory, "train", sizes, worker_count)
+    variants = [(index, share) for index in range(len(FIELD_RULES)) for share in (0.0, 0.6)]
+    with ProcessPoolExecutor(worker_count) as executor:
+        results = executor.map(partial(fit_variant, recordings, needless_weight), variants)
+        for (index, _), (cost_s, rule) in zip(variants, results, strict=True):
+            print(f"{cost_s:.3f} s: {FIELD_RULES[index]}, {rule}")
 
 
-def list_rules(cases):
-    """Yield the name and the alarm times of each rule, at several points of its curve."""
-    table = VersionTable(cases)
-    adopted_times = apply_rule(table, DEFAULT_RULE)
-    yield "Adopted", adopted_times
-    yield "Its floor", np.minimum(adopted_times, apply_rule(VersionTable(cases, "estimates"), DEFAULT_RULE))
-    for shift in (-0.3, -0.15, 0.15):
-        rule = DEFAULT_RULE._replace(pivot_magnitude=DEFAULT_RULE.pivot_magnitude + shift)
-        yield f"Pivot at M{rule.pivot_magnitude:.2f}", apply_rule(table, rule)
-    for count in (0.0, 0.25, 0.5, 1.0):
-        times = table.find_alarm_times(
-            lambda magnitude, sigma, count=count: magnitude + count * sigma.clip(max=1)
+@app.command("ablate")
+def print_ablations(sizes: Sizes, cache_directory: Cache, worker_count: Workers = 4):
+    """Print the test cases' alarms with each part of the rule left out."""
+    recordings = load_recordings(cache_directory, "test", sizes, worker_count)
+    table = RuleTable(recordings, FIELD_RULES.index(DEFAULT_FIELD_RULE))
+    unsupported_rule = DEFAULT_RULE._replace(support_gain=1e9)
+    for name, times in {
+        "Both forecasts": table.find_alarm_times(DEFAULT_RULE),
+        "Only the shaking": table.find_shaking_times(DEFAULT_RULE),
+        "Only the source": table.find_source_times(DEFAULT_RULE),
+        "Both, without the limit by support": table.find_alarm_times(unsupported_rule),
+        "Only the source, without that limit": table.find_source_times(unsupported_rule),
+    }.items():
+        print(f"\n{name}: cost {table.compute_cost_s(times):.3f} s\n\n{table.residents.format_table(times)}")
+
+
+def measure_case(shard_count, key):
+    case, residents = build_city_case(*key)
+    if shard_count:
+        alerts, first_p_time, loads = run_mesh(case, shard_count)
+    else:
+        alerts, first_p_time, loads = (
+            list(replay_picks(case.stations, case.picks)),
+            case.quakes[0].first_p_time,
+            {},
         )
-        yield f"Margin of {count:g} sigma", times
-    alert_times = np.array([[case.versions[0][0] if case.versions else np.inf] for case in cases])
-    for (row, radius_km), (column, intensity) in itertools.product(
-        enumerate(PLUM_RADII_KM), enumerate(PLUM_INTENSITIES)
-    ):
-        times = np.maximum(alert_times, [case.plum_times[row, column] for case in cases])
-        yield f"PLUM, {radius_km:g} km, intensity {intensity:g}", times
-        yield "The same, or adopted", np.minimum(times, adopted_times)
+    truth = build_truth(key, case, residents)
+    return truth, find_alarm_times(truth, alerts, first_p_time), loads, len(alerts)
 
 
-def format_times(residents, times, family):
-    if not len(strong_times := residents.select_strong(times, family)[0]):
-        return ""
-    return "{:.2f} / {:.2f} / {:.2f}".format(*np.quantile(strong_times, (0.5, 0.9, 0.99), method="higher"))
-
-
-def list_cells(residents, times):
-    for family in (*_LARGE, "real"):
-        yield f"{family}: p50 / p90 / p99, s", format_times(residents, times, family)
-    alarm_times, s_times = residents.select_strong(times, "outside")
-    yield "outside: in 3 s, or 5 s before S", f"{np.mean(alarm_times <= np.maximum(3, s_times - 5)):.0%}"
-    yield "pilot: after S", f"{residents.compute_late_share(times, 'pilot'):.1%}"
-    yield "all: after S", f"{residents.compute_late_share(times, *FAMILIES):.1%}"
-    for family in _SMALL:
-        yield f"{family}: needless", f"{residents.compute_needless_share(times, family):.1%}"
-    yield "moderate, real: needless", f"{residents.compute_needless_share(times, *_MODERATE):.1%}"
-
-
-@app.command("compare")
-def compare_rules(context: typer.Context):
-    """Print each rule's times from the first P to the alarm, and its late and needless alarms."""
-    residents = Residents(context.obj)
-    rows = [{"Rule": name, **dict(list_cells(residents, times))} for name, times in list_rules(context.obj)]
-    for cells in (rows[0], ["---"] * len(rows[0]), *map(dict.values, rows)):
-        print(f"| {' | '.join(cells)} |")
-
-
-def name_group(case):
-    if case.family == "large":
-        weak_start_s = math.ceil(case.weak_start_s)
-        return f"large, weak for {weak_start_s - 1} to {weak_start_s} s" if weak_start_s else "large, steady"
-    if case.family in ("outside", "pilot"):
-        return case.family
-    lower_magnitude = max(limit for limit in _MAGNITUDE_LIMITS if limit <= case.magnitude)
-    return f"{'real' if case.family == 'real' else 'simulated'}, from M{lower_magnitude}"
-
-
-@app.command("detail")
-def print_groups(context: typer.Context):
-    """Print the adopted rule's times, floor and needless alarms, by magnitude and by kind of start."""
-    cases = [case._replace(family=name_group(case)) for case in context.obj]
-    residents = Residents(cases)
-    times, floor_times = (
-        apply_rule(VersionTable(cases, name), DEFAULT_RULE) for name in ("versions", "estimates")
+@app.command("measure")
+def measure_alarms(
+    sizes: Sizes,
+    worker_count: Workers = 4,
+    families: Annotated[list[str], typer.Option("--family", help="Repeatable.")] = tuple(FAMILIES),
+    shard_count: Annotated[int, typer.Option("--mesh", help="Processes per virtual mesh; 0 replays.")] = 0,
+):
+    """Print the times from the first P wave to the version that alarms, and the late and needless alarms."""
+    keys, measure = list_keys("test", sizes, families), partial(measure_case, shard_count)
+    with ProcessPoolExecutor(worker_count) as executor:
+        results = list(map(measure, keys) if shard_count > 1 else executor.map(measure, keys))
+    print(
+        Residents([result[0] for result in results]).format_table(np.array([result[1] for result in results]))
     )
-    print("| Quakes | Cases | p50 / p90 / p99, s | Floor, s | Needless |\n|---|--:|---|---|--:|")
-    for group, count in sorted(Counter(case.family for case in cases).items()):
-        cells = (format_times(residents, item, group) for item in (times, np.minimum(times, floor_times)))
-        needless_share = residents.compute_needless_share(times, group)
-        print(f"| {group} | {count} | {' | '.join(cells)} | {needless_share:.1%} |")
+    values = defaultdict(list)
+    for truth, _, loads, version_count in results:
+        if truth.magnitude >= 5:
+            values[truth.node_count, "versions"].append(version_count)
+            for role, load in loads.items():
+                for name, value in load.items():
+                    values[truth.node_count, f"{role}: {name} in the busiest second"].append(value)
+    print("\n| Nodes | From M5 | Mean | Highest |\n|--:|---|--:|--:|")
+    for (node_count, name), items in sorted(values.items()):
+        print(f"| {node_count} | {name} | {np.mean(items):.0f} | {max(items)} |")
+
+
+@app.command("noise")
+def measure_noise(seed_count: Annotated[int, typer.Option("--seeds")] = 300, worker_count: Workers = 4):
+    """Print how often noise alone gives a level that alarms, proves strong shaking, or starts an event."""
+    with ProcessPoolExecutor(worker_count) as executor:
+        counts = sum(executor.map(count_noise_outcomes, range(seed_count)), Counter())
+    print(f"| Noise | {' | '.join(NOISE_OUTCOMES)} |\n|---|{'--:|' * len(NOISE_OUTCOMES)}")
+    for family in sorted({family for family, _ in counts}):
+        print(f"| {family} | {' | '.join(str(counts[family, outcome]) for outcome in NOISE_OUTCOMES)} |")
 
 
 if __name__ == "__main__":

@@ -6,8 +6,7 @@ from msgspec.structs import replace
 
 from benchmarks import forged_picks
 from benchmarks.alarms import cases
-from benchmarks.alarms.cases import replay_case
-from benchmarks.alarms.scoring import Residents, VersionTable
+from benchmarks.alarms.scoring import replay_case
 from benchmarks.decision.evaluate import DEADLINE_S, UNTIMED_FAMILIES, run_seed
 from benchmarks.detection import cancellation
 from benchmarks.detection.forgery import is_forgery_confirmed
@@ -17,7 +16,6 @@ from benchmarks.quakes import identity, pairs
 from benchmarks.quakes.catalogs import match_events
 from benchmarks.quakes.swarms import build_waveform_case
 from quakemesh.replay.engine import ReceivedPick, replay_picks
-from quakemesh.seismology.alarm_rule import compute_alarm_magnitude
 from quakemesh.seismology.settings import DEFAULT_SETTINGS
 from quakemesh.seismology.types import Observation
 from quakemesh.simulation.accelerograms.cases import build_quake
@@ -51,23 +49,21 @@ def test_ten_stolen_keys_among_40_nodes_cannot_forge_a_wave():
     assert not is_forgery_confirmed(40, "citywide", 0)
 
 
-@mark_open_fault("a large rupture that starts weakly resembles a small quake for seconds")
 def test_strongly_shaken_residents_are_alarmed_within_2_s_of_a_weak_start():
-    case = replay_case("large", "test", 100, 8)
-    assert VersionTable([case]).find_alarm_times(compute_alarm_magnitude).min() < 2.0
+    assert replay_case("large", "test", 100, 8)[1].min() < 2.0
 
 
 @mark_open_fault("the alarm allows for a rupture that still grows, and so can overshoot")
 def test_moderate_quake_alarms_few_residents_who_feel_little():
-    case = replay_case("moderate", "test", 100, 7)
-    alarm_times = VersionTable([case]).find_alarm_times(compute_alarm_magnitude)
-    assert Residents([case]).compute_needless_share(alarm_times, "moderate") < 0.01
+    truth, alarm_times = replay_case("moderate", "test", 100, 7)
+    assert np.isfinite(alarm_times[truth.intensities < 3]).sum() < 0.01 * len(alarm_times)
 
 
 @mark_open_fault("peak accelerations saturate in a large quake")
 def test_last_magnitude_of_a_large_quake_is_within_0_4():
-    case = replay_case("large", "test", 100, 2)
-    assert case.versions[-1][1].magnitude == pytest.approx(case.magnitude, abs=0.4)
+    case, _ = cases.build_city_case("large", "test", 100, 2)
+    alerts = [alert for alert in replay_picks(case.stations, case.picks) if alert.status == "active"]
+    assert alerts[-1].solution.magnitude == pytest.approx(case.quakes[0].quake.magnitude, abs=0.4)
 
 
 @mark_open_fault("noise that keeps triggering new sites is not refuted, since a quake may be among its picks")
@@ -92,20 +88,19 @@ def find_dense_alarm_times(monkeypatch, family, seed):
     monkeypatch.setattr(
         cases, "generate_city", lambda count, _, *options: generate_city_in_area(count, 37.0, *options)
     )
-    case = replay_case(family, "test", 1000, seed)
-    return Residents([case]), VersionTable([case]).find_alarm_times(compute_alarm_magnitude)
+    return replay_case(family, "test", 1000, seed)
 
 
 @mark_open_fault("the magnitude rests mostly on the newest records, which are too short to show it")
 def test_dense_district_is_alarmed_before_the_s_wave(monkeypatch):
-    residents, alarm_times = find_dense_alarm_times(monkeypatch, "large", 8)
-    assert residents.compute_late_share(alarm_times, "large") < 0.1
+    truth, alarm_times = find_dense_alarm_times(monkeypatch, "large", 8)
+    assert np.mean((alarm_times > truth.s_times)[truth.intensities >= 5]) < 0.1
 
 
 @mark_open_fault("the estimate of a small quake can exceed M4 for a moment")
 def test_small_quake_under_a_dense_district_alarms_few_residents_who_feel_little(monkeypatch):
-    residents, alarm_times = find_dense_alarm_times(monkeypatch, "small", 8)
-    assert residents.compute_needless_share(alarm_times, "small") < 0.01
+    truth, alarm_times = find_dense_alarm_times(monkeypatch, "small", 8)
+    assert np.isfinite(alarm_times[truth.intensities < 3]).sum() < 0.01 * len(alarm_times)
 
 
 @mark_open_fault("a fit that takes S picks for P is confidently wrong")

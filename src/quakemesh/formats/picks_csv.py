@@ -42,16 +42,23 @@ class PickRow(msgspec.Struct, frozen=True):
     phase_hint: PhaseHint = PhaseHint.UNKNOWN
     input_index: int = 0
     """Orders the rows that have the same `received_time`."""
+    level: float = 0.0
 
     def to_observation(self, node_index: int) -> Observation:
         onset = (self.arrival_time, self.peak_amplitude, self.quality)
-        return Observation(node_index, *onset, *_get_update(self), self.phase_hint)
+        return Observation(node_index, *onset, *_get_update(self), self.phase_hint, self.level)
 
 
 def build_pick_row(node_id: str, sequence: int, received_time: float, observation: Observation) -> PickRow:
     onset = (observation.arrival_time, observation.peak_amplitude, observation.quality)
     return PickRow(
-        node_id, sequence, *onset, received_time, *_get_update(observation), observation.phase_hint
+        node_id,
+        sequence,
+        *onset,
+        received_time,
+        *_get_update(observation),
+        observation.phase_hint,
+        level=observation.level,
     )
 
 
@@ -67,10 +74,10 @@ def write_picks(path: Path, rows: Iterable[PickRow]) -> None:
 def write_picks_with_updates(path: Path, rows: Iterable[PickRow]) -> None:
     """Write the optional columns too. A further row of the same pick is an amplitude update."""
     cells = (
-        (*format_pick(row), *_get_update(row), _PHASE_HINT_TEXTS[row.phase_hint], row.input_index)
+        (*format_pick(row), *_get_update(row), _PHASE_HINT_TEXTS[row.phase_hint], row.input_index, row.level)
         for row in rows
     )
-    write_table(path, (*PICK_COLUMNS, *_UPDATE_COLUMN_MAXIMA, "phase_hint", "input_index"), cells)
+    write_table(path, (*PICK_COLUMNS, *_UPDATE_COLUMN_MAXIMA, "phase_hint", "input_index", "level"), cells)
 
 
 def format_pick(row: PickRow) -> tuple[str | float, ...]:
@@ -111,4 +118,5 @@ def _parse_pick(row: TableRow, node_ids: Container[str] | None) -> PickRow:
         input_index=row.get_integer("input_index", 0, _SEQUENCE_MAX)
         if row.get_optional_text("input_index")
         else 0,
+        level=row.get_float("level", 0, _PEAK_AMPLITUDE_MAX) if row.get_optional_text("level") else 0.0,
     )

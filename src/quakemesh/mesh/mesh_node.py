@@ -84,7 +84,7 @@ class MeshNode:
         self._roles = RoleTable(
             member, scheduler, channel, detector, probes, quorum, phase, events, effects, rng, routes
         )
-        self._reporter = Reporter(member, clock, detector.health, phase, routes)
+        self._reporter = Reporter(member, clock, detector.health, phase, events, routes)
         self.silent_test = SilentTestOrigin(member, channel, rng)
         self._test_relay = SilentTestRelay(member, clock, channel, routes, self._roles.can_vote)
         self._roster_exchange = RosterExchange(

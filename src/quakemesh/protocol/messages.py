@@ -24,13 +24,14 @@ from quakemesh.protocol.alerts import (
 from quakemesh.protocol.epoch_chain import EpochId
 from quakemesh.protocol.picks import NodeIndex, Pick, SafeInteger, TimeMs
 from quakemesh.protocol.topology import CELL_SIZE_MAX
-from quakemesh.seismology.types import PhaseHint, Solution
+from quakemesh.seismology.types import PhaseHint, ShakingPeak, Solution
 
 EVENT_RECORD_COUNT_MAX = 5
 EPOCH_CHANGE_COUNT_MAX = 4
 ARCHIVE_PAGE_SIZE = 24
 REQUESTED_EVENT_COUNT_MAX = 4
 AGE_MS_MAX = 2**32 - 1
+SHAKING_PEAK_COUNT_MAX = 4
 
 _Measurement = Annotated[float, Meta(ge=0, le=1e9)]
 
@@ -92,6 +93,7 @@ class PickReport(_Record, frozen=True, tag=3):
     duration_s: _Measurement = 0.0
     recent_amplitude: _Measurement = 0.0
     phase_hint: PhaseHint = PhaseHint.UNKNOWN
+    level: _Measurement = 0.0
 
 
 class Summary(_Record, frozen=True, tag=4):
@@ -127,6 +129,17 @@ class Proposal(_Record, frozen=True, tag=6):
     observations: bytes
     evidence: Evidence
     event_id: EventId | None = None
+
+
+class ShakingReport(_Record, frozen=True, tag=24):
+    """From an associator to the committee: shaking that the signed alarm areas do not cover yet.
+
+    `evidence` is empty, or a quorum of later picks for an alert that is about to expire.
+    """
+
+    reference_time_ms: TimeMs
+    peaks: Annotated[tuple[ShakingPeak, ...], Meta(max_length=SHAKING_PEAK_COUNT_MAX)]
+    evidence: Evidence = ()
 
 
 class EventRecord(_Record, frozen=True):
@@ -299,7 +312,7 @@ class SilentTestReply(_Record, frozen=True, tag=31):
 
 LeaderRequest = Prepare | Lead | Accept | AcceptReconfiguration
 LeaderReply = Promise | ReconfigurationAccepted | Reject | Endorsement
-CommitteeMessage = LeaderRequest | LeaderReply | Proposal | Accepted
+CommitteeMessage = LeaderRequest | LeaderReply | Proposal | ShakingReport | Accepted
 GossipMessage = Announcement | Inventory | EpochUpdate | ArchiveNotice | ArchiveQuery | ArchivePage
 TestMessage = SilentTest | SilentTestReply
 Message = (

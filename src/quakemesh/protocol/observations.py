@@ -4,6 +4,9 @@ The arrival time is stored in milliseconds modulo 65,536 and decoded against a r
 message. An unchanged observation therefore has the same bytes in every message, and a receiver finds the
 new ones without decoding. The records of one pick sort by peak amplitude and then by duration, so a later
 update is the greater. Amplitudes are logarithmic, in steps of 7%.
+
+One field holds the level, in steps of 26%, and the duration. Stored records that predate levels read as level
+0.
 """
 
 import math
@@ -11,7 +14,7 @@ import struct
 
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.messages import PickReport
-from quakemesh.seismology.types import Observation, PhaseHint
+from quakemesh.seismology.types import LEVEL_MAX, LEVEL_MIN, Observation, PhaseHint
 
 _RECORD = struct.Struct(">IHBHBBBB")
 OBSERVATION_BYTES = _RECORD.size
@@ -28,6 +31,21 @@ _QUALITIES = [code / 100 for code in range(101)] + [min(code // 2 / 50, 1.0) for
 _PHASE_HINTS = [PhaseHint.UNKNOWN] * 101 + [PhaseHint.P, PhaseHint.S] * 78
 _FREQUENCIES_HZ = [code / 4 for code in range(256)]
 _DURATIONS_S = [code / 100 for code in range(301)]
+_DURATION_CODE_COUNT = 3001
+_LEVEL_CODE_MAX = 20
+_LOG_LEVEL_STEP = math.log10(LEVEL_MAX / LEVEL_MIN) / (_LEVEL_CODE_MAX - 1)
+_LEVELS = [0.0, *(LEVEL_MIN * 10 ** (step * _LOG_LEVEL_STEP) for step in range(19)), LEVEL_MAX, LEVEL_MAX]
+
+
+def _encode_level(level: float) -> int:
+    if level < LEVEL_MIN:
+        return 0
+    return 1 + round(math.log10(min(level, LEVEL_MAX) / LEVEL_MIN) / _LOG_LEVEL_STEP)
+
+
+def round_level(level: float) -> float:
+    """Return the value that a record holds for `level`."""
+    return _LEVELS[_encode_level(level)]
 
 
 def _encode_amplitude(amplitude: float) -> int:
@@ -46,7 +64,8 @@ def pack_observation(observation: Observation) -> bytes:
         observation.node_index,
         round(observation.arrival_time * 1000) % _TIME_MODULUS_MS,
         _encode_amplitude(observation.peak_amplitude),
-        min(2**16 - 1, round(observation.duration_s * 100)),
+        _encode_level(observation.level) * _DURATION_CODE_COUNT
+        + min(_DURATION_CODE_COUNT - 1, round(observation.duration_s * 100)),
         _encode_quality(observation.quality, observation.phase_hint),
         _encode_amplitude(observation.recent_amplitude),
         min(255, round(observation.frequency_hz * 4)),
@@ -58,7 +77,7 @@ def pack_report(report: PickReport) -> bytes:
     pick = report.pick
     amplitudes = (report.duration_s, report.recent_amplitude, report.frequency_hz, pick.peak_amplitude)
     onset = (pick.node_index, pick.arrival_time, report.peak_amplitude, pick.quality)
-    return pack_observation(Observation(*onset, *amplitudes, report.phase_hint))
+    return pack_observation(Observation(*onset, *amplitudes, report.phase_hint, report.level))
 
 
 def read_node_index(record: bytes) -> int:
@@ -75,7 +94,8 @@ def split_records(data: bytes) -> list[bytes]:
 
 def unpack_observation(record: bytes, reference_time_ms: int) -> Observation:
     """Decode `record`, whose arrival time is from 60 s before `reference_time_ms` to 5 s after it."""
-    node_index, time_residue, peak, duration, quality, recent, frequency, first = _RECORD.unpack(record)
+    node_index, time_residue, peak, progress, quality, recent, frequency, first = _RECORD.unpack(record)
+    level, duration = divmod(progress, _DURATION_CODE_COUNT)
     latest_ms = reference_time_ms + _FUTURE_MARGIN_MS
     return Observation(
         node_index,
@@ -87,4 +107,5 @@ def unpack_observation(record: bytes, reference_time_ms: int) -> Observation:
         _FREQUENCIES_HZ[frequency],
         _AMPLITUDES[first],
         _PHASE_HINTS[quality],
+        _LEVELS[level],
     )

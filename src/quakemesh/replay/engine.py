@@ -2,7 +2,7 @@
 
 import heapq
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from operator import itemgetter
 from typing import NamedTuple
@@ -12,10 +12,12 @@ import numpy as np
 from quakemesh.mesh.consensus.event_merging import KnownEvent
 from quakemesh.mesh.consensus.event_planner import EventPlanner
 from quakemesh.mesh.roles.associator import PROPOSAL_OBSERVATION_COUNT
+from quakemesh.mesh.roles.shaking_monitor import ShakingMonitor
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.topology import Topology
 from quakemesh.replay.rejections import RejectionLog
+from quakemesh.seismology.alarm_field import ShakingField
 from quakemesh.seismology.detector import Detector, Rejection
 from quakemesh.seismology.quorum import select_evidence
 from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
@@ -24,7 +26,9 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Observation, S
 
 _EVALUATION_INTERVAL_S = 0.02
 _EVALUATION_INTERVAL_AFTER_WARNING_S = 0.08
-_PLANNING_INTERVAL_S = 0.2
+_REVIEW_INTERVAL_S = 0.05
+_EVIDENCE_RETRY_INTERVAL_S = 0.2
+_UPDATE_CHECK_INTERVAL_S = 0.1
 _EVENT_RETENTION_S = 180.0
 _PLANNER = -1
 
@@ -53,7 +57,12 @@ class _District:
     """`proposals` holds the latest one of each quake, by onset time."""
 
     detector: Detector
+    shaking: ShakingField
+    monitor: ShakingMonitor
     evaluated_time: float = -math.inf
+    reviewed_time: float = -math.inf
+    detections: Sequence[Detection] = ()
+    shaking_proposal: _Proposal | None = None
     proposals: dict[float, _Proposal] = field(default_factory=dict)
 
 
@@ -70,15 +79,17 @@ class Replay:
         self._node_districts: list[list[int]] = [[] for _ in stations.site_index]
         for index in range(len(topology.district_cells)):
             nodes = topology.get_covered_nodes(index)
-            self._districts.append(_District(Detector(stations, nodes, settings)))
+            detector, shaking = Detector(stations, nodes, settings), ShakingField(stations, nodes)
+            self._districts.append(_District(detector, shaking, ShakingMonitor(stations)))
             for node in nodes.tolist():
                 self._node_districts[node].append(index)
         self._planner = EventPlanner(stations)
         self._events: dict[str, Alert] = {}
         self._warned_until = -math.inf
         self._timers: list[tuple[float, int]] = []
-        self._due_times = dict.fromkeys(range(_PLANNER, len(self._districts)), math.inf)
-        self._sequences: dict[tuple[int, float], int] = {}
+        self._due_times = dict.fromkeys(range(_PLANNER, 2 * len(self._districts)), math.inf)
+        """The timers of the planner, of each district's detector, and of each district's shaking."""
+        self._picks: dict[tuple[int, float], ReceivedPick] = {}
         self._pruned_time = -math.inf
         self._rejections = RejectionLog()
         self._has_input_ended = False
@@ -123,6 +134,7 @@ class Replay:
     def _set_live(self, now: float, node_index: int, is_live: bool) -> None:
         for index in self._node_districts[node_index]:
             self._districts[index].detector.set_live(np.array([node_index]), np.array([is_live]))
+            self._districts[index].shaking.set_live(np.array([node_index]), np.array([is_live]))
             self._schedule_evaluation(index, now)
 
     def _schedule_evaluation(self, index: int, now: float) -> None:
@@ -134,13 +146,24 @@ class Replay:
             return
         if now - self._pruned_time > PICK_AGE_S_MAX:
             self._pruned_time = now
-            self._sequences = {
-                key: value for key, value in self._sequences.items() if now - key[1] <= PICK_AGE_S_MAX
-            }
-        self._sequences.setdefault((observation.node_index, observation.arrival_time), sequence)
+            self._picks = {key: pick for key, pick in self._picks.items() if now - key[1] <= PICK_AGE_S_MAX}
+        previous = self._picks.get(key := (observation.node_index, observation.arrival_time))
+        self._picks[key] = ReceivedPick(now, previous.sequence if previous else sequence, observation)
+        is_level_only = (
+            previous is not None
+            and observation.peak_amplitude == previous.observation.peak_amplitude
+            and observation.duration_s == previous.observation.duration_s > 0
+        )
         for index in self._node_districts[observation.node_index]:
+            self._districts[index].shaking.add_observation(observation)
+            self._schedule_review(index, now)
             self._districts[index].detector.add_observation(observation)
-            self._schedule_evaluation(index, now)
+            if not is_level_only:
+                self._schedule_evaluation(index, now)
+
+    def _schedule_review(self, index: int, now: float) -> None:
+        due_time = self._districts[index].reviewed_time + _REVIEW_INTERVAL_S
+        self._start_timer(len(self._districts) + index, max(now, due_time))
 
     def _get_evaluation_interval_s(self, now: float) -> float:
         return _EVALUATION_INTERVAL_AFTER_WARNING_S if now < self._warned_until else _EVALUATION_INTERVAL_S
@@ -156,7 +179,9 @@ class Replay:
             self._due_times[index] = math.inf
             if index == _PLANNER:
                 return self._issue_alerts(now)
-            if not self._recorded_interval[0] <= now <= self._recorded_interval[1]:
+            if index >= len(self._districts):
+                self._review_shaking(index - len(self._districts), now)
+            elif not self._recorded_interval[0] <= now <= self._recorded_interval[1]:
                 self._evaluate_district(index, now)
         return []
 
@@ -168,13 +193,35 @@ class Replay:
             self._rejections.add_rejection(rejection, now)
         if next_time is not None:
             self._start_timer(index, max(next_time, now + self._get_evaluation_interval_s(now)))
+        if len(detections) > len(district.detections):
+            # The first version should already have the area of the shaking.
+            district.detections = detections
+            self._review_shaking(index, now)
+        district.detections = detections
         if detections or district.proposals:
             district.proposals = {
-                item.solution.onset_time: self._propose_detection(index, item, now) for item in detections
+                item.solution.onset_time: self._propose_detection(
+                    index, item, district.proposals.get(item.solution.onset_time), now
+                )
+                for item in detections
             }
 
-    def _propose_detection(self, index: int, detection: Detection, now: float) -> _Proposal:
-        previous = self._districts[index].proposals.get(detection.solution.onset_time)
+    def _review_shaking(self, index: int, now: float) -> None:
+        district, alerts = self._districts[index], list(self._events.values())
+        district.reviewed_time = now
+        review = district.monitor.review_field(district.shaking, alerts, district.detections, now)
+        if review.peaks:
+            evidence = self._select_evidence(review.renewing_observations, now)
+            self._planner.add_shaking(index, review.peaks, evidence, now)
+            self._start_timer(_PLANNER, now)
+        previous, district.shaking_proposal = district.shaking_proposal, None
+        if review.detection is not None:
+            district.shaking_proposal = self._propose_detection(index, review.detection, previous, now)
+        self._schedule_review(index, review.next_time)
+
+    def _propose_detection(
+        self, index: int, detection: Detection, previous: _Proposal | None, now: float
+    ) -> _Proposal:
         # The silence after the end of a recording refutes nothing.
         if (
             previous is not None
@@ -186,22 +233,28 @@ class Replay:
         ):
             return previous
         is_new = previous is None or not previous.evidence
-        evidence = previous.evidence if previous and not is_new else self._select_evidence(detection, now)
+        evidence = (
+            previous.evidence
+            if previous and not is_new
+            else self._select_evidence(detection.observations, now)
+        )
         if evidence:
             sample = sample_observations(self._stations, detection, PROPOSAL_OBSERVATION_COUNT)
             self._planner.add_detection(index, Detection(detection.solution, sample), evidence, now)
-            self._start_timer(_PLANNER, now if is_new else now + _PLANNING_INTERVAL_S)
+            self._start_timer(_PLANNER, now if is_new else now + _UPDATE_CHECK_INTERVAL_S)
         else:
-            self._start_timer(index, now + _PLANNING_INTERVAL_S)
+            self._start_timer(index, now + _EVIDENCE_RETRY_INTERVAL_S)
         return _Proposal(detection.solution, evidence)
 
-    def _select_evidence(self, detection: Detection, now: float) -> tuple[Pick, ...]:
+    def _select_evidence(self, observations: Sequence[Observation], now: float) -> tuple[Pick, ...]:
         """Return the evidence as unsigned picks with the fields that an alert record shows."""
-        fresh = [item for item in detection.observations if now - item.arrival_time < PICK_AGE_S_MAX]
+        fresh = [item for item in observations if now - item.arrival_time < PICK_AGE_S_MAX]
+        if not fresh:
+            return ()
         return tuple(
             Pick(
                 item.node_index,
-                self._sequences[item.node_index, item.arrival_time],
+                self._picks[item.node_index, item.arrival_time].sequence,
                 round(item.arrival_time * 1000),
                 0,
                 0,
@@ -228,5 +281,5 @@ class Replay:
             for district in self._districts:
                 district.detector.set_known_events(solutions)
         if alerts or self._planner.has_pending_updates():
-            self._start_timer(_PLANNER, now + _PLANNING_INTERVAL_S)
+            self._start_timer(_PLANNER, now + _UPDATE_CHECK_INTERVAL_S)
         return alerts

@@ -122,6 +122,8 @@ class Detector:
 
     def add_observation(self, observation: Observation) -> None:
         """Add a pick, or update its amplitudes. Order and repetition do not matter."""
+        if not observation.has_onset:
+            return
         self._picks.add_observation(observation)
         is_strong = (
             observation.duration_s > 0

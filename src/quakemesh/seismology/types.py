@@ -21,6 +21,9 @@ PICK_AGE_S_MAX = 30.0
 
 SEPARATION_MS_MAX = 60_000
 
+LEVEL_MIN, LEVEL_MAX = 10**-1.5, 10**0.4
+"""The range of the shaking levels that nodes report, in m/s². See `AmplitudeUpdate`."""
+
 
 class Station(msgspec.Struct, frozen=True):
     """One row of a stations file. A site is one building."""
@@ -88,6 +91,10 @@ class AmplitudeUpdate(msgspec.Struct, frozen=True):
 
     `peak_amplitude` covers the whole duration and `recent_amplitude` only its last third, or its last
     second if that is shorter. Their ratio separates sustained shaking from an impulse.
+
+    `level` is the shaking level: the running peak of the vertical axis, raised while a P wave grows, or half
+    of the horizontal peak if that is higher. It is 0 below `LEVEL_MIN`. A rise between two measurements of
+    the other fields is reported at once, by an update that repeats them.
     """
 
     arrival_time: float
@@ -95,6 +102,7 @@ class AmplitudeUpdate(msgspec.Struct, frozen=True):
     peak_amplitude: float
     recent_amplitude: float
     frequency_hz: float = 0.0
+    level: float = 0.0
 
 
 class Observation(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -114,6 +122,28 @@ class Observation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     frequency_hz: float = 0.0
     first_amplitude: float = 0.0
     phase_hint: PhaseHint = PhaseHint.UNKNOWN
+    level: float = 0.0
+
+    @property
+    def has_onset(self) -> bool:
+        """A pick of slowly growing shaking has none. It is evidence of that shaking, but of no new wave."""
+        return self.quality > 0 or self.phase_hint is not PhaseHint.S
+
+
+class ShakingPeak(msgspec.Struct, frozen=True, array_like=True):
+    """The `level` and `peak_amplitude` that most picking sites within `radius_km` of a position have reached.
+
+    `arrival_time` is the median of their picks. `is_strong` means that the measured shaking is at the alarm's
+    level, at more sites than noise or stolen keys explain, and so proves a quake without the detector.
+    """
+
+    latitude: Annotated[float, msgspec.Meta(ge=-90, le=90)]
+    longitude: Annotated[float, msgspec.Meta(ge=-180, le=180)]
+    radius_km: Annotated[float, msgspec.Meta(ge=0, le=30)]
+    level: Annotated[float, msgspec.Meta(ge=0, le=LEVEL_MAX)]
+    peak_amplitude: Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+    arrival_time: Annotated[float, msgspec.Meta(ge=0, le=2**37)]
+    is_strong: bool = False
 
 
 class Solution(msgspec.Struct, frozen=True, array_like=True):

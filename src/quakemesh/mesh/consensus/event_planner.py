@@ -10,6 +10,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from cachetools import LRUCache
 from msgspec.structs import replace
 
+from quakemesh.mesh.consensus.area_planner import AreaPlanner, Shaking
 from quakemesh.mesh.consensus.core.records import claims_quake
 from quakemesh.mesh.consensus.event_merging import KnownEvent, find_survivor, is_long_expired, plan_merges
 from quakemesh.mesh.consensus.event_reports import Report, ReportTable
@@ -19,18 +20,18 @@ from quakemesh.protocol.certificates import has_quorum
 from quakemesh.protocol.event_ids import build_event_id
 from quakemesh.protocol.messages import EventRecord
 from quakemesh.protocol.picks import Pick
-from quakemesh.seismology.alarm_rule import forecast_source_area
+from quakemesh.seismology.alarm_coverage import Gain
 from quakemesh.seismology.tracking.events import is_same_quake
 from quakemesh.seismology.tracking.joint_solution import refine_solution, select_best_solution
-from quakemesh.seismology.tracking.versions import is_significant_change, widens_warning
-from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution, StationTable
+from quakemesh.seismology.tracking.versions import is_significant_change
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, ShakingPeak, Solution, StationTable
 
 _REFINEMENT_REPORT_COUNT_MAX = 24
 _MERGE_CHECK_INTERVAL_S = 0.3
 _UPDATE_INTERVAL_S_MIN = 0.4
 _UPDATE_INTERVAL_S_MAX = 2.0
 _UPDATE_INTERVAL_AGE_SHARE = 0.25
-_URGENT_UPDATE_INTERVAL_S = 0.15
+_URGENT_UPDATE_INTERVAL_S = 0.1
 _REFINED_EVENT_COUNT_MAX = 16
 
 
@@ -38,7 +39,8 @@ class EventPlanner:
     """All times are Unix seconds."""
 
     def __init__(self, stations: StationTable) -> None:
-        self.stations = stations
+        self._stations = stations
+        self._areas = AreaPlanner(stations)
         self.may_merge = True
         self.began_in_shadow_mode: Callable[[Alert, float], bool] = lambda _alert, _now: False
         self._events = KnownEvents()
@@ -46,6 +48,9 @@ class EventPlanner:
         self._refined_times: LRUCache[str, float] = LRUCache(_REFINED_EVENT_COUNT_MAX)
         self._created_count = 0
         self._merge_check_time = -math.inf
+
+    def set_stations(self, stations: StationTable) -> None:
+        self._stations, self._areas = stations, AreaPlanner(stations)
 
     def set_events(self, events: Iterable[KnownEvent]) -> None:
         self._events = KnownEvents(events)
@@ -63,8 +68,14 @@ class EventPlanner:
         """Record the latest `detection` of `district`. `event_id` is the event it matched there, if any."""
         self._reports.add_report(Report(district, detection, evidence, now, event_id), self._events)
 
+    def add_shaking(
+        self, district: int, peaks: Sequence[ShakingPeak], evidence: tuple[Pick, ...], now: float
+    ) -> None:
+        """Record the latest `peaks` of `district`. `evidence` is empty, or a quorum of recent picks there."""
+        self._areas.add_shaking(district, peaks, evidence, now)
+
     def remove_detections(self) -> None:
-        self._reports = ReportTable()
+        self._reports, self._areas = ReportTable(), AreaPlanner(self._stations)
 
     def is_idle(self, now: float) -> bool:
         self._remove_expired(now)
@@ -110,11 +121,13 @@ class EventPlanner:
             return True
         if any(event.is_trusted and _continues_alert(alert, event.alert) for event in self._events.values()):
             return True
+        if now <= alert.expiry_time and alert.event_id in self._group_shaking(now):
+            return has_quorum(self._stations, alert.evidence)
         return now <= alert.expiry_time and any(
             report.evidence == alert.evidence
             or (
                 is_same_quake(report.detection.solution, alert.solution)
-                and has_quorum(self.stations, alert.evidence)
+                and has_quorum(self._stations, alert.evidence)
             )
             for report in self._reports
         )
@@ -139,10 +152,13 @@ class EventPlanner:
             drafts += merges
             self._merge_check_time = -math.inf if merges else now
         excluded_ids = {*busy_event_ids, *(draft.event_id for draft in drafts)}
-        for event_id, reports in self._group_reports(now, issuer_id, records).items():
+        groups, shaking = self._group_reports(now, issuer_id, records), self._group_shaking(now)
+        for event_id in groups | shaking:
+            reports = groups.get(event_id, [])
             if event_id not in excluded_ids:
                 if self.is_published(event_id, is_emergency):
-                    drafts += self._plan_update(self._events[event_id].alert, reports, now)
+                    alert = self._events[event_id].alert
+                    drafts += self._plan_update(alert, reports, shaking.get(event_id, []), now)
                 else:
                     drafts += self._plan_first_version(event_id, reports, now)
         alerts: dict[str, Alert] = {}
@@ -153,10 +169,13 @@ class EventPlanner:
         return list(alerts.values())
 
     def has_pending_updates(self) -> bool:
-        return any(report.event_id is not None and not report.is_refined for report in self._reports)
+        return self._areas.has_shaking or any(
+            report.event_id is not None and not report.is_refined for report in self._reports
+        )
 
     def _remove_expired(self, now: float) -> None:
         self._reports.remove_expired(now)
+        self._areas.remove_expired(now)
 
     def _group_reports(
         self, now: float, issuer_id: int, records: Sequence[EventRecord]
@@ -186,39 +205,56 @@ class EventPlanner:
             solution = first.detection.solution
             if len(reports) > 1:
                 solution = self._refine_solution(solution, reports)
-            yield Alert(
-                event_id, 0, "active", 0, solution, first.evidence, alarm_area=forecast_source_area(solution)
-            )
+            area = self._areas.forecast_source(solution, [report.detection for report in reports])
+            alert = Alert(event_id, 0, "active", 0, solution, first.evidence, alarm_area=area)
+            shaking = self._group_shaking(now, alert).get(event_id, [])
+            yield self._areas.widen_alert(alert, shaking, now)[0]
 
-    def _plan_update(self, alert: Alert, reports: list[Report], now: float) -> Iterator[Alert]:
-        # Every version costs every node a verification, so updates slow down as the estimate settles.
+    def _plan_update(
+        self, alert: Alert, reports: list[Report], shaking: list[Shaking], now: float
+    ) -> Iterator[Alert]:
+        """Every version costs every node a verification, so only one that widens the alarm is urgent."""
+        elapsed_s = abs(now - alert.issued_time)
+        if elapsed_s < _URGENT_UPDATE_INTERVAL_S:
+            return
         age_s = now - (alert.expiry_time - PICK_AGE_S_MAX)
-        interval_s = min(
-            _UPDATE_INTERVAL_S_MAX, max(_UPDATE_INTERVAL_S_MIN, _UPDATE_INTERVAL_AGE_SHARE * age_s)
-        )
-        if all(report.is_refined for report in reports):
-            return
-        if widens_warning(alert.solution, select_best_solution([report.detection for report in reports])):
-            interval_s = _URGENT_UPDATE_INTERVAL_S
-        if (
-            min(abs(now - alert.issued_time), abs(now - self._refined_times.get(alert.event_id, 0.0)))
-            < interval_s
-        ):
-            return
-        self._refined_times[alert.event_id] = now
-        solution = self._refine_solution(alert.solution, reports)
-        if alert.status == "active" and is_significant_change(alert.solution, solution):
-            yield replace(alert, solution=solution, alarm_area=forecast_source_area(solution))
+        draft, gain = self._areas.widen_alert(alert, shaking, now)
+        is_due = gain is not Gain.NONE and elapsed_s >= _compute_update_interval_s(gain, age_s)
+        refined_s = abs(now - self._refined_times.get(alert.event_id, 0.0))
+        if refined_s >= _URGENT_UPDATE_INTERVAL_S and not all(report.is_refined for report in reports):
+            detections = [report.detection for report in reports]
+            gain = self._areas.add_source(draft, select_best_solution(detections), detections, now)[1]
+            if min(elapsed_s, refined_s) >= _compute_update_interval_s(gain, age_s) or (
+                is_due and refined_s >= _UPDATE_INTERVAL_S_MIN / 2
+            ):
+                self._refined_times[alert.event_id] = now
+                solution = self._refine_solution(draft.solution, reports)
+                draft, gain = self._areas.add_source(draft, solution, detections, now)
+                draft = replace(draft, solution=solution)
+                is_due = is_due or gain is not Gain.NONE or is_significant_change(alert.solution, solution)
+        if is_due and alert.status == "active":
+            yield draft
+
+    def _group_shaking(self, now: float, *drafts: Alert) -> dict[str, list[Shaking]]:
+        alerts = {key: event.alert for key, event in self._events.items() if event.is_trusted}
+        return self._areas.group_shaking((alerts | {item.event_id: item for item in drafts}).values(), now)
 
     def _refine_solution(self, previous: Solution, reports: list[Report]) -> Solution:
         for report in reports:
             report.is_refined = True
         detections = [report.detection for report in reports[:_REFINEMENT_REPORT_COUNT_MAX]]
-        return refine_solution(self.stations, previous, detections)
+        return refine_solution(self._stations, previous, detections)
 
     def _plan_refutations(self) -> Iterator[Alert]:
         for alert in self._reports.list_refuted_alerts(self._events):
             yield replace(alert, status="cancelled", solution=replace(alert.solution, is_refuted=True))
+
+
+def _compute_update_interval_s(gain: Gain, age_s: float) -> float:
+    if gain is Gain.WIDENS:
+        return _URGENT_UPDATE_INTERVAL_S
+    interval_s = _UPDATE_INTERVAL_AGE_SHARE * age_s if gain is Gain.NONE else 0.0
+    return min(_UPDATE_INTERVAL_S_MAX, max(_UPDATE_INTERVAL_S_MIN, interval_s))
 
 
 def _find_reserved_id(reserved: Iterable[tuple[str, Solution]], solution: Solution) -> str | None:

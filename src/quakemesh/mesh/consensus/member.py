@@ -9,6 +9,7 @@ from quakemesh.mesh.consensus.known_events import build_known_event
 from quakemesh.mesh.consensus.monitoring import CommitteeMonitor
 from quakemesh.mesh.consensus.proposals import ProposalTable
 from quakemesh.mesh.consensus.reconfiguration import EndorsementTable
+from quakemesh.mesh.consensus.shaking_reports import ShakingReportTable
 from quakemesh.mesh.consensus.witnesses import Witnesses
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.channel import Channel
@@ -33,6 +34,7 @@ from quakemesh.protocol.messages import (
     ReconfigurationAccepted,
     Reject,
     Role,
+    ShakingReport,
 )
 from quakemesh.protocol.shadow_mode import began_in_shadow_mode
 
@@ -100,6 +102,7 @@ class CommitteeMember(RoleMachine):
             activation.create_timer,
             self._step_timer.start,
         )
+        self._shaking = ShakingReportTable(member, activation.clock, detector, routes, self._planner)
         self._review_timer = activation.create_timer(self.handle_suspects_changed)
         self._heartbeat_timer = activation.create_timer(self._send_heartbeats)
         self._heartbeat_timer.start()
@@ -126,6 +129,13 @@ class CommitteeMember(RoleMachine):
             case Proposal():
                 self._handle_proposal(sender, message)
                 return
+            case ShakingReport():
+                if not self._shaking.add_report(sender, message):
+                    return
+                # The first version seldom alarms, so a leader that has failed since then must be replaced
+                # too.
+                self._quorum.request_results(self._detector.health.timeout_s)
+                self._review_timer.start(self._detector.health.timeout_s + _BUSY_INTERVAL_S)
             case Endorsement():
                 if reconfiguration := self._endorsements.add_endorsement(message):
                     self._driver.propose_reconfiguration(reconfiguration)
@@ -152,7 +162,7 @@ class CommitteeMember(RoleMachine):
         self._step_timer.start()
 
     def adopt_roster(self) -> bool:
-        self._planner.stations = self._member.roster.stations
+        self._planner.set_stations(self._member.roster.stations)
         self._proposals.adopt_roster()
         self.activation.route = self._routes.get_committee_route()
         return True

@@ -6,6 +6,7 @@ from itertools import filterfalse
 from typing import Self
 
 from quakemesh.errors import VerificationError
+from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.local_health import SUMMARY_INTERVAL_S_MAX, TIMEOUT_S_MIN
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
@@ -14,6 +15,7 @@ from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, IDLE_TIMEOUT_S, Lo
 from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.activation import RoleActivation
 from quakemesh.mesh.roles.candidates import SUSPECT_PROBE_INTERVAL_S
+from quakemesh.mesh.roles.level_filter import LevelFilter
 from quakemesh.mesh.roles.role import RoleMachine
 from quakemesh.mesh.roles.route import Route
 from quakemesh.mesh.roles.routing import FRAGMENT_DISTRICT_COUNT, Routes
@@ -21,6 +23,7 @@ from quakemesh.mesh.roles.summary_pacer import SummaryPacer
 from quakemesh.protocol.messages import Heartbeat, PickReport, Poll, Role, Summary
 from quakemesh.protocol.observations import pack_report
 from quakemesh.protocol.picks import Pick
+from quakemesh.seismology.alarm_field import DEFAULT_FIELD_RULE
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 OBSERVATION_COUNT_MAX = 52
@@ -28,6 +31,7 @@ SIGNED_PICK_COUNT_MAX = 4
 
 _PICK_INTERVAL_S = 0.03
 _AMPLITUDE_INTERVAL_S = 0.08
+_LEVEL_INTERVAL_S = 0.1
 _EARLY_UPDATE_S = 0.75
 _PICK_INTERVAL_AFTER_WARNING_S = 0.21
 # A refinement waits for those of the cell's other nodes, for this share of its record's duration.
@@ -59,6 +63,10 @@ class _CellPick:
     """When a summary first contained `record`."""
 
 
+def _rank_report(report: PickReport) -> tuple[float, float]:
+    return report.duration_s, report.level
+
+
 class Aggregator(RoleMachine):
     """Pick signatures are not checked here: the link proves the sender, and evidence is checked on use."""
 
@@ -71,6 +79,7 @@ class Aggregator(RoleMachine):
         probes: ProbeScheduler,
         quorum: QuorumMonitor,
         phase: PhaseTracker,
+        events: EventTable,
         routes: Routes,
         activation: RoleActivation,
     ) -> None:
@@ -82,6 +91,7 @@ class Aggregator(RoleMachine):
         self._quorum = quorum
         self._phase = phase
         self._routes = routes
+        self._levels = LevelFilter(member, activation.clock, events)
         topology, (cell, _) = member.roster.topology, member.get_groups()
         self._members: list[int] = topology.cell_members[cell].tolist()
         self._cell = cell
@@ -119,8 +129,9 @@ class Aggregator(RoleMachine):
             return
         picks = self._picks[sender]
         previous = picks.get(pick.sequence)
-        if previous is not None and previous.report.duration_s >= report.duration_s:
+        if previous is not None and _rank_report(previous.report) >= _rank_report(report):
             return
+        has_risen = report.level > (0.0 if previous is None else previous.report.level)
         now, record = self._clock.monotonic, pack_report(report)
         if previous is None:
             expiry_time = now + self._clock.get_remaining_life_s(pick.arrival_time)
@@ -132,6 +143,12 @@ class Aggregator(RoleMachine):
             del picks[next(iter(picks))]
         self._members_without_sensor.discard(sender)
         slowdown = self._detector.health.slowdown
+        if has_risen and self._can_widen_alarm(report.level):
+            self._pacer.add_weight(_AMPLITUDE_WEIGHT)
+            is_warned = self._phase.current is Phase.WARNED
+            self._summary_timer.start_throttled(
+                (_LEVEL_INTERVAL_S if is_warned else _PICK_INTERVAL_S) * slowdown
+            )
         if previous is not None and self._phase.is_refinement(report):
             share = _LEADING_DELAY_SHARE if self._phase.is_leading(report) else _DELAY_SHARE
             self._summary_timer.start(min(_DELAY_S_MAX, share * max(1.0, report.duration_s) * slowdown))
@@ -191,6 +208,16 @@ class Aggregator(RoleMachine):
         self._picks |= {member: previous._picks[member] for member in previous._picks.keys() & self._members}
         self._members_without_sensor = previous._members_without_sensor
         self._late_members = previous._late_members
+
+    def _can_widen_alarm(self, level: float) -> bool:
+        """An associator needs the level at most sites, so a few high ones can wait for the next summary."""
+        if not self._levels.is_urgent(level):
+            return False
+        end_time = self._clock.wall - DEFAULT_FIELD_RULE.ready_s / 2
+        reports = (next(reversed(picks.values())).report for picks in self._picks.values() if picks)
+        start_time = end_time - PICK_AGE_S_MAX
+        levels = sorted(item.level for item in reports if start_time < item.pick.arrival_time < end_time)
+        return self._member.is_network_small or not levels or self._levels.is_urgent(levels[len(levels) // 2])
 
     def _list_district_routes(self) -> list[Route]:
         districts = set(self._districts)

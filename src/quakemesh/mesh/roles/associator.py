@@ -2,6 +2,7 @@
 
 import math
 import random
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Self
 
@@ -21,8 +22,9 @@ from quakemesh.mesh.roles.evaluation_pacer import EvaluationPacer
 from quakemesh.mesh.roles.poller import Poller
 from quakemesh.mesh.roles.role import RoleMachine
 from quakemesh.mesh.roles.routing import Routes
+from quakemesh.mesh.roles.shaking_monitor import ShakingMonitor
 from quakemesh.mesh.timers import Scheduler
-from quakemesh.protocol.messages import Proposal, Role, Summary
+from quakemesh.protocol.messages import Proposal, Role, ShakingReport, Summary
 from quakemesh.protocol.observations import pack_observation
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.topology import REPLICA_COUNT
@@ -34,6 +36,7 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Observation, S
 PROPOSAL_OBSERVATION_COUNT = 34
 
 _PROPOSAL_INTERVAL_S = 0.2
+_SHAKING_LIFETIME_S = 1.0
 _COMMITTEE_HEARTBEAT_INTERVAL_S_MIN = 2.0
 # The interval grows with the number of districts, so that the committee's load does not.
 _COMMITTEE_HEARTBEAT_INTERVAL_S_PER_DISTRICT = 0.2
@@ -88,6 +91,7 @@ class Associator(RoleMachine):
         self._poller = Poller(activation, self._view, member, detector, probes, quorum, phase, events, routes)
         self._tracks: list[_Track] = []
         self._known_events: list[KnownEvent] = []
+        self._shaking = ShakingMonitor(member.roster.stations)
         self._pacer = EvaluationPacer(scheduler, phase, activation.create_timer, self._evaluate)
         self._heartbeat_timer = activation.create_timer(self._send_heartbeat)
         self._heartbeat_timer.start()
@@ -169,11 +173,27 @@ class Associator(RoleMachine):
             if self._view.needs_retry:
                 self._pacer.schedule_evaluation(0.0)
         unmatched_tracks = list(self._tracks)
-        for detection in evaluation.detections:
+        for detection in (*evaluation.detections, *self._report_shaking(evaluation.detections)):
             self._propose_track(self._update_track(detection, unmatched_tracks))
         self._poller.handle_evaluation(evaluation.needs_poll)
         if evaluation.next_time is not None:
             self._pacer.schedule_evaluation(evaluation.next_time - clock.wall)
+
+    def _report_shaking(self, detections: Sequence[Detection]) -> list[Detection]:
+        """Send the shaking that no alarm area covers. Return the quake, if only that shaking proves one."""
+        clock, alerts = self._clock, [event.alert for event in self._known_events]
+        review = self._shaking.review_field(self._view.field, alerts, detections, clock.wall)
+        if review.peaks:
+            evidence = (
+                self._select_evidence(review.renewing_observations) if review.renewing_observations else ()
+            )
+            if review.renewing_observations and not evidence:
+                self._poller.request_summaries()
+            report = ShakingReport(clock.wall_ms, review.peaks, evidence)
+            self._routes.get_committee_route().publish(ShakingReport, report, _SHAKING_LIFETIME_S)
+        if review.next_time < math.inf:
+            self._pacer.schedule_evaluation(review.next_time - clock.wall)
+        return [] if review.detection is None else [review.detection]
 
     def _update_track(self, detection: Detection, unmatched_tracks: list[_Track]) -> _Track:
         now, solution = self._clock.monotonic, detection.solution
@@ -198,7 +218,7 @@ class Associator(RoleMachine):
         if delay_s > 0:
             self._pacer.schedule_evaluation(delay_s)
             return
-        track.evidence = track.evidence or self._select_evidence(detection)
+        track.evidence = track.evidence or self._select_evidence(detection.observations)
         if not track.evidence:
             if track.event_id is None and self._phase.current is not Phase.QUIET:
                 self._poller.request_summaries()
@@ -217,11 +237,11 @@ class Associator(RoleMachine):
         self._routes.get_committee_route().publish(track.track_id, proposal, lifetime_s)
         self._routes.get_committee_route().start_monitoring()
 
-    def _select_evidence(self, detection: Detection) -> tuple[Pick, ...]:
-        """Return verified picks of `detection` that prove a quorum, or nothing if too few have arrived."""
+    def _select_evidence(self, observations: Sequence[Observation]) -> tuple[Pick, ...]:
+        """Return verified picks of `observations` that prove a quorum, or nothing if too few have arrived."""
         candidates = {
             observation: picks
-            for observation, picks in self._view.find_signed_picks(detection.observations).items()
+            for observation, picks in self._view.find_signed_picks(observations).items()
             if self._clock.is_fresh(observation.arrival_time)
         }
         established = {

@@ -15,6 +15,7 @@ from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.messages import Summary
 from quakemesh.protocol.picks import Pick
+from quakemesh.seismology.alarm_field import ShakingField
 from quakemesh.seismology.detector import Detector, Evaluation
 from quakemesh.seismology.types import Observation, Solution
 
@@ -53,6 +54,8 @@ class DistrictView:
         self._is_detector_outdated = False
         self._detector_log = DetectorLog(scheduler, effects)
         self.is_fragment = False
+        self.field: ShakingField
+        """Built with the detector, and fed the same input."""
 
     @property
     def cell_count(self) -> int:
@@ -91,6 +94,8 @@ class DistrictView:
             self._is_detector_outdated = not detector.covers_stations(roster.stations, nodes)
             live_nodes = np.setdiff1d(nodes, [node for view in views for node in view.offline_nodes])
             detector.set_live(detector.node_indexes, np.isin(detector.node_indexes, live_nodes))
+            self.field = ShakingField(roster.stations, nodes)
+            self.field.set_live(nodes, np.isin(nodes, live_nodes))
             detector.set_settings(roster.detector_settings)
 
     def handle_suspects_changed(self) -> None:
@@ -130,10 +135,14 @@ class DistrictView:
             observations, is_live = self._views[cell].collect_changes()
             if is_live is not None:
                 self._quake_detector.set_live(self._views[cell].members, is_live)
+                self.field.set_live(self._views[cell].members, is_live)
                 has_liveness_changed = True
-            self._quake_detector.set_late(self._views[cell].members, self._views[cell].find_late_nodes())
+            late_nodes = self._views[cell].find_late_nodes()
+            self._quake_detector.set_late(self._views[cell].members, late_nodes)
+            self.field.set_late(self._views[cell].members, late_nodes)
             for observation in observations.values() if self._failure_count < _REBUILD_COUNT_MAX else ():
                 self._quake_detector.add_observation(observation)
+                self.field.add_observation(observation)
             self._detector_log.add_records(observations)
         self._changed_cells.clear()
         if has_liveness_changed:
@@ -201,6 +210,7 @@ class DistrictView:
         self._detector_log.set_offline_nodes(set())
         self._detector_cells, self._changed_cells = cells, set(cells)
         node_indexes = np.sort(np.concatenate([view.members for view in views]))
+        self.field = ShakingField(roster.stations, node_indexes)
         return Detector(roster.stations, node_indexes, roster.detector_settings)
 
     def _update_fragment_state(self) -> None:

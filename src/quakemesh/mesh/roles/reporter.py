@@ -1,16 +1,19 @@
 """The part that every sensor node runs: it signs picks and sends them to the cell's aggregators."""
 
-from typing import NamedTuple
+from dataclasses import dataclass
 
 import msgspec
 from cachetools import FIFOCache
 
 from quakemesh.mesh.clock import Clock
+from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.liveness.local_health import LocalHealth
 from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.phase import Phase, PhaseTracker
+from quakemesh.mesh.roles.level_filter import LevelFilter
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.protocol.messages import PickReport
+from quakemesh.protocol.observations import round_level
 from quakemesh.protocol.picks import Pick, sign_pick
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 
@@ -21,20 +24,30 @@ _REQUIRED_AGGREGATOR_COUNT = 2
 _OPTIONAL_WHOLE_SECONDS = (0, 2, 4, 5)
 
 
-class _OpenPick(NamedTuple):
+@dataclass(slots=True)
+class _OpenPick:
     report: PickReport
     created_time: float
+    duration_s: float = 0.0
+    sent_level: float = 0.0
 
 
 class Reporter:
     def __init__(
-        self, member: LocalMember, clock: Clock, health: LocalHealth, phase: PhaseTracker, routes: Routes
+        self,
+        member: LocalMember,
+        clock: Clock,
+        health: LocalHealth,
+        phase: PhaseTracker,
+        events: EventTable,
+        routes: Routes,
     ) -> None:
         self._member = member
         self._clock = clock
         self._health = health
         self._phase = phase
         self._routes = routes
+        self._levels = LevelFilter(member, clock, events)
         # Keyed by the picker's arrival time, which lacks the clock correction.
         self._open_picks: FIFOCache[float, _OpenPick] = FIFOCache(_OPEN_PICK_COUNT_MAX)
 
@@ -64,11 +77,18 @@ class Reporter:
             update.duration_s,
             update.recent_amplitude,
         )
-        report = PickReport(open_pick.report.pick, *measurements, open_pick.report.phase_hint)
-        if not self._phase.is_refinement(report):
+        level = round_level(update.level)
+        report = PickReport(open_pick.report.pick, *measurements, open_pick.report.phase_hint, level)
+        is_repeated, open_pick.duration_s = update.duration_s == open_pick.duration_s, update.duration_s
+        is_urgent = level > open_pick.sent_level and self._levels.is_urgent(level)
+        if is_repeated and not is_urgent:
+            return
+        if is_urgent:
+            open_pick.sent_level = level
+        if not is_repeated and not self._phase.is_refinement(report):
             # The acknowledgement detects aggregators that failed after the pick.
             self._send_report(report, needs_ack=not self._health.is_congested)
-        elif not self._member.is_cell_dense or self._phase.is_leading(report):
+        elif is_urgent or not self._member.is_cell_dense or self._phase.is_leading(report):
             self._send_report(report, needs_ack=False)
         elif int(report.duration_s) not in _OPTIONAL_WHOLE_SECONDS:
             # If one of these aggregators has failed, the adjacent cells record the same shaking.

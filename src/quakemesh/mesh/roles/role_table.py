@@ -46,7 +46,7 @@ class RoleTable:
             routes.get_own_route(role), member, scheduler, detector.health, quorum, phase
         )
         self._factories: dict[Role, Callable[[RoleActivation], RoleMachine]] = {
-            Role.AGGREGATOR: partial(Aggregator, member, detector, probes, quorum, phase, routes),
+            Role.AGGREGATOR: partial(Aggregator, member, detector, probes, quorum, phase, events, routes),
             Role.ASSOCIATOR: partial(
                 Associator, member, scheduler, detector, probes, quorum, phase, events, effects, rng, routes
             ),

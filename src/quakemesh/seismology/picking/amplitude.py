@@ -2,6 +2,9 @@
 
 import math
 
+from msgspec.structs import replace
+
+from quakemesh.seismology.picking.level import LevelMeter
 from quakemesh.seismology.picking.onset import measure_frequency_hz, measure_peak
 from quakemesh.seismology.picking.sta_lta import StaLta, Vector
 from quakemesh.seismology.types import AmplitudeUpdate
@@ -29,7 +32,7 @@ class AmplitudeTracker:
     """Follows one trigger. Call `measure_update` when the `StaLta.sample_count` reaches `due_count`."""
 
     def __init__(
-        self, sta_lta: StaLta, sample_rate_hz: float, arrival_time: float, onset_count: int, coda_peak: float
+        self, sta_lta: StaLta, arrival_time: float, onset_count: int, coda_peak: float, meter: LevelMeter
     ) -> None:
         """`onset_count` is the number of samples that precede the onset.
 
@@ -39,7 +42,11 @@ class AmplitudeTracker:
         # The filter soon adapts to the new wave, so its present response is kept.
         self._response = sta_lta.whitening.compute_response() if coda_peak else None
         self._sta_lta = sta_lta
-        self._sample_rate_hz = sample_rate_hz
+        self._sample_rate_hz = meter.sample_rate_hz
+        self._meter = meter
+        self._metered_count = onset_count
+        self._is_metering = True
+        self._update: AmplitudeUpdate | None = None
         self._arrival_time = arrival_time
         self._onset_count = onset_count
         self._measured_count = 0
@@ -48,10 +55,11 @@ class AmplitudeTracker:
         self._has_reported_coda = False
         self._durations_s = iter(_CHECK_DURATIONS_S)
         self._duration_s = 0.0
-        self.due_count = 0
+        self._check_count = self.due_count = 0
         self.is_decaying = False
         self.is_finished = False
         self._schedule_check()
+        self.due_count = self._check_count
 
     def get_samples(self, sample_count: int) -> list[Vector]:
         """Return the latest samples, which are whitened while the coda may be the stronger part."""
@@ -62,8 +70,27 @@ class AmplitudeTracker:
             )
         return samples
 
+    def stop_metering(self) -> None:
+        """Leave the level of the further shaking to a later trigger."""
+        self._is_metering = False
+        self.due_count = self._check_count
+
     def measure_update(self, reports_decay: bool) -> AmplitudeUpdate | None:
-        duration_s, sample_count = self._duration_s, self.due_count - self._onset_count
+        has_risen = self._is_metering and self._meter.add_samples(
+            self.get_samples(self.due_count - self._metered_count)
+        )
+        self._metered_count = self.due_count
+        update = self._measure_amplitudes(reports_decay) if self.due_count == self._check_count else None
+        self.due_count = self._check_count
+        if self._is_metering:
+            self.due_count = min(self.due_count, self._metered_count + self._meter.get_block_length())
+        self._update = update or self._update
+        if self._update is None or not (update or has_risen):
+            return None
+        return replace(self._update, level=self._meter.take_level())
+
+    def _measure_amplitudes(self, reports_decay: bool) -> AmplitudeUpdate | None:
+        duration_s, sample_count = self._duration_s, self._check_count - self._onset_count
         samples = self.get_samples(sample_count - self._measured_count)
         self._measured_count = sample_count
         self._interval_peaks.append(measure_peak(samples))
@@ -86,7 +113,7 @@ class AmplitudeTracker:
         """Skip the durations that had already elapsed when an emergent onset was detected."""
         for duration_s in self._durations_s:
             self._duration_s = float(duration_s)
-            self.due_count = self._onset_count + math.ceil(duration_s * self._sample_rate_hz)
-            if self.due_count > self._sta_lta.sample_count:
+            self._check_count = self._onset_count + math.ceil(duration_s * self._sample_rate_hz)
+            if self._check_count > self._sta_lta.sample_count:
                 return
         self.is_finished = True

@@ -6,6 +6,7 @@
 2. `CONFIRMATION_S` later the crossing becomes a `Trigger`, unless spikes or steps explain it. If so, the
    test repeats until `GLITCH_TIMEOUT_S`, and then the glitch is removed from the filter and the averages.
 3. An `AmplitudeTracker` follows each trigger.
+4. Strong shaking that grows too slowly for step 1 gives further triggers, from the `SlowGrowthTrigger`.
 
 All deadlines are sample counts, so the output does not depend on how the stream is divided into blocks.
 """
@@ -18,6 +19,7 @@ from statistics import fmean
 
 from quakemesh.seismology.picking.amplitude import AmplitudeTracker
 from quakemesh.seismology.picking.artifact_filter import ArtifactFilter
+from quakemesh.seismology.picking.level import LevelMeter, SlowGrowthTrigger
 from quakemesh.seismology.picking.onset import (
     find_onset_index,
     measure_deglitched_energy,
@@ -27,7 +29,7 @@ from quakemesh.seismology.picking.onset import (
 )
 from quakemesh.seismology.picking.rearm import HOLDOFF_S, NOISE_FLOOR_M_S2, RetriggerThreshold
 from quakemesh.seismology.picking.sta_lta import StaLta, Vector, compute_energy
-from quakemesh.seismology.types import AmplitudeUpdate, PhaseHint, SampleBlock, Trigger
+from quakemesh.seismology.types import LEVEL_MAX, LEVEL_MIN, AmplitudeUpdate, PhaseHint, SampleBlock, Trigger
 
 STA_S = 0.1
 LTA_S = 10.0
@@ -58,6 +60,7 @@ _DEGLITCHED_RATIO = 2.5
 _DEADLINE_DEGLITCHED_RATIOS = {0.05: 1.7, 0.09: 1.6}
 _STOPPED_ENERGY_RATIO = 0.1
 _ONSET_SEARCH_S = 1.0
+_SLOW_ONSET_S = 0.24
 _FULL_QUALITY_RATIO = 100.0
 _SAMPLE_RATE_TOLERANCE = 0.05
 
@@ -76,7 +79,8 @@ class _Crossing:
 class Picker:
     """Picks one sensor's stream. For `WARM_UP_S` at each new sample rate, it picks only clear onsets."""
 
-    def __init__(self) -> None:
+    def __init__(self, level_range: tuple[float, float] = (LEVEL_MIN, LEVEL_MAX)) -> None:
+        self._level_range = level_range
         self._stream: _StreamPicker | None = None
 
     @property
@@ -96,15 +100,17 @@ class Picker:
         if self._stream is None or not math.isclose(
             block.sample_rate_hz, self._stream.sample_rate_hz, rel_tol=_SAMPLE_RATE_TOLERANCE
         ):
-            self._stream = _StreamPicker(block.sample_rate_hz, block.start_time)
+            self._stream = _StreamPicker(block.sample_rate_hz, block.start_time, self._level_range)
         return self._stream.iterate_outputs(block)
 
 
 class _StreamPicker:
     """The picker's state for one sample rate."""
 
-    def __init__(self, sample_rate_hz: float, start_time: float) -> None:
+    def __init__(self, sample_rate_hz: float, start_time: float, level_range: tuple[float, float]) -> None:
         self.sample_rate_hz = sample_rate_hz
+        self._level_range = level_range
+        self._slow_growth = SlowGrowthTrigger()
         self._sta_length = max(self._count_samples(STA_S), _STA_LENGTH_MIN)
         self._confirmation_length = max(self._count_samples(CONFIRMATION_S), _CONFIRMATION_LENGTH_MIN)
         self._deadline_ratios = {
@@ -159,6 +165,9 @@ class _StreamPicker:
     def _count_samples(self, duration_s: float) -> int:
         return max(1, round(duration_s * self.sample_rate_hz))
 
+    def _get_elapsed_s(self) -> float:
+        return self._sta_lta.sample_count / self.sample_rate_hz
+
     def _measure_gap_s(self, sample_time: float) -> float:
         return abs(sample_time - self._latest_time - 1 / self.sample_rate_hz)
 
@@ -207,7 +216,10 @@ class _StreamPicker:
             self._early_ltas.append(self._sta_lta.lta)
         if self._retrigger.due_count == sample_count:
             if self._crossing is None:
+                has_grown = self._slow_growth.add_sta_peak(self._get_elapsed_s(), self._sta_lta.sta_peak)
                 self._retrigger.close_interval()
+                if has_grown and sample_count >= self._ready_count:
+                    outputs.append(self._emit_slow_trigger())
             else:
                 # The STA may hold a glitch, which must not raise the retrigger threshold.
                 self._retrigger.skip_interval()
@@ -309,18 +321,30 @@ class _StreamPicker:
             if crossing.is_whitened
             else (sta_lta.sta, 0.0)
         )
-        # Rounding removes the floating-point error, which depends on the block boundaries.
-        arrival_time = round(self._latest_time - (len(signal) - 1) / self.sample_rate_hz, 4)
         phase_hint = measure_phase_hint(signal)
         if phase_hint is PhaseHint.P:
             # A P wave in decaying shaking is a new source, whose amplitude is not that of the earlier picks.
             # An S wave, or a rupture that is still growing, belongs to them.
             self._trackers = [tracker for tracker in self._trackers if not tracker.is_decaying]
-        onset_count = sta_lta.sample_count - len(signal)
-        self._trackers.append(
-            AmplitudeTracker(sta_lta, self.sample_rate_hz, arrival_time, onset_count, coda_peak)
-        )
+        self._slow_growth.record_pick(self._get_elapsed_s())
         ratio = min(max(sta / crossing.background_energy, TRIGGER_RATIO), _FULL_QUALITY_RATIO)
-        quality = math.log(ratio, _FULL_QUALITY_RATIO)
+        return self._start_pick(signal, math.log(ratio, _FULL_QUALITY_RATIO), phase_hint, coda_peak)
+
+    def _emit_slow_trigger(self) -> Trigger:
+        """The quality and the hint mark it as a pick without an onset. See `Observation.has_onset`."""
+        signal = self._sta_lta.get_filtered(self._count_samples(_SLOW_ONSET_S))
+        self._retrigger.start_holdoff(TRIGGER_RATIO * self._get_background_energy(self._sta_lta.lta))
+        return self._start_pick(signal, 0.0, PhaseHint.S, 0.0)
+
+    def _start_pick(
+        self, signal: list[Vector], quality: float, phase_hint: PhaseHint, coda_peak: float
+    ) -> Trigger:
+        # Rounding removes the floating-point error, which depends on the block boundaries.
+        arrival_time = round(self._latest_time - (len(signal) - 1) / self.sample_rate_hz, 4)
+        onset_count = self._sta_lta.sample_count - len(signal)
+        for tracker in self._trackers:
+            tracker.stop_metering()
+        meter = LevelMeter(self.sample_rate_hz, self._level_range)
+        self._trackers.append(AmplitudeTracker(self._sta_lta, arrival_time, onset_count, coda_peak, meter))
         frequency_hz = measure_frequency_hz(signal, self.sample_rate_hz)
         return Trigger(arrival_time, measure_peak(signal), quality, frequency_hz, phase_hint)

@@ -17,6 +17,8 @@ from msgspec.structs import asdict, replace
 from quakemesh.replay.engine import ReceivedPick
 from quakemesh.seismology.picking import picker
 from quakemesh.seismology.types import (
+    LEVEL_MAX,
+    LEVEL_MIN,
     AmplitudeUpdate,
     FloatArray,
     IndexArray,
@@ -38,6 +40,8 @@ TRANSPORT_DELAY_S = 0.055
 BLOCK_SAMPLE_COUNT = 5
 
 _TEMPLATE_NOISE_M_S2 = 0.003
+# A template is scaled to other sensors, whose ranges it must cover.
+_TEMPLATE_LEVEL_RANGE = (LEVEL_MIN / 4, LEVEL_MAX * 4)
 _GAIN_STEP_RATIO = 2.0
 _DELAY_STEP_S = 0.5
 _NOISE_DRAW_COUNT = 2
@@ -131,6 +135,7 @@ def _apply_template(
             arrival_time=round(item.arrival_time + shift_s + clock_offset_s, 3),
             peak_amplitude=min(scale * item.peak_amplitude, FULL_SCALE_M_S2),
             recent_amplitude=min(scale * item.recent_amplitude, FULL_SCALE_M_S2),
+            level=min(scale * item.level, LEVEL_MAX) * (scale * item.level >= LEVEL_MIN),
         )
         yield ReceivedPick(received_time + shift_s, sequence, observation)
 
@@ -156,7 +161,7 @@ def pick_template(events: _Events, keys: _TemplateKeys, draw: int) -> list[Recei
     block_phase = int(rng.integers(block_length))
     outputs = (
         ((count + (block_phase - count) % block_length) / SAMPLE_RATE_HZ - PRE_EVENT_S, output)
-        for count, output in picker.Picker().iterate_outputs(block)
+        for count, output in picker.Picker(_TEMPLATE_LEVEL_RANGE).iterate_outputs(block)
         if output.arrival_time > -_RECORD_NOISE_LEAD_S
     )
     return list(convert_outputs(0, outputs))

@@ -1,0 +1,41 @@
+"""Runs the noise of the detector's test cases through the forecast from the shaking."""
+
+from collections import Counter
+
+import numpy as np
+
+from benchmarks.decision.cases import generate_cases
+from quakemesh.mesh.roles.shaking_monitor import ShakingMonitor
+from quakemesh.seismology.alarm_field import ShakingField
+from quakemesh.seismology.alarm_rule import DEFAULT_RULE
+from quakemesh.seismology.quorum import select_quorum
+
+NOISE_OUTCOMES = ("Cases", "Widens a simultaneous quake", "Widens a recent quake", "Starts an event")
+
+_FIRST_SEED = 7_000_000
+_STEP_TIMES_S = np.arange(0.0, 25.0, 0.25).tolist()
+
+
+def count_noise_outcomes(seed):
+    counts = Counter()
+    for case in generate_cases("test", _FIRST_SEED + seed):
+        if case.p_times is not None:
+            break
+        counts.update((case.family, outcome) for outcome in _find_outcomes(case))
+    return counts
+
+
+def _find_outcomes(case):
+    field, monitor = ShakingField(case.stations, case.nodes), ShakingMonitor(case.stations)
+    field.set_live(case.nodes, case.is_live)
+    pending, outcomes = case.picks[::-1], {NOISE_OUTCOMES[0]}
+    for elapsed_s in _STEP_TIMES_S:
+        now = case.start_time + elapsed_s
+        while pending and pending[-1].received_time <= now:
+            field.add_observation(pending.pop().observation)
+        peaks = field.find_peaks(now, DEFAULT_RULE.level_min)
+        detection = monitor.review_field(field, [], [], now).detection
+        has_quorum = detection is not None and select_quorum(case.stations, detection.observations)
+        results = (peaks, any(peak.is_strong for peak in peaks), has_quorum)
+        outcomes.update(name for name, result in zip(NOISE_OUTCOMES[1:], results, strict=True) if result)
+    return outcomes

@@ -1,0 +1,117 @@
+"""Decides which of a district's observed shaking the committee must hear of. `replay` runs it too."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from quakemesh.mesh.roles.shaking_events import (
+    DETECTOR_TIMEOUT_S,
+    RENEWAL_LIFE_S,
+    get_latest_area,
+    list_open_alerts,
+    select_alert,
+)
+from quakemesh.protocol.alerts import Alert
+from quakemesh.protocol.messages import SHAKING_PEAK_COUNT_MAX
+from quakemesh.seismology.alarm_coverage import AlarmCoverage, Gain
+from quakemesh.seismology.alarm_field import STRONG_AMPLITUDE_M_S2, ShakingField
+from quakemesh.seismology.alarm_rule import DEFAULT_RULE, forecast_shaking_area
+from quakemesh.seismology.alarm_source import estimate_nearby_source
+from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
+from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Observation, ShakingPeak, StationTable
+
+_URGENT_INTERVAL_S = 0.05
+_REPETITION_INTERVAL_S = 0.5
+_INTERVAL_S = 1.0
+# Intensity V. Below it, a quake that the detector refuses is no likelier than a blast or a long roll of
+# thunder.
+_UNDETECTED_AMPLITUDE_M_S2_MIN = 0.6
+_LASTING_DURATION_S = 2.0
+_EVIDENCE_LIFE_S_MIN = 4.0
+
+
+class ShakingReview(NamedTuple):
+    """`peaks` are due for a report, which needs a quorum of `renewing_observations` if there are any.
+
+    `detection` is a quake that only its shaking proves. `next_time` is when to review again without input.
+    """
+
+    peaks: tuple[ShakingPeak, ...] = ()
+    renewing_observations: Sequence[Observation] = ()
+    detection: Detection | None = None
+    next_time: float = math.inf
+
+
+class ShakingMonitor:
+    def __init__(self, stations: StationTable) -> None:
+        self._coverage = AlarmCoverage(stations)
+        self._reported_levels: tuple[float, ...] = ()
+        self._reported_time = self._reviewed_time = -math.inf
+
+    def review_field(
+        self, field: ShakingField, alerts: Sequence[Alert], detections: Sequence[Detection], now: float
+    ) -> ShakingReview:
+        """`alerts` has the current version of each known event, and `detections` are the detector's."""
+        open_alerts = list_open_alerts(alerts, now)
+        area = get_latest_area(open_alerts)
+        # Until the first version, the review runs with each evaluation, so that it delays nothing.
+        interval_s = _URGENT_INTERVAL_S if area else 0.0
+        if area and self._coverage.is_network_alarmed(area):
+            interval_s = _REPETITION_INTERVAL_S
+        if self._reviewed_time <= now < self._reviewed_time + interval_s:
+            return ShakingReview(next_time=self._reviewed_time + interval_s)
+        areas = b"".join(alert.get_alarm_area() for alert in open_alerts)
+        if peaks := field.find_peaks(now, DEFAULT_RULE.level_min, SHAKING_PEAK_COUNT_MAX, areas):
+            self._reviewed_time = now
+        # An operator's cancellation is final for the shaking that preceded it.
+        cancelled_times = [alert.issued_time for alert in alerts if alert.status == "cancelled"]
+        start_time = max((time for time in cancelled_times if time <= now), default=-math.inf)
+        if not (peaks := [peak for peak in peaks if peak.arrival_time > start_time]):
+            return ShakingReview()
+        solutions = [item.solution for item in detections if not item.solution.is_refuted]
+        detection = None if open_alerts or solutions else _detect_quake(field, peaks, now)
+        gains: dict[ShakingPeak, Gain] = {}
+        renewing_observations: Sequence[Observation] = ()
+        for peak in peaks:
+            if (alert := select_alert(peak, open_alerts, now)) is None:
+                # The first version of a quake that is being proposed should already have its area.
+                gains[peak] = Gain.WIDENS if not open_alerts and (solutions or detection) else Gain.NONE
+                continue
+            zone = forecast_shaking_area(peak)
+            gains[peak] = self._coverage.measure_gain(alert.get_alarm_area(), zone, peak.radius_km)
+            if gains[peak] and not renewing_observations and not alert.is_live(now + RENEWAL_LIFE_S):
+                expiry_time = max(alert.expiry_time, now) + _EVIDENCE_LIFE_S_MIN
+                renewing_observations = field.list_observations(peak, expiry_time - PICK_AGE_S_MAX)
+        due_peaks = sorted(filter(gains.__getitem__, peaks), key=gains.__getitem__, reverse=True)
+        if not due_peaks:
+            deadlines = (peak.arrival_time + DETECTOR_TIMEOUT_S for peak in peaks if peak.is_strong)
+            return ShakingReview(next_time=min((time for time in deadlines if time > now), default=math.inf))
+        levels, interval_s = tuple(peak.level for peak in due_peaks), _INTERVAL_S
+        if gains[due_peaks[0]] is Gain.WIDENS:
+            interval_s = _REPETITION_INTERVAL_S if levels == self._reported_levels else _URGENT_INTERVAL_S
+        if self._reported_time <= now < self._reported_time + interval_s:
+            return ShakingReview(detection=detection, next_time=self._reported_time + interval_s)
+        self._reported_levels, self._reported_time = levels, now
+        return ShakingReview(
+            tuple(due_peaks),
+            renewing_observations,
+            detection,
+            now + max(interval_s, _REPETITION_INTERVAL_S),
+        )
+
+
+def _is_lasting(observations: Sequence[Observation]) -> bool:
+    """Return whether most nodes still shook at the alarm's level after an air wave would have passed."""
+    records = [item for item in observations if item.duration_s >= _LASTING_DURATION_S]
+    nodes = {item.node_index for item in records if item.recent_amplitude >= STRONG_AMPLITUDE_M_S2}
+    return len(nodes) >= max(QUORUM_NODE_COUNT, len({item.node_index for item in records}) / 2)
+
+
+def _detect_quake(field: ShakingField, peaks: Sequence[ShakingPeak], now: float) -> Detection | None:
+    for peak in peaks:
+        is_proof = peak.is_strong and peak.peak_amplitude >= _UNDETECTED_AMPLITUDE_M_S2_MIN
+        if is_proof and now - peak.arrival_time >= DETECTOR_TIMEOUT_S:
+            observations = field.list_observations(peak, now + _EVIDENCE_LIFE_S_MIN - PICK_AGE_S_MAX)
+            if _is_lasting(observations):
+                return Detection(estimate_nearby_source(peak, observations), tuple(observations))
+    return None

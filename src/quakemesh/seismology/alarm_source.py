@@ -1,0 +1,40 @@
+"""The source that strong shaking implies where the detector has no estimate: a shallow one nearby."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S, S_HORIZONTAL_SOIL, compute_peak_acceleration
+from quakemesh.seismology.types import Observation, ShakingPeak, Solution
+
+_DISTANCE_KM = 15.0
+_DEPTH_KM = 10.0
+_MAGNITUDE_UNCERTAINTY = 1.0
+# Beyond these, the peak near a rupture no longer grows with the magnitude.
+_MAGNITUDES = np.linspace(3.0, 7.0, 41)
+
+
+def estimate_nearby_magnitude(peak: ShakingPeak) -> float:
+    """Return the magnitude of a quake at `_DISTANCE_KM` that shakes as strongly. A further one is larger."""
+    accelerations = compute_peak_acceleration(S_HORIZONTAL_SOIL, _MAGNITUDES, _DISTANCE_KM)
+    return round(float(np.interp(peak.peak_amplitude, accelerations, _MAGNITUDES)), 1)
+
+
+def estimate_nearby_source(peak: ShakingPeak, observations: Sequence[Observation]) -> Solution:
+    """`observations` are the picks around `peak`, in order of arrival."""
+    latitude, longitude = round(peak.latitude, 2), round(peak.longitude, 2)
+    onset_time = observations[0].arrival_time
+    return Solution(
+        onset_time - _DEPTH_KM / P_VELOCITY_KM_S,
+        latitude,
+        longitude,
+        _DEPTH_KM,
+        estimate_nearby_magnitude(peak),
+        _DISTANCE_KM + peak.radius_km,
+        _DEPTH_KM,
+        _MAGNITUDE_UNCERTAINTY,
+        len({item.node_index for item in observations}),
+        onset_time,
+        latitude,
+        longitude,
+    )

@@ -1,0 +1,94 @@
+"""The shaking level of one pick, and the trigger for shaking that grows too slowly for the STA/LTA."""
+
+import math
+from collections import deque
+
+from quakemesh.seismology.picking.sta_lta import Vector
+
+LEVEL_STEP_RATIO = 1.4
+"""A level is reported as soon as it exceeds the last reported one by this factor."""
+
+_HORIZONTAL_WEIGHT = 0.5
+_BLOCK_S, _LATE_BLOCK_S = 0.05, 0.2
+# The first `_ONSET_S` of all quakes look alike, and the P wave of a large one then grows the most.
+_ONSET_S = 0.2
+_GROWTH_S = 2.5
+_GROWTH_RATIO_MIN = 2.0
+_GROWTH_EXPONENT = 3
+_P_VERTICAL_RATIO_MIN = 0.8
+
+# An RMS of 0.08 m/s² has peaks of about half of intensity IV.
+_SLOW_GROWTH_STA_MIN = 0.08**2
+_SLOW_GROWTH_STA_RATIO = 1.7
+# An earlier pick is still fresh enough as evidence. Repeated picks give the sites more chances to coincide.
+_FIRST_SLOW_PICK_DELAY_S, _SLOW_PICK_INTERVAL_S = 12.0, 2.5
+_SLOW_GROWTH_WINDOW_S = 12.0
+
+
+class LevelMeter:
+    """Computes `AmplitudeUpdate.level` from the samples since an onset. `level_range` has its limits."""
+
+    def __init__(self, sample_rate_hz: float, level_range: tuple[float, float]) -> None:
+        self.sample_rate_hz = sample_rate_hz
+        self._level_min, self._level_max = level_range
+        self._sample_count = 0
+        self._onset_peak = self._level = self._reported_level = 0.0
+
+    def get_block_length(self) -> int:
+        """Return the number of samples after which `add_samples` is due."""
+        is_growing = self._sample_count < _GROWTH_S * self.sample_rate_hz
+        return math.ceil((_BLOCK_S if is_growing else _LATE_BLOCK_S) * self.sample_rate_hz)
+
+    def add_samples(self, samples: list[Vector]) -> bool:
+        """Return whether the level has risen enough to be reported."""
+        if not samples:
+            return False
+        east, north, vertical = zip(*samples, strict=True)
+        if not self._sample_count:
+            self._onset_peak = max(map(abs, vertical[: math.ceil(_ONSET_S * self.sample_rate_hz)]))
+        self._sample_count += len(samples)
+        level, horizontal_peak = max(map(abs, vertical)), max(map(abs, east + north))
+        is_p_wave = level >= _P_VERTICAL_RATIO_MIN * horizontal_peak
+        if is_p_wave and self._onset_peak and self._sample_count <= _GROWTH_S * self.sample_rate_hz:
+            level *= max(1.0, level / (_GROWTH_RATIO_MIN * self._onset_peak)) ** _GROWTH_EXPONENT
+        self._level = min(max(self._level, level, _HORIZONTAL_WEIGHT * horizontal_peak), self._level_max)
+        due_level = min(max(self._level_min, LEVEL_STEP_RATIO * self._reported_level), self._level_max)
+        return self._reported_level < due_level <= self._level
+
+    def take_level(self) -> float:
+        """Return the level, and count it as reported."""
+        self._reported_level = self._level if self._level >= self._level_min else 0.0
+        return self._reported_level
+
+
+class SlowGrowthTrigger:
+    """Fires when strong shaking has grown since the last pick, and that pick is getting old.
+
+    The LTA and the retrigger threshold both follow a rupture that takes a minute to approach. Without new
+    picks, no alert could cite evidence that is under 30 s old.
+    """
+
+    def __init__(self) -> None:
+        self._sta_peaks: deque[tuple[float, float]] = deque()
+        self._picked_sta = math.inf
+        self._due_s = _FIRST_SLOW_PICK_DELAY_S
+        self._settled_s = 0.0
+
+    def record_pick(self, elapsed_s: float) -> None:
+        """Record a pick of the STA/LTA. The shaking of its first seconds belongs to it."""
+        self._due_s = elapsed_s + _FIRST_SLOW_PICK_DELAY_S
+        self._settled_s, self._picked_sta = elapsed_s + _GROWTH_S, 0.0
+
+    def add_sta_peak(self, elapsed_s: float, sta_peak: float) -> bool:
+        """Return whether to pick, given the highest STA since the last call. `elapsed_s` is stream time."""
+        self._sta_peaks.append((elapsed_s, sta_peak))
+        while self._sta_peaks[0][0] < elapsed_s - _SLOW_GROWTH_WINDOW_S:
+            self._sta_peaks.popleft()
+        window_peak = max(peak for _, peak in self._sta_peaks)
+        is_settling = elapsed_s < self._settled_s or elapsed_s < _SLOW_GROWTH_WINDOW_S
+        self._picked_sta = window_peak if is_settling else min(self._picked_sta, window_peak)
+        sta_min = max(_SLOW_GROWTH_STA_MIN, _SLOW_GROWTH_STA_RATIO * self._picked_sta, window_peak)
+        if elapsed_s < self._due_s or sta_peak < sta_min:
+            return False
+        self._due_s, self._picked_sta = elapsed_s + _SLOW_PICK_INTERVAL_S, sta_peak
+        return True

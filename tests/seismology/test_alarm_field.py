@@ -1,0 +1,106 @@
+"""The level of a neighborhood follows most of its sites, and nothing less."""
+
+import numpy as np
+import pytest
+
+from quakemesh.seismology.alarm_area import compute_area_intensity
+from quakemesh.seismology.alarm_field import ShakingField
+from quakemesh.seismology.alarm_rule import DEFAULT_RULE, forecast_shaking_area
+from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.seismology.types import Observation, PhaseHint
+from tests.seismology.networks import ORIGIN_TIME, PROJECTION, build_stations, draw_stations
+
+NETWORKS = [(8, 8.0), (30, 2.0), (40, 37.0), (1000, 37.0), (2400, 9.5)]
+
+
+def build_field(stations):
+    return ShakingField(stations, np.arange(len(stations.latitude)))
+
+
+def add_shaking(field, nodes, amplitude, time=ORIGIN_TIME, recent_share=1.0):
+    for node in nodes:
+        recent = recent_share * amplitude
+        field.add_observation(Observation(int(node), time, amplitude, 0.9, 1.0, recent, level=amplitude / 2))
+
+
+def find_peaks(field, elapsed_s=1.1):
+    return field.find_peaks(ORIGIN_TIME + elapsed_s, DEFAULT_RULE.level_min)
+
+
+def list_nearest_nodes(stations, count):
+    return compute_distance_km(*PROJECTION.to_degrees(0, 0), stations.latitude, stations.longitude).argsort()[
+        :count
+    ]
+
+
+@pytest.mark.parametrize(("node_count", "side_km"), NETWORKS)
+def test_shaking_at_the_alarm_level_alarms_every_site_of_its_neighborhood(node_count, side_km):
+    field = build_field(stations := draw_stations(node_count, side_km))
+    add_shaking(field, range(node_count), 0.3)
+    peaks = find_peaks(field)
+    assert peaks
+    for peak in peaks:
+        distances_km = compute_distance_km(
+            peak.latitude, peak.longitude, stations.latitude, stations.longitude
+        )
+        intensities = compute_area_intensity(
+            forecast_shaking_area(peak), stations.latitude, stations.longitude
+        )
+        assert peak.is_strong
+        assert (intensities[distances_km <= peak.radius_km] >= 4).all()
+
+
+@pytest.mark.parametrize(
+    ("node_count", "side_km", "faulty_count"),
+    [(8, 8.0, 2), (30, 2.0, 10), (1000, 37.0, 10), (2400, 9.5, 30)],
+    ids=["wrong gains", "stolen keys in a pilot", "stolen keys in a city", "bus"],
+)
+@pytest.mark.parametrize("has_small_quake", [False, True])
+def test_minority_of_sites_cannot_raise_a_level(node_count, side_km, faulty_count, has_small_quake):
+    field = build_field(stations := draw_stations(node_count, side_km))
+    add_shaking(field, range(node_count * has_small_quake), 0.02)
+    add_shaking(field, list_nearest_nodes(stations, faulty_count), 5.0)
+    assert find_peaks(field) == []
+
+
+def test_stolen_keys_that_fill_a_sparse_neighborhood_prove_no_quake():
+    field = build_field(stations := draw_stations(40, 37.0))
+    add_shaking(field, list_nearest_nodes(stations, 10), 5.0)
+    peaks = find_peaks(field)
+    assert peaks
+    assert not any(peak.is_strong for peak in peaks)
+
+
+def test_nodes_of_one_building_count_once():
+    field = build_field(
+        build_stations([(0, 0)] * 9 + [(1, 0), (0, 1), (1, 1), (2, 0)], [0] * 9 + [1, 2, 3, 4])
+    )
+    add_shaking(field, range(10), 2.0)
+    assert find_peaks(field) == []
+
+
+def test_impulse_at_every_site_proves_no_quake():
+    add_shaking(field := build_field(draw_stations(30, 2.0)), range(30), 2.0, recent_share=0.02)
+    assert [peak.is_strong for peak in find_peaks(field)] == [False]
+
+
+def test_sites_that_have_lost_power_do_not_count_against_the_others():
+    add_shaking(field := build_field(draw_stations(12, 3.0)), range(4), 2.0)
+    assert find_peaks(field) == []
+    field.set_live(np.arange(5, 12), np.zeros(7, bool))
+    assert find_peaks(field)[0].is_strong
+
+
+def test_weak_picks_of_a_foreshock_do_not_delay_the_next_wave():
+    field = build_field(stations := draw_stations(2400, 9.5))
+    add_shaking(field, range(2400), 0.02, ORIGIN_TIME - 10)
+    add_shaking(field, list_nearest_nodes(stations, 150), 1.0)
+    assert find_peaks(field)[0].arrival_time == ORIGIN_TIME
+
+
+def test_picks_without_updates_give_a_level_and_expire():
+    field = build_field(draw_stations(8, 4.0))
+    for node in range(8):
+        field.add_observation(Observation(node, ORIGIN_TIME, 0.8, 0.9, phase_hint=PhaseHint.UNKNOWN))
+    assert find_peaks(field)[0].level == 0.8
+    assert find_peaks(field, 30.1) == []
