@@ -15,10 +15,21 @@ from quakemesh.gateway.sources import build_keys_update
 from quakemesh.gateway.subscription import Subscription
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.redaction import redact_certificate
-from support.gateway.network import Client, Network, build_past_delivery
+from support.gateway.network import LATITUDE, LONGITUDE, Client, Network, build_past_delivery
 from support.ports import find_free_port
 from support.protocol.signing import sign_certificate
 from support.waiting import TIMEOUT_S, cancel_task, wait_until
+
+FAILING_PROGRAM = """
+import asyncio, sys
+from quakemesh.gateway.client import subscribe
+
+async def main():
+    async for alert in subscribe(*sys.argv[1:]):
+        raise ValueError("{event_id}-{status}".format(**alert.record))
+
+asyncio.run(main())
+"""
 
 
 def list_public_certificates(*deliveries):
@@ -207,6 +218,30 @@ async def test_client_drops_a_shadow_alert_that_a_gateway_passes_on(
     assert await client.wait_for_alerts(1) == list_public_certificates(drill)
 
 
+async def test_client_with_a_position_is_told_when_to_sound_and_to_cancel(network, gateway, connect_client):
+    client = await connect_client(gateway.url, position=(LATITUDE + 0.1, LONGITUDE))
+    for count, fields in enumerate(({"magnitude": 2.0}, {}, {"magnitude": 7.0}, {"status": "cancelled"}), 1):
+        gateway.publish(network.issue_alert(**fields))
+        await client.wait_for_alerts(count)
+    assert [alert.alarm for alert in client.alerts] == [None, "sound", None, "cancel"]
+
+
+async def test_program_that_fails_on_an_earlier_warnings_cancellation_fails_once(network, gateway):
+    async def run_program():
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-c", FAILING_PROGRAM, gateway.url, network.network_key),
+            stderr=asyncio.subprocess.PIPE,
+        )
+        return (await asyncio.wait_for(process.communicate(), TIMEOUT_S))[1].decode().split()[-1]
+
+    gateway.publish(network.issue_alert(age_s=-TIMEOUT_S))
+    assert await run_program() == "a-active"
+    gateway.publish(network.issue_alert(status="cancelled"))
+    assert await run_program() == "a-cancelled"
+    gateway.publish(network.issue_alert("drill", drill=True))
+    assert await run_program() == "drill-active"
+
+
 async def test_first_alert_of_a_new_client_is_live(network, gateway, connect_client):
     gateway.publish(network.issue_alert("earlier", age_s=100, status="cancelled"))
     client = await connect_client(gateway.url)
@@ -335,6 +370,7 @@ async def test_wrong_network_key_is_an_input_error(gateway):
         ({"urls": "not a URL"}, "expected http://"),
         ({"urls": []}, "at least one"),
         ({"network_key": "abc"}, "64 hexadecimal digits"),
+        ({"alarm_intensity": 40}, "expected 1 to 10"),
         ({"position": (-122.2, 37.8)}, "expected degrees"),
     ],
 )

@@ -199,6 +199,20 @@ def test_paused_subscriber_gets_only_the_newest_version_that_it_missed(harness):
     assert [label for _, label in harness.writes] == ["a1", "b1", "b4"]
 
 
+@pytest.mark.parametrize("stream_format", ["json", "compact"])
+def test_frame_has_the_area_and_the_lifetime_at_its_write(stream_format):
+    state = build_state(replace(Network().issue_alert(), deadline=100.0))
+    frames = AlertFrames(state, state.latest)
+    for now, event_type, lifetime_s in (
+        (80.0, b"alert", 20.0),
+        (99.25, b"alert", 0.7),
+        (100.5, b"expired", 0.0),
+    ):
+        head, _, data = frames.get_frame(stream_format, now).partition(b"\ndata: ")
+        assert (head, json.loads(data)["lifetime_s"]) == (b"event: " + event_type, lifetime_s)
+        assert json.loads(data)["alarm_area"]
+
+
 def test_old_event_is_not_replayed(harness):
     harness.queue_alert()
     harness.clock_offset_s = REPLAY_DURATION_S + 1

@@ -161,7 +161,7 @@ class System:
             "client": {
                 item.warning_id
                 for item in self.client.alerts
-                if item.is_live and item.record["magnitude"] > 5
+                if item.is_live and max(zone["intensities"][0] for zone in item.record["alarm_area"]) > 6
             },
             "page": await self.page.evaluate("[...alarms]"),
             "push": [tag for tag, is_silent in self.notifications if not is_silent],

@@ -72,6 +72,12 @@ def test_alarm_follows_the_deadline_from_the_mesh(node, age_s, expected_action):
     assert plan_actions(state, AppliedState(), position, age_s)[0].kind == expected_action
 
 
+def test_stored_cancellation_reaches_the_runtime_without_any_peer(node):
+    cancellation = sign_certificate(build_alert(status="cancelled"))
+    (state,) = node.restore_certificates([cancellation], Instant(0.0, NOW)).warnings
+    assert state.is_cancelled
+
+
 def test_update_that_was_issued_after_its_expiry_is_expired_on_a_slow_clock(node):
     first = build_alert()
     announce_alert(node, first, Instant(1.0, NOW + 1))

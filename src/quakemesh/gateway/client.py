@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
 
+from quakemesh.errors import InputError
 from quakemesh.gateway.api import REPLAY_DURATION_S
 from quakemesh.gateway.feed import Update
 from quakemesh.gateway.frames import build_public_record
@@ -19,8 +20,9 @@ from quakemesh.gateway.trust import TrustStore
 from quakemesh.member.warning_store import StoredWarnings, WarningStore, decode_warnings
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.explanations import Explanation, SignedExplanation
+from quakemesh.seismology.alarm_area import INTENSITY_MAX, INTENSITY_MIN
 from quakemesh.uptime import get_uptime_s
-from quakemesh.warning.policy import Action, select_stream_reports
+from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY, Action, Position, select_stream_reports
 from quakemesh.warning.state import WarningState
 from quakemesh.warning.tables import AppliedTable
 
@@ -33,7 +35,8 @@ class ReceivedAlert:
     """`record` is the public JSON object, built from the verified `certificate`.
 
     `warning_id` is equal for all versions and event IDs of one quake. If `is_live` is False, the alert is
-    expired, merged or cancelled, and only updates an earlier warning.
+    expired, merged or cancelled, and only updates an earlier warning. `alarm` is what a siren at the
+    subscriber's position would do now, and None without a position.
     """
 
     record: dict[str, Any]
@@ -41,12 +44,14 @@ class ReceivedAlert:
     warning_id: str
     is_live: bool
     certificate: Certificate
+    alarm: Literal["sound", "cancel"] | None = None
 
 
 class ReportPlanner:
     """`stored` has the reports of this process and of earlier ones, which other programs may have written."""
 
-    def __init__(self) -> None:
+    def __init__(self, position: Position | None = None) -> None:
+        self._position = position
         self.stored = AppliedTable(_STORED_EVENT_COUNT_MAX)
         self._applied = AppliedTable()
 
@@ -67,6 +72,15 @@ class ReportPlanner:
             and not state.is_shadow
         ]
 
+    def take_alarm_action(
+        self, state: WarningState, warning_id: str, now: float
+    ) -> Literal["sound", "cancel"] | None:
+        for action in self._applied.plan_actions(state, self._position, now):
+            if action.kind in ("sound", "update", "cancel"):
+                self._applied.record_action(action._replace(warning_id=warning_id))
+                return "sound" if action.kind == "sound" else "cancel" if action.kind == "cancel" else None
+        return None
+
     def record_report(self, action: Action) -> None:
         self._applied.record_action(action)
         self.stored.record_action(action)
@@ -81,12 +95,14 @@ async def subscribe(
     position: tuple[float, float] | None = None,
     ssl_context: ssl.SSLContext | None = None,
     resumes_warnings: bool = False,
+    alarm_intensity: float = DEFAULT_ALARM_INTENSITY,
     state_file: Path | Literal["default"] | None = "default",
 ) -> AsyncGenerator[ReceivedAlert, None]:
     """Hold a stream to each gateway in `urls`, and yield each verified version once, in increasing order.
 
     `on_connected` gets a gateway's URL whenever its stream is open and the keys are loaded. `position`
     (latitude, longitude) is rounded to about 5 km and sets the subscriber's order in the gateway's fan-out.
+    The exact position and `alarm_intensity` decide each alert's `alarm`.
     `on_explanation` gets each verified explanation from the operator once.
     `state_file` keeps what was yielded, so that the next call yields the cancellations of those warnings, and
     no lower version. The default is under `$XDG_STATE_HOME/quakemesh`, and None stores nothing.
@@ -111,7 +127,12 @@ async def subscribe(
         is_recent = alert.solution.origin_time < start_time < alert.issued_time + REPLAY_DURATION_S
         return resumes_warnings and state.is_cancelled and is_recent
 
-    urls, planner, start_uptime_s = [urls] if isinstance(urls, str) else urls, ReportPlanner(), get_uptime_s()
+    if not INTENSITY_MIN <= alarm_intensity <= INTENSITY_MAX:
+        raise InputError(
+            f"alarm_intensity is {alarm_intensity}; expected {INTENSITY_MIN:g} to {INTENSITY_MAX:g}"
+        )
+    urls, start_uptime_s = [urls] if isinstance(urls, str) else urls, get_uptime_s()
+    planner = ReportPlanner(None if position is None else Position(*position, alarm_intensity))
     subscription = Subscription(
         urls, TrustStore(network_key), on_connected, position, ssl_context, handle_update
     )
@@ -141,15 +162,11 @@ async def subscribe(
                     build_public_record(version.alert, warning_id),
                     version.is_live(get_uptime_s()),
                 )
-                # If the caller is killed while it handles a version, only an alarm must count as received.
-                if is_live:
-                    planner.record_report(action)
-                    store.mark_changed()
-                try:
-                    yield ReceivedAlert(record, received_time, warning_id, is_live, version.certificate)
-                finally:
-                    planner.record_report(action)
-                    store.mark_changed()
+                alarm = planner.take_alarm_action(state, warning_id, get_uptime_s())
+                # First, so that a version on which the caller fails does not recur at each of its starts.
+                planner.record_report(action)
+                store.mark_changed()
+                yield ReceivedAlert(record, received_time, warning_id, is_live, version.certificate, alarm)
 
 
 def _build_default_path(network: object, position: object) -> Path:

@@ -1,7 +1,6 @@
 """Keeps a receiver's warnings across restarts. A failed or stalled disk delays no alarm."""
 
 import asyncio
-import contextlib
 import logging
 import queue
 import threading
@@ -76,7 +75,6 @@ class WarningStore(Generic[_ContentT]):
         self._write_delay_s = write_delay_s
         self._has_changed = asyncio.Event()
         self._requests: queue.SimpleQueue[tuple[bytes, Future[bool]] | None] = queue.SimpleQueue()
-        self._last_write: Future[bool] | None = None
 
     def mark_changed(self) -> None:
         self._has_changed.set()
@@ -86,36 +84,29 @@ class WarningStore(Generic[_ContentT]):
         if not await wait_for_event(self.is_loaded, LOAD_TIMEOUT_S):
             _logger.warning("cannot read %s within %g s", self.path, LOAD_TIMEOUT_S)
 
-    async def save_changes(self, timeout_s: float | None = None) -> bool:
-        """Write at once, and return whether all changes were durable within `timeout_s`."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                while self._last_write is not None and not self._last_write.done():
-                    await asyncio.wrap_future(self._last_write)
-                if not self._has_changed.is_set() or not self.is_loaded.is_set():
-                    return not self._has_changed.is_set()
-                self._has_changed.clear()
-                write = self._last_write = Future()
-                write.set_running_or_notify_cancel()
-                self._requests.put((msgspec.msgpack.encode(self._get_content()), write))
-                return await asyncio.wrap_future(write)
-        return False
-
     async def run(self) -> None:
         """Once cancelled, write the last changes, for at most `_FINAL_WRITE_TIMEOUT_S`."""
-        threading.Thread(target=self._write_requests, daemon=True).start()
+        (writer := threading.Thread(target=self._write_requests, daemon=True)).start()
         try:
             await self._load_file()
             while await self._has_changed.wait():
                 await asyncio.sleep(self._write_delay_s)
-                if not await self.save_changes():
+                if not await asyncio.wrap_future(self._request_write()):
                     await wait_for_event(self._has_changed, _WRITE_RETRY_DELAY_S)
                     self._has_changed.set()
         finally:
-            try:
-                await self.save_changes(_FINAL_WRITE_TIMEOUT_S)
-            finally:
-                self._requests.put(None)
+            if self._has_changed.is_set() and self.is_loaded.is_set():
+                self._request_write()
+            self._requests.put(None)
+            # It blocks, because a program that is ending can cancel this task a second time.
+            writer.join(_FINAL_WRITE_TIMEOUT_S)
+
+    def _request_write(self) -> Future[bool]:
+        self._has_changed.clear()
+        write: Future[bool] = Future()
+        write.set_running_or_notify_cancel()
+        self._requests.put((msgspec.msgpack.encode(self._get_content()), write))
+        return write
 
     async def _load_file(self) -> None:
         try:

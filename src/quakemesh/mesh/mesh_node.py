@@ -203,10 +203,6 @@ class MeshNode:
         self._handle_epoch_changed()
         return self._finish_input()
 
-    def is_catching_up(self) -> bool:
-        """Return whether a peer may have alerts that this member has not received yet."""
-        return self._gossip.is_catching_up()
-
     def restore_certificates(self, certificates: Sequence[Certificate], now: Instant) -> Effects:
         """Offer the peers the `certificates_to_upload` of earlier boots, which nobody else may have."""
         self._begin_input(now)

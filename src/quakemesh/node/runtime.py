@@ -63,7 +63,7 @@ class NodeRuntime:
                 f"{self.config.mesh.key_file}: the key belongs to gateway {member.station.node_id}"
             )
         if siren is not None:
-            self.siren, siren.is_catching_up = siren, endpoint.node.is_catching_up
+            self.siren, siren.is_catching_up = siren, lambda: not endpoint.node.has_synchronized_events
             siren.set_station(member.station)
             siren.on_start = self.sensing.handle_siren_start
         _logger.info(

@@ -16,6 +16,7 @@ lost, repeated and reordered versions need no special case, and neither does a r
 `tests/warning/vectors.json` has the cases that any port must pass.
 """
 
+import functools
 import math
 import zlib
 from collections.abc import Iterator
@@ -25,7 +26,7 @@ import msgspec
 from msgspec.structs import replace
 
 from quakemesh.protocol.explanations import SignedExplanation
-from quakemesh.seismology.alarm_area import compute_area_intensity
+from quakemesh.seismology.alarm_area import AlarmArea, compute_area_intensity
 from quakemesh.warning.state import AlertVersion, WarningState
 
 Intensity = Annotated[float, msgspec.Meta(ge=1, le=10)]
@@ -50,8 +51,7 @@ class Position(NamedTuple):
 
     def compute_intensity(self, version: AlertVersion) -> float:
         """Return the highest intensity that `version`, or an earlier one, has forecast here."""
-        area = version.alert.get_alarm_area()
-        return float(compute_area_intensity(area, self.latitude, self.longitude, self.radius_km))
+        return _compute_intensity(version.alert.get_alarm_area(), self)
 
     def is_reached(self, version: AlertVersion) -> bool:
         return not version.alert.is_shadow and self.compute_intensity(version) >= self.alarm_intensity
@@ -189,6 +189,11 @@ def merge_applied_states(first: AppliedState, second: AppliedState) -> AppliedSt
         dict(sorted((*first.reports.items(), *second.reports.items()))),
         max(first.explanation, second.explanation),
     )
+
+
+@functools.lru_cache(maxsize=16)
+def _compute_intensity(area: AlarmArea, position: Position) -> float:
+    return float(compute_area_intensity(area, position.latitude, position.longitude, position.radius_km))
 
 
 def _is_during(alarm: AppliedAlarm, version: AlertVersion) -> bool:

@@ -50,7 +50,10 @@ class Deliverer:
 
     def restore_version(self, certificate: Certificate) -> None:
         """Drop the versions below that of `certificate`, which an earlier process has received."""
-        self._warnings.add_version(AlertVersion(certificate), self._clock.monotonic)
+        if (
+            state := self._warnings.add_version(AlertVersion(certificate), self._clock.monotonic)
+        ) is not None:
+            self._effects.pending.warnings.append(state)
 
     def deliver_again(self, entry: TableEntry) -> None:
         entry.relayed_roles.clear()

@@ -138,9 +138,6 @@ class Gossip:
         if request.epoch == self._member.chain.current and not is_superseded(request, self._events.versions):
             self._gateway_tally.add_votes(request, accepted.votes)
 
-    def is_catching_up(self) -> bool:
-        return self._repair.is_catching_up()
-
     def archive_old_events(self) -> None:
         self._events.remove_old_entries(self._clock.wall)
 

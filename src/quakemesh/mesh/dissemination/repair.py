@@ -42,7 +42,6 @@ class Repair:
         self._channel = channel
         self._detector = detector
         self._events = events
-        self._peer_digest: int | None = None
         self._request_times: LRUCache[tuple[int, int], float] = LRUCache(_CACHE_SIZE)
         self._search_times: LRUCache[tuple[int, Epoch], float] = LRUCache(_CACHE_SIZE)
         self._response_times: LRUCache[int, float] = LRUCache(_CACHE_SIZE)
@@ -53,10 +52,6 @@ class Repair:
             self._upstream_digests.append,
         )
 
-    def is_catching_up(self) -> bool:
-        """Return whether the events differ from those of the last peer that sent its digest."""
-        return self._peer_digest not in (None, self._events.digest)
-
     @property
     def is_synchronized(self) -> bool:
         """Whether this process has, at some time, held the same versions as a replica above it."""
@@ -65,7 +60,6 @@ class Repair:
         return self._is_synchronized
 
     def compare_digest(self, sender: int, heartbeat: Heartbeat) -> None:
-        self._peer_digest = heartbeat.event_digest
         digest = (heartbeat.epoch_number, heartbeat.event_digest)
         if digest == (self._member.chain.current.number, self._events.digest):
             return
