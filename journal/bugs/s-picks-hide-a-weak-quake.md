@@ -39,9 +39,11 @@ Before the fixes, ordinary sides of 11 and 13 nodes, with instant delivery, miss
 
 It misses quakes of this swarm without any upgrade: its own picker and replay missed 2 of 96 at 24 nodes. The code before these fixes missed none of 768.
 
-## A regression in a fragment (cause open)
+## A regression in a fragment
 
-At first the second fit applied to any detector with up to 50 *live* sites, as in the tables. Recorded seed 85332 then failed: in a fragment of a tenth of the network, associators
-proposed the quake in time, from 0.1 s before the qualifying pick on, but no emergency alert left until the partition healed 7 s later. The fit now applies only to networks of up to 50 sites,
-which restores the earlier behavior of such fragments. **Why those proposals gave no alert is not traced**, so other early proposals can do the same.
+At first the second fit applied to any detector with up to 50 *live* sites, as in the tables. Recorded seed 85332 then failed: in a fragment of a tenth of the network, the
+checker found a false alert, and none for the quake until the partition healed 7 s later. The fit now applies only to networks of up to 50 sites,
+which restores the earlier behavior of such fragments. **No proposal was lost.** With that limit lifted again, the emergency alert leaves 0.05 s after the qualifying pick, and is later merged with the quake's.
+But a burst began with the first P wave, and four of the six picks that the alert cites are its own, 0.65 to 1.1 s ahead of the P wave. The checker rightly does not count that as the quake's alert. It is
+[a burst ahead of a quake](burst-ahead-of-a-quake.md), which is still open.
 The rows for the swarm and `sequence` are from networks of that size, but the last five were not measured again.

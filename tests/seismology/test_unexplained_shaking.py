@@ -6,9 +6,11 @@ import pytest
 from benchmarks.quakes.identity import generate_case, list_faults, replay_case
 from quakemesh.seismology.association.pick_buffer import PickBuffer
 from quakemesh.seismology.association.site_map import SiteMap
+from quakemesh.seismology.association.wave import VP_VS_RATIO
+from quakemesh.seismology.detector import Detector
 from quakemesh.seismology.tracking.site_records import SiteRecords
-from quakemesh.seismology.types import Observation
-from tests.seismology.networks import ORIGIN_TIME, draw_stations
+from quakemesh.seismology.types import Observation, PhaseHint
+from tests.seismology.networks import ORIGIN_TIME, draw_stations, observe_wave
 
 BOTH_WARN = [(0, "due"), (1, "due")]
 
@@ -35,3 +37,16 @@ def test_quake_that_coincides_with_the_p_wave_of_a_small_one_in_another_town_get
     assert list_faults(case, alerts) == BOTH_WARN
     first_versions = [alert.solution for alert in alerts if alert.event_id == alerts[0].event_id]
     assert first_versions[-1].magnitude < case.quakes[0].quake.magnitude + 1.0
+
+
+@pytest.mark.parametrize(("delay_s", "expected_count"), [(10.0, 1), (25.0, 0)], ids=["current", "expired"])
+def test_s_wave_in_a_backlog_is_reported_only_while_its_p_wave_could_be(delay_s, expected_count):
+    stations = draw_stations(30, side_km=15)
+    detector = Detector(stations, np.arange(30))
+    p_picks = observe_wave(stations, (25.0, 0.0, 8.0))
+    s_times = [ORIGIN_TIME + VP_VS_RATIO * (item.arrival_time - ORIGIN_TIME) for item in p_picks]
+    for item, time in zip(p_picks, s_times, strict=True):
+        detector.add_observation(
+            Observation(item.node_index, time, 0.3, 0.8, 1.0, 0.3, 4.0, 0.05, PhaseHint.S)
+        )
+    assert len(detector.evaluate(min(s_times) + delay_s + 1).detections) == expected_count

@@ -30,7 +30,15 @@ from quakemesh.seismology.tracking.peak_limit import PeakLimit
 from quakemesh.seismology.tracking.site_records import RECORD_COUNT_MAX, SiteRecords, SWaveRecords
 from quakemesh.seismology.tracking.solutions import Onset, build_solution, get_onset
 from quakemesh.seismology.tracking.source import OriginEstimate, estimate_origin, estimate_source
-from quakemesh.seismology.types import BoolArray, Detection, FloatArray, IndexArray, PhaseHint, Solution
+from quakemesh.seismology.types import (
+    PICK_AGE_S_MAX,
+    BoolArray,
+    Detection,
+    FloatArray,
+    IndexArray,
+    PhaseHint,
+    Solution,
+)
 
 _UPDATE_INTERVAL_S_MIN = 0.15
 _UPDATE_INTERVAL_S_MAX = 4.0
@@ -183,6 +191,15 @@ class Track:
         ):
             interval_s = min(interval_s, _SUSTAINED_UPDATE_INTERVAL_S_MAX)
         return self.updated_time + min(max(interval_s, _UPDATE_INTERVAL_S_MIN), _UPDATE_INTERVAL_S_MAX)
+
+    def has_expired_p_wave(self) -> bool:
+        """Whether this is the S wave in a backlog that is too old to hold its P wave.
+
+        Its shaking has passed, and the alert that its P wave raised has expired, so nobody may know of that.
+        """
+        is_backlog = self.start_time - self.onset.time > UPDATE_DURATIONS_S[-1]
+        is_old = self.start_time - self.solution.origin_time > PICK_AGE_S_MAX
+        return is_backlog and is_old and self.phase_hint is PhaseHint.S
 
     def is_negligible(self, magnitude_min: float) -> bool:
         """Whether the amplitudes show a quake too small to be felt. Peaks at the trigger alone cannot."""

@@ -219,7 +219,7 @@ class Tracker:
 
     def _review_identity(self, track: Track, now: float) -> None:
         """Report `track` from now on if it is the first wave, or a P wave that no known quake explains."""
-        if track.is_reported:
+        if track.is_reported or track.has_expired_p_wave():
             return
         sites = self._sites
         quakes = list(map(self._describe_quake, self._list_quakes()))
