@@ -30,3 +30,5 @@ keeps the first `Cancel` and discards the second, which has the same identifier.
 had posted, that warning would stay in force. A gateway cannot read what the other has posted, so it must name every version. A surplus
 reference replaces nothing, and `/v1/cap/IDENTIFIER.xml` returns its message.
 Test: `test_cancellation_references_what_only_the_other_gateway_has_posted`.
+
+**Later:** Each version signs its ID's first, so a gateway without a file references that one, and the expected failure passes. The replay of earlier versions is deleted. A version between the first and the last that no running gateway has seen is still not referenced. See [one warning state](../warning-state.md).

@@ -28,3 +28,5 @@ A kill between the command's exit and the node's write would still repeat the al
 
 **Test:** `test_restart_repeats_a_command_that_was_killed_as_it_started`. With nine real nodes and a command that took 1.5 s to sound, the two that
 were stopped or killed with it stayed silent before the fix, and sounded once after it.
+
+**Later:** The open case is a documented limit: an alarm sounds at least once (`test_command_that_ends_while_its_node_is_down_runs_at_least_once`). See [one warning state](../warning-state.md).

@@ -7,3 +7,5 @@
 - **Limit:** One member of release 0.2 that counts the votes still revives it.
 - **Cost:** None.
 - **Test:** `test_merge_starts_no_warning_after_clocks_have_stopped_during_a_power_cut`.
+
+**Later:** Members of release 0.2 are refused, which ends the limit. See [one warning state](../warning-state.md).

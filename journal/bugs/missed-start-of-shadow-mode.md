@@ -9,3 +9,5 @@
 - **Cost:** One byte in each such message. A sender of release 0.2 names no version, so the fix needs upgraded peers.
 - **Test:** `tests/mesh/test_shadow_mode.py`. It replaces an expected failure that mocked the mesh.
   Its case with senders of release 0.2 is expected to fail.
+
+**Later:** The committee signs the mode, which replaces the roster version in messages. The tests are in `tests/warning/test_signed_fields.py`. See [one warning state](../warning-state.md).

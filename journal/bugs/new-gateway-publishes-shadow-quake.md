@@ -8,3 +8,5 @@
   future, the current mode applies, so that a fast clock hides no real quake.
 - **Cost:** Shadow periods that ended under release 0.2 have no times.
 - **Test:** `tests/gateway/test_shadow_times.py`.
+
+**Later:** The committee signs the mode. The tests are in `tests/warning/test_signed_fields.py`. See [one warning state](../warning-state.md).

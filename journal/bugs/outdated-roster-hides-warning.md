@@ -5,3 +5,5 @@
 - **Cause:** It withheld the event before it had the new roster, and remembered that.
 - **Fix:** A roster that shows the end of shadow mode before the quake overrules the record.
 - **Test:** `tests/gateway/test_shadow_times.py`.
+
+**Later:** The committee signs the mode. The tests are in `tests/warning/test_signed_fields.py`. See [one warning state](../warning-state.md).

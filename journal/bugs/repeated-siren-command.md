@@ -21,3 +21,5 @@ SIGTERM and 0.25 s to exit. That tester also found that a cancellation from befo
 is interrupted for its restart, and is not restarted once it has expired.
 
 **Test:** `tests/node/test_siren_sequences.py` drives four kinds of device, and `tests/node/test_siren.py` real processes.
+
+**Later:** One executor stops the opposite command. It kills `command` only if there is a `cancel_command`, which releases the relay. See [one warning state](../warning-state.md).

@@ -16,3 +16,5 @@ network's clock forward by 600 s, as NTP does after an outage. Seven restarted n
 then waits too long, by at most `timeout_s`, and does not risk ending a real alarm early.
 
 **Test:** `test_restart_does_not_change_the_wait_for_an_earlier_alarm`. The case of a reboot is expected to fail.
+
+**Later:** The peers supply the alert's age, so a reboot no longer matters (`test_only_its_age_decides_whether_an_earlier_boots_alarm_needs_the_siren`). See [one warning state](../warning-state.md).

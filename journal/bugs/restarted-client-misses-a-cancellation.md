@@ -13,3 +13,5 @@
 
 **Open without the option.** A program that remembers its warnings and one that forgets them make the same call. The first needs the line, and the
 second can fail on it. A state file of the client would not tell them apart either. The test's case without the option is an expected failure.
+
+**Later:** The client has a state file by default, and yields the cancellations of the warnings that it has yielded. It records each before the yield, so a program that fails on one fails once and not at each start. `--no-state` gives the former behavior. See [one warning state](../warning-state.md).

@@ -11,3 +11,5 @@
 - **Cost:** A member that starts during a live alert is warned 0.24 s later.
 - **Test:** `test_restarted_node_delivers_no_version_below_its_last_one`, whose second case is expected to fail, and
   `test_restarted_node_catches_up_before_it_delivers_a_delayed_version`.
+
+**Later:** Sirens, gateways and clients merge what the mesh delivers with their stored state, and act on no lower version. Only a node's log can still show one. See [one warning state](../warning-state.md).

@@ -11,6 +11,6 @@
 - **Cost:** an S wave that is fitted as a well-located P wave, that late, stays a second ID.
 - **Open:** if the later solution is rough too, or comes sooner, nothing tells it from the S wave. A receiver decides by the first version that it gets, which can be rough.
   A gateway's comparison with past versions does not apply the rule.
-- **Test:** `tests/mesh/test_event_merging.py`, with one expected failure, `tests/protocol/test_delivery.py` and `tests/catalog/review/test_duplicates.py`.
+- **Test:** `tests/mesh/test_event_merging.py`, with one expected failure, `tests/warning/test_tables.py` and `tests/catalog/review/test_duplicates.py`.
 
 A gateway applies the same rule to the quakes in its restored history: `test_well_located_quake_sounds_after_a_restored_rough_one`.

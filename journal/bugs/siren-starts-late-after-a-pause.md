@@ -26,3 +26,5 @@ The window is the part of the 5.9 ms that precedes the spawn's `clone`. `cancel_
 
 **Test:** `test_command_is_stopped_after_a_pause_only_if_it_started_late` and `test_node_does_not_fork_to_start_a_command`.
 `test_alert_that_expires_while_the_node_spawns_the_command_starts_none` is expected to fail.
+
+**Later:** A shell checks the uptime in the child, so a late command does not run (`test_command_runs_after_a_pause_only_if_it_was_spawned_in_time`). See [one warning state](../warning-state.md).

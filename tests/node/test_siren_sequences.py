@@ -132,6 +132,17 @@ def test_command_that_ends_while_its_node_is_down_runs_at_least_once(siren):
     assert siren.commands == ["sound a", "sound a"]
 
 
+def test_restart_does_not_repeat_a_cancellation_that_stopped_a_starting_command(siren):
+    siren.get_delays_s = lambda name: (0, 60 if name == "sound" else 0)
+    siren.send_version()
+    cancellation = raise_alarm(siren, status="cancelled")
+    commands = list(siren.commands)
+    siren.restart()
+    siren.receive_versions(cancellation)
+    siren.run_for(5)
+    assert siren.commands == commands and not siren.is_on
+
+
 def test_interrupted_cancel_command_runs_again_after_a_restart(siren):
     raise_alarm(siren)
     siren.get_delays_s = lambda _name: (2, 2)

@@ -44,7 +44,7 @@ def test_merge_is_commutative_associative_and_idempotent(a, b, c):
 def test_merge_keeps_the_newest_version_of_each_id(a, b):
     merged = merge_states(a, b)
     for version in (*a.versions, *b.versions):
-        newest = merged.get_version(version.alert.event_id)
+        (newest,) = (item for item in merged.versions if item.alert.event_id == version.alert.event_id)
         assert (newest.alert.version, newest.deadline) >= (version.alert.version, version.deadline)
 
 

@@ -120,10 +120,8 @@ async def subscribe(
         subscription.extend_replay(0.0)
 
     def is_resumed(state: WarningState) -> bool:
-        alert, start_time = (
-            state.latest.alert,
-            subscription.clock.get_time() - get_uptime_s() + start_uptime_s,
-        )
+        alert = state.latest.alert
+        start_time = subscription.clock.get_time() - get_uptime_s() + start_uptime_s
         is_recent = alert.solution.origin_time < start_time < alert.issued_time + REPLAY_DURATION_S
         return resumes_warnings and state.is_cancelled and is_recent
 
@@ -158,10 +156,8 @@ async def subscribe(
             for action in planner.plan_reports(state, get_uptime_s(), is_resumed(state)):
                 version, warning_id = action.version, action.warning_id
                 subscription.extend_replay(version.alert.issued_time)
-                record, is_live = (
-                    build_public_record(version.alert, warning_id),
-                    version.is_live(get_uptime_s()),
-                )
+                record = build_public_record(version.alert, warning_id)
+                is_live = version.is_live(get_uptime_s())
                 alarm = planner.take_alarm_action(state, warning_id, get_uptime_s())
                 # First, so that a version on which the caller fails does not recur at each of its starts.
                 planner.record_report(action)

@@ -112,14 +112,7 @@ class MeshSource(Source):
             roster_version, self._is_chain_published = roster.version, True
             can_warn = endpoint.node.is_committee_reachable() and self.can_detect
             clock_offset_s = endpoint.node.compute_clock_offset_s(endpoint.read_clock())
-            publish(
-                StatusUpdate(
-                    can_warn,
-                    clock_offset_s or 0.0,
-                    roster.is_shadow_mode,
-                    coverage,
-                )
-            )
+            publish(StatusUpdate(can_warn, clock_offset_s or 0.0, roster.is_shadow_mode, coverage))
             while self._warnings:
                 state, now = self._warnings.pop(0), endpoint.read_clock().wall
                 is_stored_shadow = all(is_shadow_alert(roster, item.alert, now) for item in state.versions)

@@ -221,10 +221,10 @@ class Siren:
             for warning_id, (process_id, identity) in history.starting_processes.items()
             if identity is None or identity != read_process_identity(process_id)
         }
-        self._applied.add_states(
-            replace(state, alarm=None) if state.warning_id in interrupted_ids else state
-            for state in history.applied.get(RECEIVER_NAME, ())
-        )
+        for applied in history.applied.get(RECEIVER_NAME, ()):
+            if applied.warning_id in interrupted_ids and applied.alarm and not applied.alarm.is_cancelled:
+                applied = replace(applied, alarm=None)
+            self._applied.add_states([applied])
         if history.starting_processes:
             self.store.mark_changed()  # The next boot must not mistake a later exit for an interruption.
         for state in history.states:

@@ -54,9 +54,6 @@ class WarningState(msgspec.Struct, frozen=True):
         candidates = self.list_open_versions() or self.list_cancellations()
         return max(candidates, key=lambda item: (item.alert.status == "active", item.alert.issued_time_ms))
 
-    def get_version(self, event_id: str) -> AlertVersion | None:
-        return next((item for item in self.versions if item.alert.event_id == event_id), None)
-
     def list_cancellations(self) -> list[AlertVersion]:
         return [item for item in self.versions if item.alert.status == "cancelled"]
 

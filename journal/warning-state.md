@@ -1,0 +1,58 @@
+# One warning state for all receivers
+
+## The problem
+
+A review (by a model) counted ten implementations of "has this warning sounded, merged, been cancelled or expired", with eight stores, and traced 46 of
+312 recorded bugs to them. Receivers consumed transitions, and the newest version did not say what earlier ones had alarmed. So each restart or skipped
+version needed a guess: a gateway kept 1,024 versions, chained gateways replayed them, and the siren kept a second alarm state for what an earlier
+boot might have done. In a study of the fan-out, receivers that skipped versions missed 9% of the alarms due in one of four M4.0 quakes.
+
+## The design
+
+Each version signs the area of all earlier ones, the shadow mode and its ID's first version. The state of a warning is then the newest version of each
+ID, and merging is a maximum. `plan_actions` compares that state with a record of what the receiver has done. The record has only signed times, so
+it survives a reboot and a clock step.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Does one cancelled ID cancel the warning? | Only the IDs linked to it, or with its origin time. | *Any* (the former sirens): a wrong match of a real quake with a false alarm silences the quake. *All* (the former page): a lost merge leaves a false alarm on. |
+| When has an alarm ended, so that it may repeat? | 30 s between the signed issue times, and one unit of intensity. | A local timer differs between two gateways, and is lost at a reboot. The evidence's time misses a second quake that begins just inside the 30 s. |
+| Who compares unlinked IDs? | The first table on the path. Later ones compare only with their stored warnings. | Comparing at each stage lets a second wrong match join what the first kept apart. |
+| CAP references after missed versions | Sign the first version: at most 15 bytes. | The whole list needs about 7 bytes a version, and the largest datagram had 30 to spare. |
+| Shadow mode | The leader signs it. A voter refuses a live shadow alert that its own roster calls real. | Without the refusal, a leader that has missed the end of shadow mode silences the whole network; the test shows it. |
+
+## The siren
+
+The desired state is computed from the certificates and their ages, whether or not this node has sounded them. Three expected failures were pairs of
+cases with the same files and messages and opposite expectations; both halves now have one answer. The cancellation of an earlier boot's alarm waits for
+the mesh's catch-up instead of a fixed 2 s.
+
+The former executor let opposite commands overlap, and repeated the one that should prevail. An alarm then waited up to 0.5 s. The new one stops the
+opposite command, and an alarm never waits. The first version of it reset the repeat at each change of direction. It failed 2 of 100 generated sequences
+with a device that acts after its command was killed, so it now keeps the time until which each direction may still take effect.
+
+A shell between the node and the command had been rejected ([the bug](bugs/siren-starts-late-after-a-pause.md)), and is now used. It is the only place after
+the spawn where the deadline can be checked without a fork, and `/proc/uptime` is the clock of the deadlines. Its costs remain: a command that cannot start
+shows as exit code 126 or 127, and dash drops environment variables whose names are not a shell's.
+
+From handing a fresh process its first alert to the command's reading of the clock, 20 alternating runs each on three shared cores:
+
+| | Median | Worst | The node's CPU time, median |
+|---|--:|--:|--:|
+| Before: a task, uvloop's spawn, and a thread for the write | 86.8 ms | 90.5 ms | 8.7 ms |
+| After: `subprocess.Popen` in the call, and the write 1 s later | 12.2 ms | 13.6 ms | 2.4 ms |
+
+The parts were not measured separately.
+
+## What the tests found
+
+`tests/warning/test_receivers.py` sends generated versions through loss, reordering, repeats, restarts, pauses and clock steps. Ignoring deadlines, stored
+records or the match of unlinked IDs fails 61, 93 and 65 of its 152 seeds. Of 2,850 further seeds, two found a fault: a CAP message that was current at the
+consumer was not among the versions that a restart keeps, and was never replaced. After the repair, seeds 150 to 3,999 pass.
+
+The client's first store lost its last write whenever the program failed, because `asyncio.run` and the generator's cleanup both cancel the writer.
+
+## Size
+
+The package, siren, gateway core, CAP and client have about as many lines as the code that they replace: 3,295 before and 3,364 after, which missed the aim of
+fewer. The client's new state file and alarm action are about 130 of those.
