@@ -12,9 +12,7 @@ def mark_excused(reason):
     return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
 
 
-@pytest.mark.parametrize(
-    "killed_count", [2, pytest.param(3, marks=mark_excused("it cannot check that the majority is away"))]
-)
+@pytest.mark.parametrize("killed_count", [2, 3])
 def test_node_that_can_only_receive_is_warned(killed_count):
     node = ScriptedCluster(node_count=30).ordinary_nodes[-1]
     impairment = Impairment(node, "no_outbound", FIRST_P_S - 1, FIRST_P_S + 8)

@@ -339,6 +339,17 @@ def test_age_alone_dates_an_alert_on_a_slow_clock_that_no_peer_can_check(age_s, 
     assert cluster.get_warning_counts([node]) == {warning_count}
 
 
+@pytest.mark.parametrize(("supporter_count", "expected_offset_s"), [(7, -3600), (4, 0)])
+def test_time_of_an_alert_decides_only_a_narrow_vote(supporter_count, expected_offset_s):
+    clock, now = Clock(), Instant(10, 10_000)
+    clock.advance(now)
+    for peer in range(20):
+        clock.add_sample(peer, now.wall - 3600 * (peer < supporter_count), 0.0)
+    clock.add_signers_time(now.wall - 3600)
+    clock.advance(now)
+    assert clock.wall == now.wall + expected_offset_s
+
+
 def test_node_with_one_reachable_peer_is_warned_of_a_quake_after_a_long_pause():
     cluster = ScriptedCluster(77, [QuakeSpec(72, magnitude=5.5)], node_count=20)
     node, aggregator = cluster.ordinary_nodes[0], cluster.list_holders("aggregator")[0]

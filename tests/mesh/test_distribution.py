@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from quakemesh.mesh.liveness.local_health import LocalHealth
+from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.messages import Announcement, Ping, Role
 from quakemesh.simulation.scenario import KillFault, OfflineFault
 from support.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
@@ -227,3 +228,19 @@ def test_restarted_node_has_synchronized_once_it_holds_the_versions_of_its_repli
         assert cluster.network.now < 25
         cluster.run_for(0.005)
     assert cluster.get_node(node).list_trusted_certificates()
+
+
+def test_higher_version_of_signers_that_prove_revoked_does_not_hide_the_valid_one():
+    cluster = ScriptedCluster(quakes=(), links=LOSSLESS_LINKS)
+    keys, sender = Signers(cluster), Impostor(cluster, cluster.gateways[0])
+    node, *others = sorted(set(cluster.ordinary_nodes) - set(keys.members))
+    revoked_epoch = Epoch(0, tuple(others[:5]), emergency=True)
+    cluster.run_until(5)
+    revoked = sign_certificate(keys.forge_alert(revision=2), revoked_epoch, None, cluster.plan.derive_key)
+    sender.send_message([node], Announcement(Role.MEMBER, revoked))
+    cluster.run_for(0.3)
+    cluster.hosts[node].replace_roster(cluster.build_next_roster(revoked=revoked_epoch.members))
+    cluster.add_fault(KillFault(at_s=5.3), set(cluster.committee) - {node})
+    sender.send_message([node], Announcement(Role.MEMBER, keys.forge_certificate(keys.forge_alert())))
+    cluster.run_for(1.5)
+    assert cluster.get_warning_counts([node]) == {1}

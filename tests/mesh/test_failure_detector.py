@@ -41,6 +41,7 @@ class Node:
         self.round_trips_s, self.sent_counts, self.clock = round_trips_s, Counter(), Clock()
         rng, phase = random.Random(1), PhaseTracker(self.clock, lambda: False)
         member = LocalMember(build_plan().roster, 0, build_plan().derive_key(0), self.clock)
+        self.phase = phase
         self._scheduler = Scheduler(self.clock, rng)
         self.detector = FailureDetector(0, self.clock)
         self.channel = Channel(member, self, self._scheduler, self.detector)
@@ -140,6 +141,18 @@ def test_isolated_node_notices_the_end_of_its_dropout_and_discards_its_results()
     node.run_for(1.1)
     assert not node.detector.connectivity.is_isolated
     assert not any(map(node.detector.is_overdue, range(NODE_COUNT)))
+
+
+@pytest.mark.parametrize(("has_pick", "expected_count"), [(False, 10), (True, 80)])
+def test_isolated_node_looks_for_peers_faster_while_an_alert_may_be_live(has_pick, expected_count):
+    node = Node({})
+    node.probe_peers(range(10, 20), wait_s=0)
+    if has_pick:
+        node.phase.record_pick()
+    node.run_for(10)
+    peer_count = len(node.sent_counts)
+    node.run_for(10)
+    assert len(node.sent_counts) - peer_count == pytest.approx(expected_count, rel=0.15)
 
 
 def test_slow_peer_causes_retransmissions_only_until_its_first_answer():

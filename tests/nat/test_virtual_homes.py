@@ -157,9 +157,9 @@ def test_homes_behind_cone_routers_alert_without_a_relay_or_aggregator(seed):
     assert homes.get_warning_counts(nodes) == {1}
 
 
-@pytest.mark.xfail(reason="a router admits nothing until its home has sent a pick", raises=AssertionError)
-def test_home_that_is_cut_off_from_its_relays_is_warned_before_its_own_pick():
-    homes = build_homes(["cone"] * 20, first_p_s=150, seed=108)
+@pytest.mark.parametrize("seed", [100, 108])
+def test_home_that_is_cut_off_from_its_relays_is_warned_before_its_own_pick(seed):
+    homes = build_homes(["cone"] * 20, first_p_s=150, seed=seed)
     others = set(homes.nodes) - set(homes.list_holders("aggregator"))
     nodes = sorted(others, key=homes.plan.world.true_quakes[0].p_arrival_times.__getitem__)[:10]
     homes.add_fault(PartitionFault(at_s=149.9), nodes)

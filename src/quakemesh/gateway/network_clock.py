@@ -3,7 +3,7 @@
 import math
 import time
 
-from quakemesh.mesh.time_estimator import OffsetInterval, TimeEstimator, compute_lifetime_s
+from quakemesh.mesh.time_estimator import OffsetInterval, add_sample, compute_lifetime_s, estimate_offset_s
 from quakemesh.protocol.alerts import Alert
 from quakemesh.uptime import get_uptime_s as get_uptime_s
 
@@ -12,32 +12,32 @@ class NetworkClock:
     """A time that is read from a stream may have waited in a buffer, so it is only a lower limit."""
 
     def __init__(self) -> None:
-        self._estimator: TimeEstimator[str] = TimeEstimator()
+        self._intervals: dict[str, OffsetInterval] = {}
 
     def add_response(self, url: str, gateway_time: float, request_uptime_s: float) -> None:
         """Add a time that the gateway read after `request_uptime_s`. Only this can set the estimate back."""
         now = get_uptime_s()
-        self._estimator.add_sample(
-            url, OffsetInterval(gateway_time - now, gateway_time - request_uptime_s, now)
+        add_sample(
+            self._intervals, url, OffsetInterval(gateway_time - now, gateway_time - request_uptime_s, now)
         )
 
     def add_sample(self, url: str, gateway_time: float) -> float:
         """Add a later time of a stream, and return by how many seconds it is behind the earlier ones."""
-        now, intervals = get_uptime_s(), self._estimator.intervals
+        now, intervals = get_uptime_s(), self._intervals
         lower_s = gateway_time - now
-        self._estimator.add_sample(url, OffsetInterval(lower_s, max(lower_s, intervals[url].upper_s), now))
+        add_sample(self._intervals, url, OffsetInterval(lower_s, max(lower_s, intervals[url].upper_s), now))
         return intervals[url].lower_s - lower_s
 
     def clear_samples(self, url: str) -> None:
-        self._estimator.intervals.pop(url, None)
+        self._intervals.pop(url, None)
 
     def get_gateway_time(self, url: str) -> float:
-        interval = self._estimator.intervals.get(url)
+        interval = self._intervals.get(url)
         return -math.inf if interval is None else get_uptime_s() + interval.lower_s
 
     def get_time(self) -> float:
         now = get_uptime_s()
-        return now + self._estimator.estimate_offset_s(time.time() - now, host_vote_count=0)
+        return now + estimate_offset_s(self._intervals.values(), time.time() - now, host_vote_count=0)
 
     def compute_deadline(self, alert: Alert) -> float:
         """Return the `get_uptime_s` at which `alert` expires."""

@@ -6,7 +6,7 @@ from collections.abc import Callable, Container
 from msgspec import Struct
 
 from quakemesh.mesh.time_estimator import CLOCK_TOLERANCE_S as CLOCK_TOLERANCE_S
-from quakemesh.mesh.time_estimator import OffsetInterval, TimeEstimator
+from quakemesh.mesh.time_estimator import OffsetInterval, add_sample, estimate_offset_s
 from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 STEP_CHECK_INTERVAL_S = 1.0
@@ -19,6 +19,8 @@ _SAMPLE_COUNT_MAX = 64
 _SAMPLE_AGE_S_MAX = 150.0
 # A narrower lead among random peers may be chance.
 _LEAD_COUNT_MIN = 8
+_SIGNERS_SHARE_MIN = 0.3
+_SIGNERS_DELAY_S_MAX = 1.0
 
 
 class Instant(Struct, frozen=True, gc=False):
@@ -39,7 +41,8 @@ class Clock:
         self.step_time = -math.inf
         """When the host's clock or a peer's last stepped. The other peers' may have stepped too."""
         self.on_disagreement: Callable[[], None] = lambda: None
-        self._estimator: TimeEstimator[int] = TimeEstimator()
+        self._intervals: dict[int, OffsetInterval] = {}
+        self._signers_interval = OffsetInterval(0.0, 0.0, -math.inf)
         self._peers_offset_s: float | None = None
         self._host_offset_s = self._offset_s = math.nan
 
@@ -79,7 +82,7 @@ class Clock:
 
     def is_disputed(self) -> bool:
         """Return whether a peer disagrees with the host, and further samples could change the estimate."""
-        intervals = self._estimator.intervals.values()
+        intervals = self._intervals.values()
         lead_count = sum(
             item.sampled_time >= self.step_time if item.agrees_with(self._offset_s) else -1
             for item in intervals
@@ -87,34 +90,42 @@ class Clock:
         return lead_count < _LEAD_COUNT_MIN and self.has_dissenting_peer()
 
     def list_outdated_peers(self) -> list[int]:
-        return [
-            peer for peer, item in self._estimator.intervals.items() if item.sampled_time < self.step_time
-        ]
+        return [peer for peer, item in self._intervals.items() if item.sampled_time < self.step_time]
 
     def add_sample(self, peer: int, peer_wall: float, round_trip_s: float) -> None:
         lower_s = peer_wall - self.monotonic
-        if self._estimator.add_sample(peer, OffsetInterval(lower_s, lower_s + round_trip_s, self.monotonic)):
+        if add_sample(self._intervals, peer, OffsetInterval(lower_s, lower_s + round_trip_s, self.monotonic)):
             self.step_time = self.monotonic
         self.discard_samples(failed_peers=())
+
+    def add_signers_time(self, signers_wall: float) -> None:
+        """Any sample of peers can miss a narrow majority, so the time of an alert decides such a vote."""
+        offset_s = signers_wall - self.monotonic
+        self._signers_interval = OffsetInterval(offset_s, offset_s + _SIGNERS_DELAY_S_MAX, self.monotonic)
+        self._update_estimate()
 
     def discard_samples(self, failed_peers: Container[int]) -> None:
         """The last few samples outlast a pause or a dropout, unless a step has outdated them."""
         samples = [
             (peer, item)
-            for peer, item in self._estimator.intervals.items()
+            for peer, item in self._intervals.items()
             if peer not in failed_peers or item.sampled_time >= self.step_time
         ]
         recent_count = sum(self.monotonic - item.sampled_time < _SAMPLE_AGE_S_MAX for _, item in samples)
         count = min(max(_SAMPLE_COUNT_MIN, recent_count), _SAMPLE_COUNT_MAX)
-        self._estimator.intervals = dict(samples[-count:])
+        self._intervals = dict(samples[-count:])
         self._update_estimate()
 
     def has_dissenting_peer(self) -> bool:
-        return not all(item.agrees_with(self._host_offset_s) for item in self._estimator.intervals.values())
+        return not all(item.agrees_with(self._host_offset_s) for item in self._intervals.values())
 
     def _update_estimate(self) -> None:
-        intervals = self._estimator.intervals.values()
-        offset_s = self._estimator.estimate_offset_s(self._host_offset_s, host_vote_count=1)
+        intervals, signers = list(self._intervals.values()), self._signers_interval
+        supporters = [item for item in intervals if signers.agrees_with(item.middle_s)]
+        is_supported = len(supporters) >= max(_SAMPLE_COUNT_MIN, _SIGNERS_SHARE_MIN * len(intervals))
+        if is_supported and signers.sampled_time > self.step_time:
+            intervals = supporters
+        offset_s = estimate_offset_s(intervals, self._host_offset_s, host_vote_count=1)
         has_majority = 2 * sum(item.agrees_with(offset_s) for item in intervals) > len(intervals) + 1
         self._peers_offset_s = offset_s if has_majority else None
         if self.step_time == self.monotonic or self.has_dissenting_peer():

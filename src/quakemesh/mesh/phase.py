@@ -7,6 +7,7 @@ from enum import Enum, auto
 from quakemesh.mesh.clock import Clock
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.messages import PickReport
+from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 _DETECTING_DURATION_S = 3.0
 _WARNED_DURATION_S = 10.0
@@ -36,6 +37,11 @@ class PhaseTracker:
         if now - self._warning_time < _WARNED_DURATION_S:
             return Phase.WARNED
         return Phase.DETECTING if now - self._pick_time < _DETECTING_DURATION_S else Phase.QUIET
+
+    @property
+    def has_fresh_pick(self) -> bool:
+        """If so, an alert may be live that this node has not received."""
+        return self._clock.monotonic - self._pick_time < PICK_AGE_S_MAX
 
     def is_refinement(self, report: PickReport) -> bool:
         """Return whether `report` is an amplitude update that refines a magnitude, but decides no warning."""

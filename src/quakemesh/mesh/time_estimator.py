@@ -4,7 +4,8 @@ An *offset* is a wall time minus this host's uptime, so a step of the host's wal
 """
 
 import statistics
-from typing import Generic, NamedTuple, TypeVar
+from collections.abc import Collection
+from typing import NamedTuple, TypeVar
 
 from quakemesh.protocol.alerts import Alert
 
@@ -40,32 +41,28 @@ class OffsetInterval(NamedTuple):
         return abs(offset_s - self.middle_s) <= max(CLOCK_TOLERANCE_S, self.width_s)
 
 
-class TimeEstimator(Generic[_SourceT]):
-    """`intervals` is ordered from the least to the most recently sampled source."""
+def add_sample(intervals: dict[_SourceT, OffsetInterval], source: _SourceT, sample: OffsetInterval) -> bool:
+    """Narrow or replace the interval of `source`, and move it last. Return whether its clock has stepped."""
+    previous = intervals.pop(source, sample)
+    drift_s = _DRIFT_RATE_MAX * (sample.sampled_time - previous.sampled_time)
+    lower_s = max(sample.lower_s, previous.lower_s - drift_s)
+    upper_s = min(sample.upper_s, previous.upper_s + drift_s)
+    overlap = OffsetInterval(lower_s, upper_s, sample.sampled_time)
+    intervals[source] = overlap if overlap.width_s >= 0 else sample
+    return overlap.width_s < -CLOCK_TOLERANCE_S
 
-    def __init__(self) -> None:
-        self.intervals: dict[_SourceT, OffsetInterval] = {}
 
-    def add_sample(self, source: _SourceT, sample: OffsetInterval) -> bool:
-        """Narrow the interval of `source`, or replace it. Return whether that source's clock has stepped."""
-        previous = self.intervals.pop(source, sample)
-        drift_s = _DRIFT_RATE_MAX * (sample.sampled_time - previous.sampled_time)
-        lower_s = max(sample.lower_s, previous.lower_s - drift_s)
-        upper_s = min(sample.upper_s, previous.upper_s + drift_s)
-        overlap = OffsetInterval(lower_s, upper_s, sample.sampled_time)
-        self.intervals[source] = overlap if overlap.width_s >= 0 else sample
-        return overlap.width_s < -CLOCK_TOLERANCE_S
-
-    def estimate_offset_s(self, host_offset_s: float, host_vote_count: int) -> float:
-        """Return the median of the sources and `host_vote_count` votes of the host, which breaks ties."""
-        intervals = list(self.intervals.values())
-        host_vote_count += (len(intervals) + host_vote_count + 1) % 2
-        votes = intervals + [OffsetInterval(host_offset_s, host_offset_s)] * host_vote_count
-        lower_s = statistics.median(vote.lower_s for vote in votes)
-        upper_s = statistics.median(vote.upper_s for vote in votes)
-        if lower_s <= host_offset_s <= upper_s:
-            return host_offset_s
-        # A queue widens most intervals. The narrowest alone decides nothing, since it may be false.
-        overlapping = (item for item in intervals if item.lower_s <= upper_s and lower_s <= item.upper_s)
-        precise = sorted(overlapping, key=lambda item: item.width_s)[:2][-1]
-        return min(max(lower_s, precise.middle_s), upper_s)
+def estimate_offset_s(
+    intervals: Collection[OffsetInterval], host_offset_s: float, host_vote_count: int
+) -> float:
+    """Return the median of `intervals` and `host_vote_count` votes of the host, which also breaks ties."""
+    host_vote_count += (len(intervals) + host_vote_count + 1) % 2
+    votes = [*intervals, *[OffsetInterval(host_offset_s, host_offset_s)] * host_vote_count]
+    lower_s = statistics.median(vote.lower_s for vote in votes)
+    upper_s = statistics.median(vote.upper_s for vote in votes)
+    if lower_s <= host_offset_s <= upper_s:
+        return host_offset_s
+    # A queue widens most intervals. The narrowest alone decides nothing, since it may be false.
+    overlapping = (item for item in intervals if item.lower_s <= upper_s and lower_s <= item.upper_s)
+    precise = sorted(overlapping, key=lambda item: item.width_s)[:2][-1]
+    return min(max(lower_s, precise.middle_s), upper_s)

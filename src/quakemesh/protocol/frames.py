@@ -59,4 +59,8 @@ class RelayedDatagram(_Frame, frozen=True, tag=104):
     is_explicit: bool
 
 
-Frame = PathChallenge | PathResponse | AddressOffer | RelayRequest | RelayedDatagram
+class Keepalive(_Frame, frozen=True, tag=105):
+    """Sent directly and not answered. It keeps the sender's NAT mapping open for the receiver."""
+
+
+Frame = PathChallenge | PathResponse | AddressOffer | RelayRequest | RelayedDatagram | Keepalive

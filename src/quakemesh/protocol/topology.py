@@ -12,6 +12,8 @@ from functools import cached_property, lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
+from quakemesh.seismology.geometry import EARTH_RADIUS_KM
+from quakemesh.seismology.quorum import QUORUM_DISTANCE_KM_MAX
 from quakemesh.seismology.types import BoolArray, FloatArray, IndexArray, StationTable
 
 REPLICA_COUNT = 3
@@ -21,6 +23,9 @@ CELL_SIZE_MAX = 48
 DISTRICT_SIZE_MAX = 1536
 COMMITTEE_CANDIDATE_COUNT = 128
 WITNESS_COUNT = 30
+
+_FRAGMENT_DISTRICT_COUNT_MIN = 6
+_FRAGMENT_DISTRICT_COUNT_MAX = 48
 _COVERAGE_RATIO = 1.6
 _GRID_DEPTH_MAX = 50  # 25 bisections per axis resolve about one meter.
 
@@ -117,11 +122,19 @@ class Topology:
     def get_adjacent_districts(self, district: int) -> list[int]:
         return sorted({self._cell_districts[cell] for cell in self._covered_cells[district]} - {district})
 
-    def find_nearest_districts(self, cell: int, count: int) -> list[int]:
-        """Return `count` districts in the order of the distance from `cell` to their nearest cell."""
+    def find_fragment_districts(self, cell: int) -> list[int]:
+        """Return the districts that can share a quorum with `cell`, by the distance to their nearest cell."""
         centers = self._cell_centers
-        nearest_cells = np.argsort(-(centers @ centers[cell]), kind="stable")
-        return list(dict.fromkeys(self._cell_districts[other] for other in nearest_cells))[:count]
+        distances_km = EARTH_RADIUS_KM * np.linalg.norm(centers - centers[cell], axis=1)
+        districts: dict[int, None] = {}
+        for other in np.argsort(distances_km, kind="stable"):
+            is_distant = distances_km[other] > QUORUM_DISTANCE_KM_MAX
+            if len(districts) >= (
+                _FRAGMENT_DISTRICT_COUNT_MIN if is_distant else _FRAGMENT_DISTRICT_COUNT_MAX
+            ):
+                break
+            districts[self._cell_districts[other]] = None
+        return list(districts)
 
     @cached_property
     def committee_ranking(self) -> Ranking:

@@ -67,8 +67,6 @@ class Deadlines:
             deadline = self._compute_issued_deadline(alert)
         else:
             lifetime_s = PICK_AGE_S_MAX - age_ms / 1000
-            if lifetime_s > _DELAY_S_MAX and not clock.is_fresh(alert.expiry_time - PICK_AGE_S_MAX):
-                self._clock_monitor.restart_polls()
             # Only a clock that peers have confirmed shows how long a datagram has waited during a pause.
             wait_s = 0.0 if clock.is_synchronized else self._health.socket_wait_s_max
             deadline = clock.monotonic + lifetime_s - wait_s
@@ -76,6 +74,14 @@ class Deadlines:
         if deadline <= known_deadline + _DELAY_S_MAX:
             deadline = known_deadline
         return min(deadline, clock.monotonic + alert.expiry_time - alert.issued_time)
+
+    def compare_clock(self, alert: Alert, age_ms: int | None) -> None:
+        """Check the clock if it contradicts the age of a verified `alert` that is reported live."""
+        first_time = alert.expiry_time - PICK_AGE_S_MAX
+        age_s = math.inf if age_ms is None else age_ms / 1000
+        if age_s < PICK_AGE_S_MAX - _DELAY_S_MAX and not self._clock.is_fresh(first_time):
+            self._clock.add_signers_time(first_time + age_s)
+            self._clock_monitor.restart_polls()
 
     def review_entries(self) -> None:
         """Ask the peers for the age of each alert that is expired here, but live by the network time."""

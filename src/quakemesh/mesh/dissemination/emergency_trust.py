@@ -1,6 +1,6 @@
 """Delivers an emergency certificate once this member's own probes miss the regular majority."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from quakemesh.mesh.dissemination.announcements import announce_entry
 from quakemesh.mesh.dissemination.deliverer import Deliverer
@@ -78,9 +78,7 @@ class EmergencyTrust:
         """Trust the stored emergency certificates if the regular majority has just proved unreachable."""
         untrusted = [entry for entry in self._events if not entry.is_trusted and self._may_trust(entry)]
         if untrusted and self._quorum.is_majority_missing(_FAILURE_AGE_S_MAX):
-            for entry in untrusted:
-                self._deliverer.deliver_entry(entry)
-            self._on_events_changed()
+            self._deliver_entries(untrusted)
         elif untrusted:
             self._complete_probe(untrusted)
 
@@ -107,15 +105,26 @@ class EmergencyTrust:
     def _review_relayed_entries(self) -> None:
         """This member's own replicas miss the majority, so less evidence of its failure is needed."""
         unconfirmed = self._events.list_unconfirmed_entries(self._clock)
-        if not (entries := [entry for entry in unconfirmed if entry.is_relayed_by_replica]):
-            return
-        self._review_timer.start(_EXCHANGE_INTERVAL_S)
+        entries = [entry for entry in unconfirmed if entry.is_relayed_by_replica]
+        connectivity = self._detector.connectivity
+        if entries or (unconfirmed and connectivity.is_isolated):
+            self._review_timer.start(_EXCHANGE_INTERVAL_S)
+        if unconfirmed and connectivity.is_receive_only:
+            # It suspects nobody, but is as cut off from the majority as the side of a partition.
+            self._deliver_entries(filter(self._may_trust, unconfirmed))
+        elif entries:
+            self._check_usable_majority(entries)
+
+    def _check_usable_majority(self, entries: list[TableEntry]) -> None:
         self._quorum.request_results(_PROBE_AGE_S_MAX)
         epoch = self._member.chain.current
         if len(epoch.members) - sum(map(self._is_member_unusable, epoch.members)) < epoch.majority:
-            for entry in entries:
-                self._deliverer.deliver_entry(entry)
-            self._on_events_changed()
+            self._deliver_entries(entries)
+
+    def _deliver_entries(self, entries: Iterable[TableEntry]) -> None:
+        for entry in entries:
+            self._deliverer.deliver_entry(entry)
+        self._on_events_changed()
 
     def _is_member_unusable(self, member: int) -> bool:
         detector, wait_s = self._detector, self._detector.get_wait_s(member)

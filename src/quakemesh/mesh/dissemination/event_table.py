@@ -103,11 +103,13 @@ class EventTable:
         return entry
 
     def remove_old_entries(self, now: float) -> None:
-        cutoff_time = now - _RETENTION_S
-        if old_keys := [key for key, entry in self._entries.items() if entry.alert.issued_time < cutoff_time]:
-            for key in old_keys:
-                self.archive.add_entry(self._entries.pop(key))
-            self._update_digest()
+        for entry in self:
+            if entry.alert.issued_time < now - _RETENTION_S:
+                self.archive_entry(entry)
+
+    def archive_entry(self, entry: TableEntry) -> None:
+        self.archive.add_entry(self._entries.pop((entry.alert.event_id, entry.is_emergency)))
+        self._update_digest()
 
     def list_inventory(self) -> tuple[InventoryEntry, ...]:
         return tuple(sorted(InventoryEntry(*key, version) for key, version in self.versions.items()))

@@ -179,6 +179,9 @@ class Gossip:
         for entry in self._events:
             if not has_authority(self._member.roster, entry.certificate):
                 entry.has_authority = False
+                if not entry.is_trusted:
+                    # Its version must not supersede a valid one. The next heartbeat fetches that.
+                    self._events.archive_entry(entry)
                 self._on_events_changed()
             if entry.has_authority and not entry.is_trusted:
                 # The majority that answered may have included a member that is now revoked.
@@ -243,12 +246,12 @@ class Gossip:
             if (entry := self._events.find_entry(certificate)) is not None:
                 self._handle_duplicate(entry, sender, announcement)
             return
-        deadline = self._deadlines.compute_deadline(sender, certificate.alert, announcement.age_ms)
-        if self._verify_certificate(sender, certificate):
-            self._store_certificate(sender, announcement, deadline)
+        if self._verify_certificate(sender, announcement):
+            self._store_certificate(sender, announcement)
 
-    def _store_certificate(self, sender: int, announcement: Announcement, deadline: float) -> None:
+    def _store_certificate(self, sender: int, announcement: Announcement) -> None:
         certificate = announcement.certificate
+        deadline = self._deadlines.compute_deadline(sender, certificate.alert, announcement.age_ms)
         roster, chain = self._member.roster, self._member.chain
         is_authorized = has_authority(roster, certificate) and chain.has_authority(certificate.epoch)
         is_trusted = any(vote.node_index == self._member.node_index for vote in certificate.votes) or (
@@ -323,8 +326,9 @@ class Gossip:
         if entry.is_trusted or entry.relayed_roles:
             self._relay.relay_entry(entry)
 
-    def _verify_certificate(self, sender: int, certificate: Certificate) -> bool:
+    def _verify_certificate(self, sender: int, announcement: Announcement) -> bool:
         """Raise VerificationError for an invalid certificate. Return False if it may be valid later."""
+        certificate = announcement.certificate
         alert, epoch = certificate.alert, certificate.epoch
         try:
             verify_certificate(self._member.chain, certificate)
@@ -332,6 +336,7 @@ class Gossip:
             is_missing = not epoch.emergency and epoch not in self._member.chain
             self._repair.request_epochs(sender, epoch.number - is_missing)
             return False
+        self._deadlines.compare_clock(alert, announcement.age_ms)
         now = self._clock.wall
         if alert.is_live(now):
             self._fork_resolver.review_epoch(epoch)

@@ -12,6 +12,7 @@ _UNCERTAIN_MISS_COUNT = 6
 # More than the replicas of any one role.
 _PARTITION_SILENT_COUNT_MIN = 6
 _PARTITION_DURATION_S = 1.0
+_RECEIVING_SILENCE_S_MAX = 2.5
 _SCATTERED_SHARE_MAX = 0.2
 
 
@@ -28,7 +29,8 @@ class Connectivity:
         self._clock = clock
         self._health = health
         self._miss_count = 0
-        self._uncertain_time = math.inf
+        self._uncertain_time = self._first_received_time = math.inf
+        self._received_time = -math.inf
         self._probe_results: OrderedDict[int, tuple[float, bool]] = OrderedDict()
         self._silent_count = 0
         self._partition_time = -math.inf
@@ -40,6 +42,13 @@ class Connectivity:
     @property
     def is_isolated(self) -> bool:
         return self.link_mode is LinkMode.ISOLATED
+
+    @property
+    def is_receive_only(self) -> bool:
+        """True if datagrams keep arriving at an isolated node. The end of a dropout brings answers too."""
+        now = self._clock.monotonic
+        is_receiving = now - self._received_time < _RECEIVING_SILENCE_S_MAX
+        return self.is_isolated and is_receiving and now - self._first_received_time >= self._health.timeout_s
 
     @property
     def is_newly_partitioned(self) -> bool:
@@ -57,7 +66,13 @@ class Connectivity:
 
     def record_ack(self) -> None:
         self.link_mode, self.ack_time = LinkMode.CONNECTED, self._clock.monotonic
-        self._miss_count, self._uncertain_time = 0, math.inf
+        self._miss_count, self._uncertain_time, self._first_received_time = 0, math.inf, math.inf
+
+    def record_datagram(self) -> None:
+        self._received_time = self._clock.monotonic
+        # Datagrams that were on their way may arrive in the first moments of a dropout.
+        if self.link_mode is not LinkMode.CONNECTED:
+            self._first_received_time = min(self._first_received_time, self._received_time)
 
     def record_miss(self, sent_time: float) -> None:
         self._miss_count += 1

@@ -184,6 +184,7 @@ class FailureDetector:
 
     def record_datagram(self, peer: int) -> None:
         self._get_state(peer).received_time = self._clock.monotonic
+        self.connectivity.record_datagram()
 
     def record_round_trip(self, peer: int, sent_time: float, ack: Ack) -> None:
         """Call this before `record_ack`, for an acknowledgement that took the direct path."""

@@ -32,7 +32,7 @@ _INDIRECT_PEER_COUNT_MAX = 256
 _RELAY_COUNT = 3
 _DISCOVERY_INTERVAL_S = 1.0
 _DISCOVERY_BURST = 64
-_DISCOVERY_RATE_PER_S = 2.0
+_DISCOVERY_RATE_PER_S = 8
 
 
 class ProbeScheduler:
@@ -169,7 +169,7 @@ class ProbeScheduler:
         # The search of the node's own cell comes first.
         has_searched = self._detector.connectivity.get_uncertainty_s() >= 1.5 * health.answer_delay_s
         is_urgent = self._phase.current is Phase.DETECTING and health.is_prompt and has_searched
-        peers = self._rng.sample(range(member_count), min(member_count, _DISCOVERY_BURST if is_urgent else 1))
-        for peer in peers:
+        count = _DISCOVERY_BURST if is_urgent else _DISCOVERY_RATE_PER_S if self._phase.has_fresh_pick else 1
+        for peer in self._rng.sample(range(member_count), min(member_count, count)):
             if self._discovery_budget.take_token(self._clock.monotonic):
                 self._probe_peer(peer)

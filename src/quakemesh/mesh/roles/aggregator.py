@@ -18,7 +18,7 @@ from quakemesh.mesh.roles.candidates import SUSPECT_PROBE_INTERVAL_S
 from quakemesh.mesh.roles.level_filter import LevelFilter
 from quakemesh.mesh.roles.role import RoleMachine
 from quakemesh.mesh.roles.route import Route
-from quakemesh.mesh.roles.routing import FRAGMENT_DISTRICT_COUNT, Routes
+from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.roles.summary_pacer import SummaryPacer
 from quakemesh.protocol.messages import Heartbeat, PickReport, Poll, Role, Summary
 from quakemesh.protocol.observations import pack_report
@@ -220,11 +220,11 @@ class Aggregator(RoleMachine):
         return self._member.is_network_small or not levels or self._levels.is_urgent(levels[len(levels) // 2])
 
     def _list_district_routes(self) -> list[Route]:
-        districts = set(self._districts)
+        districts = sorted(self._districts)
         if self._clock.monotonic - self._fragment_poll_time < PICK_AGE_S_MAX:
             topology = self._member.roster.topology
-            districts.update(topology.find_nearest_districts(self._cell, FRAGMENT_DISTRICT_COUNT))
-        return [self._routes.get_district_route(district) for district in sorted(districts)]
+            districts += topology.find_fragment_districts(self._cell)
+        return [self._routes.get_district_route(district) for district in dict.fromkeys(districts)]
 
     def _report_liveness(self) -> None:
         if (

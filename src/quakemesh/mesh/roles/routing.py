@@ -8,7 +8,7 @@ from quakemesh.mesh.roles.route import Route
 from quakemesh.protocol.messages import Role
 from quakemesh.protocol.topology import Ranking
 
-FRAGMENT_DISTRICT_COUNT = 6
+_LOCAL_DISTRICT_COUNT = 6
 
 
 class Routes:
@@ -91,6 +91,6 @@ class Routes:
         The nearest districts take turns, so a fragment that spans a border agrees on the order.
         """
         topology, cell = self._member.roster.topology, self._member.cell
-        districts = [] if cell is None else topology.find_nearest_districts(cell, FRAGMENT_DISTRICT_COUNT)
+        districts = [] if cell is None else topology.find_fragment_districts(cell)[:_LOCAL_DISTRICT_COUNT]
         turns = zip_longest(*map(topology.rank_associators, sorted(districts)))
         return [node for turn in turns for node in turn if node is not None]

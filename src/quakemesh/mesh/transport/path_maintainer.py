@@ -8,7 +8,9 @@ from typing import NamedTuple
 from quakemesh.mesh.transport.hole_puncher import HolePuncher
 from quakemesh.mesh.transport.link_table import PATH_LIFETIME_S, Link, LinkTable
 from quakemesh.mesh.transport.path_validator import PathValidator
+from quakemesh.protocol.frames import Keepalive
 from quakemesh.protocol.roster import Address
+from quakemesh.protocol.topology import REPLICA_COUNT
 
 MAINTENANCE_INTERVAL_S = 4.0
 REMEMBERED_PEER_COUNT_MAX = 256
@@ -17,6 +19,7 @@ REMEMBERED_PEER_COUNT_MAX = 256
 _ROUNDS_PER_KEEPALIVE = 5
 _KEEPALIVE_AGE_S = (_ROUNDS_PER_KEEPALIVE - 0.5) * MAINTENANCE_INTERVAL_S
 _RESPONSE_TIMEOUT_S = 1.0
+_STANDBY_COUNT = 4
 _LOOKUP_COUNT_MAX = 6
 # After a power cut, all nodes look up their cells at once, so those of a large network go more slowly.
 _NETWORK_LOOKUP_COUNT = 1024
@@ -94,6 +97,8 @@ class PathMaintainer:
         if not assignment.is_needed:
             return math.inf
         self._look_up_unanswered_peers()
+        if self._round_count % _ROUNDS_PER_KEEPALIVE == 0:
+            self._admit_standby_aggregators()
         # The first round learns this node's own address.
         if self._round_count > 1 and not has_no_relay:
             self._look_up_cell_members()
@@ -127,6 +132,19 @@ class PathMaintainer:
             link.expect_answer(now)
             for address in filter(None, (link.address, link.unconfirmed_address)):
                 self._validator.challenge_address(link, address)
+
+    def _admit_standby_aggregators(self) -> None:
+        """Cut off from its relays, a home gets a warning only from a peer to which it has sent lately."""
+        table, topology = self._table, self._table.roster.topology
+        if (cell := topology.get_cell(table.node_index)) is None or table.roster.is_reachable[
+            table.node_index
+        ]:
+            return
+        relays = table.relay_assignment.select_relays(table.node_index)
+        for peer in topology.rank_aggregators(cell)[REPLICA_COUNT : REPLICA_COUNT + _STANDBY_COUNT]:
+            link = None if peer in relays else table.open_link(peer)
+            if link and (link.direct_time > -math.inf or table.roster.is_reachable[peer]):
+                table.send_frame(link, Keepalive(), link.address)
 
     def _look_up_unanswered_peers(self) -> None:
         """Most of them have failed and not moved, so this is paced to protect the gateways."""
