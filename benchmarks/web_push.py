@@ -21,10 +21,11 @@ import uvloop
 from quakemesh.gateway.push import connection
 from quakemesh.gateway.push.sender import PushSender
 from quakemesh.gateway.push.subscriptions import PushSubscription, SubscriptionStore
+from quakemesh.warning.state import AlertVersion, WarningState
 from support.gateway.https_proxy import run_nginx
 from support.gateway.network import LATITUDE, Network
 from support.gateway.push_devices import Device, create_push_setup
-from support.waiting import cancel_task
+from support.waiting import cancel_task, wait_until
 
 _IDLE_CPU_SHARE = 0.02
 _HEADER_NAMES = ("Authorization", "Content-Encoding", "TTL", "Urgency", "Topic")
@@ -68,16 +69,25 @@ def _verify_requests(log_lines: Iterable[str], devices: dict[str, Device], event
 
 
 async def _measure_alarms(sender: PushSender, log_file: Path, devices: dict[str, Device]) -> None:
-    """Send as many alarms as there are prepared keys."""
+    """The time ends with the last response, and so excludes the renewal of the key agreements."""
     network, rates = Network(), []
     with log_file.open() as log_lines:
         for event_id in ("first", "second"):
             delivery = network.issue_alert(event_id, magnitude=7.0)
             start_cpu_s, start_time = await _wait_until_idle(), time.time()
-            sender.publish_update(delivery)
-            rates.append(len(devices) / (await _wait_until_idle() - start_cpu_s))
-            duration_s = _verify_requests(log_lines, devices, event_id) - start_time
-            print(f"{len(devices):,} messages in {duration_s:.2f} s, {rates[-1]:,.0f} per CPU second")
+            sender.publish_update(
+                WarningState(event_id, (AlertVersion(delivery.certificate, delivery.deadline),))
+            )
+            cpu_samples: list[tuple[float, float]] = []
+            while len(cpu_samples) < 100 or cpu_samples[-1][1] - cpu_samples[-100][1] > _IDLE_CPU_SHARE:
+                await asyncio.sleep(0.01)
+                cpu_samples.append((time.time(), time.process_time()))
+            end_time = _verify_requests(log_lines, devices, event_id)
+            end_cpu_s = next(cpu_s for sample_time, cpu_s in cpu_samples if sample_time >= end_time)
+            rates.append(len(devices) / (end_cpu_s - start_cpu_s))
+            print(
+                f"{len(devices):,} messages in {end_time - start_time:.2f} s, {rates[-1]:,.0f} per CPU second"
+            )
     print(f"mean: {statistics.harmonic_mean(rates):.0f} messages per CPU second")
 
 
@@ -87,13 +97,19 @@ async def measure_push(directory: Path, count: int, response_delay_s: float) -> 
         catalog, config = create_push_setup(directory, url)
         paths = [f"/{os.urandom(76).hex()}" for _ in range(count)]
         devices = {path: Device(url + path, LATITUDE + 0.05 * round(random.gauss(0, 2))) for path in paths}
-        sender = PushSender(msgspec.structs.replace(config, refresh_interval_s=3600), shard_index=0)
+        config = msgspec.structs.replace(config, refresh_interval_s=3600)
+        sender = PushSender(config, 0, directory / "shard.sqlite")
         async with catalog.serve_catalog():
             for device in devices.values():
                 subscription = msgspec.convert(device.subscription, PushSubscription)
                 await SubscriptionStore(config).save_subscription(subscription)
             start_cpu_s, task = time.process_time(), asyncio.create_task(sender.run(lambda: None))
             print(f"loading and preparing: {await _wait_until_idle() - start_cpu_s:.1f} CPU seconds")
+        await cancel_task(task)
+        sender, start_time = PushSender(config, 0, directory / "shard.sqlite"), time.monotonic()
+        task = asyncio.create_task(sender.run(lambda: None))
+        await wait_until(lambda: sender.build_status().is_ready)
+        print(f"restart without the catalog: ready after {time.monotonic() - start_time:.2f} s")
         await _measure_alarms(sender, directory / "requests.log", devices)
         await cancel_task(task)
 

@@ -9,6 +9,8 @@
 - **Cost:** A resident on such a busy address is served late until a later page load.
 - **Test:** `test_bulk_subscriptions_from_one_network_follow_the_residents`.
 
-**Open, for subscriptions from many networks or over many days.** Their requests equal those of new residents, whom the order of S
+**Limit, for subscriptions from many networks or over many days.** Their requests equal those of new residents, whom the order of S
 arrival must serve first. No rule on those requests can separate them, and the system has no identities.
-Expected failure: `test_later_bulk_subscriptions_do_not_delay_a_resident`.
+So the operator can now supply one: residents who subscribe with one of `priority_codes` precede all others
+(`test_resident_with_a_priority_code_precedes_nearer_subscriptions_from_many_networks`). The code is stored with the subscription, so that removing a leaked one
+takes effect. The nodes' enrollment codes were rejected: they are for one use, and gateways do not know them.

@@ -19,6 +19,10 @@
   `test_replacements_and_explanations_leave_the_requests_for_an_aftershock`,
   `test_two_gateways_sound_once_on_topics_where_neither_is_announced`, `test_new_gateway_gives_a_slow_primary_its_full_delay_on_unannounced_topics`.
 
-**Open, with no fix in the gateway.** In the source of ntfy 2.21 and 2.41, every publishing route takes one topic and one token
+**No fix in the gateway.** In the source of ntfy 2.21 and 2.41, every publishing route takes one topic and one token
 from a bucket of 60 that gains one in 5 s. So at most 66 alarms and cancellations pass in an alert's 30 s. Only the server's
-operator can lift that. The test with 80 topics is an expected failure.
+operator can lift that.
+
+**Now a documented limit.** With [claims](../output-claims.md), there are no announcements. A gateway reports more than nine topics without an exemption as a problem
+(`test_more_than_nine_topics_without_an_exemption_are_reported`). It does not refuse them: it learns of the exemption only from the running server, and refusing
+would lose every alarm instead of the sixth.

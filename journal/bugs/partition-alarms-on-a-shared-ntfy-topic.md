@@ -9,7 +9,9 @@
 - **Rejected:** ntfy has no hidden field that could carry the onset in the alarm itself. Release 0.2 compares sequence IDs, so they cannot.
 - **Cost:** One more request per topic and quake. At a server that limits the gateway, from about nine topics on, only the first is sent. There,
   the gateways must have the same topics: the other markers would take the requests of an aftershock's alarms.
-  Expected failure: `test_onset_is_published_on_each_of_12_topics_of_a_limited_server`.
 - **Test:** `test_sides_of_a_partition_sound_once_although_the_first_alarm_is_on_another_topic`.
 
 An alarm that starts within a round trip of the other side's is still doubled: [no conditional publish exists](two-gateways-send-one-alarm.md).
+
+**Since replaced.** The onset is part of the [claims](../output-claims.md), which precede the alarm, so neither that race nor the markers remain:
+`test_two_gateways_sound_once_on_20_topics_of_a_limited_server`.

@@ -14,3 +14,6 @@
   repeat is preferred to a loss.
 - **Test:** `test_restart_pushes_only_what_a_service_has_not_accepted`,
   `test_explanation_from_release_0_2_or_from_a_rotation_is_not_pushed_again`, `test_renewal_of_an_unsent_explanation_does_not_count_as_sent`.
+
+**Second fix.** The sender's [own file](../push-shard-file.md) has one bit per recipient and message, so a restart repeats only what was answered since the last
+write: `test_restart_pushes_only_to_the_recipients_whose_message_was_not_accepted`.

@@ -11,7 +11,6 @@
 - **Test:** `test_restart_does_not_undo_a_corrected_explanation`, `test_restart_posts_the_unsent_messages_and_repeats_no_other`,
   `test_restored_explanation_is_sent_unless_the_broker_has_had_its_correction`.
 
-**Open, for a webhook on two gateways.** One of them has no record of having posted a text, misses its correction, and posts
-the text within 15 minutes. Its inputs are the same as if no correction existed, in which case it must post, and a webhook
-cannot be read. Only the receiver can decide, by `issued_time`.
-Expected failure: `test_unsent_explanation_does_not_follow_a_correction_that_its_gateway_missed`.
+**Second fix, for a webhook on two gateways.** A webhook cannot be read, and explanations do not travel through the mesh. A gateway therefore holds an
+explanation from before its start, and reads the streams of its `page.backup_urls` and upstream gateways for 2 s:
+`test_unsent_explanation_does_not_follow_a_correction_that_its_gateway_missed`. If none answers, its inputs are the same as if no correction existed, and it posts.

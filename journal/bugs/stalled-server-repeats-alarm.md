@@ -14,10 +14,11 @@
 - **Cost:** One round trip per alarm, and a second request after a wrong refusal (seen once, at load 30 to 50).
   An alarm has no deadline while the server's limit leaves no request for that.
 - **Test:** `test_stalled_server_gets_a_live_alarm_once_and_no_expired_one`,
-  `test_server_that_stalls_after_the_probe_publishes_no_expired_alarm`, `test_wrong_clock_of_a_proxy_loses_no_alarm`.
+  `test_server_that_stalls_after_the_claim_publishes_no_expired_alarm`, `test_wrong_clock_of_a_proxy_loses_no_alarm`.
 
-**Open, with no fix in the gateway.** A phone that was offline gets the cached alarm before its replacement. In the source of
+**No fix in the gateway.** A phone that was offline gets the cached alarm before its replacement. In the source of
 ntfy 2.21 and 2.41, a message is cached for the server's one lifetime or not at all, and a publisher can delete only
 scheduled messages, which are at least 10 s late. An uncached alarm would miss every iPhone, and any phone that reconnects
 while it is live. A late alarm is preferred to those misses.
-Expected failure: `test_phone_that_reconnects_gets_no_expired_alarm`.
+This is now a documented limit. The manual sets `cache-duration: 1m`, and the gateway logs a longer duration, which it reads from the `expires` of a marker:
+`test_long_cache_duration_is_logged`, `test_short_cache_drops_an_alarm_and_loses_no_cancellation`. The claim has taken the probe's place.

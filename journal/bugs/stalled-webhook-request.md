@@ -23,6 +23,7 @@
 - **Rejected:** An `OPTIONS` probe would tell at once, but a receiver that expects only posts may crash on it, or sound.
 - **Cost:** A receiver that takes over 3 s gets some overlapping requests and repeats. Until it has answered one of them, a second stall within a
   minute waits for twice its last response time, at most 15 s. Up to then, its answers equal those of a serial receiver with a backlog, at which
-  each further request delays the next quake. Expected failure: `test_second_stalled_request_does_not_delay_the_next_version`.
+  each further request delays the next quake. An operator who knows better sets `is_concurrent`:
+  `test_stalled_requests_of_a_concurrent_receiver_delay_no_version`.
 - **Test:** `test_stalled_request_stays_open_and_delays_no_repeat_version_or_quake`,
   `test_next_version_overtakes_a_stalled_request_only_if_the_slow_receiver_is_concurrent`, `test_stalled_warning_cannot_arrive_after_its_cancellation`.

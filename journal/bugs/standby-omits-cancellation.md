@@ -9,10 +9,6 @@
   by an earlier cancellation.
 - **Cost:** None measured.
 - **Test:** `test_gateway_that_missed_an_alarm_cancels_it_where_the_topic_has_it`.
-- **Open for Web Push:** 4 of 8 alarmed phones got no cancellation. No fix was tried. The mesh would have to keep an event's strongest
-  version, or a gateway would have to push the cancellation to areas that were never alarmed.
-  `test_gateway_that_missed_a_stronger_version_cancels_where_that_sounded` is expected to fail.
-- **Limit:** Web Push and webhooks cannot be read, so there only the gateway's own history decides. An MQTT broker keeps the
-  record of an alarm for 15 minutes.
-- **Open for MQTT** once that record is gone: 6 of 10 topics got no cancellation after a broker's restart.
-  `test_gateway_that_missed_an_alarm_cancels_it_although_the_broker_has_no_record` is expected to fail.
+- **Second fix:** That left Web Push (4 of 8 alarmed phones got no cancellation), and MQTT once the broker had lost its record (6 of 10 topics). Every version
+  now signs the area of all earlier ones, and the warning policy cancels there: `test_gateway_that_missed_a_stronger_version_cancels_where_that_sounded`,
+  `test_gateway_that_missed_an_alarm_cancels_it_although_the_broker_has_no_record`.

@@ -13,3 +13,5 @@
 - **Cost:** One more ntfy request per quake and topic. Exactly once is impossible: without a conditional publish, a standby cannot
   tell a dead primary from one whose request is under way. Waiting would risk a miss, so it sends.
 - **Test:** `tests/gateway/test_output_faults.py`.
+
+**Since replaced.** The roles are gone, and each message has [claims](../output-claims.md). The remaining repeats are documented limits.

@@ -6,3 +6,5 @@
   in different orders.
 - **Fix:** Announcements within 3 s are ordered by the server's time, a counter and the gateway's ID.
 - **Test:** `test_gateways_agree_on_the_primary_if_ntfy_reorders_their_announcements`.
+
+**Since replaced** by [claims](../output-claims.md), which are read from the cache in one order: `test_three_gateways_send_each_simultaneous_alarm_once`.

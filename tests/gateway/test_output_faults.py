@@ -358,7 +358,7 @@ async def test_position_far_from_the_network_is_reported(server, start_gateway, 
             return (await response.json())["output_problems"]
 
     (config,) = server.build_config()["mqtt"]
-    nearby = replace(config, latitude=LATITUDE + 1, topic="nearby")
+    nearby = replace(config, latitude=LATITUDE + 3, topic="nearby")
     gateway = await start_gateway(mqtt=(nearby, replace(config, longitude=-LONGITUDE)))
     assert list(await wait_until(fetch_problems)) == ["mqtt 2"]
     assert "9,300 km from the network; check their signs" in caplog.text
@@ -597,6 +597,35 @@ async def test_more_than_nine_topics_without_an_exemption_are_reported(
     async with aiohttp.request("GET", f"{gateway.url}/health") as response:
         problem = (await response.json())["output_problems"].get("server of ntfy 1", "")
     assert ("visitor-request-limit-exempt-hosts" in problem) == (topic_count > 9 and not is_exempt)
+
+
+async def test_outage_of_ntfy_is_reported_before_an_alarm_needs_it(
+    start_program, start_gateways, tmp_path, monkeypatch
+):
+    async def has_problem(expected):
+        async with aiohttp.request("GET", f"{gateway.url}/health") as response:
+            return bool((await response.json())["output_problems"]) == expected
+
+    monkeypatch.setattr(ntfy_server, "CHECK_INTERVAL_S", 0.2)
+    await (server := Ntfy(start_program, tmp_path)).start()
+    (gateway,) = await start_gateways(server.build_config())
+    assert await has_problem(False)
+    server.process.kill()
+    await wait_until(lambda: has_problem(True))
+    await server.start()
+    await wait_until(lambda: has_problem(False))
+
+
+async def test_broker_that_hides_the_claims_delays_no_alarm(
+    network, start_program, start_gateways, tmp_path, exit_stack, monkeypatch
+):
+    monkeypatch.setattr(claims, "TAKEOVER_DELAY_S", 2 * TIMEOUT_S)
+    (acl_file := tmp_path / "acl").write_text("topic deny quakemesh/gateway\ntopic #\n")
+    await (server := Mosquitto(start_program, tmp_path, exit_stack)).start(f"acl_file {acl_file}\n")
+    (gateway,) = await start_gateways(server.build_config())
+    await wait_until(lambda: server.read_payloads("quakemesh/status"))
+    gateway.publish(network.issue_alert())
+    assert await wait_for_ids(server, 1) == ["a"]
 
 
 async def test_short_cache_drops_an_alarm_and_loses_no_cancellation(

@@ -592,6 +592,19 @@ async def test_alarm_is_retried_promptly_after_status_500(
     assert (await receiver.wait_for_requests(2))[1].headers["Priority"] == "5"
 
 
+async def test_history_files_with_one_stem_have_separate_records(
+    network, start_gateway, start_receiver, tmp_path
+):
+    receiver, delivery = await start_receiver(), network.issue_alert("quake")
+    for name in ("history.a", "history.b"):
+        gateway = await start_gateway(
+            history_file=tmp_path / name, webhook=(WebhookConfig(receiver.url, SECRET),)
+        )
+        gateway.publish(delivery)
+        await gateway.wait_for_storage("quake", sent_count=1)
+    assert len(receiver.requests) == 2
+
+
 async def test_restart_repeats_no_version_that_was_sent_live(
     network, start_gateway, start_receiver, tmp_path
 ):

@@ -63,7 +63,7 @@ class MqttOutput(Output):
         self._log = TopicLog(context.state.warnings)
         self._has_received = asyncio.Event()
         self._is_readable = False
-        """Whether this connection has received a message. A broker can grant a subscription and send none."""
+        """Whether the claims arrive. A broker can grant a subscription, and then send nothing."""
         self._is_reported_offline = asyncio.Event()
         self._online_time = -math.inf
         self._may_retain = True
@@ -99,6 +99,7 @@ class MqttOutput(Output):
             if refused_topics := await client.subscribe_topics(topics):
                 tasks.create_task(self._retry_subscriptions(client, refused_topics))
             self._set_problem("delivery", None)
+            await client.publish_payload(self._claim_topic, "")
             await self._publish_discovery(client)
             tasks.create_task(self._publish_status(client))
             tasks.create_task(self._send_messages(functools.partial(self._publish_message, client)))
@@ -112,7 +113,7 @@ class MqttOutput(Output):
             topics = await client.subscribe_topics(topics)
 
     def _handle_message(self, topic: str, payload: bytes, is_retained: bool) -> None:
-        self._is_readable = True
+        self._is_readable |= topic == self._claim_topic
         self._has_received.set()
         if topic != self._status_topic:
             with contextlib.suppress(msgspec.DecodeError, ValueError, RecursionError):

@@ -27,6 +27,7 @@ REPLACEMENT_DELAY_S = 180
 
 _SERVER_DELAY_S_MIN = 11  # The server refuses a time that is less than 10 s ahead, in whole seconds.
 _MAINTENANCE_INTERVAL_S = 0.5
+_MAINTENANCE_RETRY_DELAY_S = 5.0
 _ALARM_PRIORITY, _DEFAULT_PRIORITY, _SILENT_PRIORITY = 5, 3, 2
 _DEADLINE_TEMPLATE = '{{if ge (now | unixEpoch | atoi) %d}}{{fail "expired"}}{{end}}{{.}}'
 
@@ -60,7 +61,7 @@ class NtfyOutput(Output):
         action, notice = message.action, message.notice
         if action is not None:
             if notice is not None and not self._server.has_spare_request(alarm_count=2):
-                raise BlockingIOError("an explanation waits, because alarms may need the remaining requests")
+                return self._postpone_message(message)  # Alarms may need the remaining requests.
             await self._wait_for_turn(message, action)
         if not self._is_due(message):
             return
@@ -147,33 +148,32 @@ class NtfyOutput(Output):
 
     async def _replace_alarms(self) -> None:
         """ntfy has no expiry time, and iPhones fetch an alarm from its cache. So the server replaces it."""
-        has_read_cache = False
+        server, has_read_cache = self._server, False
         while True:
             await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
-            if self._queue or not (
-                self._list_replaceable_alarms() or (not has_read_cache and self._server.has_surplus())
-            ):
-                continue
-            async with self._replacement_lock:
-                # Another gateway may have replaced or cancelled an alarm, or have died before it could.
-                self._add_events(await self._server.read_events(self._config, age="12h"))
-                has_read_cache = True
-                with contextlib.suppress(*REQUEST_ERRORS):
-                    for alarm in self._list_replaceable_alarms():
-                        await self._replace_alarm(alarm)
+            async with server.maintenance_lock:
+                # Before it is due, a replacement uses no request that a sequence of quakes could need.
+                alarm = self._find_unreplaced_alarm()
+                is_due = alarm is not None and server.get_time() >= alarm.time + REPLACEMENT_DELAY_S
+                has_work = alarm is not None or (server.is_checked and not has_read_cache)
+                if (
+                    self._queue
+                    or not has_work
+                    or not (server.has_spare_request() if is_due else server.has_surplus())
+                ):
+                    continue
+                async with self._replacement_lock:
+                    # Another gateway may have replaced or cancelled an alarm, or have died before it could.
+                    self._add_events(await server.read_events(self._config, age="12h"))
+                    has_read_cache = True
+                    with contextlib.suppress(*REQUEST_ERRORS):
+                        if (alarm := self._find_unreplaced_alarm()) is not None:
+                            await self._replace_alarm(alarm)
+                        continue
+            await asyncio.sleep(_MAINTENANCE_RETRY_DELAY_S)
 
-    def _list_replaceable_alarms(self) -> list[TopicEvent]:
-        """Before it is due, a replacement uses no request that a sequence of quakes could need."""
-        server = self._server
-        return [
-            event
-            for event in dict(self._last_events).values()
-            if self._is_alarm(event)
-            and (
-                server.has_surplus()
-                or (server.get_time() >= event.time + REPLACEMENT_DELAY_S and server.has_spare_request())
-            )
-        ]
+    def _find_unreplaced_alarm(self) -> TopicEvent | None:
+        return next(filter(self._is_alarm, self._last_events.values()), None)
 
     async def _replace_alarm(self, alarm: TopicEvent) -> None:
         description = alarm.message.removeprefix(f"{self._texts['action']}. ")

@@ -36,6 +36,7 @@ REQUEST_ERRORS = (
     RefusedMessageError,
     msgspec.DecodeError,
 )
+CHECK_INTERVAL_S = 60.0
 LIMITED_TOPIC_COUNT_MAX = 9
 """With more, the server's default limit does not last for five alarms in a row."""
 
@@ -45,8 +46,10 @@ _BURST_REQUEST_COUNT = 60
 _REPLENISH_INTERVAL_S = 5.0
 _RESERVED_ALARM_COUNT = 5
 _CHECK_RETRY_DELAY_S = 2.0
-_CHECK_INTERVAL_S = 300.0
 _CACHE_DURATION_S_MAX = 300
+_CACHE_WARNING = (
+    "%s: a phone can sound an expired alarm for %.0f minutes; set cache-duration: 1m on the server"
+)
 _CLAIM_PREFIX = "c_"
 _CLAIM_KINDS: tuple[ActionKind, ...] = ("sound", "cancel", "explain")
 _CLAIM_FORMAT = struct.Struct("!IB16sddff")
@@ -98,7 +101,9 @@ class NtfyServer:
     def __init__(self, label: str, report_status: ReportStatus) -> None:
         self.sender_id = create_sender_id()
         self.topics: list[NtfyConfig] = []
-        self.is_exempt = False
+        self.is_exempt = self.is_checked = False
+        self.maintenance_lock = asyncio.Lock()
+        """Keeps the topics from spending the same spare requests."""
         self._label = label
         self._report_status = report_status
         self._full_time = -math.inf
@@ -129,11 +134,20 @@ class NtfyServer:
         return self.has_spare_request(_RESERVED_ALARM_COUNT)
 
     async def run(self) -> None:
-        """It must start before the outputs."""
+        """Check the server until cancelled. It must start before the outputs."""
         timeout = aiohttp.ClientTimeout(sock_connect=REQUEST_TIMEOUT_S)
         async with aiohttp.ClientSession(connector=create_connector(), timeout=timeout) as self._session:
-            await self._check_settings()
-            await asyncio.Future()
+            while True:
+                delay_s = CHECK_INTERVAL_S
+                try:
+                    problem = await self._check_server()
+                except RefusedMessageError as error:
+                    problem = str(error)
+                except REQUEST_ERRORS as error:
+                    problem, self.is_checked = f"a request failed with {type(error).__name__}", False
+                    delay_s = _CHECK_RETRY_DELAY_S if self.has_surplus() else delay_s
+                self._report_status(OutputStatus(self._label, problem))
+                await asyncio.sleep(delay_s)
 
     async def claim_message(self, topic: NtfyConfig, claim: Claim) -> list[TopicEvent]:
         """Publish `claim`, and return the events of the topic that has the claims.
@@ -176,39 +190,27 @@ class NtfyServer:
         """Clear a notification that does not exist, which shows nothing on a phone."""
         return await self._request(topic, "PUT", _build_url(topic, sequence_id, "clear"))
 
-    async def _check_settings(self) -> None:
-        """The server counts a sender's messages unless it is exempt from the limit."""
-        while True:
-            problem, delay_s = None, _CHECK_INTERVAL_S
-            try:
-                marker = await self._publish_marker(self.topics[0], "gateway")
-                with contextlib.suppress(RefusedMessageError, msgspec.DecodeError):
-                    event = msgspec.json.decode(marker, type=TopicEvent)
-                    account = msgspec.json.decode(
-                        await self._request_api(self.topics[0], "account"), type=_Account
-                    )
-                    self.is_exempt = account.stats.messages == 0
-                    if event.expires - event.time > _CACHE_DURATION_S_MAX:
-                        _logger.warning(
-                            "%s: a phone that was offline can sound an expired alarm for %.0f minutes; "
-                            "set cache-duration: 1m on the server",
-                            self._label,
-                            (event.expires - event.time) / 60,
-                        )
-                if not self.is_exempt and len(self.topics) > LIMITED_TOPIC_COUNT_MAX:
-                    problem = (
-                        f"its limit on requests can lose alarms on {len(self.topics)} topics; use at most "
-                        f"{LIMITED_TOPIC_COUNT_MAX}, or add the gateway to visitor-request-limit-exempt-hosts"
-                    )
-            except RefusedMessageError as error:
-                problem = str(error)
-            except REQUEST_ERRORS as error:
-                problem = f"a request failed with {type(error).__name__}"
-                delay_s = _CHECK_RETRY_DELAY_S if self.has_surplus() else _CHECK_INTERVAL_S
-            self._report_status(OutputStatus(self._label, problem))
-            if problem is None:
-                return
-            await asyncio.sleep(delay_s)
+    async def _check_server(self) -> str | None:
+        """Return its problem. Its settings are read again after any failure, which may be a restart."""
+        topic = self.topics[0]
+        marker = None if self.is_checked else await self._publish_marker(topic, "gateway")
+        self.is_checked = True
+        with contextlib.suppress(RefusedMessageError, msgspec.DecodeError):
+            account = msgspec.json.decode(await self._request_api(topic, "account"), type=_Account)
+            if marker is not None:
+                self.is_exempt = (
+                    account.stats.messages == 0
+                )  # The marker counts, unless its sender is exempt.
+                event = msgspec.json.decode(marker, type=TopicEvent)
+                if (duration_s := event.expires - event.time) > _CACHE_DURATION_S_MAX:
+                    _logger.warning(_CACHE_WARNING, self._label, duration_s / 60)
+        if self.is_exempt or len(self.topics) <= LIMITED_TOPIC_COUNT_MAX:
+            return None
+        self.is_checked = False
+        return (
+            f"its limit on requests can lose alarms on {len(self.topics)} topics; use at most "
+            f"{LIMITED_TOPIC_COUNT_MAX}, or add the gateway to visitor-request-limit-exempt-hosts"
+        )
 
     async def _request_api(self, topic: NtfyConfig, name: str) -> bytes:
         """These paths do not count toward the limit."""
@@ -244,6 +246,7 @@ class NtfyServer:
         if fields := parsedate_tz(response.headers.get("Date")):
             self._clock_offset_s = mktime_tz(fields) - get_uptime_s()
         if response.status == HTTPStatus.TOO_MANY_REQUESTS:
+            self.is_checked &= not self.is_exempt
             self.is_exempt = False
             self._full_time = time.monotonic() + _BURST_REQUEST_COUNT * _REPLENISH_INTERVAL_S
         elif response.status == HTTPStatus.INTERNAL_SERVER_ERROR and b'"code":50001' in content:

@@ -153,7 +153,7 @@ class Output(ABC):
         # A receiver that got a version as expired would drop its live copy as a duplicate.
         may_prove_live = action.kind == "report" and not action.is_live and action.version.alert.is_live(now)
         if may_prove_live or (action.kind == "explain" and not self._context.may_explain(action.state)):
-            self._held_ids.add(action.state.warning_id)
+            self._postpone_message(message)
             return False
         return True
 
@@ -169,6 +169,11 @@ class Output(ABC):
                 del self._queue[min(self._queue.values(), key=lambda item: item.is_live).key]
             self._retry_delay_s = _RETRY_DELAY_S_MIN
             self._has_new_message.set()
+
+    def _postpone_message(self, message: Message) -> None:
+        """The message must have an action."""
+        self._held_ids.add(message.key[1])
+        self._queue.pop(message.key, None)
 
     def _set_problem(self, kind: str, problem: str | None) -> None:
         if self._problems.get(kind) != problem:
