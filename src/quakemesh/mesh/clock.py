@@ -69,7 +69,7 @@ class Clock:
         return max(0, round(self.wall * 1000))
 
     def compute_offset_s(self, now: Instant) -> float | None:
-        """Return the peers' time minus the host's, or None if too few peers agree."""
+        """Return the peers' time minus the host's, or None until most have agreed on one."""
         return None if self._peers_offset_s is None else now.monotonic + self._peers_offset_s - now.wall
 
     def is_fresh(self, arrival_time: float) -> bool:
@@ -126,7 +126,10 @@ class Clock:
         if is_supported and signers.sampled_time > self.step_time:
             intervals = supporters
         offset_s = estimate_offset_s(intervals, self._host_offset_s, host_vote_count=1)
-        has_majority = 2 * sum(item.agrees_with(offset_s) for item in intervals) > len(intervals) + 1
-        self._peers_offset_s = offset_s if has_majority else None
+        peer_count = sum(item.agrees_with(offset_s) for item in intervals)
+        vote_count = peer_count + (abs(offset_s - self._host_offset_s) <= CLOCK_TOLERANCE_S)
+        # After a step of half of the clocks, only the earlier time is common to all.
+        if peer_count >= 2 and 2 * vote_count > len(intervals) + 1:
+            self._peers_offset_s = offset_s
         if self.step_time == self.monotonic or self.has_dissenting_peer():
             self.on_disagreement()
