@@ -131,7 +131,7 @@ def test_stored_record_does_not_become_fresh_again(build_pilot, summary_delay_s,
     for sender in cell_view.route.default_replicas:
         cell_view.add_summary(sender, Summary(round(sent_time * 1000), record, (), ()))
 
-    clock._intervals.clear()
+    clock._intervals, clock._peers_offset_s = {}, None
     clock.advance(Instant(clock.monotonic + elapsed_s, clock.wall + elapsed_s + clock_step_s))
 
     assert cell_view.collect_changes()[0] == {}

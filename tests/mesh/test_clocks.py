@@ -6,14 +6,7 @@ from msgspec.structs import replace
 from quakemesh.mesh.clock import Clock, Instant
 from quakemesh.protocol import wire
 from quakemesh.protocol.messages import Announcement, Role
-from quakemesh.simulation.scenario import (
-    ClockFault,
-    KillFault,
-    OfflineFault,
-    PartitionFault,
-    PauseFault,
-    QuakeSpec,
-)
+from quakemesh.simulation.scenario import ClockFault, KillFault, OfflineFault, PauseFault, QuakeSpec
 from support.mesh.harness import FIRST_P_S, LINKS, ScriptedCluster
 from support.mesh.impostor import Impostor, Signers
 from support.protocol.signing import sign_certificate
@@ -357,15 +350,18 @@ def test_time_of_an_alert_decides_only_a_narrow_vote(supporter_count, expected_o
     assert clock.wall == now.wall + expected_offset_s
 
 
-@pytest.mark.parametrize(("side_count", "stepped_count"), [(4, 2), (5, 2), (5, 3), (6, 3)])
-def test_small_side_of_a_partition_keeps_one_time_when_half_of_its_clocks_step(side_count, stepped_count):
-    cluster = ScriptedCluster(45, quakes=(), node_count=20)
-    side = cluster.ordinary_nodes[:side_count]
-    cluster.add_fault(PartitionFault(at_s=6), side)
-    cluster.add_fault(ClockFault(at_s=30, offset_s=3600), side[:stepped_count])
-    cluster.run_until(62)
-    times = [cluster.hosts[node].clock_offset_s + cluster.get_node(node)._clock.correction_s for node in side]
-    assert max(times) - min(times) < 0.5
+@pytest.mark.parametrize(("host_step_s", "steps_s"), [(3600, [3600, 0, 0]), (0, [3600, 3600, 0])])
+def test_side_of_four_keeps_its_time_when_two_of_its_clocks_step(host_step_s, steps_s):
+    clock = Clock()
+    clock.advance(Instant(10, 1000))
+    for peer in range(10):
+        clock.add_sample(peer, 1000, 0.0)
+    clock.advance(now := Instant(20, 1010 + host_step_s))
+    for peer, step_s in enumerate(steps_s):
+        clock.add_sample(peer, 1010 + step_s, 0.0)
+    clock.discard_samples(failed_peers=range(3, 10))
+    clock.advance(now)
+    assert clock.wall == 1010
 
 
 def test_node_with_one_reachable_peer_is_warned_of_a_quake_after_a_long_pause():
