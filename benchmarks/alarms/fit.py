@@ -16,7 +16,8 @@ from quakemesh.seismology.ground_motion import S_HORIZONTAL_SOIL, compute_peak_a
 
 BOUNDS = {
     "pivot_magnitude": (3.6, 5.2),
-    "support_gain": (2.0, 30.0),
+    # The S wave is at least this much stronger than the P wave, also for residents outside the network.
+    "support_gain": (3.0, 15.0),
     "level_gain": (0.5, 4.0),
     "depth_km": (2.0, 25.0),
     "decay_exponent": (0.7, 2.0),

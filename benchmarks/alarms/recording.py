@@ -16,10 +16,9 @@ from quakemesh.seismology.types import LEVEL_MAX
 FIELD_RULES = (
     FieldRule(24, 0.7, 0.5),
     FieldRule(24, 0.7, 0.35),
-    FieldRule(24, 0.5, 0.5),
-    FieldRule(24, 0.5, 0.35),
-    FieldRule(12, 0.7, 0.5),
-    FieldRule(24, 0.85, 0.5),
+    FieldRule(24, 0.6, 0.5),
+    FieldRule(24, 0.8, 0.5),
+    FieldRule(36, 0.7, 0.5),
 )
 
 _LEVEL_MIN = 0.05

@@ -87,6 +87,19 @@ def test_shaking_that_the_detector_absorbs_widens_the_earlier_event_with_fresh_e
     assert len(cluster.get_event_ids()) == 1
 
 
+@pytest.mark.parametrize("delay_s", [40, 90])
+def test_aftershock_that_the_detector_absorbs_sounds_again_after_the_first_alarm(monkeypatch, delay_s):
+    edit_detections(monkeypatch, lambda detections, time_s: detections if time_s < FIRST_P_S + 8 else [])
+    cluster = ScriptedCluster(FIRST_P_S + delay_s + 10, [QuakeSpec(FIRST_P_S, magnitude=6.0)])
+    cluster.start_sensors()
+    schedule_shaking(cluster, FIRST_P_S + delay_s, 0.5)
+    cluster.run_until(FIRST_P_S + delay_s + 3)
+    assert measure_alarmed_share(cluster) > 0.9
+    cluster.run_for(5)
+    assert cluster.get_warning_counts() == {2}
+    assert set(cluster.get_statuses(cluster.gateways[0]).values()) == {"active"}
+
+
 def test_strong_shaking_that_the_detector_refuses_gets_an_event(monkeypatch):
     edit_detections(monkeypatch, lambda *_: [])
     cluster = build_cluster(SMALL_QUAKE)

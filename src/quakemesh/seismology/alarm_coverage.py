@@ -66,6 +66,9 @@ class AlarmCoverage:
             return math.inf
         return STRONG_AMPLITUDE_M_S2 / float(compute_level_forecast(1.0, _NODE_RADIUS_KM, gap_km))
 
+    def measure_alarmed_share(self, area: AlarmArea) -> float:
+        return 1 - len(self._find_unalarmed_positions(area)[0]) / max(1, len(self._positions[0]))
+
     def is_network_alarmed(self, area: AlarmArea) -> bool:
         return len(self._find_unalarmed_positions(area)[0]) < self._rank
 

@@ -7,6 +7,7 @@ it.
 """
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -85,6 +86,7 @@ class ShakingField:
         # The last element of each site array pads the neighborhoods, and never picks.
         self._arrival_times = np.full(len(site_nodes) + 1, -math.inf)
         self._levels, self._amplitudes, self._sustained_amplitudes = np.zeros((3, len(site_nodes) + 1))
+        self._has_onset = np.zeros(len(site_nodes) + 1, np.bool_)
         self._neighborhoods = _build_neighborhoods(self._points, rule.site_count)
         self._observations: FIFOCache[tuple[int, float], Observation] = FIFOCache(_EVIDENCE_COUNT_MAX)
 
@@ -97,7 +99,7 @@ class ShakingField:
             self._observations[observation.node_index, observation.arrival_time] = observation
         interval_s = observation.arrival_time - self._arrival_times[site]
         if interval_s > _SUSTAINED_DURATION_S:
-            self._arrival_times[site] = observation.arrival_time
+            self._arrival_times[site], self._has_onset[site] = observation.arrival_time, observation.has_onset
             self._levels[site] = self._amplitudes[site] = self._sustained_amplitudes[site] = 0.0
         elif not interval_s >= -_SUSTAINED_DURATION_S:
             return
@@ -117,11 +119,11 @@ class ShakingField:
             self._is_node_late[self._nodes.searchsorted(node_indexes)] = np.isin(node_indexes, [*late_nodes])
 
     def find_peaks(
-        self, now: float, level_min: float, count_max: int = 16, area: AlarmArea = b""
+        self, now: float, level_min: float, count_max: int = 16, areas: Sequence[AlarmArea] = ()
     ) -> list[ShakingPeak]:
-        """Return neighborhoods of at least `level_min` that hardly overlap, in descending order of level.
+        """Return neighborhoods of at least `level_min` that hardly overlap, the highest first.
 
-        After the highest, those that `area` does not alarm come first.
+        Of the others, those that the fewest of `areas` alarm come first.
         """
         ages_s = now - self._arrival_times
         # A time in the future remains from before a step of the clocks, and would block the site's next
@@ -144,12 +146,12 @@ class ShakingField:
             self._points[self._neighborhoods[:, 0]],
             best_levels * (best_levels >= level_min),
         )
-        if area and priorities.any():
+        is_highest, is_candidate = np.arange(len(anchors)) == priorities.argmax(), priorities > 0
+        for area in areas if is_candidate.any() else ():
             intensities = compute_area_intensity(
                 area, *self._projection.to_degrees(anchors.real, anchors.imag)
             )
-            is_first = (intensities < ALARM_INTENSITY) | (np.arange(len(anchors)) == priorities.argmax())
-            priorities += LEVEL_MAX * (is_first & (priorities > 0))
+            priorities += LEVEL_MAX * (is_candidate & (is_highest | (intensities < ALARM_INTENSITY)))
         peaks: list[ShakingPeak] = []
         while len(peaks) < count_max and priorities[row := priorities.argmax()]:
             window, sites = best_windows[row], self._neighborhoods[row]
@@ -198,6 +200,7 @@ class ShakingField:
             amplitude,
             float(compute_median(self._arrival_times[counted_sites[self._levels[counted_sites] >= level]])),
             is_strong,
+            bool(self._has_onset[counted_sites].mean() >= self._rule.site_share),
         )
 
 

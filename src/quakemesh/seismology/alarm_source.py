@@ -5,7 +5,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S, S_HORIZONTAL_SOIL, compute_peak_acceleration
-from quakemesh.seismology.types import Observation, ShakingPeak, Solution
+from quakemesh.seismology.tracking.solutions import get_onset
+from quakemesh.seismology.types import SEPARATION_MS_MAX, Observation, ShakingPeak, Solution
 
 _DISTANCE_KM = 15.0
 _DEPTH_KM = 10.0
@@ -20,10 +21,13 @@ def estimate_nearby_magnitude(peak: ShakingPeak) -> float:
     return round(float(np.interp(peak.peak_amplitude, accelerations, _MAGNITUDES)), 1)
 
 
-def estimate_nearby_source(peak: ShakingPeak, observations: Sequence[Observation]) -> Solution:
-    """`observations` are the picks around `peak`, in order of arrival."""
+def estimate_nearby_source(
+    peak: ShakingPeak, observations: Sequence[Observation], earlier: Sequence[Solution]
+) -> Solution:
+    """`observations` are the picks around `peak`, in order of arrival. `earlier` are other quakes."""
     latitude, longitude = round(peak.latitude, 2), round(peak.longitude, 2)
     onset_time = observations[0].arrival_time
+    interval_s = min((onset_time - get_onset(solution).time for solution in earlier), default=0.0)
     return Solution(
         onset_time - _DEPTH_KM / P_VELOCITY_KM_S,
         latitude,
@@ -37,4 +41,5 @@ def estimate_nearby_source(peak: ShakingPeak, observations: Sequence[Observation
         onset_time,
         latitude,
         longitude,
+        min(max(0, round(1000 * interval_s)), SEPARATION_MS_MAX),
     )

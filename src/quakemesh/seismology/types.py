@@ -134,7 +134,8 @@ class ShakingPeak(msgspec.Struct, frozen=True, array_like=True):
     """The `level` and `peak_amplitude` that most picking sites within `radius_km` of a position have reached.
 
     `arrival_time` is the median of their picks. `is_strong` means that the measured shaking is at the alarm's
-    level, at more sites than noise or stolen keys explain, and so proves a quake without the detector.
+    level, at more sites than noise or stolen keys explain, and so proves a quake without the detector. Unless
+    it `has_onset`, it has grown slowly out of earlier shaking.
     """
 
     latitude: Annotated[float, msgspec.Meta(ge=-90, le=90)]
@@ -144,6 +145,7 @@ class ShakingPeak(msgspec.Struct, frozen=True, array_like=True):
     peak_amplitude: Annotated[float, msgspec.Meta(ge=0, le=1e9)]
     arrival_time: Annotated[float, msgspec.Meta(ge=0, le=2**37)]
     is_strong: bool = False
+    has_onset: bool = True
 
 
 class Solution(msgspec.Struct, frozen=True, array_like=True):

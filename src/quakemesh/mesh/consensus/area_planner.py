@@ -84,6 +84,9 @@ class AreaPlanner:
             return alert, Gain.NONE
         return replace(alert, alarm_area=merge_areas(area, zone)), self._coverage.measure_gain(area, zone)
 
+    def measure_alarmed_share(self, alert: Alert) -> float:
+        return self._coverage.measure_alarmed_share(alert.get_alarm_area())
+
     def widen_alert(self, alert: Alert, shaking: Sequence[Shaking], now: float) -> tuple[Alert, Gain]:
         """Return `alert` with the zones that add to its area, and later evidence if it expires soon."""
         area, total_gain, added = alert.get_alarm_area(), Gain.NONE, []

@@ -28,10 +28,13 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, ShakingPeak, S
 
 _REFINEMENT_REPORT_COUNT_MAX = 24
 _MERGE_CHECK_INTERVAL_S = 0.3
-_UPDATE_INTERVAL_S_MIN = 0.4
+_UPDATE_INTERVAL_S_MIN = 1.0
 _UPDATE_INTERVAL_S_MAX = 2.0
 _UPDATE_INTERVAL_AGE_SHARE = 0.25
 _URGENT_UPDATE_INTERVAL_S = 0.1
+_WIDENING_INTERVAL_S = 0.3
+# A version is urgent if it is the first to alarm anybody, or alarms this share of the network anew.
+_URGENT_SHARE = 0.2
 _REFINED_EVENT_COUNT_MAX = 16
 
 
@@ -217,15 +220,14 @@ class EventPlanner:
         elapsed_s = abs(now - alert.issued_time)
         if elapsed_s < _URGENT_UPDATE_INTERVAL_S:
             return
-        age_s = now - (alert.expiry_time - PICK_AGE_S_MAX)
         draft, gain = self._areas.widen_alert(alert, shaking, now)
-        is_due = gain is not Gain.NONE and elapsed_s >= _compute_update_interval_s(gain, age_s)
+        is_due = gain is not Gain.NONE and elapsed_s >= self._compute_interval_s(alert, draft, gain, now)
         refined_s = abs(now - self._refined_times.get(alert.event_id, 0.0))
         if refined_s >= _URGENT_UPDATE_INTERVAL_S and not all(report.is_refined for report in reports):
             detections = [report.detection for report in reports]
-            gain = self._areas.add_source(draft, select_best_solution(detections), detections, now)[1]
-            if min(elapsed_s, refined_s) >= _compute_update_interval_s(gain, age_s) or (
-                is_due and refined_s >= _UPDATE_INTERVAL_S_MIN / 2
+            trial, gain = self._areas.add_source(draft, select_best_solution(detections), detections, now)
+            if min(elapsed_s, refined_s) >= self._compute_interval_s(alert, trial, gain, now) or (
+                is_due and refined_s >= _WIDENING_INTERVAL_S
             ):
                 self._refined_times[alert.event_id] = now
                 solution = self._refine_solution(draft.solution, reports)
@@ -234,6 +236,14 @@ class EventPlanner:
                 is_due = is_due or gain is not Gain.NONE or is_significant_change(alert.solution, solution)
         if is_due and alert.status == "active":
             yield draft
+
+    def _compute_interval_s(self, alert: Alert, draft: Alert, gain: Gain, now: float) -> float:
+        if gain is Gain.WIDENS:
+            share, draft_share = map(self._areas.measure_alarmed_share, (alert, draft))
+            is_urgent = not share or draft_share >= min(1.0, share + _URGENT_SHARE)
+            return _URGENT_UPDATE_INTERVAL_S if is_urgent else _WIDENING_INTERVAL_S
+        age_s = now - (alert.expiry_time - PICK_AGE_S_MAX) if gain is Gain.NONE else 0.0
+        return min(_UPDATE_INTERVAL_S_MAX, max(_UPDATE_INTERVAL_S_MIN, _UPDATE_INTERVAL_AGE_SHARE * age_s))
 
     def _group_shaking(self, now: float, *drafts: Alert) -> dict[str, list[Shaking]]:
         alerts = {key: event.alert for key, event in self._events.items() if event.is_trusted}
@@ -248,13 +258,6 @@ class EventPlanner:
     def _plan_refutations(self) -> Iterator[Alert]:
         for alert in self._reports.list_refuted_alerts(self._events):
             yield replace(alert, status="cancelled", solution=replace(alert.solution, is_refuted=True))
-
-
-def _compute_update_interval_s(gain: Gain, age_s: float) -> float:
-    if gain is Gain.WIDENS:
-        return _URGENT_UPDATE_INTERVAL_S
-    interval_s = _UPDATE_INTERVAL_AGE_SHARE * age_s if gain is Gain.NONE else 0.0
-    return min(_UPDATE_INTERVAL_S_MAX, max(_UPDATE_INTERVAL_S_MIN, interval_s))
 
 
 def _find_reserved_id(reserved: Iterable[tuple[str, Solution]], solution: Solution) -> str | None:

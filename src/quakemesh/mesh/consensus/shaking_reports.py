@@ -105,4 +105,5 @@ def _corroborate_peaks(reports: Sequence[ShakingReport]) -> Iterator[ShakingPeak
                 peak_amplitude=min(peak.peak_amplitude, other.peak_amplitude),
                 arrival_time=min(peak.arrival_time, other.arrival_time),
                 is_strong=peak.is_strong and other.is_strong,
+                has_onset=peak.has_onset and other.has_onset,
             )

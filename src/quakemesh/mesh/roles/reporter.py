@@ -15,6 +15,7 @@ from quakemesh.mesh.roles.routing import Routes
 from quakemesh.protocol.messages import PickReport
 from quakemesh.protocol.observations import round_level
 from quakemesh.protocol.picks import Pick, sign_pick
+from quakemesh.seismology.alarm_field import DEFAULT_FIELD_RULE
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 
 _OPEN_PICK_COUNT_MAX = 4
@@ -80,7 +81,8 @@ class Reporter:
         level = round_level(update.level)
         report = PickReport(open_pick.report.pick, *measurements, open_pick.report.phase_hint, level)
         is_repeated, open_pick.duration_s = update.duration_s == open_pick.duration_s, update.duration_s
-        is_urgent = level > open_pick.sent_level and self._levels.is_urgent(level)
+        is_ready = update.duration_s >= DEFAULT_FIELD_RULE.ready_s
+        is_urgent = is_ready and level > open_pick.sent_level and self._levels.is_urgent(level)
         if is_repeated and not is_urgent:
             return
         if is_urgent:

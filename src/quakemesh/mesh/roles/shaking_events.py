@@ -2,9 +2,11 @@
 
 import math
 from collections.abc import Iterable
+from operator import itemgetter
 
 from quakemesh.protocol.alerts import Alert
 from quakemesh.seismology.alarm_area import AlarmArea, compute_area_intensity
+from quakemesh.seismology.alarm_field import ALARM_INTENSITY
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S, S_VELOCITY_KM_S
 from quakemesh.seismology.tracking.solutions import get_onset
@@ -40,19 +42,21 @@ def select_alert(peak: ShakingPeak, open_alerts: Iterable[Alert], now: float) ->
     """Return the latest quake whose waves explain the picks of `peak`.
 
     Failing that, strong shaking goes to the event that has alarmed its position most, so that it sounds once.
+    A new onset after the expiry of that alarm must sound again, and so gets no such event.
     """
     alerts = sorted(open_alerts, key=lambda alert: get_onset(alert.solution).time, reverse=True)
     if explaining := next((alert for alert in alerts if _explains_peak(alert.solution, peak)), None):
         return explaining if peak.is_strong or can_alarm(explaining, now) else None
     if not peak.is_strong or now - peak.arrival_time < DETECTOR_TIMEOUT_S:
         return None
-    return max(
-        alerts,
-        key=lambda alert: float(
-            compute_area_intensity(alert.get_alarm_area(), peak.latitude, peak.longitude)
-        ),
-        default=None,
-    )
+    intensities = [
+        (float(compute_area_intensity(alert.get_alarm_area(), peak.latitude, peak.longitude)), alert)
+        for alert in alerts
+    ]
+    alarmed = [alert for intensity, alert in intensities if intensity >= ALARM_INTENSITY]
+    if alarmed and peak.has_onset and all(alert.expiry_time < peak.arrival_time for alert in alarmed):
+        return None
+    return max(intensities, key=itemgetter(0), default=(0.0, None))[1]
 
 
 def can_alarm(alert: Alert, now: float) -> bool:

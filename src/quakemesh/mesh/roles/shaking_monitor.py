@@ -27,6 +27,7 @@ _INTERVAL_S = 1.0
 # thunder.
 _UNDETECTED_AMPLITUDE_M_S2_MIN = 0.6
 _LASTING_DURATION_S = 2.0
+_PICK_SPREAD_S = 5.0
 _EVIDENCE_LIFE_S_MIN = 4.0
 
 
@@ -60,7 +61,7 @@ class ShakingMonitor:
             interval_s = _REPETITION_INTERVAL_S
         if self._reviewed_time <= now < self._reviewed_time + interval_s:
             return ShakingReview(next_time=self._reviewed_time + interval_s)
-        areas = b"".join(alert.get_alarm_area() for alert in open_alerts)
+        areas = [area, *(alert.get_alarm_area() for alert in open_alerts if alert.is_live(now))]
         if peaks := field.find_peaks(now, DEFAULT_RULE.level_min, SHAKING_PEAK_COUNT_MAX, areas):
             self._reviewed_time = now
         # An operator's cancellation is final for the shaking that preceded it.
@@ -68,14 +69,18 @@ class ShakingMonitor:
         start_time = max((time for time in cancelled_times if time <= now), default=-math.inf)
         if not (peaks := [peak for peak in peaks if peak.arrival_time > start_time]):
             return ShakingReview()
-        solutions = [item.solution for item in detections if not item.solution.is_refuted]
-        detection = None if open_alerts or solutions else _detect_quake(field, peaks, now)
+        is_detected = any(not item.solution.is_refuted for item in detections)
+        detection: Detection | None = None
         gains: dict[ShakingPeak, Gain] = {}
         renewing_observations: Sequence[Observation] = ()
         for peak in peaks:
             if (alert := select_alert(peak, open_alerts, now)) is None:
+                detection = detection or (
+                    None if is_detected else _detect_quake(field, peak, open_alerts, now)
+                )
                 # The first version of a quake that is being proposed should already have its area.
-                gains[peak] = Gain.WIDENS if not open_alerts and (solutions or detection) else Gain.NONE
+                is_proposed = detection is not None or (is_detected and not open_alerts)
+                gains[peak] = Gain.WIDENS if is_proposed else Gain.NONE
                 continue
             zone = forecast_shaking_area(peak)
             gains[peak] = self._coverage.measure_gain(alert.get_alarm_area(), zone, peak.radius_km)
@@ -107,11 +112,16 @@ def _is_lasting(observations: Sequence[Observation]) -> bool:
     return len(nodes) >= max(QUORUM_NODE_COUNT, len({item.node_index for item in records}) / 2)
 
 
-def _detect_quake(field: ShakingField, peaks: Sequence[ShakingPeak], now: float) -> Detection | None:
-    for peak in peaks:
-        is_proof = peak.is_strong and peak.peak_amplitude >= _UNDETECTED_AMPLITUDE_M_S2_MIN
-        if is_proof and now - peak.arrival_time >= DETECTOR_TIMEOUT_S:
-            observations = field.list_observations(peak, now + _EVIDENCE_LIFE_S_MIN - PICK_AGE_S_MAX)
-            if _is_lasting(observations):
-                return Detection(estimate_nearby_source(peak, observations), tuple(observations))
-    return None
+def _detect_quake(
+    field: ShakingField, peak: ShakingPeak, open_alerts: Sequence[Alert], now: float
+) -> Detection | None:
+    """Just after another quake, strong shaking needs no further proof."""
+    if not peak.is_strong or now - peak.arrival_time < DETECTOR_TIMEOUT_S:
+        return None
+    start_time = max(peak.arrival_time - _PICK_SPREAD_S, now + _EVIDENCE_LIFE_S_MIN - PICK_AGE_S_MAX)
+    observations = field.list_observations(peak, start_time)
+    is_proven = peak.peak_amplitude >= _UNDETECTED_AMPLITUDE_M_S2_MIN and _is_lasting(observations)
+    if not observations or not (open_alerts or is_proven):
+        return None
+    earlier = [alert.solution for alert in open_alerts]
+    return Detection(estimate_nearby_source(peak, observations, earlier), tuple(observations))
