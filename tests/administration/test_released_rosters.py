@@ -3,12 +3,15 @@
 import tarfile
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from quakemesh.administration.network import Network
 from quakemesh.administration.positions import round_position
 from quakemesh.protocol.key_directory import KeyDirectory
+from quakemesh.protocol.roster_header import decode_header
 from support.administration.organizer import run_command
+from support.protocol.signing import INITIAL_EPOCH, build_members, sign_roster
 
 ARCHIVES = sorted((Path(__file__).parents[1] / "released").glob("*.tar.xz"))
 
@@ -28,3 +31,14 @@ def test_released_roster_serves_subscribers_until_a_publication_replaces_it(arch
     for index in range(len(released)):
         assert roster.get_member(index).station == round_position(released.get_member(index).station)
     assert "Nothing has changed" in run_command("network", "publish", "--directory", network.directory)
+
+
+def test_gateway_that_is_not_upgraded_yet_can_export_the_keys_of_a_new_roster():
+    roster = sign_roster(build_members(), root_epochs=(INITIAL_EPOCH,))
+    header, _ = decode_header(memoryview(roster.data))
+    keys = [roster.get_public_key(index) for index in range(len(roster))]
+    fields = (1, INITIAL_EPOCH, [], keys, (), roster.key_chain, (INITIAL_EPOCH,))
+    assert header.is_upgrade_finished
+    KeyDirectory.from_bytes(
+        msgspec.msgpack.encode((fields, header.key_directory_signature)), roster.network_key
+    )

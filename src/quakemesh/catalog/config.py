@@ -6,6 +6,14 @@ from typing import Annotated
 import msgspec
 
 
+class TlsConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """HTTPS on a second port. Members keep using the plain one, on which their requests are encrypted."""
+
+    certificate_file: Path
+    key_file: Path
+    port: Annotated[int, msgspec.Meta(ge=1, le=65535)] = 8443
+
+
 class CatalogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     network_key: str
     roster_file: Path
@@ -22,3 +30,4 @@ class CatalogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     """The console shows a node as offline after this long without an upload. Nodes report every 300 s."""
     waveform_gib_max: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 20.0
     """The space for the samples of recordings, of which each member has an equal share."""
+    tls: TlsConfig | None = None

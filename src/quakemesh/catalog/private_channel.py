@@ -9,12 +9,13 @@ from yarl import URL
 def require_private_channel(request: web.Request) -> None:
     """Raise HTTP 403 if any hop of `request` came from a public or unknown address without TLS.
 
-    The last hop is always plain HTTP, so a header can add a reason to refuse, but never remove one.
+    The last hop is known from the connection, so a header can add a reason to refuse, but never remove one.
     """
-    hops = [(request.remote or "::1", "http"), *_list_forwarded_hops(request)]
+    hops = [(request.remote or "::1", request.scheme), *_list_forwarded_hops(request)]
     if not all(scheme.lower() == "https" or _is_private_address(address) for address, scheme in hops):
         raise web.HTTPForbidden(
-            text="plain HTTP from the internet would expose the token; use an SSH tunnel, or an HTTPS proxy "
+            text="plain HTTP from the internet would expose the token; set [tls] in catalog.toml, "
+            "or use an SSH tunnel, or an HTTPS proxy "
             "that sets X-Forwarded-Proto and connects from a private address; behind another public "
             "proxy, it must append to that header"
         )

@@ -35,6 +35,7 @@ from quakemesh.catalog.review.supervisor import supervise_review
 from quakemesh.catalog.roster_archive import require_same_network, select_newest_roster
 from quakemesh.catalog.roster_file import RosterFile
 from quakemesh.catalog.roster_history import record_roster
+from quakemesh.catalog.tls import follow_certificate, load_tls_context
 from quakemesh.http.server import serve_application
 from quakemesh.protocol.catalog_requests import UPLOAD_BYTES_MAX
 from quakemesh.protocol.upload import UPLOAD_PATH
@@ -61,7 +62,10 @@ async def run_catalog(config: CatalogConfig, extra_routes: Sequence[web.RouteDef
             web.post(UPLOAD_PATH, uploads.post_upload),
         ]
         app = build_app(catalog, [*upload_routes, *extra_routes])
-        async with serve_application(app, config.host, config.port), asyncio.TaskGroup() as tasks:
+        tls = None if config.tls is None else (config.tls.port, load_tls_context(config.tls))
+        async with serve_application(app, config.host, config.port, tls), asyncio.TaskGroup() as tasks:
+            if config.tls and tls:
+                tasks.create_task(follow_certificate(config.tls, tls[1]))
             logger.info("serving on http://%s:%d", config.host, config.port)
             tasks.create_task(uploads.run_commits())
             tasks.create_task(_watch_roster(catalog, roster_file, uploads))

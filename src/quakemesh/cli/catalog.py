@@ -139,8 +139,11 @@ def write_go_live_report(
     refuse_existing_file(output_file)
     with stage_replacement(output_file, mode=0o600) as path, _open_for_maintenance(config) as database:
         _record_command(database, f"go-live-report {output_file}")
-        path.write_text(build_report(config, database, reference, records, cells, seed), "utf-8")
+        page, meets_requirements = build_report(config, database, reference, records, cells, seed)
+        path.write_text(page, "utf-8")
     print(f"Wrote {output_file}, which has the maps.")
+    if not meets_requirements:
+        raise SystemExit("quakemesh: do not go live; see the requirements in the report")
 
 
 @_commands.command("backup")

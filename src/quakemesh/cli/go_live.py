@@ -17,6 +17,7 @@ from quakemesh.simulation.accelerograms.records import read_events
 from quakemesh.simulation.go_live import sections
 from quakemesh.simulation.go_live.network_record import select_network_record
 from quakemesh.simulation.go_live.page import render_maps, render_page, render_section
+from quakemesh.simulation.go_live.requirements import check_requirements
 from quakemesh.simulation.go_live.trials import MAGNITUDES, TrialRunner, draw_sources, select_recorded_sources
 
 _TABLE_WIDTH_MAX = 200
@@ -29,8 +30,8 @@ def build_report(
     records_directory: Path | None,
     side_cell_count: int,
     seed: int,
-) -> str:
-    """Print the report's text and tables, and return all of it as HTML."""
+) -> tuple[str, bool]:
+    """Print the report's text and tables. Return all of it as HTML, and whether the requirements are met."""
     rng, now, console = np.random.default_rng(seed), time.time(), Console(highlight=False, markup=False)
     quakes = None if reference_file is None else read_reference_quakes(reference_file)
     sources = {f"Generated M{magnitude:g}": draw_sources(rng, magnitude) for magnitude in MAGNITUDES}
@@ -52,6 +53,7 @@ def build_report(
     }
     parts = [
         sections.describe_network(record),
+        requirements := check_requirements(survey),
         sections.describe_history(record, quakes),
         sections.describe_detection(trials),
         sections.describe_candidates(
@@ -60,7 +62,7 @@ def build_report(
     ]
     for section in parts:
         _print_section(console, section)
-    return render_page([*map(render_section, parts), render_maps(runner, trials)])
+    return render_page([*map(render_section, parts), render_maps(runner, trials)]), not requirements.rows
 
 
 def _print_section(console: Console, section: sections.Section) -> None:

@@ -11,6 +11,7 @@ import resource
 import socket
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable
+from ssl import SSLContext
 from typing import cast
 
 from quakemesh.errors import InputError
@@ -101,6 +102,48 @@ class Connection(asyncio.Protocol):
         self._pending.add_bytes(self, byte_count)
 
 
+class _TlsConnection(Connection):
+    """The event loop's own TLS server would hide a connection from the limits during its handshake."""
+
+    def __init__(self, pending: _PendingConnections, protocol: asyncio.Protocol, context: SSLContext) -> None:
+        super().__init__(pending, protocol)
+        self._context = context
+        self._early_data: list[bytes] | None = []
+        """What arrives with the end of the handshake. It is None once `protocol` is connected."""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.pause_reading()
+        self._apply_limits(REQUEST_TIMEOUT_S, 0)
+        self._handshake = asyncio.create_task(self._start_tls())
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.suspend_limits()
+        if self._early_data is None:
+            self._protocol.connection_lost(exc)
+
+    def data_received(self, data: bytes) -> None:
+        if self._early_data is None:
+            super().data_received(data)
+        else:
+            self._early_data.append(data)
+
+    def eof_received(self) -> None:
+        """TLS has no half-closed state."""
+
+    async def _start_tls(self) -> None:
+        loop, transport = asyncio.get_running_loop(), None
+        with contextlib.suppress(OSError):
+            if not self._transport.is_closing():
+                transport = await loop.start_tls(self._transport, self, self._context, server_side=True)
+        if transport is None or self._transport.is_closing():
+            self.abort()
+            return
+        data, self._early_data = b"".join(self._early_data or ()), None
+        self._protocol.connection_made(transport)
+        self.data_received(data)
+
+
 def bind_socket(host: str, port: int, reuse_port: bool = False) -> socket.socket:
     """Return a listening TCP socket, or raise InputError."""
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
@@ -121,14 +164,21 @@ def build_bind_error(protocol_name: str, host: str, port: int, error: OSError) -
 
 @contextlib.asynccontextmanager
 async def serve_connections(
-    create_protocol: Callable[[], asyncio.Protocol], host: str, port: int
+    create_protocol: Callable[[], asyncio.Protocol],
+    host: str,
+    port: int,
+    tls: tuple[int, SSLContext] | None = None,
 ) -> AsyncIterator[None]:
-    pending = _PendingConnections()
-    server = await asyncio.get_running_loop().create_server(
-        lambda: Connection(pending, create_protocol()), sock=bind_socket(host, port), backlog=_BACKLOG
-    )
-    try:
+    """`tls` is a further port, and its context. The limits apply to both ports together."""
+    pending, loop = _PendingConnections(), asyncio.get_running_loop()
+    factories: list[tuple[int, Callable[[], Connection]]] = [
+        (port, lambda: Connection(pending, create_protocol()))
+    ]
+    if tls is not None:
+        factories.append((tls[0], lambda: _TlsConnection(pending, create_protocol(), tls[1])))
+    with contextlib.ExitStack() as stack:
+        stack.callback(pending.abort_connections)
+        for number, factory in factories:
+            server = await loop.create_server(factory, sock=bind_socket(host, number), backlog=_BACKLOG)
+            stack.callback(server.close)
         yield
-    finally:
-        server.close()
-        pending.abort_connections()

@@ -7,6 +7,7 @@ import re
 import traceback
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
+from ssl import SSLContext
 from typing import cast
 
 from aiohttp import hdrs, web
@@ -55,10 +56,12 @@ async def open_server(application: web.Application) -> AsyncIterator[web.Server]
 
 
 @contextlib.asynccontextmanager
-async def serve_application(application: web.Application, host: str, port: int) -> AsyncIterator[None]:
+async def serve_application(
+    application: web.Application, host: str, port: int, tls: tuple[int, SSLContext] | None = None
+) -> AsyncIterator[None]:
     """Serve one request per connection, within the limits of `quakemesh.http.listener`."""
     application.middlewares.insert(0, _limit_connection)
-    async with open_server(application) as server, serve_connections(server, host, port):
+    async with open_server(application) as server, serve_connections(server, host, port, tls):
         yield
 
 

@@ -22,6 +22,7 @@ from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
 from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, IDLE_TIMEOUT_S, LocalMember
+from quakemesh.mesh.membership.protocol_monitor import ProtocolMonitor
 from quakemesh.mesh.membership.roster_exchange import RosterExchange
 from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.roles.reporter import Reporter
@@ -125,7 +126,8 @@ class MeshNode:
         )
         detector.on_result = partial(self._results_timer.start_throttled, _RESULTS_INTERVAL_S)
         detector.on_suspects_changed = partial(self._suspects_timer.start_throttled, _SUSPECTS_INTERVAL_S)
-        links.on_refused = self._roster_exchange.notify_revoked_sender
+        self.protocol_monitor = ProtocolMonitor(links.table)
+        links.on_refused = self._handle_refused_datagram
         self._roster_exchange.on_revoked = member.record_revocation_notice
         channel.on_roster_version = self._roster_exchange.handle_peer_version
         self.chain.restore_changes(epoch_changes)
@@ -133,6 +135,10 @@ class MeshNode:
     @property
     def roster(self) -> Roster:
         return self._member.roster
+
+    @property
+    def is_revoked(self) -> bool:
+        return self._member.is_revoked or self.roster.is_revoked(self.node_index)
 
     @property
     def chain(self) -> EpochChain:
@@ -378,6 +384,10 @@ class MeshNode:
             self._routes.get_cell_route(self._member.cell).send_heartbeat()
         self._roles.request_regular_membership()
         self._roles.stop_idle_roles()
+
+    def _handle_refused_datagram(self, payload: bytes, source: Address) -> None:
+        self._roster_exchange.notify_revoked_sender(payload, source)
+        self.protocol_monitor.inspect_datagram(payload, source)
 
     def _handle_results(self) -> None:
         self._routes.handle_results()

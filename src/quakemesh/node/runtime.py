@@ -28,6 +28,7 @@ from quakemesh.node.upload_slot import UploadSlot
 from quakemesh.node.waveform_service import WaveformService
 from quakemesh.protocol.health import NOISE_M_S2_LIMIT, UPSTREAM_PEER_COUNT_MAX, Health
 from quakemesh.protocol.upload import Receipt
+from quakemesh.protocol.wire import PROTOCOL_VERSION
 from quakemesh.seismology.types import AmplitudeUpdate, SampleBlock
 from quakemesh.service import open_task_group
 
@@ -88,6 +89,8 @@ class NodeRuntime:
             is_cloned=self.sensing.is_cloned(),
             uptime_s=int(time.monotonic() - self._start_time),
             activity=self.activity_log.activity,
+            protocol_version=PROTOCOL_VERSION,
+            is_late=self.sensing.is_late,
         )
 
     def handle_receipt(self, receipt: Receipt) -> None:

@@ -37,6 +37,7 @@ class Sensing:
         self._endpoint = endpoint
         self._recorder = recorder
         self._observer = observer
+        self.is_late = False
         self._logged_summary = {"state": self.monitor.state, "faults": ""}
         self._foreign_upload_time = self._pick_time = -math.inf
         self._is_witness = False
@@ -85,6 +86,7 @@ class Sensing:
                 _logger.info("sensor state changed", extra=summary)
             is_healthy = set(faults) <= {"tilt"} and not self.is_cloned()
             is_late = is_healthy and self.monitor.state == "ok" and self.monitor.is_late(*self._read_clocks())
+            self.is_late = is_late
             is_healthy &= self._config is None or self.monitor.would_pick_in_time(*self._read_clocks())
             is_healthy &= not ((artifacts := self._picker.artifact_filter) and artifacts.is_muting)
             has_fresh_pick = self._endpoint.read_clock().monotonic - self._pick_time < PICK_AGE_S_MAX

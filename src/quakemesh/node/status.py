@@ -48,6 +48,8 @@ class NodeStatus(msgspec.Struct):
     pick_count: int = 0
     alert_count: int = 0
     mesh_counters: dict[str, int] = {}
+    other_protocol_counts: tuple[int, int] = (0, 0)
+    """The peers that have recently sent an earlier protocol version, and a later one."""
 
 
 class StatusCollector(Observer):
@@ -88,7 +90,7 @@ class StatusCollector(Observer):
             node_id=node.roster.get_node_id(node.node_index),
             health=health,
             is_quarantined=node.roster.is_quarantined(node.node_index),
-            is_revoked=runtime.is_revoked or node.roster.is_revoked(node.node_index),
+            is_revoked=node.is_revoked,
             is_shadow_mode=node.roster.is_shadow_mode,
             has_siren=runtime.siren is not None,
             sensor_faults=runtime.sensing.list_faults(),
@@ -96,6 +98,7 @@ class StatusCollector(Observer):
             is_reachable=bool(node.roster.is_reachable[node.node_index]),
             paths=node.paths.summarize_paths(),
             mesh_counters=dict(node.counters),
+            other_protocol_counts=node.protocol_monitor.count_peers(),
         )
 
 

@@ -64,6 +64,7 @@ def check_status(status: NodeStatus) -> list[Check]:
         *_check_health(status.health),
         _check_roster(status, status.health),
         _check_router(status),
+        _check_protocol(status, status.health),
         *([_check_siren(status.health)] if status.has_siren else []),
     ]
 
@@ -139,6 +140,17 @@ def _check_roster(status: NodeStatus, health: Health) -> Check:
     if status.roster_error is None or status.is_revoked:
         return Check("roster", result)
     return Check("roster", f"{result}, cannot check for a newer one: {status.roster_error}", _CATALOG_ADVICE)
+
+
+def _check_protocol(status: NodeStatus, health: Health) -> Check:
+    """Peers with an earlier version are no fault of this node, and must not fail the trial of a release."""
+    result, (earlier_count, later_count) = f"version {health.protocol_version}", status.other_protocol_counts
+    if later_count:
+        advice = "Upgrade this node. It exchanges no picks or alerts with them."
+        return Check("protocol", f"{result}; {later_count} peers have a later one", advice)
+    if earlier_count:
+        result += f"; it refuses {earlier_count} peers until they are upgraded"
+    return Check("protocol", result)
 
 
 def _check_router(status: NodeStatus) -> Check:

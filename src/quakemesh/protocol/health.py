@@ -68,6 +68,10 @@ class Health(msgspec.Struct, frozen=True, omit_defaults=True):
     uptime_s: SafeInteger | None = None
     """The time since the node's process started."""
     activity: Activity | None = None
+    protocol_version: SafeInteger = 1
+    """Members of different versions exchange no picks or alerts."""
+    is_late: bool = False
+    """Its samples arrive after the detector has stopped waiting for its pick."""
 
     @property
     def is_sensing(self) -> bool:

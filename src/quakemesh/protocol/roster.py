@@ -231,8 +231,10 @@ class Roster:
 
     def export_key_directory(self) -> bytes:
         """Return the signed public part of the roster, for `KeyDirectory.from_bytes`."""
-        directory = _build_key_directory(self._records, self._ids, self._header)
-        return msgspec.msgpack.encode((directory, self._header.key_directory_signature))
+        header = self._header
+        directory = _build_key_directory(self._records, self._ids, header, header.format_version)
+        signature = header.directory_signature or header.key_directory_signature
+        return msgspec.msgpack.encode((directory, signature))
 
 
 def _compute_digest(data: bytes | mmap.mmap, content: memoryview) -> bytes:
@@ -310,6 +312,7 @@ def build_roster(
         msgspec.structs.asdict(detector_settings),
         is_shadow_mode=is_shadow_mode,
         root_epochs=root_epochs,
+        is_upgrade_finished=True,
         format_version=FORMAT_VERSION,
         revocation_signatures=tuple(
             sign_value(network_signing_key, REVOCATION_DOMAIN, (version, group))
@@ -320,9 +323,15 @@ def build_roster(
         timeline=timeline,
         renewed_explanations=renewed_explanations,
     )
-    directory = _build_key_directory(records, ids, header)
-    directory_signature = sign_value(network_signing_key, "key directory", directory)
-    header = msgspec.structs.replace(header, key_directory_signature=directory_signature)
+    signatures = [
+        sign_value(
+            network_signing_key, "key directory", _build_key_directory(records, ids, header, format_version)
+        )
+        for format_version in (0, FORMAT_VERSION)
+    ]
+    header = msgspec.structs.replace(
+        header, key_directory_signature=signatures[0], directory_signature=signatures[1]
+    )
     content = encode_header(header) + records.tobytes() + ids.tobytes()
     return content + sign_value(network_signing_key, "roster", hashlib.blake2b(content).digest())
 
@@ -392,11 +401,11 @@ def _build_topology(
 
 
 def _build_key_directory(
-    records: NDArray[np.void], ids: NDArray[np.void], header: RosterHeader
+    records: NDArray[np.void], ids: NDArray[np.void], header: RosterHeader, format_version: int
 ) -> tuple[object, ...]:
-    """Return the fields of the `KeyDirectory`, as the release that wrote `header` signed them."""
+    """Return the fields of the `KeyDirectory`, as a roster of `format_version` signs them."""
     timeline = header.timeline or RosterTimeline()
-    has_node_ids = not (header.format_version or header.is_upgrade_finished)
+    has_node_ids = not header.is_upgrade_finished
     directory = KeyDirectory(
         header.version,
         header.initial_epoch,
@@ -409,4 +418,4 @@ def _build_key_directory(
         dict(timeline.rotation_times),
     )
     fields = msgspec.structs.astuple(directory)
-    return fields if header.format_version else fields[: 7 if header.root_epochs and not has_node_ids else 6]
+    return fields if format_version else fields[: 7 if header.root_epochs and not has_node_ids else 6]

@@ -44,19 +44,22 @@ class RosterHeader(msgspec.Struct, frozen=True):
     cell_size_max: int
     district_size_max: int
     key_directory_signature: bytes
+    """Of the key directory in format 0, which a gateway serves until it is upgraded."""
     key_chain: KeyChain
     record_bytes: int
     detector_settings: dict[str, Any]
     is_shadow_mode: bool = False
     root_epochs: tuple[Epoch, ...] = ()
     is_upgrade_finished: bool = False
-    """In format 0, whether the signed key directory omits the node IDs."""
+    """Whether the signed key directory omits the node IDs."""
     catalog_key: PublicKey | None = None
     quarantined_site_ids: tuple[str, ...] | None = None
     timeline: RosterTimeline | None = None
     renewed_explanations: tuple[bytes, ...] = ()
     """See `list_renewed_explanations`."""
     format_version: int = 0
+    directory_signature: Signature | None = None
+    """Of the key directory in `format_version`."""
     revocation_signatures: tuple[Signature, ...] = ()
     """One for each of `Roster.signed_revocations`."""
 

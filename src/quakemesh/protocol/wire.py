@@ -86,6 +86,14 @@ def decode_header(payload: bytes) -> Header:
     return Header(sender, counter, flags & _NEEDS_ACK != 0)
 
 
+def read_version_and_sender(payload: bytes) -> tuple[int, int]:
+    """Every protocol version has these two fields, and its tag, at the same offsets."""
+    if len(payload) <= _HEADER.size + _TAG_BYTES:
+        raise VerificationError(f"invalid datagram length {len(payload)}")
+    version, _, sender, _ = _HEADER.unpack_from(payload)
+    return version, sender
+
+
 def verify_tag(link_key: bytes, payload: bytes) -> None:
     if not hmac.compare_digest(payload[-_TAG_BYTES:], _compute_tag(link_key, payload[:-_TAG_BYTES])):
         raise VerificationError("invalid authentication tag")

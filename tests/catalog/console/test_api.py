@@ -12,6 +12,7 @@ from quakemesh.node.status import NodeStatus
 from quakemesh.node.status_checks import check_status
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.health import Activity, Health
+from quakemesh.protocol.wire import PROTOCOL_VERSION
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.ground_motion import predict_shaking
 from quakemesh.seismology.types import Station
@@ -69,6 +70,7 @@ async def test_each_problem_is_attributed_to_its_node(sqlite_network):
             roster_version=2,
             backlog_count=1,
             release=quakemesh.__version__,
+            protocol_version=PROTOCOL_VERSION,
         ),
         Health(sensor_state="stalled"),
         Health(reachable_peer_count=0),
@@ -108,7 +110,10 @@ async def test_faulty_station_does_not_count_as_working(sqlite_network):
         *[Health()] * 6,
     ]
     for node_index, health in enumerate(reports):
-        await sqlite_network.upload_records(node_index, health=replace(health, release=quakemesh.__version__))
+        await sqlite_network.upload_records(
+            node_index,
+            health=replace(health, release=quakemesh.__version__, protocol_version=PROTOCOL_VERSION),
+        )
     survey = survey_network(sqlite_network, time.time())
     expected = {"sensor_time": [0], "calibration": [1, 2], "tilted": [3], "cloned": [4], "siren": [5]}
     assert list_problems(survey) == expected

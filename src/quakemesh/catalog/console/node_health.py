@@ -15,6 +15,7 @@ from quakemesh.catalog.pick_store import count_picks_by_node
 from quakemesh.catalog.review.station_findings import select_station_findings
 from quakemesh.protocol.health import BACKLOG_COUNT_MAX, Health
 from quakemesh.protocol.roster import Roster
+from quakemesh.protocol.wire import PROTOCOL_VERSION
 from quakemesh.seismology.network_extent import NetworkExtent
 from quakemesh.seismology.residuals.comparison import StationFinding
 from quakemesh.seismology.types import IndexArray
@@ -25,6 +26,7 @@ Problem = Literal[
     "sensor_time",
     "calibration",
     "cloned",
+    "protocol",
     "isolated",
     "partitioned",
     "clock",
@@ -142,6 +144,8 @@ def _find_reported_problems(health: Health, roster_version: int) -> Iterator[Pro
         yield "siren"
     if health.release != quakemesh.__version__:
         yield "release"
+    if health.release is not None and health.protocol_version != PROTOCOL_VERSION:
+        yield "protocol"
     if health.reachable_peer_count == 0:
         yield "isolated"
     if abs(health.clock_offset_s or 0) > CLOCK_OFFSET_S_MAX:

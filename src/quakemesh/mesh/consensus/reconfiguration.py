@@ -42,11 +42,14 @@ class EndorsementTable:
         self._dropout_s_max = 0.0
 
     def record_outages(self) -> None:
-        """Call this every second, to measure the dropouts of the members."""
-        members = self._member.chain.current.members
-        outages_s = {member: self._detector.get_outage_s(member) for member in members}
-        ended_s = (self._outages_s.get(member, 0.0) for member in members if not outages_s[member])
-        self._dropout_s_max, self._outages_s = max(self._dropout_s_max, *ended_s, 0.0), outages_s
+        """Call this every second. An outage of several members is a power cut or partition, not a dropout."""
+        outages_s = {
+            member: self._detector.get_outage_s(member) for member in self._member.chain.current.members
+        }
+        absent = [member for member, outage_s in self._outages_s.items() if outage_s]
+        if len(absent) == 1 and outages_s.get(absent[0]) == 0:
+            self._dropout_s_max = max(self._dropout_s_max, self._outages_s[absent[0]])
+        self._outages_s = outages_s
 
     def build_endorsement(self) -> Endorsement | None:
         """Return this member's vote to fill a vacancy, or to replace a failed or unreachable member."""

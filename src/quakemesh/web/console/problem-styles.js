@@ -27,6 +27,11 @@ export const PROBLEM_STYLES = {
     color: "#d6336c",
     advice: "Two machines use its key, as after copying a memory card. Enroll the copy with its own code.",
   },
+  protocol: {
+    label: "Other protocol",
+    color: "#862e9c",
+    advice: "It exchanges no picks or alerts with members of the catalog's protocol. Upgrade whichever is older.",
+  },
   isolated: {
     label: "No peers",
     color: "#f783ac",
