@@ -135,6 +135,26 @@ def test_shaking_needs_two_associators(sender_count, is_alarmed):
     assert (measure_alarmed_share(cluster) > 0.5) == is_alarmed
 
 
+def count_level_reports(cluster, node, time_s):
+    """Return how many datagrams `node` sends for a rise of its level between two amplitude updates."""
+    cluster.run_until(time_s)
+    host = cluster.hosts[node]
+    host.report_picker_output(Trigger(time_s - 0.5, 0.01, 0.8, 6.0, PhaseHint.P))
+    host.report_picker_output(update := AmplitudeUpdate(time_s - 0.5, 0.5, 0.02, 0.02, 6.0))
+    datagrams = cluster.record_datagrams(node)
+    host.report_picker_output(replace(update, level=1.0))
+    return len(datagrams)
+
+
+def test_node_reports_a_level_at_once_only_while_it_can_widen_the_alarm():
+    cluster = ScriptedCluster(20.0, [QuakeSpec(FIRST_P_S, magnitude=6.5)])
+    first_node, second_node = cluster.ordinary_nodes[:2]
+    cluster.start_sensors(set(cluster.nodes) - {first_node, second_node})
+    assert count_level_reports(cluster, first_node, FIRST_P_S - 5) == 3
+    assert count_level_reports(cluster, second_node, FIRST_P_S + 7) == 0
+    assert measure_alarmed_share(cluster) == 1
+
+
 def test_failed_leader_delays_a_wider_area_no_longer_than_a_first_alert(monkeypatch):
     edit_detections(monkeypatch, lambda detections, time_s: detections if time_s < FIRST_P_S + 2 else [])
     cluster = ScriptedCluster(20.0, [replace(SMALL_QUAKE, magnitude=3.4)])

@@ -2,13 +2,16 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from quakemesh.protocol.observations import pack_observation, unpack_observation
+from quakemesh.replay.engine import ReceivedPick, replay_picks
 from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.alarm_field import ShakingField
 from quakemesh.seismology.alarm_rule import DEFAULT_RULE, forecast_shaking_area
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.types import Observation, PhaseHint
-from tests.seismology.networks import ORIGIN_TIME, PROJECTION, build_stations, draw_stations
+from tests.seismology.networks import ORIGIN_TIME, PROJECTION, build_stations, draw_stations, observe_wave
 
 NETWORKS = [(8, 8.0), (30, 2.0), (40, 37.0), (1000, 37.0), (2400, 9.5)]
 
@@ -69,6 +72,34 @@ def test_stolen_keys_that_fill_a_sparse_neighborhood_prove_no_quake():
     peaks = find_peaks(field)
     assert peaks
     assert not any(peak.is_strong for peak in peaks)
+
+
+def test_site_with_a_wrong_position_moves_no_alarm_there():
+    stations = build_stations([(east, north) for east in range(3) for north in range(3)] + [(80, 0)])
+    add_shaking(field := build_field(stations), range(10), 0.5)
+    area = b"".join(map(forecast_shaking_area, find_peaks(field)))
+    assert (compute_area_intensity(area, stations.latitude, stations.longitude) >= 4).tolist() == [
+        True
+    ] * 9 + [False]
+
+
+def test_record_keeps_the_level_beside_the_duration():
+    observation = Observation(1, ORIGIN_TIME, 0.5, 0.9, 25.0, level=0.7)
+    record = pack_observation(observation)
+    unpacked = unpack_observation(record, round(1000 * ORIGIN_TIME))
+    assert (unpacked.duration_s, unpacked.level) == (25.0, pytest.approx(0.7, rel=0.13))
+    assert pack_observation(replace(observation, level=0.3)) < record
+
+
+def test_second_town_is_alarmed_in_a_replay_of_plain_picks():
+    town = [(east, north) for east in range(0, 8, 2) for north in range(0, 6, 2)]
+    stations = build_stations(town + [(east + 60, north) for east, north in town])
+    first = [item for item in observe_wave(stations, (2, 2, 8), amplitude=0.02) if item.node_index < 12]
+    # These arrive as the S wave of the first quake would, and fit no local source.
+    second = [Observation(node, ORIGIN_TIME + 17 + node / 100, 1.0, 0.9) for node in range(12, 24)]
+    picks = [ReceivedPick(item.arrival_time + 0.1, 1, item) for item in first + second]
+    area = b"".join(alert.alarm_area for alert in replay_picks(stations, picks))
+    assert (compute_area_intensity(area, stations.latitude[12:], stations.longitude[12:]) >= 4).all()
 
 
 def test_nodes_of_one_building_count_once():

@@ -87,6 +87,8 @@ class ShakingField:
         self._arrival_times = np.full(len(site_nodes) + 1, -math.inf)
         self._levels, self._amplitudes, self._sustained_amplitudes = np.zeros((3, len(site_nodes) + 1))
         self._has_onset = np.zeros(len(site_nodes) + 1, np.bool_)
+        self.has_updates = False
+        """Without them, as in a plain picks file, nothing shows how long shaking lasts."""
         self._neighborhoods = _build_neighborhoods(self._points, rule.site_count)
         self._observations: FIFOCache[tuple[int, float], Observation] = FIFOCache(_EVIDENCE_COUNT_MAX)
 
@@ -95,6 +97,7 @@ class ShakingField:
         if row == len(self._nodes) or self._nodes[row] != observation.node_index:
             return
         site, level = self._node_sites[row], get_level(observation)
+        self.has_updates |= bool(observation.duration_s or observation.frequency_hz)
         if level >= _EVIDENCE_LEVEL_MIN:
             self._observations[observation.node_index, observation.arrival_time] = observation
         interval_s = observation.arrival_time - self._arrival_times[site]
@@ -162,6 +165,13 @@ class ShakingField:
             priorities[offsets_km <= peaks[-1].radius_km + _ANCHOR_SPACING_KM / 2] = priorities[row] = 0.0
         return peaks
 
+    def find_ready_time(self, now: float, level_min: float) -> float:
+        """Return when the latest picks of at least `level_min` begin to count, unless updates follow."""
+        ready_time = (
+            self._arrival_times[self._levels >= level_min].max(initial=-math.inf) + self._rule.ready_s
+        )
+        return float(ready_time) + 0.001 if ready_time > now and not self.has_updates else math.inf
+
     def list_observations(self, peak: ShakingPeak, start_time: float) -> list[Observation]:
         """Return the picks since `start_time` that show shaking near `peak`, in order of arrival."""
         observations = [item for item in self._observations.values() if item.arrival_time >= start_time]
@@ -183,9 +193,9 @@ class ShakingField:
         center = self._points[live_sites].mean()
         latitude, longitude = map(float, self._projection.to_degrees(center.real, center.imag))
         amplitude = float(np.sort(self._amplitudes[counted_sites])[-rank])
-        sustained_amplitude = compute_median(self._sustained_amplitudes[counted_sites])
+        amplitudes = self._sustained_amplitudes if self.has_updates else self._amplitudes
         is_strong = False
-        if sustained_amplitude >= STRONG_AMPLITUDE_M_S2:
+        if compute_median(amplitudes[counted_sites]) >= STRONG_AMPLITUDE_M_S2:
             # Stolen keys can be most of one sparse neighborhood, but not of all the sites that a quake
             # shakes.
             is_nearby = np.append(np.abs(self._points - center) <= _NEARBY_RADIUS_KM, False)

@@ -53,6 +53,13 @@ class ShakingMonitor:
         self, field: ShakingField, alerts: Sequence[Alert], detections: Sequence[Detection], now: float
     ) -> ShakingReview:
         """`alerts` has the current version of each known event, and `detections` are the detector's."""
+        review = self._review_peaks(field, alerts, detections, now)
+        ready_time = field.find_ready_time(now, DEFAULT_RULE.level_min)
+        return review._replace(next_time=min(review.next_time, ready_time))
+
+    def _review_peaks(
+        self, field: ShakingField, alerts: Sequence[Alert], detections: Sequence[Detection], now: float
+    ) -> ShakingReview:
         open_alerts = list_open_alerts(alerts, now)
         area = get_latest_area(open_alerts)
         # Until the first version, the review runs with each evaluation, so that it delays nothing.
@@ -116,7 +123,7 @@ def _detect_quake(
     field: ShakingField, peak: ShakingPeak, open_alerts: Sequence[Alert], now: float
 ) -> Detection | None:
     """Just after another quake, strong shaking needs no further proof."""
-    if not peak.is_strong or now - peak.arrival_time < DETECTOR_TIMEOUT_S:
+    if not (peak.is_strong and field.has_updates) or now - peak.arrival_time < DETECTOR_TIMEOUT_S:
         return None
     start_time = max(peak.arrival_time - _PICK_SPREAD_S, now + _EVIDENCE_LIFE_S_MIN - PICK_AGE_S_MAX)
     observations = field.list_observations(peak, start_time)
