@@ -8,6 +8,8 @@ import shutil
 import time
 
 import aiohttp
+import msgspec
+import numpy as np
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
@@ -15,12 +17,16 @@ from msgspec.structs import replace
 from playwright.async_api import expect
 
 from quakemesh.gateway.config import PageConfig
+from quakemesh.gateway.frames import build_phone_record, build_shaking_profile
 from quakemesh.gateway.notices import build_explanation_notice
 from quakemesh.gateway.push.notifications import build_explanation_notification
 from quakemesh.gateway.texts import load_locales
+from quakemesh.mesh.effects import Delivery
+from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, build_zone
 from quakemesh.seismology.ground_motion import predict_shaking
 from support.browser import open_page
 from support.gateway.https_proxy import NGINX, run_https_proxy
+from support.gateway.network import build_state
 from support.gateway.push_devices import (
     Device,
     build_push_notification,
@@ -70,6 +76,10 @@ DELAY_REQUESTS = """async () => {
     return response;
   };
 }"""
+STEP_CLOCK = "(stepS) => { const { now } = Date; Date.now = () => now() + 1000 * stepS; }"
+RECORD_SOURCE = """
+window.EventSource = class extends EventSource { constructor(url) { super(url); window.source = this; } };
+"""
 CAN_FETCH = "(url) => fetch(url).then(() => true, () => false)"
 HOLD_REGISTRATIONS = """() => {
   const send = fetch;
@@ -99,8 +109,8 @@ window.cardCount = 0;
 const createElement = document.createElement.bind(document);
 document.createElement = (name) => ((cardCount += name === "article"), createElement(name));
 """
-STORE_OLD_HISTORY = """async (history) =>
-  (await caches.open("resident")).put("push-history", new Response(JSON.stringify(history)))"""
+STORE_RECORD = """async ([key, value]) =>
+  (await caches.open("resident")).put(key, new Response(JSON.stringify(value)))"""
 CLICK_NOTIFICATION = """() => new Promise((resolve) => {
   WindowClient.prototype.focus = async () => resolve("focus");
   clients.openWindow = async () => resolve("open");
@@ -433,7 +443,7 @@ async def test_double_tap_dismisses_only_one_of_two_approaching_quakes(page, net
 
 async def test_live_alert_sounds_after_a_forward_step_of_the_clock(page, network, gateway):
     await set_up_page(page, gateway.url)
-    await page.evaluate("() => { const { now } = Date; Date.now = () => now() + 32_000; }")
+    await page.evaluate(STEP_CLOCK, 32)
     gateway.publish(network.issue_alert(magnitude=7.0))
     await expect(page.get_by_role("alertdialog")).to_be_visible()
 
@@ -442,12 +452,14 @@ async def test_finished_alarm_does_not_return_with_a_slow_gateway_clock(page, ne
     await set_up_page(page, gateway.url)
     gateway.publish(network.issue_alert(magnitude=7.0))
     await expect(page.get_by_role("alertdialog")).to_be_visible()
-    gateway.clock_offset_s, gateway.is_shadow_mode = 600, True
-    await expect(page.get_by_role("alertdialog")).to_be_hidden()
     await gateway.stop()
-    gateway.clock_offset_s, gateway.is_shadow_mode, gateway.can_warn = -600, False, False
+    await page.evaluate(STEP_CLOCK, 600)
+    await expect(page.get_by_role("alertdialog")).to_be_hidden()
+    gateway.clock_offset_s, gateway.can_warn = -600, False
     await gateway.start()
+    gateway.publish(network.issue_alert(age_s=40, magnitude=7.1))
     await expect(page.locator("#status")).to_contain_text("cannot warn now")
+    await expect(page.locator("body")).to_contain_text("Magnitude 7.1")
     assert await page.get_by_role("alertdialog").is_hidden()
     assert await take_outputs(page) == ALARM_OUTPUTS
 
@@ -457,7 +469,7 @@ async def test_alarm_ends_during_a_sleep_without_a_connection(page, network, gat
     gateway.publish(network.issue_alert(magnitude=7.0))
     await expect(page.get_by_role("alertdialog")).to_be_visible()
     await gateway.stop()
-    await page.evaluate("() => { const { now } = Date; Date.now = () => now() + 600_000; }")
+    await page.evaluate(STEP_CLOCK, 600)
     await expect(page.get_by_role("alertdialog")).to_be_hidden()
 
 
@@ -589,6 +601,77 @@ async def deliver_push(worker, notification):
     return await worker.evaluate(DELIVER_PUSH, notification.payloads["en"].decode())
 
 
+def remove_new_fields(record):
+    """Return a compact record as the releases of protocol 1 sent it."""
+    return {
+        key: record[key] for key in record.keys() - {"alarm_area", "linked_ids", "issued_time", "lifetime_s"}
+    }
+
+
+async def test_stored_warnings_of_protocol_1_are_listed_and_do_not_sound_again(page, network, gateway):
+    def build_record(delivery):
+        alert = delivery.certificate.alert
+        record = build_phone_record(alert, build_state(delivery)) | {"profile": build_shaking_profile(alert)}
+        return remove_new_fields(record)
+
+    live, old = network.issue_alert(magnitude=7.0), network.issue_alert("old", age_s=9000, magnitude=6.5)
+    alarm_fields = {"alarmTime": time.time(), "soundEndTime": 0, "isDismissed": True}
+    stored = [{"alerts": [build_record(live)]} | alarm_fields, {"alerts": [build_record(old)]}]
+    await page.add_init_script(f"localStorage.warnings = {json.dumps(json.dumps(stored))}")
+    await set_up_page(page, gateway.url)
+    gateway.publish(network.issue_alert(magnitude=7.1))
+    await expect(page.locator("#notice")).to_contain_text("Magnitude 7.1")
+    await expect(page.locator("#history")).to_contain_text("Magnitude 6.5")
+    assert await take_outputs(page) == []
+
+
+async def test_signed_area_alone_decides_whether_the_page_sounds(page, network, gateway):
+    def publish_area(event_id, magnitude, intensity):
+        delivery = network.issue_alert(event_id, magnitude=magnitude)
+        area = build_zone(*HOME.values(), np.where(ZONE_DISTANCES_KM <= 6, intensity, 1))
+        certificate = replace(
+            delivery.certificate, alert=replace(delivery.certificate.alert, alarm_area=area)
+        )
+        gateway.publish(Delivery(certificate, event_id, delivery.deadline))
+
+    await set_up_page(page, gateway.url)
+    publish_area("unsupported", 7.5, 3.9)
+    await expect(page.locator("#notice")).to_contain_text("Magnitude 7.5")
+    assert await take_outputs(page) == []
+    publish_area("observed", 2.5, 7)
+    await expect(page.get_by_role("alertdialog")).to_contain_text("Expected shaking here: strong.")
+    assert await take_outputs(page) == ALARM_OUTPUTS
+
+
+async def test_stronger_shaking_under_one_id_sounds_again_on_the_page_and_by_push(page, network, gateway):
+    worker = await open_service_worker(page, gateway.url)
+    await worker.evaluate(STORE_RECORD, ["push-preferences", {"area": [38.3, -122.2]}])
+    for clock_offset_s, magnitude, expected_outputs in [
+        (0, 5.6, ALARM_OUTPUTS),
+        (40, 5.7, []),
+        (41, 8.5, ALARM_OUTPUTS),
+    ]:
+        network.clock_offset_s = clock_offset_s
+        gateway.publish(delivery := network.issue_alert(magnitude=magnitude))
+        await expect(page.locator("#notice")).to_contain_text(f"Magnitude {magnitude}")
+        assert await take_outputs(page) == expected_outputs
+        ((_, _, is_silent),) = await deliver_push(worker, build_push_notification(delivery, "sound"))
+        assert is_silent == (not expected_outputs) == await page.get_by_role("alertdialog").is_hidden()
+        await page.keyboard.press("Escape")
+
+
+async def test_pushed_cancellation_ends_a_related_id_until_that_is_pushed_again(page, network, gateway):
+    async def push_version(event_id, kind, **fields):
+        delivery = network.issue_alert(event_id, warning_id="a", **fields)
+        ((_, body, is_silent),) = await deliver_push(worker, build_push_notification(delivery, kind))
+        return body.split()[0], is_silent
+
+    worker = await open_service_worker(page, gateway.url)
+    assert await push_version("a", "sound", age_s=-600) == ("Drop,", False)
+    assert await push_version("b", "cancel", status="cancelled") == ("Expect", True)
+    assert await push_version("a", "sound", age_s=-600) == ("Drop,", False)
+
+
 async def test_push_history_of_release_0_2_is_kept(page, network, gateway):
     def build_push(action, event_id, **fields):
         return build_push_notification(network.issue_alert(event_id, age_s=-600, **fields), action)
@@ -599,8 +682,10 @@ async def test_push_history_of_release_0_2_is_kept(page, network, gateway):
         json.loads(item.payloads["en"])
         for item in (build_push("cancel", "false", status="cancelled"), sounded)
     ]
-    history = [message | {"tag": message["event_id"], "sender_id": None} for message in stored]
-    await worker.evaluate(STORE_OLD_HISTORY, history)
+    history = [
+        remove_new_fields(message) | {"tag": message["event_id"], "sender_id": None} for message in stored
+    ]
+    await worker.evaluate(STORE_RECORD, ["push-history", history])
     assert await deliver_push(worker, sounded) == [["sounded", stored[1]["body"], True]]
     assert ["false", stored[0]["body"], True] in await deliver_push(worker, late)
 
@@ -735,9 +820,11 @@ async def test_replay_leaves_an_open_map_open(page, network, gateway):
 
 
 async def test_explanation_that_precedes_its_warning_is_shown(page, network, gateway):
+    """A gateway holds back a stored version that may be live, but not its explanation."""
+    await page.add_init_script(RECORD_SOURCE)
     await set_up_page(page, gateway.url)
-    gateway.publish(network.explain_alert(en="It was thunder."))
-    await asyncio.sleep(0.2)
+    data = msgspec.json.encode(network.explain_alert(en="It was thunder.")).decode()
+    await page.evaluate("(data) => source.dispatchEvent(new MessageEvent('explanation', { data }))", data)
     gateway.publish(network.issue_alert(age_s=60, status="cancelled"))
     await expect(page.locator("#notice")).to_contain_text("It was thunder.")
 
@@ -839,7 +926,7 @@ async def test_slow_registration_does_not_turn_notifications_on_again(
 
 async def test_reconnecting_page_gets_a_cancellation_that_reached_the_gateway_late(page, network, gateway):
     network.clock_offset_s = -3600
-    gateway.publish(network.issue_alert(magnitude=7.0))
+    gateway.publish(network.issue_alert(magnitude=7.0, age_s=40))
     cancellation = network.issue_alert(magnitude=7.0, status="cancelled")
     await set_up_page(page, gateway.url)
     await expect(page.locator("#history")).to_contain_text("Magnitude 7.0")
@@ -854,7 +941,7 @@ async def test_reconnecting_page_gets_a_cancellation_that_reached_the_gateway_la
 
 async def test_forward_step_of_the_phones_clock_does_not_end_an_alarm(page, network, gateway):
     await set_up_page(page, gateway.url)
-    gateway.publish(network.issue_alert(magnitude=7.0, origin_time=time.time() + 120))
+    gateway.publish(delivery := network.issue_alert(magnitude=7.0, origin_time=time.time() + 120))
     await expect(page.get_by_role("alertdialog")).to_be_visible()
     await gateway.stop()
     await page.evaluate(
@@ -862,6 +949,7 @@ async def test_forward_step_of_the_phones_clock_does_not_end_an_alarm(page, netw
     )
     await expect(page.get_by_role("alertdialog")).to_be_hidden()
     await gateway.start()
+    gateway.publish(delivery)
     await expect(page.get_by_role("timer")).to_be_visible()
     assert await take_outputs(page) == ALARM_OUTPUTS
 

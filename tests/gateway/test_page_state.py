@@ -1,44 +1,49 @@
 """The page's pure modules, run in Chromium on generated sequences of events and compared with a model."""
 
+import base64
 import copy
 import json
 import random
 from dataclasses import dataclass
 
+import numpy as np
 import pytest
 
+from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, build_zone
 from support.browser import page  # noqa: F401
 
 START_TIME = 1_800_000_000
 ARRIVAL_DELAY_S = 15
 
 RUN_SEQUENCES = """async (sequences) => {
-  const { recordAlert, recordExplanation, getCurrentAlert } = await import("./warnings.js");
+  const { recordAlert, recordDismissals, recordExplanation } = await import("./alarms.js");
+  const { getLatestAlert } = await import("./policy.js");
+  const { restoreWarning } = await import("./warnings.js");
   const { selectAlarm, selectCards, selectDismissedAlarms } = await import("./selectors.js");
   const describe = (warning) => {
-    const { event_id, status } = getCurrentAlert(warning);
+    const { event_id, status } = getLatestAlert(warning);
     return { index: parseInt(event_id), status, explanation: warning.explanation?.texts.en ?? null };
   };
-  const describeDelivery = ({ event_id, expiry_time }, now) =>
-    ({ isExpired: now > expiry_time, source: event_id.endsWith("a") ? "primary" : event_id });
+  const describeDelivery = ({ event_id }) =>
+    ({ clockOffsetS: 0, isOffsetConfirmed: true, source: event_id.endsWith("a") ? "primary" : event_id });
   const settings = { alarm_intensity: 4, notice_intensity: 2 };
   return JSON.stringify(JSON.parse(sequences).map((steps) => {
     let warnings = [];
     return steps.map(({ now, action, alerts, explanation }) => {
       const context = { now, position: null, settings };
       const raisedCount = alerts.filter(
-        (alert) => recordAlert(warnings, alert, { ...context, ...describeDelivery(alert, now) }),
+        (alert) => recordAlert(warnings, alert, { ...context, ...describeDelivery(alert) }),
       ).length;
       if (explanation) recordExplanation(warnings, explanation);
-      if (action === "reload") warnings = JSON.parse(JSON.stringify(warnings));
+      if (action === "reload") warnings = JSON.parse(JSON.stringify(warnings)).map(restoreWarning);
       const dismissed = action === "dismiss" ? selectDismissedAlarms(warnings, context) : [];
-      if (action === "dismiss" && dismissed[0] !== selectAlarm(warnings, context).warning) {
+      if (action === "dismiss" && dismissed[0] !== selectAlarm(warnings, context).alarm?.warning) {
         throw new Error("Dismiss did not close the alarm on the screen");
       }
-      for (const warning of dismissed) warning.isDismissed = true;
-      const { warning, soundEndTime } = selectAlarm(warnings, context);
+      recordDismissals(warnings, dismissed);
+      const { alarm: shown, soundEndTime } = selectAlarm(warnings, context);
       const { notice, history } = selectCards(warnings, context);
-      const [alarm, closed] = [warning ? describe(warning) : null, dismissed.map(describe)];
+      const [alarm, closed] = [shown ? describe(shown.warning) : null, dismissed.map(describe)];
       const cards = { notice: notice.map(describe), history: history.map(describe) };
       return { raisedCount, alarm, closed, soundEndTime, ...cards };
     });
@@ -46,19 +51,21 @@ RUN_SEQUENCES = """async (sequences) => {
 }"""
 RUN_STREAM = """async (steps) => {
   const { GatewayStream } = await import("./stream.js");
+  const { getLocalTime } = await import("./clock.js");
   let [source, timeMs] = [null, 0];
   const [originals, errorsS] = [[window.EventSource, Date.now, performance.now], []];
   window.EventSource = class extends EventTarget {
     constructor() { super(); source = this; }
     close() { this.dispatchEvent = () => {}; }
   };
-  [Date.now, performance.now] = [() => timeMs + 8000, () => timeMs];
-  const onAlert = (_, { isExpired }) => isExpired || errorsS.push(stream.clock.getOffsetS() + 8);
+  const [wallTimeMs, uptimeMs] = [Date.now(), performance.now()];
+  [Date.now, performance.now] = [() => wallTimeMs + timeMs, () => uptimeMs + timeMs];
+  const onAlert = (_, { clockOffsetS }) => errorsS.push(getLocalTime() + clockOffsetS - timeMs / 1000);
   const stream = new GatewayStream(["."], false, { getPosition() {}, onStatus() {}, onAlert });
   stream.connect();
   for (const [type, sentS, receivedS] of steps) {
     timeMs = 1000 * receivedS;
-    const data = JSON.stringify({ time: sentS, expiry_time: sentS + 30 });
+    const data = JSON.stringify({ time: sentS, expiry_time: sentS + 30, lifetime_s: 30 });
     if (type === "connect") stream.connect();
     else source.dispatchEvent(new MessageEvent(type, { data }));
   }
@@ -81,16 +88,22 @@ class Quake:
     is_cancelled: bool = False
     alarm_time: float | None = None
     explanation: str | None = None
+    intensity_max: float = 1
 
     def build_alert(self, suffix, version, status, intensity, related_suffixes=""):
+        self.intensity_max = max(self.intensity_max, intensity)
+        intensities = np.full(len(ZONE_DISTANCES_KM), self.intensity_max)
         return {
             "event_id": f"{self.index}{suffix}",
             "version": version,
             "status": status,
             "drill": self.is_drill,
             "related_ids": [f"{self.index}{other}" for other in related_suffixes],
+            "linked_ids": [f"{self.index}{other}" for other in related_suffixes],
             "origin_time": self.origin_time,
-            "expiry_time": self.origin_time + 30,
+            "issued_time": self.origin_time + version / 100,
+            "deadline": self.origin_time + 30,
+            "alarm_area": base64.b64encode(build_zone(0, 0, intensities)).decode(),
             "latitude": 0,
             "longitude": 0,
             "profile": [[0, ARRIVAL_DELAY_S, intensity, intensity], [1000, 300, 1, 1]],
@@ -196,12 +209,25 @@ async def test_any_sequence_of_events_shows_only_what_is_true(page, gateway):  #
         ([("status", 15, 110), ("status", 30, 110), ("status", 45, 110), ("alert", 50, 110)], []),
         ([("alert", 1, 35)], []),
         ([("connect", 1, 1), ("status", -109, 11), ("alert", -108, 12)], [-120]),
+        ([("alert", 1, 7)], [0]),
+        ([("status", 5, 11), ("alert", 6, 11)], [0]),
+        ([("connect", 1, 1), ("status", 601, 1), ("alert", 9, 9)], [0]),
     ],
-    ids=["late first reply", "short pause", "long pause", "expiry in transit", "slow request"],
+    ids=[
+        "late first reply",
+        "short pause",
+        "long pause",
+        "expiry in transit",
+        "slow request",
+        "slow alert",
+        "slow heartbeat and alert",
+        "fast clock on the gateway",
+    ],
 )
 async def test_delayed_heartbeats_do_not_set_the_clock_back(page, gateway, steps, expected_errors_s):  # noqa: F811
     await page.goto(gateway.url)
-    assert await page.evaluate(RUN_STREAM, [["status", 0, 0], *map(list, steps)]) == expected_errors_s
+    errors_s = await page.evaluate(RUN_STREAM, [["status", 0, 0], *map(list, steps)])
+    assert errors_s == pytest.approx(expected_errors_s, abs=0.001)
 
 
 async def test_coordinates_are_read_as_typed_or_refused(page, gateway):  # noqa: F811

@@ -1,14 +1,17 @@
+import { recordAlert, recordDismissals, recordExplanation } from "./alarms.js";
+import { getLastStepTime, getLocalTime } from "./clock.js";
 import { parsePosition } from "./coordinates.js";
 import { subscribeToPush, unsubscribeFromPush } from "./push.js";
-import { getDisplayEndTime, selectAlarm, selectCards, selectDismissedAlarms, selectStatus } from "./selectors.js";
+import { selectAlarm, selectCards, selectDismissedAlarms, selectStatus } from "./selectors.js";
 import { audioContext, enableSound, startSiren, stopSiren } from "./siren.js";
 import { loadValue, saveValue } from "./storage.js";
 import { GatewayStream } from "./stream.js";
 import { raiseClaim, repeatClaim } from "./tabs.js";
 import * as view from "./view.js";
-import { recordAlert, recordExplanation } from "./warnings.js";
+import { restoreWarning } from "./warnings.js";
 
 const TEST_SOUND_S = 1.5;
+const SIREN_END_TOLERANCE_S = 1;
 const COUNTDOWN_INTERVAL_MS = 100;
 const COMMIT_DELAY_MS = 100;
 const IDLE_INTERVAL_MS = 1000;
@@ -25,8 +28,7 @@ const state = {
   locationError: null,
   push: loadValue("push") ?? "off",
   isPushRequested: null,
-  warnings: loadValue("warnings") ?? [],
-  clockOffsetS: loadValue("clockOffsetS") ?? 0,
+  warnings: (loadValue("warnings") ?? []).map(restoreWarning),
   // An alarm that is restored by a reload stays silent until a tap or another alarm.
   isMuted: true,
   sirenEndTime: null,
@@ -40,7 +42,7 @@ const handlers = {
   getPosition: () => state.position,
   onAlert: handleAlert,
   onExplanation: handleExplanation,
-  onStatus: handleStatus,
+  onStatus: renderPage,
 };
 const streams = [new GatewayStream(["."], false, handlers)];
 // All gateways can then share one list.
@@ -58,43 +60,20 @@ async function fetchSettings() {
 }
 
 function getContext() {
-  // A gateway that cannot warn may not have corrected its clock yet.
-  const stream = streams.find(({ heartbeat }) => heartbeat?.can_warn) ?? streams.find(({ heartbeat }) => heartbeat);
-  const hasTime = Boolean(stream) && !stream.clock.hasStepped();
-  if (hasTime) state.clockOffsetS = stream.clock.getOffsetS();
-  const isTimeConfirmed = hasTime && stream.heartbeat.can_warn;
-  return { now: Date.now() / 1000 + state.clockOffsetS, isTimeConfirmed, position: state.position, settings };
+  return { now: getLocalTime(), stepTime: getLastStepTime(), position: state.position, settings };
 }
 
-/**
- * An end is recorded, so that a clock that goes back cannot repeat an alarm. If the time that ended it was not confirmed,
- * as after a step of the phone's clock, the first confirmed time decides again.
- */
-function finishAlarms({ now, isTimeConfirmed }) {
-  const reopened = isTimeConfirmed ? state.warnings.filter(({ unconfirmedEnd }) => unconfirmedEnd) : [];
-  for (const warning of reopened) Object.assign(warning, warning.unconfirmedEnd, { unconfirmedEnd: null });
-  const silenced = state.warnings.filter(({ soundEndTime }) => soundEndTime && now >= soundEndTime);
-  const finished = state.warnings.filter((warning) => !warning.isFinished && now >= getDisplayEndTime(warning));
-  for (const warning of isTimeConfirmed ? [] : [...silenced, ...finished]) {
-    warning.unconfirmedEnd ??= { soundEndTime: warning.soundEndTime, isFinished: false };
-  }
-  for (const warning of silenced) warning.soundEndTime = 0;
-  for (const warning of finished) warning.isFinished = true;
-  if (reopened.length + silenced.length + finished.length > 0) saveValue("warnings", state.warnings);
-}
-
-/** The only function that decides which alarm the resident sees and hears. It returns that warning. */
+/** The only function that decides which alarm the resident sees and hears. It returns that alarm. */
 function renderAlarm(context) {
-  finishAlarms(context);
-  const { warning, soundEndTime } = selectAlarm(state.warnings, context);
+  const { alarm, soundEndTime } = selectAlarm(state.warnings, context);
   updateSiren(state.isMuted ? null : soundEndTime, context.now);
-  view.renderAlarm(warning, state.position, context.now);
-  return warning;
+  view.renderAlarm(alarm, state.position);
+  return alarm;
 }
 
 function renderPage() {
   const context = getContext();
-  const warning = renderAlarm(context);
+  const alarm = renderAlarm(context);
   view.renderStatus(selectStatus(streams, state.position, audioContext.state === "running"));
   view.renderLocation(state.position, state.locationError);
   view.renderPush(state.push, isPushEnabled());
@@ -102,11 +81,12 @@ function renderPage() {
     view.renderWarnings(id, warnings, state.position);
   }
   clearTimeout(state.renderTimer);
-  state.renderTimer = setTimeout(renderPage, warning ? COUNTDOWN_INTERVAL_MS : IDLE_INTERVAL_MS);
+  state.renderTimer = setTimeout(renderPage, alarm ? COUNTDOWN_INTERVAL_MS : IDLE_INTERVAL_MS);
 }
 
 function updateSiren(endTime, now) {
-  if (endTime === state.sirenEndTime) return;
+  // Each copy of an alert shifts the time slightly.
+  if (Math.abs(endTime - state.sirenEndTime) < SIREN_END_TOLERANCE_S) return;
   state.sirenEndTime = endTime;
   if (endTime) startSiren(endTime - now);
   else stopSiren();
@@ -122,11 +102,6 @@ function commitWarnings() {
 function scheduleCommit() {
   renderAlarm(getContext());
   state.commitTimer ??= setTimeout(commitWarnings, COMMIT_DELAY_MS);
-}
-
-function handleStatus() {
-  renderPage();
-  saveValue("clockOffsetS", state.clockOffsetS);
 }
 
 function handleAlert(alert, delivery) {
@@ -151,7 +126,7 @@ function handleExplanation(explanation) {
 function dismissAlarm(event) {
   // The second tap of a double tap would close an alarm that the resident has not seen.
   if (event.detail > 1) return;
-  for (const warning of selectDismissedAlarms(state.warnings, getContext())) warning.isDismissed = true;
+  recordDismissals(state.warnings, selectDismissedAlarms(state.warnings, getContext()));
   commitWarnings();
 }
 

@@ -1,8 +1,8 @@
 // Registers the browser's push subscription with the gateway.
 
+import { loadRecord } from "./records.js";
 import { roundToArea } from "./shaking.js";
 
-// The service worker has no localStorage, so the preferences are in the cache storage.
 const CACHE_NAME = "push";
 const PREFERENCES_KEY = "push-preferences";
 const TICKET_HEADER = "Push-Ticket";
@@ -16,9 +16,7 @@ async function sendSubscription(method, body, headers) {
   return response;
 }
 
-async function loadPreferences() {
-  return (await caches.match(PREFERENCES_KEY))?.json();
-}
+export const loadPreferences = () => loadRecord(PREFERENCES_KEY);
 
 async function registerSubscription(registration, preferences) {
   const { applicationServerKey, area, language, ticket = "", priorityCode } = preferences;
@@ -43,7 +41,7 @@ export async function renewSubscription(registration) {
   try {
     if (preferences) await registerSubscription(registration, preferences);
   } catch (error) {
-    const texts = (await (await caches.match("settings.json")).json()).locales[preferences.language];
+    const texts = (await loadRecord("settings.json")).locales[preferences.language];
     await registration.showNotification(texts.push_lost_title, { body: texts.push_lost, tag: FAILURE_TAG, silent: true });
     throw error;
   }

@@ -1,7 +1,8 @@
 // What the page shows, as pure functions of all its warnings and the time.
 
-import { isCovered, predictShaking, reachesIntensity } from "./shaking.js";
-import { getCurrentAlert, getOriginTime, isCancelled, isDrill, mayBeDuplicates } from "./warnings.js";
+import { computeSignedIntensity, getAlarmAlert, getWarningTime } from "./alarms.js";
+import { isCovered, predictShaking } from "./shaking.js";
+import { getOriginTime, isCancelled, isDrill, mayBeDuplicates } from "./warnings.js";
 
 const ALARM_DISPLAY_S = 180;
 const SHAKING_DURATION_S = 20;
@@ -20,15 +21,15 @@ export function selectStatus(streams, position, hasSound) {
   return position ? "ready" : "no_location";
 }
 
-export function getDisplayEndTime({ alarmTime, cancelTime }) {
+function getDisplayEndTime({ alarmTime, cancelTime }) {
   return Math.min((cancelTime ?? alarmTime) + ALARM_DISPLAY_S, alarmTime + NOTICE_DISPLAY_S);
 }
 
 /** A drill or a cancellation that begins before a real alarm has ended is only listed, even afterwards. */
 function isSuppressed(warning, warnings) {
-  if (!isDrill(warning) && !isCancelled(warning)) return false;
+  if (!isDrill(warning) && !warning.cancelTime) return false;
   const startTime = warning.cancelTime ?? warning.alarmTime;
-  const quakes = warnings.filter((other) => !isDrill(other) && (isDrill(warning) || !isCancelled(other)));
+  const quakes = warnings.filter((other) => !isDrill(other) && (isDrill(warning) || !other.cancelTime));
   return quakes.some(({ alarmTime }) => startTime < alarmTime + ALARM_DISPLAY_S);
 }
 
@@ -36,41 +37,48 @@ function isSuppressed(warning, warnings) {
 function listAlarms(warnings, { now, position }) {
   const open = warnings.filter(
     (warning) =>
-      now < getDisplayEndTime(warning) && !warning.isFinished && !warning.isDismissed && !isSuppressed(warning, warnings),
+      getWarningTime(warning, now) < getDisplayEndTime(warning) && !warning.isDismissed && !isSuppressed(warning, warnings),
   );
   const alarms = open.map((warning) => {
-    const { arrivalTime, intensity } = predictShaking(getCurrentAlert(warning), position);
-    const isSuperseded = open.some((other) => other.updateTime > warning.updateTime && mayBeDuplicates(other, warning));
-    const isApproaching = now < arrivalTime;
-    if (isCancelled(warning) || isSuperseded) return { warning, isApproaching, rank: 3, order: -arrivalTime };
-    if (isApproaching) return { warning, isApproaching, rank: 0, order: arrivalTime };
-    const isShaking = now < arrivalTime + SHAKING_DURATION_S;
-    return { warning, isApproaching, rank: isShaking ? 1 : 2, order: isShaking ? -intensity : -arrivalTime };
+    const [alert, time] = [getAlarmAlert(warning, position), getWarningTime(warning, now)];
+    const { arrivalTime, intensity } = predictShaking(alert, position);
+    const isSuperseded = open.some(
+      (other) => !other.cancelTime && other.updateTime > warning.updateTime && mayBeDuplicates(other, warning),
+    );
+    const remainingS = arrivalTime - time;
+    // An alarm can follow the source's S wave, because observed shaking has caused it.
+    const hasPassed = time >= Math.max(arrivalTime, warning.alarmTime) + SHAKING_DURATION_S;
+    const alarm = { warning, alert, remainingS, hasPassed, isApproaching: remainingS > 0 };
+    if (warning.cancelTime || isSuperseded) return { ...alarm, rank: 3, order: -arrivalTime };
+    if (alarm.isApproaching) return { ...alarm, rank: 0, order: arrivalTime };
+    return { ...alarm, rank: hasPassed ? 2 : 1, order: hasPassed ? -arrivalTime : -intensity };
   });
   return alarms.sort((a, b) => a.rank - b.rank || a.order - b.order);
 }
 
-/** Return the `warning` that fills the screen, if any, and the `soundEndTime` of the siren, or null for silence. */
+/** Return the `alarm` that fills the screen, if any, and the local `soundEndTime` of the siren, or null for silence. */
 export function selectAlarm(warnings, context) {
-  const alarms = listAlarms(warnings, context).map(({ warning }) => warning);
-  const soundEndTime = Math.max(...alarms.map((alarm) => alarm.soundEndTime));
-  return { warning: alarms[0], soundEndTime: context.now < soundEndTime ? soundEndTime : null };
+  const alarms = listAlarms(warnings, context);
+  const soundEndTime = Math.max(...alarms.map(({ warning }) => warning.soundEndTime - getWarningTime(warning, 0)));
+  return { alarm: alarms[0], soundEndTime: context.now < soundEndTime ? soundEndTime : null };
 }
 
 /** Dismiss closes the alarm on the screen, its duplicates, and those whose shaking has arrived. */
 export function selectDismissedAlarms(warnings, context) {
   const [shown, ...others] = listAlarms(warnings, context);
-  const closed = others.filter(({ warning, isApproaching }) => !isApproaching || mayBeDuplicates(warning, shown.warning));
+  const isDuplicate = (warning) => !shown.warning.cancelTime && mayBeDuplicates(warning, shown.warning);
+  const closed = others.filter(({ warning, isApproaching }) => !isApproaching || isDuplicate(warning));
   return shown ? [shown, ...closed].map(({ warning }) => warning) : [];
 }
 
 /** Return the warnings of the `notice` at the top of the page (at most one), and those of the `history`. */
 export function selectCards(warnings, { now, position, settings }) {
-  const isFelt = ({ alerts }) => alerts.some((alert) => reachesIntensity(alert, position, settings.notice_intensity));
+  const computeIntensity = (alert) => Math.max(computeSignedIntensity(alert, position), predictShaking(alert, position).intensity);
+  const isFelt = ({ alerts }) => alerts.some((alert) => computeIntensity(alert) >= settings.notice_intensity);
   const relevant = warnings.filter((warning) => warning.alarmTime || warning.explanation || isFelt(warning));
-  const isRecent = (warning) => now < getOriginTime(warning) + NOTICE_DISPLAY_S;
+  const isRecent = (warning) => getWarningTime(warning, now) < getOriginTime(warning) + NOTICE_DISPLAY_S;
   const isCorrection = (warning) =>
-    (isCancelled(warning) || warning.explanation) && now < getOriginTime(warning) + CORRECTION_DISPLAY_S;
+    (isCancelled(warning) || warning.explanation) && getWarningTime(warning, now) < getOriginTime(warning) + CORRECTION_DISPLAY_S;
   const notice =
     relevant.find((warning) => isRecent(warning) && !isCancelled(warning) && !isDrill(warning)) ??
     relevant.slice(0, 1).find((newest) => isRecent(newest) || isCorrection(newest));

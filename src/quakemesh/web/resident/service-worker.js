@@ -1,9 +1,12 @@
 // Shows push messages, and serves the page from a cache while its gateway is unreachable.
 
-import { renewSubscription } from "./push.js";
-import { getCurrentAlert, mergeAlert, raiseAlarm } from "./warnings.js";
+import { getLatestAlert, INTENSITY_MIN } from "./policy.js";
+import { CLOCK_OFFSET_KEY, hasExpired } from "./push-deadline.js";
+import { loadPreferences, renewSubscription } from "./push.js";
+import { CACHE_NAME, loadRecord, saveRecord } from "./records.js";
+import { getAreaCircle } from "./shaking.js";
+import { executeAction, mergeAlert, restoreWarning } from "./warnings.js";
 
-const CACHE_NAME = "resident";
 const NETWORK_TIMEOUT_MS = 3000;
 const UPDATE_TIMEOUT_MS = 120_000;
 // A browser has six connections for each host, and the alert stream must not wait for one.
@@ -12,11 +15,6 @@ const HISTORY_KEY = "push-warnings";
 const RELEASE_0_2_HISTORY_KEY = "push-history";
 const NOTICES_KEY = "push-notices";
 const NOTICE_COUNT_MAX = 100;
-const CLOCK_TIMEOUT_MS = 1000;
-const LONG_CLOCK_TIMEOUT_MS = 3000;
-const CLOCK_TOLERANCE_MS = 10_000;
-const CLOCK_GATEWAY_COUNT = 3;
-const CLOCK_OFFSET_KEY = "clock-offset";
 const RENEWAL_SYNC_TAG = "renew-subscription";
 const RENEWAL_RETRY_DELAYS_S = [1, 2, 4, 8, 15, 30, 30, 30, 30];
 
@@ -54,38 +52,6 @@ async function fetchWithFallback(event) {
   return (await caches.match(event.request, { ignoreSearch: true })) ?? fetch(event.request);
 }
 
-/**
- * The phone's clock may be wrong, so only a gateway's can silence an alarm. The wait for that is long only if the alarm
- * has expired also by the offset that was measured at the last visit.
- */
-async function hasExpired({ expiry_time: expiryTime }) {
-  const offsetsMs = [0, (await loadRecord(CLOCK_OFFSET_KEY)) ?? NaN];
-  const verdicts = offsetsMs.map((offsetMs) => Date.now() + offsetMs > expiryTime * 1000);
-  if (!verdicts.includes(true)) return false;
-  const timeoutMs = verdicts.includes(false) ? CLOCK_TIMEOUT_MS : LONG_CLOCK_TIMEOUT_MS;
-  return (await fetchGatewayTime(offsetsMs[1] || 0, AbortSignal.timeout(timeoutMs))) > expiryTime * 1000;
-}
-
-/**
- * Return the first confirmed time of the page's gateway or some of its backups, in milliseconds, or NaN. The clock of a
- * gateway that cannot warn is confirmed only by agreeing with the phone's, after `offsetMs` is added to that.
- */
-async function fetchGatewayTime(offsetMs, signal) {
-  const backupUrls = ((await loadRecord("settings.json"))?.backup_urls ?? [])
-    .map((url) => ({ url: url.replace(/\/?$/, "/"), rank: Math.random() }))
-    .sort((a, b) => a.rank - b.rank)
-    .map(({ url }) => url);
-  const urls = [...new Set([self.registration.scope, ...backupUrls])].slice(0, CLOCK_GATEWAY_COUNT);
-  const times = urls.map(async (url) => {
-    const response = await fetch(`${url}settings.json`, { method: "HEAD", cache: "no-store", signal });
-    const [networkTimeMs, hostTimeMs] = ["Network-Time", "Date"].map((name) => Date.parse(response.headers.get(name)));
-    if (networkTimeMs) return networkTimeMs;
-    if (Math.abs(hostTimeMs - Date.now() - offsetMs) < CLOCK_TOLERANCE_MS) return hostTimeMs;
-    throw new Error(`${url} has no confirmed time`);
-  });
-  return Promise.any(times).catch(() => NaN);
-}
-
 /** The check precedes the lock, so that a late message does not hold up a live alarm. */
 async function handlePush(message) {
   const isExpired = message.status === "active" && (await hasExpired(message));
@@ -98,13 +64,19 @@ async function handlePush(message) {
  */
 async function showMessage(message, isMessageExpired) {
   if (message.type) return showNotice(message);
-  const warnings = (await loadRecord(HISTORY_KEY)) ?? convertHistory((await loadRecord(RELEASE_0_2_HISTORY_KEY)) ?? []);
-  const warning = mergeAlert(warnings, message, message.sender_id);
-  const eventIds = warning.alerts.map(({ event_id }) => event_id);
-  // Merges are not pushed, so a cancellation also ends the other IDs of its warning.
-  const current = warning.alerts.find(({ status }) => status === "cancelled") ?? getCurrentAlert(warning);
+  const stored = await loadRecord(HISTORY_KEY);
+  const warnings = stored?.map(restoreWarning) ?? convertHistory((await loadRecord(RELEASE_0_2_HISTORY_KEY)) ?? []);
+  const warning = mergeAlert(warnings, { ...message, deadline: isMessageExpired ? null : 0 }, message.sender_id);
+  if (message.status === "cancelled") {
+    // Merges are not pushed. The gateway cancels only if none of the IDs that it relates can still alarm this area.
+    warning.alerts = warning.alerts.filter(({ event_id, status }) => status !== "active" || !message.related_ids.includes(event_id));
+  }
+  // The gateway has applied its threshold to the same circle.
+  const position = { ...getAreaCircle((await loadPreferences())?.area), alarmIntensity: INTENSITY_MIN };
+  const action = executeAction(warnings, warning, position, 0);
+  const isAlarm = action?.kind === "sound" && !action.original;
+  const current = isAlarm ? action.alert : getLatestAlert(warning);
   const isExpired = current.status === "active" && isMessageExpired;
-  const isAlarm = current.status === "active" && !isExpired && raiseAlarm(warnings, warning, Date.now() / 1000);
   warning.tag ??= message.event_id;
   await self.registration.showNotification((isExpired && current.expired_title) || current.title, {
     body: isExpired ? "" : current.body,
@@ -114,7 +86,7 @@ async function showMessage(message, isMessageExpired) {
     ...(isAlarm ? { renotify: true, vibrate: [400, 100, 400, 100, 400] } : { silent: true }),
   });
   for (const notification of await self.registration.getNotifications()) {
-    if (notification.tag !== warning.tag && eventIds.includes(notification.tag)) notification.close();
+    if (notification.tag !== warning.tag && warning.eventIds.includes(notification.tag)) notification.close();
   }
   await saveRecord(HISTORY_KEY, warnings);
 }
@@ -132,24 +104,12 @@ async function showNotice(message) {
 function convertHistory(messages) {
   const warnings = [];
   for (const message of messages.reverse()) {
-    const warning = mergeAlert(warnings, message, RELEASE_0_2_HISTORY_KEY);
-    warning.tag = message.tag;
-    if (message.status === "active") warning.alarmTime = message.origin_time;
+    const alarmTime = message.status === "active" ? message.origin_time : null;
+    const { alerts, alarm } = restoreWarning({ alerts: [message], alarmTime });
+    const warning = mergeAlert(warnings, alerts[0], RELEASE_0_2_HISTORY_KEY);
+    Object.assign(warning, { tag: message.tag, alarm: warning.alarm ?? alarm });
   }
   return warnings;
-}
-
-/** A failed storage must not keep an alarm from sounding. */
-async function loadRecord(key) {
-  try {
-    return await (await caches.match(key))?.json();
-  } catch (error) {
-    console.warn(`cannot load ${key}`, error);
-  }
-}
-
-async function saveRecord(key, value) {
-  await (await caches.open(CACHE_NAME)).put(key, new Response(JSON.stringify(value)));
 }
 
 /** A browser stops the worker within minutes. Where it has Background Sync, that starts it again. */
@@ -165,7 +125,6 @@ async function retryRenewal() {
   await renewSubscription(self.registration);
 }
 
-/** A further tab would sound every later alarm too. */
 async function showPage() {
   const tabs = await self.clients.matchAll({ type: "window", includeUncontrolled: true });
   const scopePath = new URL(self.registration.scope).pathname;

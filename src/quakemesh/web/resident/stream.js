@@ -1,11 +1,11 @@
-// One gateway's event stream, with reconnection and an estimate of the gateway's clock.
+// One gateway's event stream, with reconnection. It converts each alert's lifetime to a deadline.
 
-import { GatewayClock } from "./clock.js";
+import { getLastStepTime, getLocalTime } from "./clock.js";
 import { roundToArea } from "./shaking.js";
 import { mayConnect } from "./tabs.js";
 
 const CONNECT_TIMEOUT_MS = 15_000;
-const SILENCE_TIMEOUT_MS = 37_500;
+const SILENCE_TIMEOUT_S = 37.5;
 const RETRY_DELAY_MS_MIN = 500;
 const RETRY_DELAY_MS_MAX = 8000;
 // The wait doubles, because all pages ask at once when the whole network cannot warn.
@@ -18,8 +18,9 @@ export class GatewayStream {
   /** The latest `status` event of the current connection, or null. */
   heartbeat = null;
   hasFailed = false;
-  clock = new GatewayClock();
-  #heartbeatTimeMs = 0;
+  #eventTime = 0;
+  /** The local `time` of a recent heartbeat, and its `clockOffsetS`, which any delay has lowered. */
+  #reference = null;
   #sinceTime = 0;
   #baseUrls;
   #urlIndex;
@@ -31,7 +32,8 @@ export class GatewayStream {
 
   /**
    * Holds a random one of `baseUrls`, and moves to another when that fails or only the other can warn. `handlers`
-   * has getPosition(), onAlert(alert, { isExpired, source }), onExplanation(explanation) and onStatus().
+   * has getPosition(), onAlert(alert, { source, clockOffsetS, isOffsetConfirmed }), onExplanation(explanation) and
+   * onStatus().
    */
   constructor(baseUrls, isBackup, handlers) {
     this.#baseUrls = baseUrls.map((url) => url.replace(/\/$/, ""));
@@ -42,8 +44,8 @@ export class GatewayStream {
 
   /** Call this periodically. It returns true if it drops the connection, whose buffered events may be old. */
   checkSilence() {
-    const isSilent = this.heartbeat && Date.now() - this.#heartbeatTimeMs > SILENCE_TIMEOUT_MS;
-    const isStale = this.#source !== null && (isSilent || this.clock.hasStepped() || !mayConnect());
+    const isSilent = getLocalTime() - this.#eventTime > SILENCE_TIMEOUT_S || getLastStepTime() > this.#eventTime;
+    const isStale = this.#source !== null && (isSilent || !mayConnect());
     if (isStale) this.scheduleReconnect();
     return isStale;
   }
@@ -56,10 +58,10 @@ export class GatewayStream {
     const area = position ? `&area=${roundToArea(position)}` : "";
     const query = `format=compact&since=${this.#sinceTime}${area}${this.#isBackup ? "&backup=true" : ""}`;
     this.#source = new EventSource(`${this.#baseUrls[this.#urlIndex]}/v1/alerts?${query}`);
-    this.clock.recordRequest();
+    this.#eventTime = getLocalTime();
     this.#addListener("status", (heartbeat) => this.#handleHeartbeat(heartbeat));
-    this.#addListener("alert", (alert) => this.#handleAlert(alert, false));
-    this.#addListener("expired", (alert) => this.#handleAlert(alert, true));
+    this.#addListener("alert", (alert) => this.#handleLiveAlert(alert));
+    this.#addListener("expired", (alert) => this.#passAlert(alert, null, this.#reference.clockOffsetS));
     this.#addListener("explanation", ({ explanation }) => this.#handlers.onExplanation(explanation));
     this.#source.addEventListener("error", () => this.scheduleReconnect());
     this.#setTimer(() => this.scheduleReconnect(), CONNECT_TIMEOUT_MS);
@@ -100,19 +102,39 @@ export class GatewayStream {
 
   #addListener(type, handleData) {
     this.#source.addEventListener(type, (event) => {
-      if (!this.checkSilence()) handleData(JSON.parse(event.data));
+      if (this.checkSilence()) return;
+      this.#eventTime = getLocalTime();
+      handleData(JSON.parse(event.data));
     });
   }
 
-  #handleAlert(alert, isSentExpired) {
-    const isExpired = isSentExpired || Date.now() / 1000 + this.clock.getOffsetS() > alert.expiry_time;
-    this.#handlers.onAlert(alert, { isExpired, source: this.#baseUrls[this.#urlIndex] });
-    // The alert has expired in transit, or the gateway's clock was set back. The replay shows which.
-    if (isExpired && !isSentExpired) this.scheduleReconnect();
+  /**
+   * `lifetime_s` does not count the time in transit, which the last heartbeat shows. The alert was sent after that
+   * heartbeat, so a longer delay than the time since then is an error of the gateway's clock.
+   */
+  #handleLiveAlert(alert) {
+    const now = this.#eventTime;
+    const delayS = now + this.#reference.clockOffsetS - (alert.expiry_time - alert.lifetime_s);
+    const deadline = now + alert.lifetime_s - (delayS > 0 && delayS <= now - this.#reference.time ? delayS : 0);
+    // The replay tells whether it has really expired.
+    if (deadline < now) this.scheduleReconnect();
+    else this.#passAlert(alert, deadline, alert.expiry_time - deadline);
+  }
+
+  #passAlert(alert, deadline, clockOffsetS) {
+    // A gateway that cannot warn may not have corrected its clock yet.
+    const isOffsetConfirmed = deadline !== null || this.heartbeat.can_warn;
+    const source = this.#baseUrls[this.#urlIndex];
+    this.#handlers.onAlert({ ...alert, deadline }, { source, clockOffsetS, isOffsetConfirmed });
   }
 
   #handleHeartbeat(heartbeat) {
-    this.clock.recordHeartbeat(heartbeat.time);
+    const sample = { time: this.#eventTime, clockOffsetS: heartbeat.time - this.#eventTime };
+    const isDelayed =
+      this.heartbeat &&
+      sample.clockOffsetS < this.#reference.clockOffsetS &&
+      sample.time - this.#reference.time < SILENCE_TIMEOUT_S;
+    if (!isDelayed) this.#reference = sample;
     // The replay follows a connection's first heartbeat, so a later one proves it complete.
     if (this.heartbeat?.can_warn && heartbeat.can_warn) {
       this.#sinceTime = Math.max(0, Math.floor(this.heartbeat.time - VERSION_DELAY_S_MAX));
@@ -124,7 +146,6 @@ export class GatewayStream {
     }
     this.heartbeat = heartbeat;
     this.hasFailed = false;
-    this.#heartbeatTimeMs = Date.now();
     this.#retryDelayMs = RETRY_DELAY_MS_MIN;
     this.#handlers.onStatus();
   }

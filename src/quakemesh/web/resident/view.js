@@ -1,8 +1,10 @@
 // Writes the state to the page. Every state has a text and a symbol, so none depends on color.
 
+import { computeSignedIntensity } from "./alarms.js";
+import { getLatestAlert } from "./policy.js";
 import { drawShakingMap, findArea } from "./shaking-map.js";
 import { predictShaking } from "./shaking.js";
-import { getCurrentAlert, isCancelled } from "./warnings.js";
+import { isCancelled } from "./warnings.js";
 
 const STATUS_SYMBOLS = {
   ready: "✓",
@@ -14,6 +16,9 @@ const STATUS_SYMBOLS = {
   cannot_warn: "✕",
   disconnected: "✕",
 };
+
+// The signed area is an upper estimate, and also covers observed shaking that the source does not explain.
+const SIGNED_INTENSITY_MARGIN = 1;
 
 const renderedCards = new Map();
 let texts = {};
@@ -69,10 +74,10 @@ function formatTitle(alert, activeKey) {
 
 const formatLevel = (intensity) => formatText(`intensity_${Math.min(10, Math.max(1, Math.round(intensity)))}`);
 
-function describeShaking(alert, position) {
+function describeShaking(alert, position, intensityMin = 1) {
   const { intensity, distanceKm } = predictShaking(alert, position);
   const values = {
-    level: formatLevel(intensity),
+    level: formatLevel(Math.max(intensity, intensityMin)),
     magnitude: alert.magnitude.toFixed(1),
     distance: Math.round(distanceKm),
   };
@@ -122,7 +127,7 @@ function createMapDisclosure(eventId, position) {
 }
 
 function createCard(warning, position) {
-  const alert = getCurrentAlert(warning);
+  const alert = getLatestAlert(warning);
   return createElement(
     "article",
     {},
@@ -136,7 +141,10 @@ function createCard(warning, position) {
 
 /** Fill the section `id` with one card for each of `warnings`. Unchanged cards are left alone. */
 export function renderWarnings(id, warnings, position) {
-  const cards = warnings.map((warning) => [getCurrentAlert(warning), warning.explanation]);
+  const cards = warnings.map((warning) => {
+    const { event_id, version } = getLatestAlert(warning);
+    return [event_id, version, warning.explanation];
+  });
   const content = JSON.stringify([cards, position, document.documentElement.lang]);
   if (renderedCards.get(id) === content) return;
   renderedCards.set(id, content);
@@ -144,18 +152,20 @@ export function renderWarnings(id, warnings, position) {
   getElement(`${id}-cards`).replaceChildren(...warnings.map((warning) => createCard(warning, position)));
 }
 
-export function renderAlarm(warning, position, now) {
+/** `alarm` is a result of `selectAlarm`. */
+export function renderAlarm(alarm, position) {
   const dialog = getElement("alarm");
-  if (!warning) return dialog.close();
-  const alert = getCurrentAlert(warning);
-  const remainingS = position ? Math.floor(predictShaking(alert, position).arrivalTime - now) : 0;
+  if (!alarm) return dialog.close();
+  const { alert } = alarm;
+  const remainingS = position ? Math.floor(alarm.remainingS) : 0;
   const countdownKey = remainingS === 1 ? "countdown_one" : "countdown_other";
-  const kind = isCancelled(warning) ? "cancelled" : alert.drill ? "drill" : "quake";
+  const kind = alert.status === "cancelled" ? "cancelled" : alert.drill ? "drill" : "quake";
   const time = new Date(alert.origin_time * 1000).toLocaleTimeString(document.documentElement.lang);
-  getElement("alarm-timer").hidden = isCancelled(warning);
+  const shaking = describeShaking(alert, position, computeSignedIntensity(alert, position) - SIGNED_INTENSITY_MARGIN);
+  getElement("alarm-timer").hidden = kind === "cancelled";
   setText("alarm-title", formatTitle(alert, "alarm_title"));
-  setText("alarm-action", formatText(isCancelled(warning) ? "cancelled_detail" : "action"));
-  setText("alarm-shaking", isCancelled(warning) ? formatText("cancelled_subject", { time }) : describeShaking(alert, position));
+  setText("alarm-action", formatText(kind === "cancelled" ? "cancelled_detail" : "action"));
+  setText("alarm-shaking", kind === "cancelled" ? formatText("cancelled_subject", { time }) : shaking);
   setText("countdown", remainingS > 0 ? String(remainingS) : "");
   setText("countdown-label", formatText(remainingS > 0 ? countdownKey : "shaking_now"));
   // Reopening makes a screen reader announce the new content.
