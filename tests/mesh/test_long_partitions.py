@@ -156,4 +156,4 @@ def test_untrusted_certificates_evict_no_trusted_one(monkeypatch):
     network, archive = Network(), EventArchive()
     for event_id in "abcdef":
         archive.add_entry(TableEntry(network.issue_alert(event_id).certificate, is_trusted=event_id < "d"))
-    assert [record.decode_entry().alert.event_id for record in archive] == list("abcef")
+    assert [record.decode_entry().alert.event_id for record in archive] == list("bcef")

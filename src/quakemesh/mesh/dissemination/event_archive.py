@@ -33,7 +33,7 @@ class ArchiveRecord(NamedTuple):
 
 
 class EventArchive:
-    """Holds both IDs of as many quakes as a receiver remembers. Only the catalog merges earlier ones."""
+    """Holds as many IDs as a receiver remembers. Only the catalog merges earlier ones."""
 
     def __init__(self) -> None:
         # Keyed by `is_trusted`: anybody can sign an untrusted certificate, and must not evict a trusted one.
@@ -79,12 +79,11 @@ class EventArchive:
             entry.warning_id,
             msgspec.msgpack.encode(entry.certificate),
         )
-        if not entry.is_trusted and len(records) > APPLIED_EVENT_COUNT_MAX:
-            del records[next(iter(records))]
-        elif len(records) > 2 * APPLIED_EVENT_COUNT_MAX:
+        if len(records) > APPLIED_EVENT_COUNT_MAX:
             # Merges arrive in any order. The last page stays, so that its reader can pass it.
-            candidates = islice(records.values(), len(records) - ARCHIVE_PAGE_SIZE)
-            del records[min(candidates, key=lambda record: record.onset_time).item.event_id]
+            candidate_count = max(1, len(records) - ARCHIVE_PAGE_SIZE) if entry.is_trusted else 1
+            oldest = min(islice(records.values(), candidate_count), key=lambda record: record.onset_time)
+            del records[oldest.item.event_id]
         self.on_added()
 
     def remove_superseded_entries(self, successor: TableEntry) -> None:
