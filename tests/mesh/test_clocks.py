@@ -152,16 +152,14 @@ def test_event_is_cancelled_after_all_clocks_have_stepped_back_by_an_hour():
     assert {cluster.get_statuses(member)[event_id] for member in cluster.members} == {"cancelled"}
 
 
-SHARES_WALL_TIME = pytest.mark.xfail(
-    reason="two quakes with one onset by the wall clock are one event", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize("offset_s", [3600, pytest.param(60, marks=SHARES_WALL_TIME)])
+@pytest.mark.parametrize("offset_s", [3600, 60, 57])
 def test_second_quake_warns_after_all_clocks_have_stepped_back(offset_s):
     cluster = run_with_corrected_clocks(offset_s, second_first_p_s=FIRST_P_S + 60)
     cluster.run_until(FIRST_P_S + 64)
     assert cluster.get_warning_counts() == {2}
+    cluster.restart_member(cluster.committee[0])
+    cluster.run_for(60)
+    assert list(cluster.get_statuses(cluster.gateways[0]).values()) == ["active", "active"]
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -39,6 +39,7 @@ class KnownEvent(NamedTuple):
     is_emergency: bool = False
     is_trusted: bool = True
     is_delivered: bool = True
+    has_reused_time: bool = False
 
     def is_published(self, is_emergency: bool) -> bool:
         """Return whether the receivers of a regular, or an emergency, epoch accept this version."""
@@ -64,7 +65,7 @@ def match_event(solution: Solution, events: Iterable[KnownEvent]) -> KnownEvent 
     candidates = (
         (event, event.alert.solution)
         for event in events
-        if not event.alert.drill
+        if not (event.alert.drill or event.has_reused_time)
         and (
             (event.is_delivered and event.alert.status != "cancelled")
             or is_same_p_wave(event.alert.solution, solution)
@@ -155,7 +156,8 @@ def group_duplicates(events: Sequence[KnownEvent]) -> list[list[KnownEvent]]:
         candidates = (
             (group, other.alert.solution)
             for group in groups
-            if _can_join_group(event, group)
+            if group[0].alert.clock_step_count == event.alert.clock_step_count
+            and _can_join_group(event, group)
             for other in group
             if (
                 "cancelled" not in (event.alert.status, other.alert.status)

@@ -98,11 +98,11 @@ class EventPlanner:
         return event is not None and event.is_published(is_emergency)
 
     def list_released_ids(self) -> list[str]:
-        """Return the IDs that a trusted certificate has linked to others, or cancelled."""
+        """Return the trusted IDs that are linked to others or cancelled, or whose time is reused."""
         return [
             event_id
             for event_id, event in self._events.items()
-            if event.is_trusted and not claims_quake(event.alert)
+            if event.is_trusted and (event.has_reused_time or not claims_quake(event.alert))
         ]
 
     def is_justified(self, alert: Alert, now: float) -> bool:
@@ -246,7 +246,11 @@ class EventPlanner:
         return min(_UPDATE_INTERVAL_S_MAX, max(_UPDATE_INTERVAL_S_MIN, _UPDATE_INTERVAL_AGE_SHARE * age_s))
 
     def _group_shaking(self, now: float, *drafts: Alert) -> dict[str, list[Shaking]]:
-        alerts = {key: event.alert for key, event in self._events.items() if event.is_trusted}
+        alerts = {
+            key: event.alert
+            for key, event in self._events.items()
+            if event.is_trusted and not event.has_reused_time
+        }
         return self._areas.group_shaking((alerts | {item.event_id: item for item in drafts}).values(), now)
 
     def _refine_solution(self, previous: Solution, reports: list[Report]) -> Solution:

@@ -10,6 +10,7 @@ from quakemesh.protocol.alerts import Alert, Epoch, has_regular_majority
 from quakemesh.protocol.messages import EventRecord
 from quakemesh.protocol.versions import compute_next_version, get_version_status
 from quakemesh.seismology.alarm_area import limit_area, merge_areas
+from quakemesh.seismology.tracking.events import is_same_quake
 
 
 def build_known_event(entry: TableEntry, regular_epoch: Epoch) -> KnownEvent:
@@ -18,6 +19,7 @@ def build_known_event(entry: TableEntry, regular_epoch: Epoch) -> KnownEvent:
         is_emergency=not has_regular_majority(entry.certificate, regular_epoch),
         is_trusted=entry.is_trusted and entry.has_authority,
         is_delivered=entry.warning_id is not None or entry.is_delivery_pending,
+        has_reused_time=entry.has_reused_time,
     )
 
 
@@ -59,7 +61,22 @@ class KnownEvents(dict[str, KnownEvent]):
         )
         first_issue = known.alert.get_first_issue() if known is not None and known.is_trusted else None
         draft = replace(draft, is_shadow=is_shadow, first_issue=first_issue)
+        if known is None:
+            draft = replace(draft, clock_step_count=self._count_clock_steps(draft))
         return replace(draft, version=version, issued_time_ms=round(now * 1000), alarm_area=alarm_area)
+
+    def _count_clock_steps(self, draft: Alert) -> int:
+        """A quake with the time and place of one before a step back must not be taken for its duplicate."""
+        return max(
+            (
+                event.alert.clock_step_count + 1
+                for event in self.values()
+                if event.has_reused_time
+                and event.is_trusted
+                and is_same_quake(event.alert.solution, draft.solution)
+            ),
+            default=draft.clock_step_count,
+        )
 
 
 def _find_highest_version(versions: Iterable[tuple[str, int]], alert: Alert) -> int:

@@ -126,6 +126,7 @@ class Tally:
         return all(entry.alert.event_id != request.alert.event_id for entry in self._events) and any(
             (entry.warning_id or entry.is_delivery_pending)
             and claims_quake(entry.alert)
+            and entry.alert.clock_step_count == request.alert.clock_step_count
             and is_same_quake(entry.alert.solution, request.alert.solution)
             for entry in self._events
         )

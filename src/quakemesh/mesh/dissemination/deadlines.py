@@ -5,6 +5,7 @@ therefore limits each report, and the latest result counts. Versions with the sa
 """
 
 import math
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -37,6 +38,7 @@ class Deadlines:
         routes: Routes,
         repair: Repair,
         clock_monitor: ClockMonitor,
+        on_events_changed: Callable[[], None],
     ) -> None:
         self._member = member
         self._clock = scheduler.clock
@@ -45,6 +47,8 @@ class Deadlines:
         self._routes = routes
         self._repair = repair
         self._clock_monitor = clock_monitor
+        self._on_events_changed = on_events_changed
+        self._step_timer = scheduler.create_timer(self._mark_reused_times)
         self._remaining_query_count = 0
         self._query_timer = scheduler.create_timer(self._query_ages)
 
@@ -85,9 +89,21 @@ class Deadlines:
 
     def review_entries(self) -> None:
         """Ask the peers for the age of each alert that is expired here, but live by the network time."""
+        self._step_timer.start(_QUERY_COUNT * _QUERY_INTERVAL_S)
         if any(map(self._is_disputed, self._events)):
             self._remaining_query_count = _QUERY_COUNT
             self._query_timer.start_throttled(_QUERY_INTERVAL_S)
+
+    def _mark_reused_times(self) -> None:
+        for entry in self._events:
+            lifetime_s = entry.deadline - self._clock.monotonic
+            wall_lifetime_s = entry.alert.expiry_time - self._clock.wall
+            if wall_lifetime_s > 0 and PICK_AGE_S_MAX < wall_lifetime_s - lifetime_s < math.inf:
+                if lifetime_s > 0:
+                    self._step_timer.start(lifetime_s + _DELAY_S_MAX)
+                elif not entry.has_reused_time:
+                    entry.has_reused_time = True
+                    self._on_events_changed()
 
     def _get_known_deadline(self, alert: Alert) -> float:
         entries = (entry for entry in self._events if entry.alert.event_id == alert.event_id)

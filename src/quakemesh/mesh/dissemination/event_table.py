@@ -49,7 +49,9 @@ class EventTable:
 
     def list_unconfirmed_entries(self, clock: Clock) -> list[TableEntry]:
         """Return the live, untrusted entries of quakes of which this member has delivered no warning."""
-        known_events = [KnownEvent(entry.alert) for entry in self if entry.warning_id]
+        known_events = [
+            KnownEvent(entry.alert) for entry in self if entry.warning_id and not entry.has_reused_time
+        ]
         return [
             entry
             for entry in self

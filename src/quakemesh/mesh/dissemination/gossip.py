@@ -79,7 +79,7 @@ class Gossip:
         )
         self._repair = Repair(member, scheduler.clock, channel, detector, events)
         self._deadlines = Deadlines(
-            member, scheduler, detector.health, events, routes, self._repair, clock_monitor
+            member, scheduler, detector.health, events, routes, self._repair, clock_monitor, on_events_changed
         )
         channel.stamp_announcement = self._deadlines.stamp_announcement
         self._emergency_trust = EmergencyTrust(
@@ -321,6 +321,7 @@ class Gossip:
         was_live = entry.can_start_warning(self._clock)
         entry.deadline = self._deadlines.compute_deadline(sender, entry.alert, announcement.age_ms)
         if entry.is_trusted and entry.can_start_warning(self._clock) and not was_live:
+            entry.has_reused_time = False
             self._deliverer.deliver_again(entry)
         self._emergency_trust.handle_announcement(entry, sender, announcement)
         if entry.is_trusted or entry.relayed_roles:

@@ -21,6 +21,8 @@ class TableEntry:
     """A holder of a role above this member has acted on this emergency certificate."""
     deadline: float = -math.inf
     """When the alert expires on the monotonic clock. It is -inf while the age is unknown."""
+    has_reused_time: bool = False
+    """The network time has stepped back over this expired alert, so a new quake can get the same time."""
     is_first_delivery: bool = False
     is_delivery_pending: bool = False
     awaits_catch_up: bool = False

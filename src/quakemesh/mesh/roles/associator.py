@@ -116,7 +116,16 @@ class Associator(RoleMachine):
 
     def handle_events_changed(self) -> None:
         self._poller.handle_events_changed()
-        entries = [entry for entry in self._events if entry.warning_id and not entry.alert.drill]
+        reused_ids = {entry.alert.event_id for entry in self._events if entry.has_reused_time}
+        if any(track.event_id in reused_ids for track in self._tracks):
+            # Its picks are dated in the future, so they would not expire.
+            self._tracks = [track for track in self._tracks if track.event_id not in reused_ids]
+            self._view.discard_detector()
+        entries = [
+            entry
+            for entry in self._events
+            if entry.warning_id and not (entry.alert.drill or entry.has_reused_time)
+        ]
         entries.sort(key=lambda entry: entry.alert.version)
         alerts = {entry.alert.event_id: entry.alert for entry in entries}
         known_events = [KnownEvent(alert) for alert in alerts.values() if alert.status != "merged"]

@@ -168,6 +168,9 @@ class DistrictView:
             if (matches := picks.get((observation.node_index, round(observation.arrival_time * 1000))))
         }
 
+    def discard_detector(self) -> None:
+        self._quake_detector = None
+
     def discard_signed_picks(self) -> None:
         for view in self._views.values():
             view.discard_signed_picks()
