@@ -2,7 +2,8 @@
 
 python -m benchmarks.sensor_noise FIRST_SEED SEED_COUNT [--workers N]
 
-Every quake runs in virtual time on 30 nodes, once for each mix of sensors.
+Every quake runs in virtual time on 30 nodes, once for each mix of sensors. There are no bursts of noise:
+the generator scales them to each sensor's noise, so they would be stronger in the noisier mixes.
 """
 
 import argparse
@@ -15,15 +16,14 @@ import numpy as np
 
 from quakemesh.seismology.picking.picker import Picker
 from quakemesh.seismology.types import SampleBlock, Trigger
-from quakemesh.simulation import city
+from quakemesh.simulation import city, synthetic_world
 from quakemesh.simulation.plan import Plan, RunSettings
-from quakemesh.simulation.scenario import BurstSpec, QuakeSpec, Scenario
+from quakemesh.simulation.scenario import QuakeSpec, Scenario
 from quakemesh.simulation.virtual.cluster import VirtualCluster
 from quakemesh.simulation.virtual.host import START_TIME
 
 FIRST_P_S = 12.0
-MAGNITUDES = (None, 3.5, 4.5, 5.5, 6.5)
-"""None is a burst of noise."""
+MAGNITUDES = (3.5, 4.5, 5.5, 6.5)
 # The generator's axes have equal noise, so the ADXL345's 0.029, 0.029 and 0.042 m/s² become their RMS.
 MIXES = {
     "default": dict(city.SENSOR_GRADE_SHARES),
@@ -46,10 +46,14 @@ def count_noise_picks(hour_count=10):
 
 def run_case(seed, magnitude, mix):
     """Return the time from the first P wave to the first alert, and the last version's magnitude."""
-    quakes, bursts = ((QuakeSpec(FIRST_P_S, magnitude),), ()) if magnitude else ((), (BurstSpec(FIRST_P_S),))
     layout = random.Random(seed).choice(["citywide", "district"])
-    with mock.patch.dict(city.SENSOR_GRADE_SHARES, MIXES[mix], clear=True):
-        plan = Plan(RunSettings(Scenario(26, quakes=quakes, bursts=bursts), 30, layout, seed, 0.2, 0))
+    with (
+        mock.patch.dict(city.SENSOR_GRADE_SHARES, MIXES[mix], clear=True),
+        mock.patch.object(synthetic_world, "draw_bursts", return_value=[]),
+    ):
+        plan = Plan(
+            RunSettings(Scenario(26, quakes=(QuakeSpec(FIRST_P_S, magnitude),)), 30, layout, seed, 0.2, 0)
+        )
         (cluster := VirtualCluster(plan)).run_scenario()
     if not (receipts := cluster.history.receipts):
         return None
@@ -71,9 +75,7 @@ def main():
                     futures[magnitude, mix].append(pool.submit(run_case, seed, magnitude, mix))
         for (magnitude, mix), items in futures.items():
             alerts = [result for item in items if (result := item.result())]
-            text = (
-                f"{f'M{magnitude}' if magnitude else 'noise'}, {mix}: {len(alerts)} of {len(items)} alerted"
-            )
+            text = f"M{magnitude}, {mix}: {len(alerts)} of {len(items)} alerted"
             if alerts:
                 latency_s, estimate = np.median(alerts, axis=0)
                 text += f"; medians {latency_s:.2f} s and M{estimate:.1f}"
