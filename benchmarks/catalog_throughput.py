@@ -39,17 +39,20 @@ def encode_request(network, node_index, now):
     upload = Upload(Cursor(), 1, tuple(picks), health=health)
     plaintext = UPLOADS.encode_request(network.keys[node_index], node_index, upload)
     body, _ = encrypt_request(network.roster.catalog_key, plaintext)
-    return f"POST {UPLOAD_PATH} HTTP/1.1\r\nHost: catalog\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body
+    return (
+        f"POST {UPLOAD_PATH} HTTP/1.1\r\nHost: catalog\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body
+    )
 
 
 async def send_requests(port, requests):
     while requests:
-        request = requests.pop()
+        request, response = requests.pop(), b""
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
-        with contextlib.closing(writer):
+        with contextlib.closing(writer), contextlib.suppress(ConnectionResetError):
             writer.write(request)
-            if (await reader.read())[9:12] != b"200":
-                requests.append(request)
+            response = await reader.read()
+        if response[9:12] != b"200":
+            requests.append(request)
 
 
 async def measure_uploads(network, process, requests, connection_count):
@@ -57,7 +60,7 @@ async def measure_uploads(network, process, requests, connection_count):
     count, start_time, start_cpu_s = len(requests), time.monotonic(), sum(process.cpu_times()[:2])
     await asyncio.gather(*(send_requests(network.config.port, requests) for _ in range(connection_count)))
     duration_s, cpu_s = time.monotonic() - start_time, sum(process.cpu_times()[:2]) - start_cpu_s
-    print(f"{count / duration_s:.0f} uploads/s, {1000 * cpu_s / count:.2f} ms of CPU each")
+    print(f"{count / duration_s:.0f} uploads/s, {1000 * cpu_s / count:.2f} ms each in the main process")
 
 
 def main(node_count: int = 20_000, connection_count: int = 2000):

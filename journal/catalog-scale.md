@@ -55,3 +55,21 @@ a storm with node disks or on PostgreSQL, nor with the catalog on two cores, whe
 
 Before, with three cores for the nodes, a storm took 23 to 30 s; 35 to 45 s with two kills; and 49 to 61 s with two
 kills on PostgreSQL (six runs each). With test suites on the same cores it had taken 56 to 126 s.
+
+## Verification in a child process
+
+Six large quakes, 40 s apart, keep all 38,000 nodes at 1,000 uploads a second for minutes. In such a run the catalog used 1.2 cores, over 200 uploads a second
+timed out, and 439 of 306,385 picks were still missing 45 s after the end. `python -m benchmarks.catalog_throughput` saturates a catalog on two cores, here of a busy machine.
+
+| Change | Uploads a second |
+|---|---|
+| None, with the review on the same cores | 1,331; 1,255, 1,318 and 1,319 in later runs |
+| No garbage collection, or a higher threshold | 1,426; 1,161. Within the noise. |
+| A switch interval of 0.2 ms, or 50 ms | 949; 1,292 |
+| No limit on the queue, so that the loop never waits for a commit | 1,475 |
+| No verification of picks, as a bound | 2,091 |
+| Verification in a child process | 1,227, 1,394 and 1,542 |
+| Without the review, alternating: in the thread; in the child | 1,454, 1,059 and 1,250; 1,941, 1,566 and 1,714 |
+
+The child is kept. It gains 33 to 48% where it has a core, and nothing with only 300 connections (1,156 and 1,127), where the commits' latency sets the rate.
+The run of the whole city was not repeated with it.

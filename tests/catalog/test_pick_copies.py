@@ -3,12 +3,12 @@ from unittest.mock import Mock
 
 from msgspec.structs import replace
 
-from quakemesh.catalog import pick_copies
+from quakemesh.catalog import pick_verifier
 from support.catalog.network import OPERATOR_TOKEN
 
 
 async def test_pick_is_stored_once_and_a_copy_of_a_stored_one_is_not_verified(network, monkeypatch):
-    monkeypatch.setattr(pick_copies, "verify_pick", verify_pick := Mock(wraps=pick_copies.verify_pick))
+    monkeypatch.setattr(pick_verifier, "verify_pick", verify_pick := Mock(wraps=pick_verifier.verify_pick))
     picks = [network.build_pick(0, sequence=sequence) for sequence in (1, 2**53 - 1)]
     await network.upload_records(0, picks=picks[:1])
     for aggregator in (1, 2, 3):
@@ -17,7 +17,7 @@ async def test_pick_is_stored_once_and_a_copy_of_a_stored_one_is_not_verified(ne
     await network.upload_records(0, picks=picks[1:])
     assert await network.fetch_pick_keys() == network.get_pick_keys(picks)
     assert await network.fetch_pick_keys(conflicting=True) == []
-    assert verify_pick.call_count == 1
+    assert verify_pick.call_count == 3  # The node's two uploads, and the first copy of its second pick.
 
 
 async def test_forged_copy_neither_counts_nor_displaces_the_true_pick(sqlite_network):

@@ -31,15 +31,16 @@ from quakemesh.catalog.node_store import (
     select_witnessed_times,
     upsert_node_statuses,
 )
-from quakemesh.catalog.pick_copies import verify_new_copies
+from quakemesh.catalog.pick_copies import select_new_copies
 from quakemesh.catalog.pick_store import insert_picks
+from quakemesh.catalog.pick_verifier import VerifyPicks, verify_picks
 from quakemesh.catalog.review.windows import queue_windows
 from quakemesh.catalog.roster_history import charge_revoked_upload, record_roster, select_revocation_time
 from quakemesh.catalog.unverified_store import RECORD_KINDS, UnverifiedRecord
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.certificates import UnknownEpochError
-from quakemesh.protocol.picks import Pick, verify_pick
+from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.upload import Cursor, LivenessSnapshot, Receipt, Record, Upload
 
@@ -50,32 +51,40 @@ logger = logging.getLogger(__name__)
 
 
 def ingest_uploads(
-    database: Database, roster: Roster, uploads: Mapping[int, Upload], reachable_time: float = 0.0
+    database: Database,
+    roster: Roster,
+    uploads: Mapping[int, Upload],
+    reachable_time: float = 0.0,
+    verify: VerifyPicks = verify_picks,
 ) -> tuple[dict[int, Receipt], OutcomeCounts]:
     """Commit `uploads`, given by node index, and return their receipts.
 
     The catalog has been taking uploads without an interruption since `reachable_time`.
     """
     # Picks are verified before the write lock is taken, so several catalog processes verify in parallel.
+    picks = {pick for index, upload in uploads.items() for pick in upload.picks if pick.node_index == index}
+    new_copies = select_new_copies(database, uploads.values())
+    valid_picks = _select_valid_picks(roster, picks | new_copies, verify)
     invalid_picks = {
-        node_index: {pick for pick in upload.picks if not _is_valid_pick(roster, node_index, pick)}
-        for node_index, upload in uploads.items()
+        index: {pick for pick in upload.picks if pick.node_index != index or pick not in valid_picks}
+        for index, upload in uploads.items()
     }
-    new_copies = verify_new_copies(database, roster, uploads.values())
+    copy_validity = {pick: pick in valid_picks for pick in new_copies}
 
     def apply_uploads(connection: sa.Connection) -> tuple[dict[int, Receipt], OutcomeCounts]:
-        transaction = _Transaction(connection, roster, reachable_time, new_copies)
+        transaction = _Transaction(connection, roster, reachable_time, copy_validity)
         return transaction.apply_uploads(uploads, invalid_picks), transaction.counts
 
     return database.write(apply_uploads)
 
 
-def _is_valid_pick(roster: Roster, sender_index: int, pick: Pick) -> bool:
-    try:
-        verify_pick(roster.get_public_key(sender_index, allow_revoked=True), pick)
-    except VerificationError:
-        return False
-    return pick.node_index == sender_index
+def _select_valid_picks(roster: Roster, picks: Set[Pick], verify: VerifyPicks) -> set[Pick]:
+    items = [
+        (roster.get_public_key(pick.node_index, allow_revoked=True), pick)
+        for pick in picks
+        if pick.node_index < len(roster)
+    ]
+    return {pick for (_, pick), is_valid in zip(items, verify(items), strict=True) if is_valid}
 
 
 class _Transaction:

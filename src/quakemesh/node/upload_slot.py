@@ -7,7 +7,7 @@ import time
 from quakemesh.mesh.effects import Effects
 
 NETWORK_UPLOADS_PER_S = 1000
-"""About half of what one core of the catalog can take, which leaves time for the console and for backlog."""
+"""A catalog with three cores takes about 1,500 a second, and one with a single core about this many."""
 
 _QUAKE_DURATION_S = 60.0
 # The P picks take one period, the later picks another, and retries at a saturated catalog two more.

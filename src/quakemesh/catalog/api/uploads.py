@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import logging
 import math
 import random
@@ -18,6 +19,7 @@ from quakemesh.catalog.context import Catalog
 from quakemesh.catalog.database import DATABASE_ERRORS
 from quakemesh.catalog.ingest import ingest_uploads
 from quakemesh.catalog.node_store import select_node_statuses
+from quakemesh.catalog.pick_verifier import PickVerifier
 from quakemesh.protocol.upload import HEALTH_INTERVAL_S, UPLOADS, Receipt, Upload
 
 # A cost is work in units of one signature verification.
@@ -66,6 +68,7 @@ class UploadService:
         self._senders: dict[int, _Sender] = {}
         self._queue: dict[int, Upload] = {}
         self._queued_cost = 0
+        self._verifier = PickVerifier()
         self._upload_queued = asyncio.Event()
         self._commit: concurrent.futures.Future[dict[int, Receipt]] | None = None
         self._commit_start_time = 0.0
@@ -93,7 +96,7 @@ class UploadService:
 
     async def run_commits(self) -> None:
         """Commit queued uploads until cancelled, on a thread that slow queries cannot occupy."""
-        with ThreadPoolExecutor(1, "ingest") as executor:
+        with contextlib.closing(self._verifier), ThreadPoolExecutor(1, "ingest") as executor:
             while await self._upload_queued.wait():
                 self._upload_queued.clear()
                 uploads, self._queue, self._queued_cost = self._queue, {}, 0
@@ -128,7 +131,11 @@ class UploadService:
         try:
             with self._commit_seconds.time():
                 receipts, counts = ingest_uploads(
-                    self._catalog.database, self._catalog.roster, uploads, self._reachable_time
+                    self._catalog.database,
+                    self._catalog.roster,
+                    uploads,
+                    self._reachable_time,
+                    self._verifier.verify_picks,
                 )
         except Exception as error:
             # Whatever the cause, nothing was acknowledged, so the nodes retry.
