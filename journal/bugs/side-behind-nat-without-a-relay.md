@@ -12,7 +12,7 @@
 - **Still open:** A symmetric router uses a new, unknown port for each destination, and drops what comes from any other. Two such homes can
   exchange no datagram without a third party, so no fix exists. Behind cone routers, a home whose address has changed since the last exchange cannot be found.
 - **Second fix:** A cone router admitted the acting aggregator's warning only after its home had sent a pick. Each home now sends an unanswered keepalive to the first four
-  standbys of its cell every 20 s. In 23 runs with an alert (seeds 100 to 123), the last home followed the first by up to 3.2 s before (median 1.4), and by up to 0.8 s after (median 0.0).
+  standbys of its cell every 20 s. In 23 runs with an alert (seeds 100 to 123), the last home followed the first by up to 3.2 s before (median 1.3), and by up to 0.8 s after (median 0.0).
   The keepalives add about 1 MB a day, by their size.
 - **Cost:** About ten datagrams for each pair of a cell every two hours, only in a network that has relays.
 - **Test:** `test_homes_behind_cone_routers_alert_without_a_relay_or_aggregator` and `test_home_that_is_cut_off_from_its_relays_is_warned_before_its_own_pick`. For symmetric routers,
