@@ -217,6 +217,14 @@ def test_relayed_frame_causes_at_most_one_challenge(members, frame, challenge_co
     assert sum(len(datagram.payload) for datagram in datagrams) < len(payload)
 
 
+def test_offer_of_an_ipv6_address_is_answered_but_not_challenged(members):
+    offer = frames.AddressOffer(("2001:db8::9", 9), ("fe80::9", 9), needs_reply=True)
+    payload = wire.encode_frame(derive_link_key(derive_key(SENDER), derive_key(TARGET)), SENDER, 1, offer)
+    datagrams = members.receive_frame(RELAY, TARGET, frames.RelayedDatagram(payload, False))
+    assert [(datagram.peer, datagram.message_type) for datagram in datagrams] == [(RELAY, "RelayRequest")]
+    assert members.counters["dropped.invalid"] == 0
+
+
 def test_node_stays_registered_with_the_relays_of_the_previous_roster_while_that_spreads(members):
     links = members.links[TARGET]
     links.replace_roster(

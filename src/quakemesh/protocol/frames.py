@@ -7,10 +7,14 @@ import msgspec
 PATH_TOKEN_BYTES = 8
 
 _OCTET = r"(25[0-5]|2[0-4][0-9]|1[0-9][0-9]|[1-9]?[0-9])"
-Ipv4Host = Annotated[str, msgspec.Meta(pattern=rf"\A{_OCTET}(\.{_OCTET}){{3}}\Z")]
+_IPV4_HOST = rf"{_OCTET}(\.{_OCTET}){{3}}"
+_IPV6_HOST = r"[0-9a-f]{0,4}(:[0-9a-f]{0,4}){2,7}"
+Ipv4Host = Annotated[str, msgspec.Meta(pattern=rf"\A{_IPV4_HOST}\Z")]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 Ipv4Address = tuple[Ipv4Host, Port]
 """An address from outside the process. It is never a host name, which a socket would resolve."""
+_IpAddress = tuple[Annotated[str, msgspec.Meta(pattern=rf"\A({_IPV4_HOST}|{_IPV6_HOST})\Z")], Port]
+"""The socket is IPv4, but a later release can offer IPv6 addresses without a new protocol version."""
 
 MemberIndex = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
 _PathToken = Annotated[bytes, msgspec.Meta(min_length=PATH_TOKEN_BYTES, max_length=PATH_TOKEN_BYTES)]
@@ -30,14 +34,14 @@ class PathResponse(_Frame, frozen=True, tag=101):
     """Sent to `observed_address`, the source of the challenge with `token`."""
 
     token: _PathToken
-    observed_address: Ipv4Address
+    observed_address: _IpAddress
 
 
 class AddressOffer(_Frame, frozen=True, tag=102):
     """Sent through a relay. It asks the receiver to challenge the sender's addresses."""
 
-    public_address: Ipv4Address
-    local_address: Ipv4Address | None
+    public_address: _IpAddress
+    local_address: _IpAddress | None
     needs_reply: bool
 
 

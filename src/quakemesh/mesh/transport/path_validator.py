@@ -13,6 +13,10 @@ _CHALLENGE_INTERVAL_S = 0.05
 _TOKEN_PERIOD_S = 10.0
 
 
+def _is_ipv6(address: Address) -> bool:
+    return ":" in address[0]
+
+
 class PathValidator:
     """A token is a keyed hash of peer, address and time, so a challenge in flight needs no state."""
 
@@ -25,6 +29,8 @@ class PathValidator:
         """The address of this node on its LAN. The runtime sets it."""
 
     def challenge_address(self, link: Link, address: Address | None) -> None:
+        if address is not None and _is_ipv6(address):
+            return
         token = self._compute_token(link, address, self._table.clock.monotonic)
         self._table.send_frame(link, PathChallenge(token), address)
 
@@ -53,7 +59,7 @@ class PathValidator:
             table.node_index
         )
         is_on_same_lan = observed_address == self.local_address and source != table.roster.get_address(peer)
-        return peer in relays and not is_on_same_lan
+        return peer in relays and not (is_on_same_lan or _is_ipv6(observed_address))
 
     def _compute_token(self, link: Link, address: Address | None, sent_time: float) -> bytes:
         content = repr((link.peer, address, sent_time // _TOKEN_PERIOD_S)).encode()
