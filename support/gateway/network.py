@@ -143,7 +143,7 @@ class Gateway(Source, Observer):
         self.url = f"{'https' if self.config.tls else 'http'}://127.0.0.1:{self.config.port}"
         self.can_warn, self.is_shadow_mode = True, is_shadow_mode
         self.clock_offset_s = network.clock_offset_s
-        self.orders = []
+        self.orders, self.coverage = [], Coverage(LATITUDE, LONGITUDE, 100)
 
     async def start(self):
         self._ready = asyncio.get_running_loop().create_future()
@@ -183,9 +183,8 @@ class Gateway(Source, Observer):
     async def run(self, publish):
         self.publish = lambda update: publish(build_state(update) if isinstance(update, Delivery) else update)
         publish(build_keys_update(self.network.roster))
-        coverage = Coverage(LATITUDE, LONGITUDE, 100)
         while True:
-            publish(StatusUpdate(self.can_warn, self.clock_offset_s, self.is_shadow_mode, coverage))
+            publish(StatusUpdate(self.can_warn, self.clock_offset_s, self.is_shadow_mode, self.coverage))
             await asyncio.sleep(0.05)
 
 

@@ -16,6 +16,7 @@ from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
 from playwright.async_api import expect
 
+from quakemesh.gateway.api import HEARTBEAT_INTERVAL_S, Coverage
 from quakemesh.gateway.config import PageConfig
 from quakemesh.gateway.frames import build_phone_record, build_shaking_profile
 from quakemesh.gateway.notices import build_explanation_notice
@@ -79,6 +80,9 @@ DELAY_REQUESTS = """async () => {
 STEP_CLOCK = "(stepS) => { const { now } = Date; Date.now = () => now() + 1000 * stepS; }"
 RECORD_SOURCE = """
 window.EventSource = class extends EventSource { constructor(url) { super(url); window.source = this; } };
+"""
+REPEAT_HEARTBEAT = """
+source.dispatchEvent(new MessageEvent("status", { data: JSON.stringify({ time: 0, can_warn: true }) }))
 """
 CAN_FETCH = "(url) => fetch(url).then(() => true, () => false)"
 HOLD_REGISTRATIONS = """() => {
@@ -242,6 +246,31 @@ async def test_status_is_ready_only_while_a_warning_can_arrive(page, gateway):
     gateway.is_shadow_mode = False
     await expect(status).to_contain_text("Ready to warn you")
     assert await page.evaluate(RETURN_ON_DEAD_LINK) == ["connecting", ["screen"]]
+
+
+async def test_status_is_ready_only_near_working_sensors(page, start_gateway):
+    backup = await start_gateway()
+    primary = await start_gateway(page=PageConfig(backup_urls=(backup.url,)))
+    await set_up_page(page, primary.url)
+    primary.coverage = Coverage(38.3, -122.2, 100, rows=((0, 1, 5),), lost_rows=((0, -5, 0),))
+    await asyncio.sleep(0.5)
+    await expect(page.locator("#status")).to_contain_text("Ready to warn you")
+    backup.coverage = primary.coverage
+    await expect(page.locator("#status")).to_contain_text("The sensors near you are not working")
+
+
+async def test_ready_status_ends_within_15_s_of_a_hung_gateway(page, gateway):
+    await page.clock.install()
+    await page.add_init_script(RECORD_SOURCE)
+    await set_up_page(page, gateway.url)
+    await page.clock.pause_at(time.time() + 0.5)
+    await page.evaluate(f"() => {{ source.close(); {BREAK_NEW_CONNECTIONS} }}")
+    await page.evaluate(REPEAT_HEARTBEAT)
+    await page.clock.run_for(round(1000 * HEARTBEAT_INTERVAL_S) + 2000)
+    assert "Ready to warn you" in await page.locator("#status").inner_text()
+    await page.evaluate(REPEAT_HEARTBEAT)
+    await page.clock.run_for(15_000)
+    assert "Not connected" in await page.locator("#status").inner_text()
 
 
 async def test_sleep_of_the_device_ends_the_ready_status(page, gateway):

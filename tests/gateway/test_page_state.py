@@ -205,7 +205,7 @@ async def test_any_sequence_of_events_shows_only_what_is_true(page, gateway):  #
     ("steps", "expected_errors_s"),
     [
         ([("connect", 5, 5), ("status", 5, 11), ("alert", 12, 12)], [0]),
-        ([("status", 15, 30), ("status", 16, 30), ("status", 17, 30), ("alert", 30, 30)], [0]),
+        ([("status", 10, 24), ("status", 11, 24), ("status", 12, 24), ("alert", 24, 24)], [0]),
         ([("status", 15, 110), ("status", 30, 110), ("status", 45, 110), ("alert", 50, 110)], []),
         ([("alert", 1, 35)], []),
         ([("connect", 1, 1), ("status", -109, 11), ("alert", -108, 12)], [-120]),

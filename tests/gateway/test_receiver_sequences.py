@@ -64,8 +64,8 @@ Storage.prototype.setItem = function (key, value) {
 };
 """
 LIST_PAGE_STATUSES = """async () => {
-  const { getCurrentAlert } = await import("./warnings.js");
-  return JSON.parse(localStorage.warnings).map(getCurrentAlert).map((item) => [item.event_id, item.status]);
+  const { getLatestAlert } = await import("./policy.js");
+  return JSON.parse(localStorage.warnings).map(getLatestAlert).map((item) => [item.event_id, item.status]);
 }"""
 DELIVER_PUSH = """async (data) => {
   let shown;

@@ -13,20 +13,15 @@ import aiohttp
 import msgspec
 import pytest
 import trustme
-from msgspec.structs import replace
 
 from quakemesh.errors import InputError
 from quakemesh.gateway import fanout, feed, listener, worker
-from quakemesh.gateway.api import Coverage
 from quakemesh.gateway.batch import Batch
 from quakemesh.gateway.config import TlsConfig
-from quakemesh.gateway.coverage import compute_coverage
 from quakemesh.gateway.subscription import read_events
 from quakemesh.member.endpoint import MeshConfig
 from quakemesh.protocol.orders import OrderRequest, sign_order
-from quakemesh.protocol.roster import Roster, build_roster
 from support.gateway.network import LATITUDE, LONGITUDE, Network, open_stream
-from support.protocol.signing import build_member, sign_roster
 from support.waiting import TIMEOUT_S, wait_until
 from tests.http.test_malformed_bodies import assert_bodies_are_refused
 
@@ -172,20 +167,6 @@ async def test_renewed_certificate_is_served_without_a_restart(start_gateway, tl
     assert not await is_trusted()
     authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(tls[0].key_file)
     await wait_until(is_trusted)
-
-
-def test_coverage_is_coarse_and_ignores_an_outlying_sensor(network):
-    outlier = msgspec.structs.replace(network.members[0].station, longitude=122.23456)
-    members = [msgspec.structs.replace(network.members[0], station=outlier), *network.members[1:]]
-    roster = Roster(build_roster(network.signing_key, members), bytes.fromhex(network.network_key))
-    assert compute_coverage(roster) == compute_coverage(network.roster)
-    assert replace(compute_coverage(roster), rows=None) == Coverage(37.8, -122.2, 20)
-
-
-def test_coverage_excludes_the_gap_between_two_towns():
-    members = [build_member(index, 37.8 + 0.01 * index, -122.2 + 0.8 * (index % 2)) for index in range(8)]
-    coverage = compute_coverage(sign_roster(members))
-    assert [row for row in coverage.rows if row[0] == 0] == [(0, -3, 3), (0, 13, 19)]
 
 
 async def test_malformed_bodies_are_refused(network, start_gateway):

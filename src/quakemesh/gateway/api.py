@@ -16,7 +16,9 @@ EXPLANATION_PATH = "/v1/explanation"
 REPLAY_DURATION_S = 900.0
 """A new stream gets an event's newest version for this long after it was issued."""
 
-HEARTBEAT_INTERVAL_S = 15.0
+HEARTBEAT_INTERVAL_S = 10.0
+HEARTBEAT_TIMEOUT_S = 13.0
+"""After this long without an event, the last heartbeat no longer shows that its gateway can warn."""
 EPOCH_PAGE_SIZE = 1000
 AREA_SIZE_DEGREES = 0.05
 
@@ -29,6 +31,11 @@ class Coverage(msgspec.Struct, frozen=True):
     radius_km: int
     rows: tuple[tuple[int, int, int], ...] | None = None
     """The covered areas: a latitude index, and a first and last longitude index, relative to the center."""
+    lost_rows: tuple[tuple[int, int, int], ...] = ()
+    """The further areas that would be covered if all sensors worked."""
+
+    def count_areas(self) -> int:
+        return sum(last - first + 1 for _, first, last in self.rows or ())
 
 
 class Heartbeat(msgspec.Struct, frozen=True):

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from quakemesh.errors import VerificationError
 from quakemesh.gateway.config import UpstreamConfig
-from quakemesh.gateway.coverage import compute_coverage
+from quakemesh.gateway.coverage_monitor import CoverageMonitor
 from quakemesh.gateway.feed import (
     STATUS_INTERVAL_S,
     EpochsUpdate,
@@ -64,6 +64,7 @@ class MeshSource(Source):
         self.conditions_file = config.key_file.with_suffix(".conditions.json")
         self.can_detect = False
         """Whether the latest silent test found enough working sensors and an associator."""
+        self._coverage_monitor = CoverageMonitor()
         self._warnings: list[WarningState] = []
         self._is_chain_published = False
         self._has_effects = asyncio.Event()
@@ -81,6 +82,7 @@ class MeshSource(Source):
             tasks.create_task(
                 run_roster_sync(config, catalog_url, endpoint, is_roster_saved=unsaved_roster is None)
             )
+            tasks.create_task(self._coverage_monitor.run(endpoint))
             await self._publish_updates(endpoint, publish)
 
     def submit_order(self, order: SignedOrder) -> None:
@@ -100,18 +102,18 @@ class MeshSource(Source):
         self._has_effects.set()
 
     async def _publish_updates(self, endpoint: MeshEndpoint, publish: PublishUpdate) -> None:
-        roster_version = coverage = None
+        roster_version = None
         while True:
             self._has_effects.clear()
             roster, chain = endpoint.node.roster, endpoint.node.chain
             if roster.version != roster_version:
                 publish(build_keys_update(roster))
-                coverage = compute_coverage(roster)
             if roster.version != roster_version or not self._is_chain_published:
                 publish(EpochsUpdate(tuple(chain.changes), tuple(chain.rival_changes)))
             roster_version, self._is_chain_published = roster.version, True
             can_warn = endpoint.node.is_committee_reachable() and self.can_detect
             clock_offset_s = endpoint.node.compute_clock_offset_s(endpoint.read_clock())
+            coverage = self._coverage_monitor.coverage
             publish(StatusUpdate(can_warn, clock_offset_s or 0.0, roster.is_shadow_mode, coverage))
             while self._warnings:
                 state, now = self._warnings.pop(0), endpoint.read_clock().wall

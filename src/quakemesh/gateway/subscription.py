@@ -99,6 +99,7 @@ class Subscription:
         self._warnings = WarningTable()
         self._queue: asyncio.Queue[_QueueItem] = asyncio.Queue(_QUEUE_SIZE)
         self._heartbeats: dict[str, api.Heartbeat] = {}
+        self._event_times: dict[str, float] = {}
         self._roster_heartbeat = api.Heartbeat(0.0, False, "", 0, 0)
         """The latest from a gateway that has the current roster."""
         self._has_heartbeat = {url: asyncio.Event() for url in urls}
@@ -107,11 +108,19 @@ class Subscription:
         self._has_late_heartbeat = {url: asyncio.Event() for url in urls}
 
     def build_status(self) -> StatusUpdate:
+        start_time = get_uptime_s() - api.HEARTBEAT_TIMEOUT_S
+        coverages = [
+            heartbeat.coverage
+            for url, heartbeat in self._heartbeats.items()
+            if heartbeat.can_warn and self._event_times[url] > start_time
+        ]
         return StatusUpdate(
-            any(heartbeat.can_warn for heartbeat in self._heartbeats.values()),
+            bool(coverages),
             self.clock.get_time() - time.time(),
             self._roster_heartbeat.shadow_mode,
-            self._roster_heartbeat.coverage,
+            max(
+                filter(None, coverages), key=api.Coverage.count_areas, default=self._roster_heartbeat.coverage
+            ),
         )
 
     async def __aenter__(self) -> None:
@@ -187,6 +196,7 @@ class Subscription:
         request_uptime_s, check_uptime_s = get_uptime_s(), -math.inf
         async with self._session.get(self._base_urls[url] + api.ALERTS_PATH, params=self._query) as response:
             async for event_type, data in read_events(response.content):
+                self._event_times[url] = get_uptime_s()
                 if event_type == "status":
                     heartbeat = msgspec.json.decode(data, type=api.Heartbeat)
                     await self._handle_heartbeat(url, heartbeat, request_uptime_s)

@@ -296,6 +296,12 @@ class MeshNode:
         self.silent_test.send_test(test_id)
         return self._finish_input()
 
+    def send_sensor_probes(self, nodes: list[int], now: Instant) -> Effects:
+        """Ask `nodes` whether their sensors work. `silent_test.probed_nodes` collects the answers."""
+        self._begin_input(now)
+        self.silent_test.send_probes(nodes)
+        return self._finish_input()
+
     def replace_roster(self, roster: Roster, now: Instant) -> Effects:
         """Switch to a later roster version. Recent picks and committee state are kept."""
         self._begin_input(now)

@@ -20,6 +20,8 @@ from quakemesh.protocol.messages import Role, SilentTest, SilentTestReply
 from quakemesh.protocol.silent_test import SilentTestProof, sign_test_vote, verify_test_vote
 
 RESEND_INTERVAL_S = 1.0
+PROBE_TEST_ID = 0
+"""This test only asks a node whether its sensor works, and is not passed on."""
 
 _START_NODE_COUNT = 8
 
@@ -45,6 +47,10 @@ class SilentTestRelay:
     def handle_test(self, test: SilentTest) -> None:
         role = test.role
         if self._member.cell is None or test.gateway not in self._member.roster.gateway_indexes:
+            return
+        if test.test_id == PROBE_TEST_ID:
+            if self._is_working(Role.MEMBER):
+                self._channel.send(test.gateway, SilentTestReply(PROBE_TEST_ID, Role.MEMBER, None))
             return
         # This drops the copies from other replicas, and bounds the traffic that a peer can cause.
         elapsed_s = self._clock.monotonic - self._relay_times.get((test.gateway, role), -math.inf)
@@ -81,6 +87,12 @@ class SilentTestOrigin:
         self.highest_role: Role | None = None
         self.sensing_nodes: set[int] = set()
         """The nodes with a working sensor that have answered the current test."""
+        self.probed_nodes: set[int] = set()
+        """Those that have answered a probe since the gateway last cleared this."""
+
+    def send_probes(self, nodes: list[int]) -> None:
+        for node in nodes:
+            self._channel.send(node, SilentTest(PROBE_TEST_ID, self._member.node_index, Role.MEMBER))
 
     def send_test(self, test_id: int) -> None:
         """Start at random nodes. Call it again every `RESEND_INTERVAL_S`, because these may be offline."""
@@ -98,6 +110,8 @@ class SilentTestOrigin:
             self._channel.send(node, SilentTest(test_id, self._member.node_index, Role.MEMBER))
 
     def handle_reply(self, sender: int, reply: SilentTestReply) -> None:
+        if reply.test_id == PROBE_TEST_ID:
+            self.probed_nodes.add(sender)
         if reply.test_id != self._test_id:
             return
         self.highest_role = max(reply.role, self.highest_role or Role.MEMBER)

@@ -10,13 +10,15 @@ const NOTICE_DISPLAY_S = 900;
 const CORRECTION_DISPLAY_S = 24 * 3600;
 
 export function selectStatus(streams, position, hasSound) {
-  const heartbeats = streams.map(({ heartbeat }) => heartbeat).filter(Boolean);
-  if (heartbeats.length === 0) return streams.every(({ hasFailed }) => hasFailed) ? "disconnected" : "connecting";
+  const heartbeats = streams.filter((stream) => stream.heartbeat && !stream.isOverdue()).map(({ heartbeat }) => heartbeat);
+  if (heartbeats.length === 0) return streams.every((stream) => stream.hasFailed || stream.isOverdue()) ? "disconnected" : "connecting";
   if (heartbeats.every(({ shadow_mode }) => shadow_mode)) return "shadow_mode";
-  const heartbeat = heartbeats.find(({ can_warn, shadow_mode }) => can_warn && !shadow_mode);
-  if (!heartbeat) return "cannot_warn";
-  const { coverage } = heartbeat;
-  if (position && coverage && !isCovered(coverage, position)) return "outside_coverage";
+  const coverages = heartbeats.filter(({ can_warn, shadow_mode }) => can_warn && !shadow_mode).map(({ coverage }) => coverage);
+  if (coverages.length === 0) return "cannot_warn";
+  if (position && !coverages.some((coverage) => !coverage || isCovered(coverage, position))) {
+    const isLost = coverages.some((coverage) => isCovered({ ...coverage, rows: coverage.lost_rows ?? [] }, position));
+    return isLost ? "no_sensors" : "outside_coverage";
+  }
   if (!hasSound) return "no_sound";
   return position ? "ready" : "no_location";
 }

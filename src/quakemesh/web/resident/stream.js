@@ -5,7 +5,9 @@ import { roundToArea } from "./shaking.js";
 import { mayConnect } from "./tabs.js";
 
 const CONNECT_TIMEOUT_MS = 15_000;
-const SILENCE_TIMEOUT_S = 37.5;
+// Heartbeats come every 10 s. The connection outlasts the status, because a reconnection costs a busy gateway 30 writes.
+const STATUS_TIMEOUT_S = 13;
+const SILENCE_TIMEOUT_S = 25;
 const RETRY_DELAY_MS_MIN = 500;
 const RETRY_DELAY_MS_MAX = 8000;
 // The wait doubles, because all pages ask at once when the whole network cannot warn.
@@ -40,6 +42,11 @@ export class GatewayStream {
     this.#urlIndex = Math.floor(Math.random() * baseUrls.length);
     this.#isBackup = isBackup;
     this.#handlers = handlers;
+  }
+
+  /** Whether the gateway has sent nothing for so long that it may hang. */
+  isOverdue() {
+    return this.heartbeat !== null && getLocalTime() - this.#eventTime > STATUS_TIMEOUT_S;
   }
 
   /** Call this periodically. It returns true if it drops the connection, whose buffered events may be old. */

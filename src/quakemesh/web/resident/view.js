@@ -12,6 +12,7 @@ const STATUS_SYMBOLS = {
   no_sound: "!",
   no_location: "!",
   outside_coverage: "!",
+  no_sensors: "!",
   shadow_mode: "!",
   cannot_warn: "✕",
   disconnected: "✕",
