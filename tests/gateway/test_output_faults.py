@@ -438,6 +438,26 @@ class TestNtfy:
         gateways[0].publish(network.issue_alert("drill", drill=True))
         assert Counter(await wait_for_ids(server, 80, topics=topics)) == {"a": 40, "drill": 40}
 
+    async def test_polls_of_40_topics_leave_half_of_the_subscription_limit_to_another_gateway(
+        self, network, server, start_gateways, monkeypatch
+    ):
+        request, polls, poll_counts = NtfyServer._request, [], []
+
+        async def count_polls(self, topic, method, url, *arguments, **options):
+            if "poll" in url.query:
+                polls.append(url)
+                poll_counts.append(len(polls))
+                await asyncio.sleep(0.1)
+                polls.pop()
+            return await request(self, topic, method, url, *arguments, **options)
+
+        monkeypatch.setattr(NtfyServer, "_request", count_polls)
+        topics = [f"area{index}" for index in range(40)]
+        (gateway,) = await start_gateways(server.build_config(topics))
+        gateway.publish(network.issue_alert())
+        await wait_for_ids(server, 40, topics=topics)
+        assert max(poll_counts) <= 15
+
     async def test_gateway_with_a_silently_dead_connection_repeats_nothing(
         self, network, server, start_gateways
     ):

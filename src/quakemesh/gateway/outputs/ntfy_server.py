@@ -44,6 +44,9 @@ _SEPARATE_CLAIM_TOPIC_COUNT_MAX = 3
 # The server's defaults: `visitor-request-limit-burst` and `visitor-request-limit-replenish`.
 _BURST_REQUEST_COUNT = 60
 _REPLENISH_INTERVAL_S = 5.0
+# A poll counts toward `visitor-subscription-limit`, 30 by default, also from an exempt address, which two
+# gateways may share.
+_CONCURRENT_POLL_COUNT_MAX = 12
 _RESERVED_ALARM_COUNT = 5
 _CHECK_RETRY_DELAY_S = 2.0
 _CACHE_DURATION_S_MAX = 300
@@ -105,6 +108,7 @@ class NtfyServer:
         self.maintenance_lock = asyncio.Lock()
         """Keeps the topics from spending the same spare requests."""
         self._label = label
+        self._poll_semaphore = asyncio.Semaphore(_CONCURRENT_POLL_COUNT_MAX)
         self._report_status = report_status
         self._full_time = -math.inf
         """The monotonic time at which a server with the default limit will allow a whole burst again."""
@@ -166,7 +170,7 @@ class NtfyServer:
         """Return the cached and scheduled events in the server's order, or none if that fails."""
         url = _build_url(topic, "json").update_query(poll="1", scheduled="1", since=age)
         try:
-            async with asyncio.timeout(REQUEST_TIMEOUT_S):
+            async with asyncio.timeout(REQUEST_TIMEOUT_S), self._poll_semaphore:
                 return msgspec.json.Decoder(TopicEvent).decode_lines(await self._request(topic, "GET", url))
         except REQUEST_ERRORS as error:
             _logger.warning(
