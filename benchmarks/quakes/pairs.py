@@ -10,7 +10,14 @@ import typer
 from msgspec.structs import replace
 
 from benchmarks.detection.cases import find_qualifying_time
-from benchmarks.detection.common import FIRST_SEED, build_city, format_percentiles, list_picks, map_seeds
+from benchmarks.detection.common import (
+    FIRST_SEED,
+    build_city,
+    compute_error_km,
+    format_percentiles,
+    list_picks,
+    map_seeds,
+)
 from quakemesh.replay.engine import replay_picks
 from quakemesh.seismology.types import StationTable
 from quakemesh.simulation.pick_generator.batch import merge_batches
@@ -41,15 +48,24 @@ def generate_pair(city, delay_s, distance_km, seed):
 
 
 def run_seed(node_count, layout, delay_s, distance_km, has_updates, seed):
-    """Return the time from the second quake's qualifying pick to its own ID, and the number of extra IDs."""
+    """Return the time from the second quake's qualifying pick to its own ID, the number of extra IDs, and
+    whether each quake ends with an active alert near its epicenter.
+    """
     city = build_city(node_count, layout, seed)
     stations, case = (
         StationTable.from_stations(city.stations),
         generate_pair(city, delay_s, distance_km, seed),
     )
-    score = score_alerts(case, replay_picks(stations, list_picks(case.picks, has_updates, seed)))
+    alerts = list(replay_picks(stations, list_picks(case.picks, has_updates, seed)))
+    score, last_versions = score_alerts(case, alerts), {alert.event_id: alert for alert in alerts}.values()
+    solutions = [alert.solution for alert in last_versions if alert.status == "active"]
+    are_located = all(
+        any(compute_error_km(solution, item.quake) < distance_km / 3 for solution in solutions)
+        for item in case.quakes
+    )
     issued_time = score.versions[1][0].issued_time if score.versions[1] else math.inf
-    return issued_time - find_qualifying_time(stations, case.quakes[1].p_picks), score.extra_event_count
+    latency_s = issued_time - find_qualifying_time(stations, case.quakes[1].p_picks)
+    return latency_s, score.extra_event_count, are_located
 
 
 def main(
@@ -63,12 +79,13 @@ def main(
     workers: int = 2,
 ):
     outcomes = map_seeds(run_seed, (nodes, layout, delay, distance, updates), first_seed, seeds, workers)
-    latencies_s = np.array([latency_s for latency_s, _ in outcomes.values() if latency_s < math.inf])
+    latencies_s = np.array([latency_s for latency_s, *_ in outcomes.values() if latency_s < math.inf])
     print(
         f"{seeds} second quakes: {len(latencies_s)} got an ID, {np.sum(latencies_s <= 1.5)} within 1.5 s, "
         f"p50/p90 {format_percentiles(latencies_s, (50, 90))} s; "
         f"missed {[seed for seed, item in outcomes.items() if item[0] == math.inf]}; "
-        f"extra IDs {[seed for seed, item in outcomes.items() if item[1]]}"
+        f"extra IDs {[seed for seed, item in outcomes.items() if item[1]]}; "
+        f"not both located {[seed for seed, item in outcomes.items() if not item[2]]}"
     )
 
 

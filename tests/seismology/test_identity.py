@@ -80,7 +80,7 @@ def test_rupture_lasts_as_long_as_the_magnitude_from_all_districts_allows(
 
 @pytest.mark.parametrize("seed", [10004, 10016, 10], ids=["its S wave", "its P wave", "crossing waves"])
 def test_district_that_has_only_the_first_quake_gives_the_second_no_further_id(seed):
-    latency_s, extra_event_count = pairs.run_seed(6000, "citywide", 3.0, 15.0, True, seed)
+    latency_s, extra_event_count, _ = pairs.run_seed(6000, "citywide", 3.0, 15.0, True, seed)
     assert np.isfinite(latency_s)
     assert extra_event_count == 0
 

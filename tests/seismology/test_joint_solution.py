@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.quakes import pairs
 from quakemesh.seismology.tracking.events import is_same_quake
 from quakemesh.seismology.tracking.joint_solution import refine_solution
 from quakemesh.seismology.tracking.solutions import mark_separation
@@ -51,3 +52,20 @@ def test_mark_of_a_second_quake_survives_an_uncertain_update():
     second = replace(second, horizontal_uncertainty_km=8.0)
     assert is_same_quake(first, second)
     assert not is_same_quake(first, mark_separation(second, first.onset_time))
+
+
+def test_two_simultaneous_quakes_on_opposite_sides_of_a_city_keep_their_ids_and_epicenters():
+    latency_s, extra_event_count, are_located = pairs.run_seed(6000, "citywide", 0.0, 30.0, True, 9_600_005)
+    assert (latency_s < 1.5, extra_event_count, are_located) == (True, 0, True)
+
+
+def test_reports_of_another_quake_do_not_move_an_event():
+    stations = draw_stations(1000, 37.0)
+    own = replace(SOLUTION, longitude=SOLUTION.longitude - 0.16)
+    other = replace(SOLUTION, longitude=SOLUTION.longitude + 0.16, horizontal_uncertainty_km=0.5)
+    detections = []
+    for solution, count in ((own, 30), (other, 120)):
+        source_km = (*PROJECTION.to_km(solution.latitude, solution.longitude), solution.depth_km)
+        picks = sorted(observe_wave(stations, source_km), key=lambda item: item.arrival_time)
+        detections.append(Detection(solution, tuple(picks[:count])))
+    assert refine_solution(stations, own, detections).longitude == pytest.approx(own.longitude, abs=0.03)

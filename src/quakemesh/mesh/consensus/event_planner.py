@@ -21,7 +21,7 @@ from quakemesh.protocol.event_ids import build_event_id
 from quakemesh.protocol.messages import EventRecord
 from quakemesh.protocol.picks import Pick
 from quakemesh.seismology.alarm_coverage import Gain
-from quakemesh.seismology.tracking.events import is_same_quake
+from quakemesh.seismology.tracking.events import is_same_quake, mark_proven_separation
 from quakemesh.seismology.tracking.joint_solution import refine_solution, select_best_solution
 from quakemesh.seismology.tracking.versions import is_significant_change
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, ShakingPeak, Solution, StationTable
@@ -205,7 +205,7 @@ class EventPlanner:
         fresh_reports = [report for report in reports if report.can_start_warning(now)]
         if fresh_reports:
             first = fresh_reports[0]
-            solution = first.detection.solution
+            solution = self._mark_separation(first.detection.solution)
             if len(reports) > 1:
                 solution = self._refine_solution(solution, reports)
             area = self._areas.forecast_source(solution, [report.detection for report in reports])
@@ -257,7 +257,11 @@ class EventPlanner:
         for report in reports:
             report.is_refined = True
         detections = [report.detection for report in reports[:_REFINEMENT_REPORT_COUNT_MAX]]
-        return refine_solution(self._stations, previous, detections)
+        return self._mark_separation(refine_solution(self._stations, previous, detections))
+
+    def _mark_separation(self, solution: Solution) -> Solution:
+        others = (event.alert for event in self._events.values() if event.is_trusted)
+        return mark_proven_separation(solution, (item.solution for item in others if item.status == "active"))
 
     def _plan_refutations(self) -> Iterator[Alert]:
         for alert in self._reports.list_refuted_alerts(self._events):

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from quakemesh.mesh.consensus.event_merging import KnownEvent, find_survivor, match_event
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.picks import Pick
-from quakemesh.seismology.tracking.events import find_same_quake, is_same_p_wave
+from quakemesh.seismology.tracking.events import are_proven_separate, find_same_quake, is_same_p_wave
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Solution
 
 _RETENTION_S = 2 * PICK_AGE_S_MAX
@@ -18,7 +18,7 @@ _DELIVERY_MARGIN_S = 0.3
 
 @dataclass(slots=True)
 class Report:
-    """The latest detection of one quake by one district. Only a cancellation can change `event_id`."""
+    """The latest detection of one quake by one district. See `_assign_event` for `event_id`."""
 
     district: int
     detection: Detection
@@ -91,6 +91,9 @@ class ReportTable:
 def _assign_event(report: Report, events: Mapping[str, KnownEvent]) -> None:
     solution = report.detection.solution
     if report.event_id is not None and _would_hide_quake(events, report.event_id, solution):
+        report.event_id = None
+    # The first, rough solutions of two simultaneous quakes match each other.
+    if (event := events.get(report.event_id or "")) and are_proven_separate(event.alert.solution, solution):
         report.event_id = None
     for is_delivered in (True, False):
         candidates = (

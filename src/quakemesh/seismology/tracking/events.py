@@ -6,7 +6,7 @@ from typing import TypeVar
 
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
-from quakemesh.seismology.tracking.solutions import Onset, get_onset
+from quakemesh.seismology.tracking.solutions import Onset, get_onset, mark_separation
 from quakemesh.seismology.types import Solution
 
 KeyT = TypeVar("KeyT")
@@ -42,10 +42,25 @@ def is_same_quake(a: Solution, b: Solution) -> bool:
     interval_s_max = _SAME_NOISE_INTERVAL_S_MAX if a.is_refuted or b.is_refuted else ONSET_INTERVAL_S_MAX
     if interval_s > interval_s_max or are_marked_separate(a, b):
         return False
-    if _is_reliable(a) and _is_reliable(b) and _precedes_p_wave(a, b) and _precedes_p_wave(b, a):
+    # If either solution is right, the other's onset is none of its phases.
+    if (_is_reliable(a) or _is_reliable(b)) and _precedes_p_wave(a, b) and _precedes_p_wave(b, a):
         return False
     s_travel_s = _compute_onset_distance_km(a, b) / _SLOWEST_S_VELOCITY_KM_S
     return interval_s <= compute_s_delay_s_max(first) + s_travel_s + _ONSET_TOLERANCE_S
+
+
+def are_proven_separate(a: Solution, b: Solution) -> bool:
+    """Return whether many sites have located each, and each began before the P wave of the other arrived."""
+    return _is_reliable(a) and _is_reliable(b) and _precedes_p_wave(a, b) and _precedes_p_wave(b, a)
+
+
+def mark_proven_separation(solution: Solution, others: Iterable[Solution]) -> Solution:
+    """Mark `solution` as separate from those of `others` that provably are, so no rough update merges them."""
+    for other in others:
+        if not are_marked_separate(solution, other) and are_proven_separate(solution, other):
+            marked = mark_separation(solution, get_onset(other).time)
+            solution = marked if are_marked_separate(marked, other) else solution
+    return solution
 
 
 def are_separate_sources(a: Solution, b: Solution) -> bool:
@@ -72,12 +87,18 @@ def select_p_wave_events(events: Iterable[Solution], other: Solution) -> list[So
     """Return the `events` with whose P wave `other` began. Where two waves cross, the origin time decides."""
     matches = [event for event in events if is_same_p_wave(event, other)]
     best = min(matches, key=lambda event: abs(event.origin_time - other.origin_time), default=other)
-    return [event for event in matches if event is best or not are_marked_separate(event, best)]
+    return [event for event in matches if event is best or is_same_quake(event, best)]
 
 
 def are_marked_separate(a: Solution, b: Solution) -> bool:
     """Return whether one solution is the quake from which a detector has separated the other."""
     return _is_marked_separate_from(a, b) or _is_marked_separate_from(b, a)
+
+
+def can_cause_onset(solution: Solution, onset: Onset) -> bool:
+    """Return whether the P wave of `solution` reaches `onset` in time to have caused it."""
+    path_km = _compute_path_km(solution, onset)
+    return solution.origin_time + path_km / max(_P_VELOCITY_RANGE_KM_S) < onset.time + _ONSET_TOLERANCE_S
 
 
 def can_share_p_wave(a: Solution, b: Solution) -> bool:

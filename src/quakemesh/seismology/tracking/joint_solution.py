@@ -11,6 +11,7 @@ from quakemesh.seismology.association.wave_fit import fit_wave
 from quakemesh.seismology.association.wave_search import search_wave, select_evenly, thin_data
 from quakemesh.seismology.geometry import LocalProjection
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
+from quakemesh.seismology.tracking.events import can_cause_onset
 from quakemesh.seismology.tracking.location import find_explained_picks, sample_hypocenters
 from quakemesh.seismology.tracking.solutions import build_p_wave, build_solution, get_onset
 from quakemesh.seismology.tracking.source import OriginEstimate, estimate_source
@@ -46,15 +47,17 @@ def refine_solution(stations: StationTable, previous: Solution, detections: Sequ
     """Return the estimate from the latest sampled detection of each district that has seen the quake."""
     if not detections:
         return previous
-    joint = _fit_detections(stations, previous, detections) if len(detections) > 1 else None
-    solution = joint or select_best_solution(detections)
+    onset, solution = get_onset(previous), _combine_detections(stations, previous, detections)
+    if not can_cause_onset(solution, onset):
+        # Where the waves of two quakes cross, a district's report can be assigned to the wrong event.
+        own_detections = [item for item in detections if can_cause_onset(item.solution, onset)]
+        solution = _combine_detections(stations, previous, own_detections) if own_detections else solution
     # An associator that has just taken over may have only a part of the picks.
     if (
         solution.site_count < _SITE_COUNT_RATIO_MIN * previous.site_count
         and solution.magnitude <= previous.magnitude
     ):
         return previous
-    onset = get_onset(previous)
     return replace(
         solution,
         onset_time=onset.time,
@@ -62,6 +65,13 @@ def refine_solution(stations: StationTable, previous: Solution, detections: Sequ
         onset_longitude=onset.longitude,
         separation_ms=previous.separation_ms,
     )
+
+
+def _combine_detections(
+    stations: StationTable, previous: Solution, detections: Sequence[Detection]
+) -> Solution:
+    joint = _fit_detections(stations, previous, detections) if len(detections) > 1 else None
+    return joint or select_best_solution(detections)
 
 
 def _fit_detections(
