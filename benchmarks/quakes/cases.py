@@ -5,7 +5,8 @@
 | `real` | Real records, laid over the network | A node is as far from the epicenter as a record was |
 | `recorded` | Real records | Some of the real stations, with their real arrival times |
 | `inside` | A simulated rupture of M4 to M7.5 | Under the network, 3 to 20 km deep |
-| `deep` | The same, from M5 | Under the network, 20 to 60 km deep |
+| `impulsive` | The same, with the sharp onset of real records | The same |
+| `deep` | As `inside`, from M5 | Under the network, 20 to 60 km deep |
 | `outside` | The same, from M5 | 5 to 150 km outside, 3 to 60 km deep |
 | `pair` | Two ruptures of up to M6.5 | The second is 3 s later, 15 km away and at least as large |
 | `sequence` | The same | The second is 3 to 20 s later, up to 30 km away and at least as large |
@@ -31,12 +32,12 @@ from quakemesh.simulation.accelerograms.cases import (
     locate_recorded_event,
 )
 from quakemesh.simulation.accelerograms.picking import TRANSPORT_DELAY_S, Shaking, pick_shaking, sort_picks
-from quakemesh.simulation.accelerograms.ruptures import draw_rupture
+from quakemesh.simulation.accelerograms.ruptures import draw_impulsive_rupture, draw_rupture
 from quakemesh.simulation.accelerograms.traces import S_MINUS_P_S_PER_KM
 from quakemesh.simulation.city import CLOCK_JITTER_S, SENSOR_GRADE_SHARES, generate_city_in_area
 from quakemesh.simulation.pick_generator.cases import EVENT_TIME
 
-FAMILIES = ("real", "recorded", "inside", "deep", "outside", "pair", "sequence")
+FAMILIES = ("real", "recorded", "inside", "impulsive", "deep", "outside", "pair", "sequence")
 NODE_COUNT_MAX = 38_000
 MAGNITUDES = np.linspace(4.0, 7.5, 36).round(1).tolist()
 
@@ -68,7 +69,7 @@ def generate_quake_case(family, split, seed, city, duration_s=45.0):
         event = rng.choice(events, p=compute_event_weights(events))
         sources = [(event, locate_recorded_event(rng, city, event))]
     else:
-        sources = _draw_ruptures(rng, family, list_ruptures(split), city)
+        sources = _draw_ruptures(rng, family, list_ruptures(split, family == "impulsive"), city)
     return build_case(rng, city, sources, duration_s, load_template)
 
 
@@ -106,10 +107,11 @@ def find_qualifying_time(stations, truth):
 
 
 @cache
-def list_ruptures(split):
+def list_ruptures(split, is_impulsive=False):
     """Return one rupture for each of `MAGNITUDES`. A finite set lets the cases share cached picks."""
     first_seed = {"train": 0, "test": 1000}[split]
-    return [draw_rupture(seed, magnitude) for seed, magnitude in enumerate(MAGNITUDES, first_seed)]
+    draw = draw_impulsive_rupture if is_impulsive else draw_rupture
+    return [draw(seed, magnitude) for seed, magnitude in enumerate(MAGNITUDES, first_seed)]
 
 
 def _draw_ruptures(rng, family, ruptures, city):
@@ -119,7 +121,7 @@ def _draw_ruptures(rng, family, ruptures, city):
 
     position_km, direction = rng.uniform(-city.side_km / 2, city.side_km / 2, 2), draw_direction(rng)
     match family:
-        case "inside":
+        case "inside" | "impulsive":
             return [draw_source(4.0, 7.5, position_km, rng.uniform(3.0, 20.0))]
         case "deep":
             return [draw_source(5.0, 7.5, position_km, rng.uniform(20.0, 60.0))]

@@ -1,9 +1,11 @@
 import numpy as np
 import pytest
 
+from benchmarks.quakes import onsets
 from benchmarks.quakes.cases import draw_network, find_qualifying_time, generate_quake_case
 from benchmarks.quakes.records import TEST_EVENT_IDS, list_events
 from quakemesh.simulation.accelerograms.crust import LayeredCrust
+from quakemesh.simulation.accelerograms.ruptures import draw_impulsive_rupture, draw_rupture
 
 
 def test_layered_crust_matches_the_direct_wave_and_the_head_wave():
@@ -27,3 +29,12 @@ def test_case_is_reproducible_and_its_picks_follow_the_p_wave(family):
     assert 0 < np.median(delays_s) < 0.5
     assert truth.first_p_time < find_qualifying_time(case.stations, truth) < truth.p_times.max() + 1
     assert generate_quake_case(family, "train", 1, city).picks == case.picks
+
+
+def test_impulsive_ruptures_begin_like_the_real_records_of_the_test_split():
+    recorded = onsets.measure_split("test")
+    errors = {
+        draw: np.abs(np.median(onsets.measure_split("test", draw) - recorded, axis=0))[:2]
+        for draw in (draw_rupture, draw_impulsive_rupture)
+    }
+    assert errors[draw_impulsive_rupture].max() < np.log10(2.5) < errors[draw_rupture].min()

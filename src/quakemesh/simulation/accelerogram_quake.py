@@ -11,7 +11,7 @@ from quakemesh.seismology.types import FloatArray
 from quakemesh.simulation.accelerograms.cases import propagate_quake
 from quakemesh.simulation.accelerograms.crust import draw_layered_crust
 from quakemesh.simulation.accelerograms.records import read_events
-from quakemesh.simulation.accelerograms.ruptures import draw_rupture
+from quakemesh.simulation.accelerograms.ruptures import draw_impulsive_rupture, draw_rupture
 from quakemesh.simulation.accelerograms.traces import (
     PRE_EVENT_S,
     S_MINUS_P_S_PER_KM,
@@ -70,7 +70,8 @@ class AccelerogramQuake:
 def _select_source(rng: np.random.Generator, spec: QuakeSpec, quake: Quake) -> tuple[TraceSource, Quake]:
     """A recorded event replaces the depth and magnitude of `quake`."""
     if (directory := spec.event_directory) is None:
-        return draw_rupture(int(rng.integers(2**31)), quake.magnitude), quake
+        draw = draw_impulsive_rupture if spec.impulsive_onset else draw_rupture
+        return draw(int(rng.integers(2**31)), quake.magnitude), quake
     for event in read_events(directory.parent):
         if event.name == directory.name:
             return event, msgspec.structs.replace(

@@ -63,10 +63,13 @@ class QuakeSpec(_Table, frozen=True):
     interval_s: PositiveSeconds = 45.0
     finite_rupture: bool = False
     event_directory: Path | None = None
+    impulsive_onset: bool = False
 
     def __post_init__(self) -> None:
         if self.event_directory and (self.finite_rupture or (self.magnitude, self.depth_km) != (None, None)):
             raise ValueError("`event_directory` excludes `finite_rupture`, `magnitude` and `depth_km`")
+        if self.impulsive_onset and not self.finite_rupture:
+            raise ValueError("`impulsive_onset` requires `finite_rupture`")
         if self.finite_rupture and self.depth_km == 0:
             raise ValueError("`finite_rupture` requires `depth_km` above 0")
 

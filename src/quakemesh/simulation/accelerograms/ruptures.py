@@ -5,7 +5,7 @@ absorption, and the envelope from the growth of the rupture, its asperities and 
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -31,6 +31,7 @@ _POINT_SOURCE_KM_MAX = 5.0
 # The cosine of the angle between the direction of the rupture and the ray, in classes.
 _DIRECTION_COSINES = np.array([0.0, -0.7, 0.55, 0.9])
 _CODA_ENERGY_SHARE = 0.3
+_IMPULSIVE_DIRECT_SHARE = 1.0  # From `benchmarks.quakes.onsets --fit`.
 # Radiation pattern, free surface, and the amplification of the upper crust.
 _SPECTRAL_GAIN = 0.55 * 2.0 * 2.5
 # The velocity, the corner frequency over that of S, and the share on the east, north and vertical axes.
@@ -39,7 +40,10 @@ _PHASES = ((_P_VELOCITY_KM_S, 1.5, (0.4, 0.4, 0.85)), (_S_VELOCITY_KM_S, 1.0, (0
 
 @dataclass(frozen=True)
 class Rupture:
-    """A rupture that runs horizontally in one direction. It radiates little for its first `nucleation_s`."""
+    """A rupture that runs horizontally in one direction. It radiates little for its first `nucleation_s`.
+
+    `direct_share` of the energy ahead of its coda arrives without scattering.
+    """
 
     seed: int
     magnitude: float
@@ -48,10 +52,11 @@ class Rupture:
     kappa_s: float
     quality_factor: float
     scattering_s_per_km: float
+    direct_share: float = 0.0
 
     @property
     def name(self) -> str:
-        return f"rupture-{self.seed}"
+        return f"{'impulsive' if self.direct_share else 'rupture'}-{self.seed}"
 
     @property
     def moment_n_m(self) -> float:
@@ -113,6 +118,8 @@ class Rupture:
         direct = np.bincount(np.round(arrivals_s * SAMPLE_RATE_HZ).astype(int), energies / spreading_km2)
         pulse_s, coda_s = 0.1 + self.scattering_s_per_km * distance_km, 1.5 + 0.05 * distance_km
         response = (1 - _CODA_ENERGY_SHARE) * times_s / pulse_s**2 * np.exp(-times_s / pulse_s)
+        response *= 1 - self.direct_share
+        response[0] += self.direct_share * (1 - _CODA_ENERGY_SHARE) * SAMPLE_RATE_HZ
         response -= _CODA_ENERGY_SHARE / coda_s * np.exp(-times_s / coda_s) * np.expm1(-times_s / pulse_s)
         length = 1 << (len(direct) + len(response)).bit_length()
         power = np.fft.irfft(np.fft.rfft(direct, length) * np.fft.rfft(response, length))
@@ -140,3 +147,8 @@ def draw_rupture(seed: int, magnitude: float) -> Rupture:
         quality_factor=rng.uniform(120.0, 350.0),
         scattering_s_per_km=rng.uniform(0.008, 0.03),
     )
+
+
+def draw_impulsive_rupture(seed: int, magnitude: float) -> Rupture:
+    """Return a rupture whose first second is about as strong as that of real records, and grows as little."""
+    return replace(draw_rupture(seed, magnitude), nucleation_s=0.0, direct_share=_IMPULSIVE_DIRECT_SHARE)
