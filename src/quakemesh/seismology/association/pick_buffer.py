@@ -127,17 +127,21 @@ class PickBuffer:
                 records[0] = _append_record(records[0], later.first)
         return records
 
-    def find_next_source_time(self, row: int) -> float:
-        """Return when the site of `row` next picked a vertical onset in decaying shaking, or infinity."""
+    def split_records(self, row: int, end_time: float) -> list[Observation]:
+        """Return the first of `join_records` in parts. Each vertical onset in decaying shaking begins one."""
         pick = self._picks[row]
-        record = pick.first
-        for later in self._site_picks[pick.site]:
-            if later.first.arrival_time > pick.first.arrival_time:
-                is_decaying = 0 < record.recent_amplitude < _DECAYING_SHARE * record.peak_amplitude
+        parts = [pick.first]
+        for later in self._site_picks[pick.site] if self.has_amplitude_updates else ():
+            if pick.first.arrival_time < later.first.arrival_time < end_time:
+                is_decaying = 0 < parts[-1].recent_amplitude < _DECAYING_SHARE * parts[-1].peak_amplitude
                 if is_decaying and later.phase_hint is PhaseHint.P:
-                    return later.first.arrival_time
-                record = _append_record(record, later.first)
-        return math.inf
+                    parts.append(later.first)
+                else:
+                    parts[-1] = _append_record(parts[-1], later.first)
+        return parts
+
+    def get_other_observations(self, row: int) -> tuple[Observation, ...]:
+        return self._picks[row].others
 
     def list_earlier_quake_picks(self, row: int) -> list[Observation]:
         """Return the claimed picks that the site of `row` made before that row."""

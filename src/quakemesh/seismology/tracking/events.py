@@ -55,7 +55,7 @@ def are_proven_separate(a: Solution, b: Solution) -> bool:
 
 
 def mark_proven_separation(solution: Solution, others: Iterable[Solution]) -> Solution:
-    """Mark `solution` as separate from those of `others` that provably are, so no rough update merges them."""
+    """Mark `solution` as separate from each of `others` that provably is, so no rough update merges them."""
     for other in others:
         if not are_marked_separate(solution, other) and are_proven_separate(solution, other):
             marked = mark_separation(solution, get_onset(other).time)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from quakemesh.seismology.geometry import compute_distance_km, compute_median
 from quakemesh.seismology.ground_motion import S_HORIZONTAL_SOIL, compute_peak_acceleration
-from quakemesh.seismology.picking.amplitude import DECAY_UPDATE_DURATIONS_S
+from quakemesh.seismology.picking.amplitude import DECAY_UPDATE_DURATIONS_S, UPDATE_DURATIONS_S
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.events import (
     can_share_p_wave,
@@ -396,7 +396,9 @@ def _compute_rupture_s_max(quake: KnownQuake, track: Track) -> float:
     is_sustained = quake.track is not None and quake.track.is_sustained_until(track)
     if is_sustained and (wider := quake.wider_solution):
         magnitude = max(magnitude, wider.magnitude + wider.magnitude_uncertainty)
-    if is_sustained and state.record_duration_s >= DECAY_UPDATE_DURATIONS_S[0]:
+    # The latest state can be seconds old, so the duration is counted until `track`.
+    is_long = time - get_onset(quake.solution).time >= DECAY_UPDATE_DURATIONS_S[0]
+    if is_sustained and is_long and state.record_duration_s > UPDATE_DURATIONS_S[-1]:
         # Shaking that outlasts a small quake makes the estimate a lower bound.
         magnitude += min(quake.solution.magnitude_uncertainty, state.solution.magnitude_uncertainty)
     # Later parts of a rupture trigger again only until its S wave masks them.

@@ -5,6 +5,7 @@ from itertools import chain, compress
 from operator import attrgetter
 
 import numpy as np
+from msgspec.structs import replace
 
 from quakemesh.seismology.association.pick_buffer import PickBuffer
 from quakemesh.seismology.association.wave_search import select_evenly
@@ -38,6 +39,18 @@ def find_end_times(picks: PickBuffer, rows: IndexArray, other_arrivals: Iterable
         times = site_arrivals[picks.sites[rows]] - _OTHER_QUAKE_MARGIN_S
         np.minimum(end_times, times, out=end_times, where=times > picks.times[rows])
     return end_times
+
+
+def _select_strongest_part(parts: Sequence[Observation], end_time: float) -> Observation:
+    """Return the first of `parts`, with the amplitudes of the strongest that ends by `end_time`."""
+    first, *others = parts
+    unmixed = (
+        item for item in others if item.arrival_time + item.duration_s < end_time + _OTHER_QUAKE_MARGIN_S
+    )
+    part = max((first, *unmixed), key=attrgetter("peak_amplitude"))
+    if part is first:
+        return first
+    return replace(part, node_index=first.node_index, arrival_time=first.arrival_time, quality=first.quality)
 
 
 def _find_abandoned_records(records: Sequence[Observation], first_picks: Sequence[Observation]) -> BoolArray:
@@ -78,23 +91,31 @@ class SWaveRecords:
 class SiteRecords:
     """A record is a site's pick in `rows`, continued by its later picks.
 
-    It ends where another quake arrives, at one of `other_arrivals`, or at a vertical onset in decaying
-    shaking. `observations` has every node's pick in order of arrival, and `records` a sample of the records
-    that hold no other quake, one for each of `sites`.
-    `current_records` leaves out those whose updates are missing.
+    It ends where another quake arrives, at one of `other_arrivals`. A vertical onset in decaying shaking is
+    another quake or a new part of the rupture. Its time since the first pick shows neither the distance nor
+    the size, so it begins a new part, and the strongest part shows the magnitude.
+
+    `observations` has every node's pick in order of arrival. `records` (their first parts) and
+    `strongest_records` are a sample of those that hold no other quake, one for each of `sites`.
+    `current_records` leaves out the `records` whose updates are missing.
     """
 
     def __init__(self, picks: PickBuffer, rows: IndexArray, other_arrivals: Iterable[FloatArray]) -> None:
         sites, end_times = picks.sites[rows], find_end_times(picks, rows, other_arrivals)
-        join_end_times = np.minimum(end_times, list(map(picks.find_next_source_time, rows.tolist())))
-        joined = list(map(picks.join_records, rows.tolist(), join_end_times.tolist()))
-        self.observations = tuple(sorted(chain.from_iterable(joined), key=attrgetter("arrival_time")))
-        record_end_times = np.array([record.arrival_time + record.duration_s for record, *_ in joined])
+        parts = list(map(picks.split_records, rows.tolist(), end_times.tolist()))
+        strongest = list(map(_select_strongest_part, parts, end_times.tolist()))
+        observations = chain(strongest, *map(picks.get_other_observations, rows.tolist()))
+        self.observations = tuple(sorted(observations, key=attrgetter("arrival_time")))
+        record_end_times = np.array([record.arrival_time + record.duration_s for record, *_ in parts])
         is_unmixed = record_end_times < end_times + _OTHER_QUAKE_MARGIN_S
         indexes = select_evenly(np.flatnonzero(is_unmixed), RECORD_COUNT_MAX)
-        self.records: list[Observation] = [joined[index][0] for index in indexes.tolist()]
+        self.records: list[Observation] = [parts[index][0] for index in indexes.tolist()]
+        self.strongest_records: list[Observation] = [strongest[index] for index in indexes.tolist()]
         self.sites: IndexArray = sites[indexes]
-        self._end_times = join_end_times[indexes]
+        self._end_times = [
+            parts[index][1].arrival_time if len(parts[index]) > 1 else end_times[index]
+            for index in indexes.tolist()
+        ]
         first_picks = picks.get_first_observations(rows[indexes])
         self.last_update_time = max(
             (item.arrival_time + item.duration_s for item in first_picks if item.duration_s), default=-np.inf

@@ -428,7 +428,7 @@ class Track:
         self._windows = build_phase_windows(self.wave, self._sites.positions, self.site_times, self._picks)
         shaking = SiteRecords(self._picks, select_evenly(candidate.rows, count_max), other_arrivals)
         self._observations, self._last_update_time = shaking.observations, shaking.last_update_time
-        peaks = [item.peak_amplitude for item in shaking.records]
+        peaks = [item.peak_amplitude for item in shaking.strongest_records]
         self._site_peaks[shaking.sites] = np.maximum(self._site_peaks[shaking.sites], peaks)
         self._s_wave_records.add_records(shaking.current_records)
         if len(shaking.records) >= QUORUM_SITE_COUNT or not other_arrivals:
@@ -442,7 +442,7 @@ class Track:
             # Once an S wave has decayed, a stronger wave is another quake, and does not show the distance.
             self._origin = estimate_origin(*shaking.find_s_picks(self._picks))
         positions = self._sites.positions[:, shaking.sites]
-        self._source = estimate_source(self._hypocenters, self._origin, positions, shaking.records)
+        self._source = estimate_source(self._hypocenters, self._origin, positions, shaking.strongest_records)
         source, onset_km = self._source, self._sites.projection.to_km(*self.onset[1:])
         path_km = math.dist(source[:3], (*onset_km, 0.0))
         path_km += math.hypot(source.horizontal_uncertainty_km, source.depth_uncertainty_km)
