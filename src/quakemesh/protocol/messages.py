@@ -81,7 +81,7 @@ class Heartbeat(_Record, frozen=True, tag=2):
     is_sensing: bool = True
     is_urgent: bool = False
     is_late: bool = False
-    """Its picks count, but cannot be awaited. Releases 0.1 and 0.2 read only `is_sensing`, which is true."""
+    """Its picks count, but cannot be awaited."""
 
 
 class PickReport(_Record, frozen=True, tag=3):
@@ -104,7 +104,7 @@ class Summary(_Record, frozen=True, tag=4):
     signed_picks: Evidence
     offline_nodes: Annotated[tuple[NodeIndex, ...], Meta(max_length=CELL_SIZE_MAX)] = ()
     late_nodes: Annotated[tuple[NodeIndex, ...], Meta(max_length=CELL_SIZE_MAX)] = ()
-    """Not among `offline_nodes`, so that releases 0.1 and 0.2 count them as working."""
+    """Their picks count, but cannot be awaited. They are not among `offline_nodes`."""
 
 
 class Poll(_Record, frozen=True, tag=5):
