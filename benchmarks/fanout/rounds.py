@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from benchmarks.fanout.subscribers import Result
+from benchmarks.fanout.subscribers import Result, reset_lifetime
 from quakemesh.gateway.frames import AlertFrames
 from quakemesh.mesh.effects import Delivery
 from quakemesh.uptime import get_uptime_s
@@ -21,9 +21,8 @@ Publish = Callable[[Delivery], None]
 
 def encode_payload(delivery: Delivery) -> bytes:
     state = build_state(delivery)
-    return (
-        AlertFrames(state, state.latest).get_frame("compact", get_uptime_s()).partition(b"data: ")[2].strip()
-    )
+    frame = AlertFrames(state, state.latest).get_frame("compact", get_uptime_s())
+    return reset_lifetime(frame.partition(b"data: ")[2].strip())
 
 
 async def publish_alerts(

@@ -46,6 +46,11 @@ _SUBSCRIBED_MARKERS = {
 Address = tuple[str, int]
 
 
+def reset_lifetime(payload: bytes) -> bytes:
+    """`lifetime_s` is the only field that differs between two writes of one version."""
+    return re.sub(rb'"lifetime_s":[0-9.]+', b'"lifetime_s":30.0', payload)
+
+
 class Result(msgspec.Struct):
     """`latency_counts` maps the text of each distinct payload to a histogram of first receipts, in ms."""
 
@@ -202,7 +207,7 @@ class Subscribers:
         for subscriber_index, data, received_time in self._chunks:
             data = remainders[subscriber_index] = remainders[subscriber_index] + data
             for match in _ALERT_PATTERN.finditer(data):
-                receipt_times[match[0]].setdefault(subscriber_index, received_time)
+                receipt_times[reset_lifetime(match[0])].setdefault(subscriber_index, received_time)
                 remainders[subscriber_index] = data[match.end() :]
         latency_counts = {}
         for payload, times in receipt_times.items():

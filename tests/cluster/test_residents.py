@@ -1,6 +1,7 @@
 """A resident group, against stream servers that send fixed versions."""
 
 import asyncio
+import base64
 import contextlib
 import gc
 import json
@@ -9,6 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, build_zone
 from quakemesh.simulation.checker.verdict import Verdict
 from quakemesh.simulation.cluster import records, residents
 from quakemesh.simulation.cluster.alarms import check_group_versions
@@ -19,6 +21,7 @@ from quakemesh.simulation.scenario import ResidentSpec, Scenario
 from support.waiting import cancel_task, wait_until
 
 PAGE_COUNT = 5
+CENTER = (37.8, -122.2)
 
 
 def select_records(directory, record_type):
@@ -29,13 +32,8 @@ async def send_versions(versions, reader, writer):
     """Without `versions`, close the connection before the response."""
     with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
         await reader.readuntil(b"\r\n\r\n")
-        alert = {
-            "event_id": "a",
-            "status": "active",
-            "latitude": 0,
-            "longitude": 0,
-            "profile": [[0, 0, 9, 9]],
-        }
+        area = build_zone(*CENTER, [9] * len(ZONE_DISTANCES_KM))
+        alert = {"event_id": "a", "status": "active", "alarm_area": base64.b64encode(area).decode()}
         frames = (f"event: alert\ndata: {json.dumps(alert | {'version': item})}\n\n" for item in versions)
         writer.write("".join(frames).encode())
         if versions:
