@@ -34,6 +34,7 @@ from support.gateway.push_devices import (
     create_push_setup,
     read_subscriptions,
 )
+from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, wait_until
 
 HOME = {"latitude": 38.31234, "longitude": -122.21234}
@@ -84,6 +85,15 @@ window.EventSource = class extends EventSource { constructor(url) { super(url); 
 REPEAT_HEARTBEAT = """
 source.dispatchEvent(new MessageEvent("status", { data: JSON.stringify({ time: 0, can_warn: true }) }))
 """
+COUNT_SIRENS = """
+window.sirenCount = 0;
+const { start, stop } = OscillatorNode.prototype;
+OscillatorNode.prototype.start = function () { sirenCount += 1; start.call(this); };
+OscillatorNode.prototype.stop = function (time = 0) { sirenCount -= !time; stop.call(this, time); };
+"""
+LIST_OVERFLOWS = """[...document.querySelectorAll("html, header, section, dialog, h1, h2, p, button")]
+  .filter((item) => item.scrollWidth > item.clientWidth + 1 && item.clientWidth > 1)
+  .map((item) => item.id || item.textContent)"""
 CAN_FETCH = "(url) => fetch(url).then(() => true, () => false)"
 HOLD_REGISTRATIONS = """() => {
   const send = fetch;
@@ -210,7 +220,8 @@ async def test_tap_starts_the_sound_of_a_silent_alarm(page, network, gateway):
     gateway.publish(network.issue_alert())
     await expect(page.get_by_role("alertdialog")).to_be_visible()
     assert await take_outputs(page) == ["vibration"]
-    await page.get_by_text("Drop, cover, hold on", exact=True).click()
+    await page.get_by_text("Tap for sound").click()
+    await expect(page.get_by_text("Tap for sound")).to_be_hidden()
     await wait_until(lambda: page.evaluate("outputs.includes('sound')"))
 
 
@@ -221,6 +232,9 @@ async def test_whole_alarm_fits_a_small_screen(page, network, gateway, width, he
     await page.get_by_label("Language").select_option("Español")
     gateway.publish(network.issue_alert(magnitude=7.0, drill=True))
     for selector in ("#alarm-title", "#alarm-action", "#alarm-timer", "#alarm-shaking", "#dismiss"):
+        await expect(page.locator(selector)).to_be_in_viewport(ratio=1)
+    await page.reload()
+    for selector in ("#alarm-sound", "#alarm-action", "#countdown", "#dismiss"):
         await expect(page.locator(selector)).to_be_in_viewport(ratio=1)
 
 
@@ -308,10 +322,108 @@ async def test_measured_shaking_is_mapped_and_downloaded_from_the_catalog_once(p
     assert paths == ["/v1/events/a/shaking"]
 
 
+@pytest.mark.parametrize(
+    ("status", "is_expected", "expected_text"),
+    [(200, True, "have arrived yet"), (200, False, "There is no map"), (500, True, "could not be loaded")],
+)
+async def test_empty_map_promises_only_measurements_that_can_arrive(
+    page, network, start_gateway, status, is_expected, expected_text
+):
+    async def get_map(_request):
+        return web.json_response({"areas": [], "is_expected": is_expected}, status=status)
+
+    async with RawTestServer(get_map) as catalog:
+        gateway = await start_gateway(catalog_url=str(catalog.make_url("/")))
+        gateway.publish(network.issue_alert(age_s=300))
+        await page.goto(gateway.url)
+        await page.get_by_text("Measured shaking").click()
+        await expect(page.locator("#notice")).to_contain_text(expected_text)
+
+
+async def test_gateway_without_a_catalog_offers_no_map(page, network, gateway):
+    gateway.publish(network.issue_alert(age_s=300))
+    await page.goto(gateway.url)
+    await expect(page.locator("#notice")).to_contain_text("Earthquake detected")
+    assert await page.get_by_text("Measured shaking").count() == 0
+
+
+async def test_false_alarm_after_a_quake_is_explained_on_the_gray_screen_and_at_the_top(
+    page, network, gateway
+):
+    gateway.publish(network.issue_alert("real", age_s=600))
+    await set_up_page(page, gateway.url)
+    gateway.publish(network.issue_alert("false", magnitude=7.0))
+    await expect(page.get_by_role("alertdialog")).to_be_visible()
+    gateway.publish(network.issue_alert("false", status="cancelled"))
+    gateway.publish(network.explain_alert("false", en="It was thunder."))
+    await expect(page.get_by_role("alertdialog").get_by_text("It was thunder.")).to_be_in_viewport(ratio=1)
+    await page.get_by_role("button", name="Dismiss").click()
+    await page.evaluate("scrollTo(0, 0)")
+    for text in ("It was thunder.", "Earthquake detected"):
+        await expect(page.locator("#notice").get_by_text(text)).to_be_in_viewport(ratio=1)
+
+
+async def test_alarm_stops_announcing_shaking_that_is_past(page, network, gateway):
+    await set_up_page(page, gateway.url)
+    gateway.publish(network.issue_alert(magnitude=7.0, origin_time=time.time() - 60))
+    await expect(page.get_by_role("timer")).to_contain_text("can start at any moment")
+    await gateway.stop()
+    await page.evaluate(STEP_CLOCK, 21)
+    await expect(page.get_by_role("timer")).to_contain_text("should have started by now")
+
+
+async def test_tabs_share_one_siren_the_dismissal_and_the_location(page, network, gateway):
+    async def count_sirens():
+        return sum([await tab.evaluate("sirenCount") for tab in context.pages])
+
+    async def has_sirens(expected_count):
+        await asyncio.sleep(0.2)
+        return await count_sirens() == expected_count
+
+    context = await page.context.browser.new_context(geolocation=HOME, permissions=["geolocation"])
+    await context.add_init_script(COUNT_SIRENS)
+    for _ in range(3):
+        await (await context.new_page()).goto(gateway.url)
+        await context.pages[-1].get_by_text("Sound", exact=True).click()
+    await context.pages[0].get_by_role("button", name="Use my location").click()
+    for tab in context.pages:
+        await expect(tab.locator("#status")).to_contain_text("Ready to warn you")
+    gateway.publish(network.issue_alert(magnitude=7.0, origin_time=time.time() + 300))
+    for tab in context.pages:
+        await expect(tab.get_by_role("timer")).to_contain_text("seconds until shaking")
+    await wait_until(lambda: has_sirens(1))
+    await next(iter([tab for tab in context.pages if await tab.evaluate("sirenCount")])).close()
+    await wait_until(lambda: has_sirens(1))
+    await context.pages[0].get_by_role("button", name="Dismiss").click()
+    await expect(context.pages[1].get_by_role("alertdialog")).to_be_hidden()
+    assert await count_sirens() == 0
+
+
+@pytest.mark.parametrize("language", load_locales())
+async def test_enlarged_text_fits_the_width_of_a_small_phone(page, network, gateway, language):
+    await page.set_viewport_size({"width": 320, "height": 568})
+    gateway.publish(network.issue_alert("old", age_s=300))
+    await set_up_page(page, gateway.url)
+    await page.get_by_text("Enter coordinates").click()
+    await page.locator("#language").select_option(language)
+    await page.evaluate("document.documentElement.style.fontSize = '150%'")
+    assert await page.evaluate(LIST_OVERFLOWS) == []
+    for fields, kind in [
+        ({"drill": True}, "drill"),
+        ({"drill": True, "status": "cancelled"}, "cancelled"),
+        ({"event_id": "b"}, "quake"),
+    ]:
+        gateway.publish(network.issue_alert(magnitude=7.0, **fields))
+        await expect(page.locator("#alarm")).to_have_attribute("data-kind", kind)
+        assert await page.evaluate(LIST_OVERFLOWS) == []
+        for selector in ("#alarm-title", "#alarm-action", "#dismiss"):
+            await expect(page.locator(selector)).to_be_in_viewport(ratio=1)
+
+
 async def test_late_opener_sees_a_false_alarm_explained_and_not_under_the_next_quake(page, network, gateway):
     network.clock_offset_s = -7200
     gateway.publish(network.issue_alert("false", status="cancelled"))
-    gateway.publish(network.explain_alert("false", en="It was thunder."))
+    gateway.publish(network.explain_alert("false", age_s=7000, en="It was thunder."))
     network.clock_offset_s = 0
     await page.goto(gateway.url)
     explained = re.compile("Warning cancelled.*It was thunder.")
@@ -456,7 +568,7 @@ async def test_separate_quake_at_the_same_place_sounds_and_is_not_cancelled(page
     await page.get_by_role("button", name="Dismiss").click()
     gateway.publish(network.issue_alert("b", magnitude=7.0))
     gateway.publish(network.issue_alert("a", status="cancelled"))
-    await expect(page.locator("#history")).to_contain_text("Warning cancelled")
+    await expect(page.locator("#notice")).to_contain_text("Warning cancelled")
     await expect(page.get_by_role("alertdialog")).to_contain_text("Magnitude 7.0")
     assert await take_outputs(page) == 2 * ALARM_OUTPUTS
 
@@ -838,7 +950,8 @@ async def test_replay_does_not_rebuild_the_cards_for_each_event(page, network, g
     assert await page.evaluate("cardCount") < 2000  # Once for each event would be 5,050.
 
 
-async def test_replay_leaves_an_open_map_open(page, network, gateway):
+async def test_replay_leaves_an_open_map_open(page, network, start_gateway):
+    gateway = await start_gateway(catalog_url=f"http://127.0.0.1:{find_free_port()}")
     gateway.publish(network.issue_alert(age_s=300))
     await set_up_page(page, gateway.url)
     await page.get_by_text("Measured shaking").click()

@@ -177,7 +177,9 @@ def check_cards(now, quakes, output):
     real = [quake for quake in quakes if not (quake.is_drill or quake.is_cancelled)]
     notice_indexes = [card["index"] for card in output["notice"]]
     if real and now < real[-1].origin_time + 900:
-        assert notice_indexes == [real[-1].index]
+        corrections = [quakes[index] for index in notice_indexes if index != real[-1].index]
+        assert len(corrections) == len(notice_indexes) - 1 <= 1
+        assert all(not quake.is_drill and (quake.is_cancelled or quake.explanation) for quake in corrections)
     else:
         assert notice_indexes in ([], [quakes[-1].index])
 
@@ -240,6 +242,14 @@ async def test_coordinates_are_read_as_typed_or_refused(page, gateway):  # noqa:
         ("N 37 30", "122° 7' 12\" west"): home,
         ("37°30'N", "-122.12 W"): home,
         ("37.5, -122.12", ""): home,
+        ("37°30'00\"N 122°07'12\"W", ""): home,
+        ("37°30'N,122°7.2'W", ""): home,
+        ("N 37° 30' W 122° 7.2'", ""): home,
+        ("37,5 norte 122,12 oeste", ""): home,
+        ("37.5 -122.12", ""): home,
+        ("33.9 151.2", ""): [33.9, 151.2],
+        ("37 30", ""): [37.5, None],
+        ("37°30'W 122°07'N", ""): [None, None],
         ("37,5; 122,12 oeste", ""): home,
         ("-33.9,151.2", ""): [-33.9, 151.2],
         ("33.9 S", "151.2 E"): [-33.9, 151.2],

@@ -11,6 +11,7 @@ from yarl import URL
 from quakemesh.gateway.config import GatewayConfig
 from quakemesh.gateway.feed import FeedState
 from quakemesh.gateway.push.vapid import VapidSigner
+from quakemesh.gateway.shaking_maps import list_map_sources
 from quakemesh.gateway.texts import PAGE_DIRECTORY, load_locales
 
 _TIME_HEADER = "Network-Time"
@@ -34,6 +35,7 @@ def add_page_routes(application: web.Application, config: GatewayConfig, state: 
     }
     settings = msgspec.structs.asdict(config.page) | {
         "files": sorted(files),
+        "has_maps": bool(list_map_sources(config)),
         "locales": load_locales(),
         "push_key": VapidSigner(config.push).public_key if config.push else None,
     }

@@ -17,13 +17,17 @@ _CACHE_LIFETIME_S = 60
 _MAP_BYTES_MAX = 1024 * 1024
 
 
+def list_map_sources(config: GatewayConfig) -> tuple[str, ...]:
+    return (config.catalog_url,) if config.catalog_url else config.upstream.urls if config.upstream else ()
+
+
 def add_shaking_routes(application: web.Application, config: GatewayConfig, warnings: WarningTable) -> None:
-    base_urls = (
-        (config.catalog_url,) if config.catalog_url else config.upstream.urls if config.upstream else ()
-    )
+    base_urls = list_map_sources(config)
     downloads: TTLCache[str, asyncio.Task[bytes | None]] = TTLCache(WARNING_COUNT_MAX, _CACHE_LIFETIME_S)
 
     async def get_map(request: web.Request) -> web.Response:
+        if not base_urls:
+            return web.json_response({"areas": [], "is_expected": False})
         if warnings.get_state(event_id := request.match_info["event_id"]) is None:
             raise web.HTTPNotFound(text="no recent event has this ID")
         if (download := downloads.get(event_id)) is None:

@@ -1,5 +1,6 @@
 import asyncio
 import io
+import time
 
 import numpy as np
 import obspy
@@ -106,6 +107,22 @@ async def test_public_map_has_the_median_of_areas_with_three_sites(network):
             "intensity": round(float(compute_intensity(1.0)), 1),
         }
     ]
+
+
+@pytest.mark.parametrize(
+    ("age_s", "quarantined_indexes", "is_expected"),
+    [(60, (), True), (8000, (), False), (60, range(2, 12), False)],
+)
+async def test_empty_map_tells_whether_measurements_can_still_arrive(
+    sqlite_network, age_s, quarantined_indexes, is_expected
+):
+    network, solution = sqlite_network, replace(SOLUTION, origin_time=time.time() - age_s)
+    await network.upload_records(0, certificates=[network.build_certificate("e1", solution=solution)])
+    for index in quarantined_indexes:
+        network.members[index] = replace(network.members[index], is_quarantined=True)
+    await network.publish_roster()
+    body = await network.fetch_json("/v1/events/e1/shaking")
+    assert (body["areas"], body["is_expected"]) == ([], is_expected)
 
 
 async def test_peak_of_a_quarantined_site_stays_hidden_after_its_node_is_replaced(network):

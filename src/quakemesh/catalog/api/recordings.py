@@ -1,6 +1,9 @@
 """The upload of recordings, and the public map of the shaking that they measured."""
 
+import asyncio
+import functools
 import math
+import time
 from collections import defaultdict
 from collections.abc import Mapping
 from statistics import median
@@ -23,6 +26,7 @@ from quakemesh.seismology.coverage import PUBLIC_AREA_DEGREES
 from quakemesh.seismology.ground_motion import compute_intensity
 from quakemesh.seismology.types import StationTable
 
+_UPLOAD_DURATION_S_MAX = 2 * 3600
 _AREA_SITE_COUNT_MIN = 3
 """With fewer, the median would describe one home, or one faulty sensor."""
 
@@ -44,7 +48,14 @@ async def get_shaking_map(request: web.Request) -> web.Response:
     catalog = request.app[CATALOG]
     event = await require_event(catalog, parse_parameters(request, EventParameters).event_id)
     areas = await catalog.read(_select_areas, catalog.roster, event)
-    body = {"event_id": event.event_id, "area_degrees": PUBLIC_AREA_DEGREES, "areas": areas}
+    is_recent = time.time() < event.solution.origin_time + _UPLOAD_DURATION_S_MAX
+    is_expected = bool(areas) or (is_recent and await asyncio.to_thread(_can_fill_an_area, catalog.roster))
+    body = {
+        "event_id": event.event_id,
+        "area_degrees": PUBLIC_AREA_DEGREES,
+        "areas": areas,
+        "is_expected": is_expected,
+    }
     return web.json_response(body, headers={"Access-Control-Allow-Origin": "*"})
 
 
@@ -75,6 +86,12 @@ def _select_areas(connection: sa.Connection, roster: Roster, event: Event) -> li
     }
     nodes -= select_quarantined_nodes(event_roster, roster, nodes) | set(roster.quarantined_indexes.tolist())
     return _summarize_areas(stations, {index: peaks[index] for index in sorted(nodes)})
+
+
+@functools.lru_cache(maxsize=1)
+def _can_fill_an_area(roster: Roster) -> bool:
+    indexes = set(roster.sensor_indexes.tolist()) - set(roster.quarantined_indexes.tolist())
+    return bool(_summarize_areas(roster.stations, dict.fromkeys(indexes, 1.0)))
 
 
 def _summarize_areas(stations: StationTable, peaks: Mapping[int, float]) -> list[dict[str, float]]:

@@ -6,7 +6,7 @@ import { selectAlarm, selectCards, selectDismissedAlarms, selectStatus } from ".
 import { audioContext, enableSound, startSiren, stopSiren } from "./siren.js";
 import { loadValue, saveValue } from "./storage.js";
 import { GatewayStream } from "./stream.js";
-import { raiseClaim, repeatClaim } from "./tabs.js";
+import { announceDismissals, announceSiren, isSirenElsewhere, listenToTabs, raiseClaim, repeatClaim } from "./tabs.js";
 import * as view from "./view.js";
 import { restoreWarning } from "./warnings.js";
 
@@ -66,8 +66,11 @@ function getContext() {
 /** The only function that decides which alarm the resident sees and hears. It returns that alarm. */
 function renderAlarm(context) {
   const { alarm, soundEndTime } = selectAlarm(state.warnings, context);
-  updateSiren(state.isMuted ? null : soundEndTime, context.now);
-  view.renderAlarm(alarm, state.position);
+  const isOwnSiren = soundEndTime !== null && !isSirenElsewhere();
+  const canSound = !state.isMuted && audioContext.state === "running";
+  updateSiren(isOwnSiren && !state.isMuted ? soundEndTime : null, context.now);
+  announceSiren(isOwnSiren && canSound);
+  view.renderAlarm(alarm, state.position, isOwnSiren && !canSound);
   return alarm;
 }
 
@@ -78,7 +81,7 @@ function renderPage() {
   view.renderLocation(state.position, state.locationError);
   view.renderPush(state.push, isPushEnabled());
   for (const [id, warnings] of Object.entries(selectCards(state.warnings, context))) {
-    view.renderWarnings(id, warnings, state.position);
+    view.renderWarnings(id, warnings, context);
   }
   clearTimeout(state.renderTimer);
   state.renderTimer = setTimeout(renderPage, alarm ? COUNTDOWN_INTERVAL_MS : IDLE_INTERVAL_MS);
@@ -126,7 +129,14 @@ function handleExplanation(explanation) {
 function dismissAlarm(event) {
   // The second tap of a double tap would close an alarm that the resident has not seen.
   if (event.detail > 1) return;
-  recordDismissals(state.warnings, selectDismissedAlarms(state.warnings, getContext()));
+  const dismissals = selectDismissedAlarms(state.warnings, getContext()).map(({ eventIds, alarm }) => ({ eventIds, alarm }));
+  // Before this tab's siren stops, or another tab would take it over for a moment.
+  announceDismissals(dismissals);
+  handleDismissals(dismissals);
+}
+
+function handleDismissals(dismissals) {
+  recordDismissals(state.warnings, dismissals);
   commitWarnings();
 }
 
@@ -194,6 +204,17 @@ function setPosition({ latitude, longitude }) {
   refreshPush();
 }
 
+/** Another tab has saved a setting, and has also updated the push subscription. */
+function handleStorageChange({ key }) {
+  if (key === "position") {
+    state.position = loadValue(key);
+    connectStreams();
+  } else if (key === "push") {
+    Object.assign(state, { push: loadValue(key), isPushRequested: null });
+    renderPage();
+  }
+}
+
 function setLocationError(errorKey) {
   state.locationError = errorKey;
   renderPage();
@@ -249,6 +270,8 @@ document.addEventListener("visibilitychange", () => {
 document.addEventListener("freeze", disconnectStreams);
 document.addEventListener("resume", connectStreams);
 audioContext.addEventListener("statechange", handleSoundChange);
+listenToTabs({ onDismissals: handleDismissals, onSirenChange: renderPage });
+window.addEventListener("storage", handleStorageChange);
 window.addEventListener("online", connectStreams);
 window.addEventListener("offline", disconnectStreams);
 

@@ -3,8 +3,15 @@
 const NUMBER = String.raw`(\d+(?:[.,]\d+)?|[.,]\d+)`;
 const MINUTES_AND_SECONDS = String.raw`(?:[°º ]+${NUMBER}(?:['′’ ]+${NUMBER})?)?[°º'′’"″” ]*`;
 const COORDINATE = new RegExp(`^([a-z]*) *([-−–+]?) *${NUMBER}${MINUTES_AND_SECONDS}([a-z]*)$`);
-// Between the two halves of a pasted pair. A comma between digits is a separator only if the numbers have points.
-const PAIR_SEPARATOR = /;|, |,(?=[-−–+]|\d+\.)/;
+// Between the two halves of a pasted pair.
+const PAIR_SEPARATORS = [
+  // A comma between digits is a separator only if the numbers have points.
+  /;|, |,(?=[-−–+]|\d+\.)/,
+  /(?<=\d[^a-z]*(?:n|s|north|south|norte|sur))(?![a-z])[\s,]*/i,
+  /(?<=\d[^a-z]*)[\s,](?=[ewo])/i,
+  // Minutes can follow only whole degrees, and have no sign.
+  /(?<=[.,]\d+[°º]?)\s+|\s+(?=[-−–+])/,
+];
 
 const LATITUDE = { degreesMax: 90, positive: ["n", "north", "norte"], negative: ["s", "south", "sur"] };
 const LONGITUDE = { degreesMax: 180, positive: ["e", "east", "este"], negative: ["w", "west", "o", "oeste"] };
@@ -27,7 +34,9 @@ function parseCoordinate(text, { degreesMax, positive, negative }) {
 
 /** Return `latitude` and `longitude` in degrees, each null if invalid or ambiguous. The first text may hold both. */
 export function parsePosition(latitudeText, longitudeText) {
-  const pair = latitudeText.split(PAIR_SEPARATOR);
-  const texts = pair.length === 2 && !longitudeText.trim() ? pair : [latitudeText, longitudeText];
-  return { latitude: parseCoordinate(texts[0], LATITUDE), longitude: parseCoordinate(texts[1], LONGITUDE) };
+  const parseTexts = (texts) => ({ latitude: parseCoordinate(texts[0], LATITUDE), longitude: parseCoordinate(texts[1], LONGITUDE) });
+  const pairs = longitudeText.trim() ? [] : PAIR_SEPARATORS.map((separator) => latitudeText.trim().split(separator));
+  const positions = pairs.filter((pair) => pair.length === 2).map(parseTexts);
+  const isValid = ({ latitude, longitude }) => latitude !== null && longitude !== null;
+  return positions.find(isValid) ?? parseTexts(pairs[0]?.length === 2 ? pairs[0] : [latitudeText, longitudeText]);
 }

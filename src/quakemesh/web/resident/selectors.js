@@ -1,6 +1,7 @@
 // What the page shows, as pure functions of all its warnings and the time.
 
 import { computeSignedIntensity, getAlarmAlert, getWarningTime } from "./alarms.js";
+import { findHighest, getLastCancellation } from "./policy.js";
 import { isCovered, predictShaking } from "./shaking.js";
 import { getOriginTime, isCancelled, isDrill, mayBeDuplicates } from "./warnings.js";
 
@@ -73,7 +74,7 @@ export function selectDismissedAlarms(warnings, context) {
   return shown ? [shown, ...closed].map(({ warning }) => warning) : [];
 }
 
-/** Return the warnings of the `notice` at the top of the page (at most one), and those of the `history`. */
+/** Return the warnings of the `notice` at the top of the page (at most two), and those of the `history`. */
 export function selectCards(warnings, { now, position, settings }) {
   const computeIntensity = (alert) => Math.max(computeSignedIntensity(alert, position), predictShaking(alert, position).intensity);
   const isFelt = ({ alerts }) => alerts.some((alert) => computeIntensity(alert) >= settings.notice_intensity);
@@ -81,8 +82,13 @@ export function selectCards(warnings, { now, position, settings }) {
   const isRecent = (warning) => getWarningTime(warning, now) < getOriginTime(warning) + NOTICE_DISPLAY_S;
   const isCorrection = (warning) =>
     (isCancelled(warning) || warning.explanation) && getWarningTime(warning, now) < getOriginTime(warning) + CORRECTION_DISPLAY_S;
-  const notice =
-    relevant.find((warning) => isRecent(warning) && !isCancelled(warning) && !isDrill(warning)) ??
-    relevant.slice(0, 1).find((newest) => isRecent(newest) || isCorrection(newest));
-  return { notice: notice ? [notice] : [], history: relevant.filter((warning) => warning !== notice) };
+  const quake = relevant.find((warning) => isRecent(warning) && !isCancelled(warning) && !isDrill(warning));
+  const first = quake ?? relevant.slice(0, 1).find((newest) => isRecent(newest) || isCorrection(newest));
+  // What the operator has said about a false alarm since that quake is news too.
+  const getCorrectionTime = (warning) =>
+    Math.max(getLastCancellation(warning)?.issued_time ?? 0, (warning.explanation?.issued_time_ms ?? 0) / 1000);
+  const isNews = (warning) => warning !== quake && !isDrill(warning) && getCorrectionTime(warning) > getOriginTime(quake);
+  const correction = quake && findHighest(relevant.filter(isNews), (warning) => [getCorrectionTime(warning)]);
+  const notice = relevant.filter((warning) => warning === first || warning === correction);
+  return { notice, history: relevant.filter((warning) => !notice.includes(warning)) };
 }

@@ -20,8 +20,10 @@ const STATUS_SYMBOLS = {
 
 // The signed area is an upper estimate, and also covers observed shaking that the source does not explain.
 const SIGNED_INTENSITY_MARGIN = 1;
+// The S wave covers about 200 km in this time.
+const UNKNOWN_POSITION_TRAVEL_S = 60;
 
-const renderedCards = new Map();
+const renderedContents = new Map();
 let texts = {};
 
 export const getElement = (id) => document.getElementById(id);
@@ -34,6 +36,13 @@ function formatText(key, values = {}) {
 function setText(id, text) {
   const element = getElement(id);
   if (element.textContent !== text) element.textContent = text;
+}
+
+/** Return whether the element `id` was last rendered from another `value`, or in another language. */
+function hasChanged(id, value) {
+  const [previous, content] = [renderedContents.get(id), JSON.stringify([value, document.documentElement.lang])];
+  renderedContents.set(id, content);
+  return content !== previous;
 }
 
 export function renderLanguage(language, languageTexts) {
@@ -105,7 +114,10 @@ function createExplanation({ texts: translations, issued_time_ms: issuedTimeMs }
 }
 
 function describeShakingMap(map, position) {
-  if (!map?.areas.length) return [createElement("p", {}, formatText("map_unavailable"))];
+  if (!map?.areas.length) {
+    const key = !map ? "map_failed" : map.is_expected === false ? "map_none" : "map_unavailable";
+    return [createElement("p", {}, formatText(key))];
+  }
   const homeArea = position && findArea(map, position);
   const { intensity } = homeArea ?? map.areas.reduce((a, b) => (a.intensity > b.intensity ? a : b));
   return [
@@ -121,13 +133,15 @@ function createMapDisclosure(eventId, position) {
   const details = createElement("details", {}, createElement("summary", {}, formatText("map_heading")), content);
   details.addEventListener("toggle", async () => {
     if (!details.open) return;
-    const download = fetch(`v1/events/${eventId}/shaking`).then((response) => response.json());
+    const download = fetch(`v1/events/${eventId}/shaking`).then((response) =>
+      response.status === 404 ? { areas: [], is_expected: false } : response.json(),
+    );
     content.replaceChildren(...describeShakingMap(await download.catch(() => null), position));
   });
   return details;
 }
 
-function createCard(warning, position) {
+function createCard(warning, { position, settings }) {
   const alert = getLatestAlert(warning);
   return createElement(
     "article",
@@ -136,29 +150,28 @@ function createCard(warning, position) {
     createElement("p", { className: "note" }, formatTime(alert.origin_time * 1000)),
     isCancelled(warning) ? "" : createElement("p", {}, describeShaking(alert, position)),
     warning.explanation ? createExplanation(warning.explanation) : "",
-    isCancelled(warning) || alert.drill ? "" : createMapDisclosure(alert.event_id, position),
+    isCancelled(warning) || alert.drill || !settings.has_maps ? "" : createMapDisclosure(alert.event_id, position),
   );
 }
 
 /** Fill the section `id` with one card for each of `warnings`. Unchanged cards are left alone. */
-export function renderWarnings(id, warnings, position) {
+export function renderWarnings(id, warnings, context) {
   const cards = warnings.map((warning) => {
     const { event_id, version } = getLatestAlert(warning);
     return [event_id, version, warning.explanation];
   });
-  const content = JSON.stringify([cards, position, document.documentElement.lang]);
-  if (renderedCards.get(id) === content) return;
-  renderedCards.set(id, content);
+  if (!hasChanged(id, [cards, context.position])) return;
   getElement(id).hidden = warnings.length === 0;
-  getElement(`${id}-cards`).replaceChildren(...warnings.map((warning) => createCard(warning, position)));
+  getElement(`${id}-cards`).replaceChildren(...warnings.map((warning) => createCard(warning, context)));
 }
 
-/** `alarm` is a result of `selectAlarm`. */
-export function renderAlarm(alarm, position) {
+/** `alarm` is a result of `selectAlarm`. `needsTap` says that it should sound, but cannot. */
+export function renderAlarm(alarm, position, needsTap) {
   const dialog = getElement("alarm");
   if (!alarm) return dialog.close();
   const { alert } = alarm;
   const remainingS = position ? Math.floor(alarm.remainingS) : 0;
+  const hasPassed = alarm.hasPassed && (position || -alarm.remainingS > UNKNOWN_POSITION_TRAVEL_S);
   const countdownKey = remainingS === 1 ? "countdown_one" : "countdown_other";
   const kind = alert.status === "cancelled" ? "cancelled" : alert.drill ? "drill" : "quake";
   const time = new Date(alert.origin_time * 1000).toLocaleTimeString(document.documentElement.lang);
@@ -168,7 +181,12 @@ export function renderAlarm(alarm, position) {
   setText("alarm-action", formatText(kind === "cancelled" ? "cancelled_detail" : "action"));
   setText("alarm-shaking", kind === "cancelled" ? formatText("cancelled_subject", { time }) : shaking);
   setText("countdown", remainingS > 0 ? String(remainingS) : "");
-  setText("countdown-label", formatText(remainingS > 0 ? countdownKey : "shaking_now"));
+  setText("countdown-label", formatText(remainingS > 0 ? countdownKey : hasPassed ? "shaking_past" : "shaking_now"));
+  setText("alarm-sound", needsTap ? formatText("tap_for_sound") : "");
+  const explanation = kind === "cancelled" && alarm.warning.explanation;
+  if (hasChanged("alarm-explanation", explanation)) {
+    getElement("alarm-explanation").replaceChildren(explanation ? createExplanation(explanation) : "");
+  }
   // Reopening makes a screen reader announce the new content.
   if (dialog.dataset.kind !== kind) dialog.close();
   dialog.dataset.kind = kind;
