@@ -92,3 +92,12 @@ def test_evidence_is_one_quorum_where_enough_separate_sites_are_near():
     evidence = select_evidence(stations, [Observation(node, 0.0, 1, 1) for node in range(63)], 1.0)
     assert len(set(evidence)) == 6
     assert satisfies_quorum(stations, evidence)
+
+
+@pytest.mark.parametrize(("times", "expected"), [([0, 0, 0, 1.5], False), ([1.5, 1.5, 1.5, 0], True)])
+def test_selected_quorum_needs_one_source_and_not_only_consistent_pairs(times, expected):
+    """No wave reaches the center of a ring after the whole ring."""
+    stations = build_stations([(-5, -3), (5, -3), (0, 6), (0, 0)])
+    observations = [Observation(node, time, 1, 1) for node, time in enumerate(times)]
+    assert satisfies_quorum(stations, observations)
+    assert (select_quorum(stations, observations) is not None) is expected

@@ -10,7 +10,7 @@ from statistics import fmean
 
 import numpy as np
 
-from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.seismology.geometry import LocalProjection, compute_distance_km
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
 from quakemesh.seismology.types import (
     PICK_AGE_S_MAX,
@@ -48,6 +48,9 @@ _EXHAUSTIVE_COUNT_MAX = 10
 _CANDIDATE_COUNT_MAX = 64
 _SEARCH_STEP_COUNT_MAX = 2000
 _ENCLOSING_CIRCLE_STEP_COUNT = 150
+# East and north of the first pick, as complex numbers.
+_TRIAL_EPICENTERS_KM = np.outer([0, 1, 2, 4, 7, 12, 25, 300], np.exp(2j * np.pi * np.arange(32) / 32)).ravel()
+_TRIAL_DEPTHS_KM = np.array([0.0, 4.0, 10.0, 30.0, 300.0])
 
 
 def satisfies_quorum(stations: StationTable, observations: Sequence[Observation]) -> bool:
@@ -180,9 +183,27 @@ def _search_quorum(stations: StationTable, observations: Sequence[Observation]) 
             is_eligible = is_compatible.sum(axis=1) >= QUORUM_NODE_COUNT - 1
             cliques = _extend_clique([], is_eligible, is_compatible, distance_km, sites)
             for clique in islice(cliques, _SEARCH_STEP_COUNT_MAX):
-                if len(clique) == QUORUM_NODE_COUNT:
-                    return [candidates[index] for index in clique]
+                quorum = [candidates[index] for index in clique]
+                if len(quorum) == QUORUM_NODE_COUNT and _has_common_source(stations, quorum):
+                    return quorum
     return None
+
+
+def _has_common_source(stations: StationTable, observations: Sequence[Observation]) -> bool:
+    """Return whether one wave explains all `observations`. Each pair of a concave front is consistent too."""
+    velocity_km_s, tolerance_s = _TIMING_LIMITS[-1]
+    times, nodes = (
+        np.array([item.arrival_time for item in observations]),
+        [item.node_index for item in observations],
+    )
+    if np.ptp(times) <= tolerance_s:
+        return True
+    latitudes, longitudes = stations.latitude[nodes], stations.longitude[nodes]
+    first = times.argmin()
+    east_km, north_km = LocalProjection(latitudes[first], longitudes[first]).to_km(latitudes, longitudes)
+    distances_km = np.abs((east_km + 1j * north_km)[:, None] - _TRIAL_EPICENTERS_KM)
+    travel_s = np.hypot(distances_km[:, :, None], _TRIAL_DEPTHS_KM) / velocity_km_s
+    return bool(np.ptp((times - times[first])[:, None, None] - travel_s, axis=0).min() <= tolerance_s)
 
 
 def fits_one_footprint(east_km: FloatArray, north_km: FloatArray) -> bool:
