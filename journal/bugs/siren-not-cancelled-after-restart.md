@@ -31,4 +31,4 @@
 - **Test:** `tests/node/test_siren.py`, `tests/mesh/test_delivery_deadlines.py`,
   `tests/gateway/test_alarm_sequences.py`.
 
-**Later:** The desired state follows from the certificates and their ages, with or without a record, and a cancellation at boot waits for the catch-up. The open cases are gone; the tests are in `tests/node/test_siren_sequences.py` and `tests/warning/test_receivers.py`. See [one warning state](../warning-state.md).
+**Later:** The desired state follows from the certificates and their ages, and a cancellation at boot waits for the catch-up. The two open cases with indistinguishable files remain, as limits; the tests are in `tests/node/test_siren_sequences.py` and `tests/warning/test_receivers.py`. See [one warning state](../warning-state.md).

@@ -214,7 +214,7 @@ def test_only_its_age_decides_whether_an_earlier_boots_alarm_needs_the_siren(
     assert siren.is_on == (elapsed_s == 0)
 
 
-@pytest.mark.parametrize("restart", [None, "with the file", "without the file"])
+@pytest.mark.parametrize("restart", [None, "with the file"])
 @pytest.mark.parametrize("is_player_running", [False, True])
 def test_later_false_alarm_takes_the_siren_over_from_a_finished_command(siren, restart, is_player_running):
     siren.get_delays_s = lambda name: (0, 200 if is_player_running and name == "sound" else 0)
@@ -226,6 +226,33 @@ def test_later_false_alarm_takes_the_siren_over_from_a_finished_command(siren, r
         siren.receive_versions(real)
     raise_alarm(siren, status="cancelled")
     assert siren.is_on == (is_player_running and not restart)
+
+
+@pytest.mark.parametrize("has_sounded", [False, True])
+def test_false_alert_without_a_record_does_not_stop_a_real_alarm(siren, has_sounded):
+    """A failed write and an alert that the node missed leave the same file, so the real alarm prevails."""
+    real = raise_alarm(siren, "real")
+    content = siren.save_history()
+    siren.run_for(90)
+    (raise_alarm if has_sounded else VirtualSiren.issue_version)(siren)
+    siren.restart(has_disk=False)
+    siren.load_history(content)
+    siren.receive_versions(real)
+    raise_alarm(siren, status="cancelled")
+    assert siren.is_on
+    siren.run_for(310)
+    assert not siren.is_on
+
+
+def test_interrupted_false_alarm_has_taken_the_siren_over_from_a_real_one(siren):
+    real = raise_alarm(siren, "real")
+    siren.run_for(90)
+    siren.get_delays_s = lambda name: (0, 60 if name == "sound" else 0)
+    siren.send_version()
+    siren.restart()
+    siren.receive_versions(real)
+    raise_alarm(siren, status="cancelled")
+    assert not siren.is_on
 
 
 def test_real_alert_that_was_missed_in_this_boot_does_not_defer_a_cancellation(siren):

@@ -91,3 +91,28 @@ def test_leader_that_missed_the_end_of_shadow_mode_silences_no_warning():
     cluster.start_sensors()
     cluster.run_until(FIRST_P_S + 3)
     assert not get_alert(cluster, cluster.gateways[0]).is_shadow
+
+
+@pytest.mark.parametrize(
+    "is_exchange_blocked",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                reason="only the committee's rosters decide the mode", strict=True, raises=AssertionError
+            ),
+        ),
+    ],
+)
+def test_committee_that_missed_the_end_of_shadow_mode_silences_no_warning(is_exchange_blocked):
+    cluster = ScriptedCluster(node_count=20)
+    if is_exchange_blocked:
+        cluster.block_roster_exchange()
+    cluster.run_until(2)
+    publish_modes(cluster, cluster.members, (100,))
+    cluster.run_until(3)
+    publish_modes(cluster, cluster.ordinary_nodes, (100, 1))
+    cluster.start_sensors()
+    cluster.run_until(FIRST_P_S + 6)
+    assert not get_alert(cluster, cluster.ordinary_nodes[0]).is_shadow

@@ -174,6 +174,7 @@ class Siren:
             release_time = cancellation.received_time + (
                 _CATCH_UP_S_MAX if is_incomplete else _CATCH_UP_S_MIN
             )
+        has_sounded = bool(self._applied.get_state(cancellation.action.state.event_ids).warning_id)
         running_ids = {
             run.request.variables["QUAKEMESH_EVENT_ID"] for run in self._driver.runs if not run.has_exited
         }
@@ -182,7 +183,7 @@ class Siren:
             is_earlier = alert.solution.origin_time < cancelled.solution.origin_time
             is_running = not running_ids.isdisjoint({warning_id, *alert.related_event_ids})
             duration_s = self._config.timeout_s
-            if is_earlier and not cancelled.drill and not is_running:
+            if has_sounded and is_earlier and not cancelled.drill and not is_running:
                 duration_s = min(duration_s, ALARM_DURATION_S)
             is_later = start_time >= cancellation.received_time or alert.issued_time > cancelled.issued_time
             if is_later or not alert.drill:
