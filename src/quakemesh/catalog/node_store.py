@@ -203,16 +203,22 @@ def insert_received_warnings(connection: sa.Connection, warnings: Sequence[Recei
     insert_rows(connection, received_warnings, ReceivedWarning._fields, warnings)
 
 
-def select_receipt_times(
+def select_receipts(
     connection: sa.Connection, event_ids: Collection[str], origin_time: float
-) -> dict[int, float]:
-    """Return when each node received one of `event_ids`, or infinity if it would report that but has not."""
+) -> dict[int, tuple[float, str]]:
+    """Return when each member first received one of `event_ids`, and which.
+
+    The time is infinity if the member would report that, but has not.
+    """
     is_reporting = nodes.c.warnings_start_time_ms <= round(origin_time * 1000)
-    times = dict.fromkeys(connection.scalars(sa.select(nodes.c.node_index).where(is_reporting)), math.inf)
+    reporting = connection.scalars(sa.select(nodes.c.node_index).where(is_reporting))
     columns = received_warnings.c
-    statement = sa.select(columns.node_index, sa.func.min(columns.time_ms)).group_by(columns.node_index)
+    statement = sa.select(columns.node_index, columns.time_ms, columns.event_id).order_by(
+        columns.time_ms.desc()
+    )
     rows = connection.execute(statement.where(columns.event_id.in_(event_ids)))
-    return times | {node_index: time_ms / 1000 for node_index, time_ms in rows}
+    receipts = {node_index: (time_ms / 1000, event_id) for node_index, time_ms, event_id in rows}
+    return dict.fromkeys(reporting, (math.inf, "")) | receipts
 
 
 def insert_sensing_gaps(connection: sa.Connection, gaps: Sequence[SensingGap]) -> None:

@@ -1,4 +1,4 @@
-"""Reports the silent test to the catalog's console, and notifies the operator of what the catalog sees.
+"""Reports the gateway's health to the catalog's console, and notifies the operator of what the catalog sees.
 
 The gateway sends these notices because it has the outputs, and a catalog cannot report its own failure.
 """
@@ -19,7 +19,7 @@ from quakemesh.gateway.notices import OperatorNotice
 from quakemesh.gateway.sources import MeshSource
 from quakemesh.http.client import send_request
 from quakemesh.member.uploader import Uploader
-from quakemesh.protocol.health import FAILURE_LENGTH_MAX, Health, SilentTestReport
+from quakemesh.protocol.health import FAILURE_LENGTH_MAX, Activity, Health, SilentTestReport
 from quakemesh.protocol.upload import (
     COVERAGE_PATH,
     CoverageSummary,
@@ -27,9 +27,11 @@ from quakemesh.protocol.upload import (
     Upload,
 )
 
+_REPORT_INTERVAL_S_MAX = 5.0
 _CHECK_INTERVAL_S_MAX = 60.0
 # A restart of the catalog or of a few nodes is over by then, and is not worth a notice.
 _CONFIRMING_CHECK_COUNT = 3
+_CATALOG_ERRORS = (OSError, VerificationError, msgspec.DecodeError)
 
 _logger = logging.getLogger(__name__)
 
@@ -40,31 +42,58 @@ class CatalogWatch:
         self._source = source
         self._conditions = conditions
         self._cursor = Cursor()
+        self._report_error: Exception | None = None
         self._change_counts: Counter[str] = Counter()
 
     async def run(self, test_interval_s: float, get_test_state: Callable[[], SilentTestState | None]) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(
+                self._send_reports(min(test_interval_s / 2, _REPORT_INTERVAL_S_MAX), get_test_state)
+            )
+            tasks.create_task(self._check_conditions(min(test_interval_s / 2, _CHECK_INTERVAL_S_MAX)))
+
+    async def _send_reports(
+        self, interval_s: float, get_test_state: Callable[[], SilentTestState | None]
+    ) -> None:
         while True:
-            await asyncio.sleep(min(test_interval_s / 2, _CHECK_INTERVAL_S_MAX))
+            try:
+                await self._send_report(get_test_state())
+                self._report_error = None
+            except _CATALOG_ERRORS as error:
+                self._report_error = error
+            await asyncio.sleep(interval_s)
+
+    async def _check_conditions(self, interval_s: float) -> None:
+        while True:
+            await asyncio.sleep(interval_s)
             try:
                 coverage = await self._fetch_coverage()
                 self._update_condition(_describe_coverage(coverage))
                 self._update_condition(_describe_partitions(coverage))
-                await self._report_test(get_test_state())
-            except (OSError, VerificationError, msgspec.DecodeError) as error:
+            except _CATALOG_ERRORS as error:
                 self._update_condition(_describe_catalog(error))
             else:
-                self._update_condition(_describe_catalog(None))
+                self._update_condition(_describe_catalog(self._report_error))
 
     async def _fetch_coverage(self) -> CoverageSummary:
         body = await run_in_daemon_thread(lambda: send_request(self._url + COVERAGE_PATH))
         return msgspec.json.decode(body, type=CoverageSummary)
 
-    async def _report_test(self, state: SilentTestState | None) -> None:
+    async def _send_report(self, state: SilentTestState | None) -> None:
         """The first report after a restart only learns the cursor."""
-        if state is None or self._source.endpoint is None:
+        if (endpoint := self._source.endpoint) is None:
             return
-        node, failure = self._source.endpoint.node, state.failure and state.failure[:FAILURE_LENGTH_MAX]
-        health = Health(silent_test=SilentTestReport(round(state.attempt_time * 1000), failure))
+        node, report = endpoint.node, None
+        if state is not None:
+            report = SilentTestReport(
+                round(state.attempt_time * 1000), state.failure and state.failure[:FAILURE_LENGTH_MAX]
+            )
+        health = Health(
+            reachable_peer_count=self._source.coverage_monitor.sensor_count,
+            is_committee_reachable=node.is_committee_reachable(),
+            silent_test=report,
+            activity=Activity(warnings=tuple(self._source.receipt_times_ms.items())),
+        )
         uploader = Uploader(self._url, node.node_index, node.key, lambda: node.roster.catalog_key)
         self._cursor = (await uploader.send_upload(Upload(self._cursor, None, health=health))).cursor
 

@@ -19,6 +19,8 @@ _FIRST_ROUND_DURATION_S = 0.5
 class CoverageMonitor:
     def __init__(self) -> None:
         self.coverage: Coverage | None = None
+        self.sensor_count: int | None = None
+        """The working sensors, counting at most a quorum in each area."""
 
     async def run(self, endpoint: MeshEndpoint) -> None:
         """The computations run in a thread, so that they hold up no alert."""
@@ -36,4 +38,5 @@ class CoverageMonitor:
             node.silent_test.probed_nodes.clear()
             if sensors != (sensors := survey.get_working_sensors()):
                 self.coverage = await run_in_daemon_thread(partial(coverage_map.compute_coverage, sensors))
+            self.sensor_count = sum(map(len, sensors.values()))
             duration_s = min(PROBE_INTERVAL_S, 2 * duration_s)

@@ -6,6 +6,8 @@ import logging
 from abc import ABC, abstractmethod
 from pathlib import Path
 
+from cachetools import FIFOCache
+
 from quakemesh.errors import VerificationError
 from quakemesh.gateway.config import UpstreamConfig
 from quakemesh.gateway.coverage_monitor import CoverageMonitor
@@ -24,9 +26,11 @@ from quakemesh.member.environment import Environment
 from quakemesh.member.roster_sync import ensure_roster, run_roster_sync, supply_roster
 from quakemesh.mesh.effects import Effects
 from quakemesh.protocol.explanations import list_renewed_explanations
+from quakemesh.protocol.health import ACTIVITY_ENTRY_COUNT_MAX
 from quakemesh.protocol.orders import SignedOrder
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.shadow_mode import is_shadow_alert
+from quakemesh.uptime import get_uptime_s
 from quakemesh.waiting import wait_for_event
 from quakemesh.warning.state import WarningState
 
@@ -64,7 +68,9 @@ class MeshSource(Source):
         self.conditions_file = config.key_file.with_suffix(".conditions.json")
         self.can_detect = False
         """Whether the latest silent test found enough working sensors and an associator."""
-        self._coverage_monitor = CoverageMonitor()
+        self.coverage_monitor = CoverageMonitor()
+        self.receipt_times_ms: FIFOCache[str, int] = FIFOCache(ACTIVITY_ENTRY_COUNT_MAX)
+        """By warning ID, the network's time when its first live version arrived."""
         self._warnings: list[WarningState] = []
         self._is_chain_published = False
         self._has_effects = asyncio.Event()
@@ -82,7 +88,7 @@ class MeshSource(Source):
             tasks.create_task(
                 run_roster_sync(config, catalog_url, endpoint, is_roster_saved=unsaved_roster is None)
             )
-            tasks.create_task(self._coverage_monitor.run(endpoint))
+            tasks.create_task(self.coverage_monitor.run(endpoint))
             await self._publish_updates(endpoint, publish)
 
     def submit_order(self, order: SignedOrder) -> None:
@@ -113,12 +119,16 @@ class MeshSource(Source):
             roster_version, self._is_chain_published = roster.version, True
             can_warn = endpoint.node.is_committee_reachable() and self.can_detect
             clock_offset_s = endpoint.node.compute_clock_offset_s(endpoint.read_clock())
-            coverage = self._coverage_monitor.coverage
+            coverage = self.coverage_monitor.coverage
             publish(StatusUpdate(can_warn, clock_offset_s or 0.0, roster.is_shadow_mode, coverage))
             while self._warnings:
                 state, now = self._warnings.pop(0), endpoint.read_clock().wall
                 is_stored_shadow = all(is_shadow_alert(roster, item.alert, now) for item in state.versions)
                 publish(ShadowWarning(state) if is_stored_shadow and not state.is_shadow else state)
+                if any(item.is_live(get_uptime_s()) for item in state.versions):
+                    self.receipt_times_ms.setdefault(
+                        state.warning_id, round(1000 * (now + (clock_offset_s or 0.0)))
+                    )
             # Each time, because the history with the originals may be restored later.
             for explanation in list_renewed_explanations(roster):
                 publish(explanation)

@@ -54,7 +54,7 @@ class Health(msgspec.Struct, frozen=True, omit_defaults=True):
     upstream_peers: Annotated[tuple[NodeIndex, ...], msgspec.Meta(max_length=UPSTREAM_PEER_COUNT_MAX)] = ()
     """The role holders that answer this node's heartbeats. The console finds partitions from these edges."""
     silent_test: SilentTestReport | None = None
-    """A gateway's latest test. Gateways upload nothing else."""
+    """A gateway's latest test. Its `reachable_peer_count` counts the working sensors that it has probed."""
     release: _Name | None = None
     sensor_faults: Annotated[dict[_Name, _Failure], msgspec.Meta(max_length=_SENSOR_FAULT_COUNT_MAX)] = {}
     """The measurement of each failed check: "delay", "gaps", "scale", "noise" or "tilt"."""

@@ -1,6 +1,7 @@
 import time
 from unittest.mock import ANY
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -13,13 +14,19 @@ from quakemesh.node.status_checks import check_status
 from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.health import Activity, Health
 from quakemesh.protocol.wire import PROTOCOL_VERSION
+from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, build_zone
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.ground_motion import predict_shaking
 from quakemesh.seismology.types import Station
 from quakemesh.simulation.city import generate_city_in_area
 from support.catalog.network import GRID_STATIONS, OPERATOR_TOKEN, ORIGIN_TIME, SOLUTION, Network
 
-PUBLIC_PATHS = {"/console/status", "/console/coverage", "/console/events/{event_id}/warnings"}
+PUBLIC_PATHS = {
+    "/console/status",
+    "/console/coverage",
+    "/console/events",
+    "/console/events/{event_id}/warnings",
+}
 
 
 def survey_network(network, now):
@@ -158,6 +165,38 @@ async def test_warning_time_starts_at_the_first_alert_of_any_merged_id(sqlite_ne
             SOLUTION.latitude, SOLUTION.longitude, area["latitude"], area["longitude"]
         )
         assert area["warning_s"] == pytest.approx((distance_km**2 + 8**2) ** 0.5 / 3.5 - 2, abs=0.01)
+
+
+async def test_warning_time_starts_at_the_version_that_sounds_and_residents_need_a_gateway(tmp_path):
+    def build_version(event_id, revision, radius_km, **fields):
+        area = build_zone(37.88, -122.12, np.where(radius_km >= ZONE_DISTANCES_KM, 4.2, 1))
+        return network.build_certificate(event_id, revision, alarm_area=area, **fields)
+
+    async def fetch_delays(field):
+        """Return the seconds from the origin to the alarm in each area, the nearest first."""
+        areas = (await network.fetch_json("/console/events/e/warnings"))["areas"]
+        areas.sort(key=lambda area: compute_distance_km(37.88, -122.12, area["latitude"], area["longitude"]))
+        assert [area["is_in_alarm_area"] for area in areas] == [True, True, True, False]
+        times = [
+            predict_shaking(SOLUTION, area["latitude"], area["longitude"]).s_arrival_time for area in areas
+        ]
+        return [
+            None if area[field] is None else round(time - area[field] - ORIGIN_TIME, 1)
+            for time, area in zip(times, areas, strict=True)
+        ]
+
+    network = Network(tmp_path)
+    network.members[6] = replace(network.members[6], is_gateway=True)
+    network.write_roster()
+    versions = [build_version("e", 1, -1), build_version("e", 2, 3), build_version("e", 4, 6)]
+    async with network.serve_catalog():
+        await network.upload_records(0, certificates=versions)
+        assert await fetch_delays("warning_s") == [3, 5, 5, None]
+        assert await fetch_delays("resident_warning_s") == [None] * 4
+        activity = Activity(warnings=(("e", round(1000 * (ORIGIN_TIME + 3.5))),))
+        await network.upload_records(6, health=Health(activity=activity))
+        assert await fetch_delays("resident_warning_s") == [3.5, 5, 5, None]
+        assert await fetch_delays("warning_s") == [3, 5, 5, None]
 
 
 async def test_each_side_of_a_partition_is_timed_from_its_own_alert(sqlite_network):

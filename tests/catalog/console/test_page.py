@@ -1,5 +1,6 @@
 """The console in Chromium, against a real catalog."""
 
+import asyncio
 import time
 import zipfile
 
@@ -11,6 +12,7 @@ from quakemesh.catalog.database import open_database
 from quakemesh.catalog.operators import add_operator, revoke_operator
 from quakemesh.catalog.review.rejected_clusters import replace_rejected_clusters
 from quakemesh.catalog.review.windows import WINDOW_S, Window
+from quakemesh.catalog.schema import nodes
 from quakemesh.formats.atomic_file import replace_file
 from quakemesh.protocol.health import Health, SilentTestReport
 from quakemesh.protocol.roster import build_roster
@@ -18,7 +20,7 @@ from quakemesh.protocol.roster_header import RosterTimeline
 from quakemesh.seismology.classification.decision_rule import Verdict
 from quakemesh.seismology.detector import Rejection
 from quakemesh.simulation.city import generate_city, generate_city_in_area
-from support.catalog.network import OPERATOR_TOKEN, SOLUTION, Network
+from support.catalog.network import GRID_STATIONS, OPERATOR_TOKEN, SOLUTION, Network
 from support.waiting import wait_until
 
 HAS_PIXELS_SCRIPT = """canvases => canvases.some(canvas =>
@@ -132,7 +134,7 @@ async def test_node_details_follow_the_roster_and_show_markup_as_text(page, sqli
         network.members[5], station=replace(network.members[5].station, site_id=site_id)
     )
     network.write_roster()
-    await page.get_by_label("Find a node or site").fill("school")
+    await page.get_by_label("Find a node, site or gateway").fill("school")
     await page.get_by_role("button", name="node-5").click()
 
     for expected_text in (site_id, "1,250 ms", "Check that NTP is running"):
@@ -164,7 +166,7 @@ async def test_list_reaches_every_node_and_search_offers_to_clear_the_filter(pag
         await page.get_by_role("button", name="Offline").click()
         await page.get_by_role("button", name="Show more").click()
         await expect(page.locator("#node-list")).to_contain_text("Showing 69 of 69")
-        await page.get_by_label("Find a node or site").fill(network.roster.get_node_id(0))
+        await page.get_by_label("Find a node, site or gateway").fill(network.roster.get_node_id(0))
         await page.get_by_role("button", name="Clear the filter to find 1 other node").click()
         await expect(page.locator("#node-list")).to_contain_text("Showing 1 of 1")
 
@@ -338,3 +340,95 @@ async def test_open_popup_shows_a_revocation(page, sqlite_network):
     sqlite_network.members[11] = replace(sqlite_network.members[11], is_revoked=True)
     sqlite_network.write_roster()
     await expect(page.locator(".leaflet-popup")).to_contain_text("Revoked")
+
+
+async def test_every_event_can_be_reached_with_or_without_the_drills(page, sqlite_network):
+    def build_event(index):
+        solution = replace(SOLUTION, origin_time=SOLUTION.origin_time + 600 * index)
+        fields = {"drill": True, "evidence": ()} if index else {}
+        return sqlite_network.build_certificate(f"e{index}", solution=solution, **fields)
+
+    await sqlite_network.upload_records(0, certificates=list(map(build_event, range(25))))
+    await page.goto(sqlite_network.url)
+    rows, older = page.locator(".event-row"), page.get_by_role("button", name="Older")
+    await expect(rows).to_have_count(20)
+    await older.click()
+    await expect(rows).to_have_count(5)
+    await expect(rows.last).to_have_attribute("href", "#event=e0")
+    await expect(older).to_be_disabled()
+    await page.get_by_role("button", name="Newer").click()
+    await expect(rows).to_have_count(20)
+    await page.get_by_label("Drills").uncheck()
+    await expect(rows).to_have_count(1)
+
+
+async def test_banners_are_limited_to_the_strongest_alerts(page, sqlite_network):
+    for index in range(6):
+        solution = replace(SOLUTION, origin_time=time.time() - index, magnitude=3 + index / 2)
+        fields = {"drill": True, "evidence": ()} if index == 5 else {}
+        certificate = sqlite_network.build_certificate(f"e{index}", solution=solution, **fields)
+        await sqlite_network.upload_records(0, certificates=[certificate])
+    await page.goto(sqlite_network.url)
+    await expect(page.locator(".banner")).to_contain_text(["M 5.0", "M 4.5", "M 4.0", "3 more events"])
+    assert await page.locator(".banner").count() == 4
+
+
+async def test_area_tooltip_stays_on_the_map_and_promises_nothing_without_a_gateway(page, sqlite_network):
+    await page.set_viewport_size({"width": 360, "height": 640})
+    await sqlite_network.upload_records(0, certificates=[sqlite_network.build_certificate("first")])
+    await page.goto(f"{sqlite_network.url}/#event=first")
+    await expect(page.locator("#event-details")).to_be_visible()
+    frame, tooltip = await page.locator("#map").bounding_box(), page.locator(".leaflet-tooltip")
+    for x_share, y_share in [(0.45, 0.4), (0.55, 0.6), (0.3, 0.3), (0.7, 0.7)]:
+        await page.mouse.move(frame["x"] + x_share * frame["width"], frame["y"] + y_share * frame["height"])
+        await asyncio.sleep(0.1)  # Leaflet throttles the pointer's events.
+        await expect(tooltip).to_be_in_viewport(ratio=1)
+        await expect(tooltip).to_contain_text("No gateway reported the alert")
+    await page.get_by_role("button", name="Sirens' warning").click()
+    await page.locator("#map").hover()
+    await expect(tooltip).to_contain_text("s of warning")
+
+
+async def test_lists_are_sorted_and_a_gateway_can_be_found(page, tmp_path):
+    network = Network(tmp_path, GRID_STATIONS[::-1])
+    network.members[9:] = [replace(member, is_gateway=True) for member in network.members[9:]]
+    network.write_roster()
+    async with network.serve_catalog():
+        for index, is_reachable in ((9, True), (10, False), (11, True)):
+            report = SilentTestReport(round(time.time() * 1000), None)
+            await network.upload_records(
+                index, health=Health(silent_test=report, is_committee_reachable=is_reachable)
+            )
+        await page.goto(f"{network.url}/#token={OPERATOR_TOKEN}")
+        await expect(page.locator("#readiness p", has_text="node-")).to_contain_text(
+            ["node-1: cannot reach the committee", "node-0: silent test passed", "node-2: silent test passed"]
+        )
+        await page.get_by_role("button", name="Offline").click()
+        await expect(page.locator("#node-list button")).to_contain_text(
+            [f"node-{index}site" for index in range(3, 12)]
+        )
+        await page.get_by_role("button", name="Offline").click()
+        await page.get_by_label("Find a node, site or gateway").fill("gateway")
+        await page.get_by_role("button", name="node-1").click()
+        await expect(page.locator(".leaflet-popup")).to_contain_text("Committeeunreachable")
+
+
+@pytest.mark.parametrize(
+    ("age_s", "health", "expected_text"),
+    [(20, {}, "no report since"), (0, {"reachable_peer_count": 3}, "too few working sensors")],
+)
+async def test_gateway_fails_readiness_before_its_next_silent_test(
+    page, tmp_path, age_s, health, expected_text
+):
+    network = Network(tmp_path)
+    network.members[11] = replace(network.members[11], is_gateway=True)
+    network.write_roster()
+    network.ingest_health([11], Health(silent_test=SilentTestReport(0, None), **health))
+    with open_database(network.config) as database:
+        statement = nodes.update().values(contact_time_ms=round(1000 * (time.time() - age_s)))
+        database.write(lambda connection: connection.execute(statement))
+    async with network.serve_catalog():
+        await page.goto(f"{network.url}/#token={OPERATOR_TOKEN}")
+        await expect(page.get_by_text("node-11: ")).to_be_visible()
+        assert expected_text in await page.get_by_text("node-11: ").inner_text()
+        await expect(page.get_by_text("node-11: ")).to_have_class("is-failed")

@@ -8,28 +8,26 @@ from aiohttp import web
 
 from quakemesh.catalog.api.events import require_event
 from quakemesh.catalog.api.parameters import Parameters, parse_parameters
-from quakemesh.catalog.console.event_analysis import (
-    AreaWarning,
-    compute_warnings,
-    select_arrivals,
-    select_warning_times,
-)
-from quakemesh.catalog.console.node_health import HealthSurvey
+from quakemesh.catalog.console.event_analysis import select_arrivals
 from quakemesh.catalog.console.snapshot import SNAPSHOTS, Grid
+from quakemesh.catalog.console.warning_times import AreaWarning, compute_warnings, select_event_receipts
 from quakemesh.catalog.context import CATALOG
 from quakemesh.catalog.decision_store import select_event_roster
 from quakemesh.catalog.event_store import EventQuery, select_events
 from quakemesh.catalog.events import build_event_record
+from quakemesh.catalog.node_store import NodeStatus, select_node_statuses
 from quakemesh.catalog.operators import require_operator
 from quakemesh.catalog.pick_store import PickQuery, select_picks
 from quakemesh.catalog.recording_store import select_peaks
 from quakemesh.catalog.review.rejected_clusters import select_rejected_clusters
 from quakemesh.catalog.roster_archive import merge_stations
 from quakemesh.protocol.alerts import EventId
+from quakemesh.protocol.health import Health
 from quakemesh.protocol.picks import NodeIndex, SafeInteger
 from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.coverage import DETAILED_AREA_DEGREES, PUBLIC_AREA_DEGREES, compute_coverage
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S, S_VELOCITY_KM_S
+from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Station
 
 _RECENT_EVENT_COUNT = 20
@@ -44,6 +42,11 @@ class _GridParameters(Parameters, frozen=True, kw_only=True):
 
 class _EventParameters(_GridParameters, frozen=True):
     event_id: EventId
+
+
+class _PageParameters(Parameters, frozen=True):
+    offset: SafeInteger = 0
+    drills: bool = True
 
 
 class _NodeParameters(Parameters, frozen=True):
@@ -70,6 +73,22 @@ async def get_status(request: web.Request) -> web.Response:
     )
 
 
+@routes.get("/console/events")
+async def list_events(request: web.Request) -> web.Response:
+    parameters = parse_parameters(request, _PageParameters)
+    query = EventQuery(
+        include_drills=parameters.drills,
+        include_provisional=True,
+        offset=parameters.offset,
+        limit=_RECENT_EVENT_COUNT + 1,
+    )
+    events = await request.app[CATALOG].read(select_events, query)
+    return _build_response(
+        events=[build_event_record(event) for event in events[:_RECENT_EVENT_COUNT]],
+        has_more=len(events) > _RECENT_EVENT_COUNT,
+    )
+
+
 @routes.get("/console/coverage")
 async def get_coverage(request: web.Request) -> web.Response:
     grid = await _get_grid(request, parse_parameters(request, _GridParameters))
@@ -88,7 +107,7 @@ async def get_event_warnings(request: web.Request) -> web.Response:
     if parameters.detailed:
         await require_operator(request)
     event = await require_event(catalog, parameters.event_id)
-    warning_times = await catalog.read(select_warning_times, event)
+    receipts = await catalog.read(select_event_receipts, event)
     roster = await catalog.read(select_event_roster, event, catalog.roster)
     area_degrees = DETAILED_AREA_DEGREES if parameters.detailed else PUBLIC_AREA_DEGREES
 
@@ -97,9 +116,11 @@ async def get_event_warnings(request: web.Request) -> web.Response:
         areas = compute_coverage(
             roster.stations, roster.sensor_indexes, roster.sensor_indexes[:0], area_degrees
         )
-        return compute_warnings(
-            event.solution, merge_stations(roster, catalog.roster), warning_times, areas, area_degrees
+        stations, gateway_indexes = (
+            merge_stations(roster, catalog.roster),
+            [*roster.gateway_indexes, *catalog.roster.gateway_indexes],
         )
+        return compute_warnings(event.solution, stations, gateway_indexes, receipts, areas, area_degrees)
 
     return _build_response(
         area_degrees=area_degrees,
@@ -142,6 +163,10 @@ async def list_problems(request: web.Request) -> web.Response:
     parse_parameters(request, Parameters)
     await require_operator(request)
     snapshot = await request.app[SNAPSHOTS].get_snapshot()
+    roster = snapshot.survey.roster
+    # A large network's snapshot is too old to show whether a gateway still reports.
+    statuses = await request.app[CATALOG].read(select_node_statuses, roster.gateway_indexes)
+    gateways = {status.node_index: status for status in statuses}
     return _build_response(
         problems=snapshot.survey.problems,
         partitions=snapshot.partitions,
@@ -151,7 +176,8 @@ async def list_problems(request: web.Request) -> web.Response:
         working_siren_count=snapshot.survey.count_working_sirens(),
         has_coverage_outage=snapshot.has_coverage_outage,
         gateways=[
-            _describe_gateway(snapshot.survey, index) for index in snapshot.survey.roster.gateway_indexes
+            _describe_gateway(roster.get_node_id(index), gateways.get(index))
+            for index in roster.gateway_indexes
         ],
     )
 
@@ -172,7 +198,7 @@ async def get_node(request: web.Request) -> web.Response:
     survey = (await request.app[SNAPSHOTS].get_snapshot()).survey
     if node_index >= len(survey.roster):
         raise web.HTTPNotFound(text=f"node_index {node_index} is not in the roster")
-    status = survey.statuses.get(node_index)
+    status = next(iter(await request.app[CATALOG].read(select_node_statuses, [node_index])), None)
     return _build_response(
         contact_time=status and status.contact_time_ms / 1000,
         health=status and status.health,
@@ -202,19 +228,26 @@ async def _get_grid(request: web.Request, parameters: _GridParameters) -> Grid:
     return snapshot.detailed_grid if parameters.detailed else snapshot.public_grid
 
 
-def _describe_gateway(survey: HealthSurvey, node_index: int) -> dict[str, object]:
-    status = survey.statuses.get(node_index)
+def _describe_gateway(node_id: str, status: NodeStatus | None) -> dict[str, object]:
+    health = (status and status.health) or Health()
     return {
-        "node_id": survey.roster.get_node_id(node_index),
+        "node_id": node_id,
         "contact_time": status and status.contact_time_ms / 1000,
-        "silent_test": status and status.health and status.health.silent_test,
+        "silent_test": health.silent_test,
+        "is_committee_reachable": health.is_committee_reachable,
+        "has_sensor_quorum": health.reachable_peer_count is None
+        or health.reachable_peer_count >= QUORUM_NODE_COUNT,
     }
 
 
 def _describe_nodes(roster: Roster) -> list[dict[str, object]]:
     """Revoked members and gateways are included, so that the list is indexed by node index."""
     return [
-        msgspec.structs.asdict(member.station) | {"is_sensor": not (member.is_gateway or member.is_revoked)}
+        msgspec.structs.asdict(member.station)
+        | {
+            "is_sensor": not (member.is_gateway or member.is_revoked),
+            "is_gateway": member.is_gateway and not member.is_revoked,
+        }
         for member in map(roster.get_member, range(len(roster)))
     ]
 

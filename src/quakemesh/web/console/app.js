@@ -3,7 +3,7 @@
 import { pollTask } from "./api.js";
 import { showDemoControls } from "./demo-controls.js";
 import { getElement } from "./dom.js";
-import { renderBanners, renderEventList } from "./event-list.js";
+import { renderBanners, showEventList } from "./event-list.js";
 import { showEventView } from "./event-view.js";
 import { formatCount, formatTime } from "./format.js";
 import { showLiveView } from "./live-view.js";
@@ -38,7 +38,6 @@ async function startConsole() {
     getElement("clock").textContent = formatTime(network.getTime());
     getElement("shadow-notice").hidden = !network.isShadowMode;
     renderBanners(network.getCurrentEvents());
-    renderEventList(network.events);
   });
   network.addEventListener("coverage", () => {
     const { working_count, node_count } = network.coverage;
@@ -48,6 +47,7 @@ async function startConsole() {
   await Promise.all([network.refreshStatus(), network.refreshCoverage()]);
   if (network.isOperator) await showDemoControls({ map, network });
   showView(network);
+  showEventList();
   addEventListener("hashchange", () => (takeTokenFromUrl() ? location.reload() : showView(network)));
   pollTask(() => network.refreshStatus(), STATUS_INTERVAL_MS);
   pollTask(() => network.refreshCoverage(), COVERAGE_INTERVAL_MS);

@@ -1,26 +1,36 @@
-// An event's map, in one of three modes: warning time, predicted intensity or observed acceleration.
+// An event's map, in one of four modes: the warning time of residents or of sirens, predicted intensity or observed acceleration.
 
 import { createElement, createLegendItems, renderChildren } from "./dom.js";
 import { AreaLayer, createEpicenterMarker } from "./map.js";
 import { PointLayer } from "./point-layer.js";
 
 // A value belongs to the first class whose `limit` it is below.
-const WARNING_MODE = {
-  label: "Warning time",
-  note:
-    "From the first alert that a node in or near the area received to the predicted S wave. " +
-    "Nodes report that within a minute. Delivery to residents is not included.",
-  getAreaValue: (area) => area.warning_s ?? -Infinity,
-  classes: [
-    { limit: -Number.MAX_VALUE, label: "No alert reported", color: "#a61e4d" },
-    { limit: 0, label: "No warning", color: "#e03131" },
-    { limit: 2, label: "Under 2 s", color: "#f08c3a" },
-    { limit: 4, label: "2 to 4 s", color: "#e9d66b" },
-    { limit: 6, label: "4 to 6 s", color: "#74c69d" },
-    { limit: 10, label: "6 to 10 s", color: "#3aa6b9" },
-    { limit: Infinity, label: "10 s or more", color: "#3b6fc4" },
-  ],
-};
+const OUTSIDE_ALARM_AREA = -Infinity;
+const NOT_REPORTED = -1e9;
+const WARNING_CLASSES = [
+  { limit: NOT_REPORTED, label: "Outside the alarm area", color: "#56677a" },
+  { limit: NOT_REPORTED + 1, label: "No alert reported", color: "#a61e4d" },
+  { limit: 0, label: "No warning", color: "#e03131" },
+  { limit: 2, label: "Under 2 s", color: "#f08c3a" },
+  { limit: 4, label: "2 to 4 s", color: "#e9d66b" },
+  { limit: 6, label: "4 to 6 s", color: "#74c69d" },
+  { limit: 10, label: "6 to 10 s", color: "#3aa6b9" },
+  { limit: Infinity, label: "10 s or more", color: "#3b6fc4" },
+];
+const RESIDENT_MODE = createWarningMode(
+  "Residents' warning",
+  "resident_warning_s",
+  "No gateway reported the alert",
+  "From when a gateway had the first version that sounds in the area, at intensity IV, to the predicted S wave. " +
+    "The delivery from the gateway to phones is not included.",
+);
+const SIREN_MODE = createWarningMode(
+  "Sirens' warning",
+  "warning_s",
+  "No node reported the alert",
+  "From when a node in or near the area had the first version that sounds there, at intensity IV, to the predicted S wave. " +
+    "Nodes report that within a minute. It applies only where a node has a siren.",
+);
 const INTENSITY_MODE = {
   label: "Predicted intensity",
   note: "The Modified Mercalli intensity that the magnitude and distance predict on soil.",
@@ -57,7 +67,7 @@ export class EventMap {
   #areaLayer = new AreaLayer();
   #pointLayer = new PointLayer("picks");
   #epicenterLayer = L.layerGroup();
-  #mode = WARNING_MODE;
+  #mode = RESIDENT_MODE;
   #warnings;
   #arrivals;
   #peaks;
@@ -81,7 +91,7 @@ export class EventMap {
   #showMode(mode) {
     this.#mode = mode;
     const isObserved = mode === OBSERVED_MODE;
-    const buttons = [WARNING_MODE, INTENSITY_MODE, ...(this.#arrivals ? [OBSERVED_MODE] : [])].map((option) =>
+    const buttons = [RESIDENT_MODE, SIREN_MODE, INTENSITY_MODE, ...(this.#arrivals ? [OBSERVED_MODE] : [])].map((option) =>
       createElement(
         "button",
         { ariaPressed: String(option === mode), onclick: () => this.#showMode(option) },
@@ -90,7 +100,13 @@ export class EventMap {
     );
     renderChildren("map-modes", ...buttons);
     const isHypothetical = this.#warnings.shadow_mode;
-    renderChildren("map-note", isHypothetical && mode === WARNING_MODE ? SHADOW_MODE_NOTE : "", mode.note);
+    const isUnreported = mode.field && this.#warnings.areas.some((area) => area.is_in_alarm_area) && this.#warnings.areas.every((area) => area[mode.field] === null);
+    renderChildren(
+      "map-note",
+      isHypothetical && mode.field ? SHADOW_MODE_NOTE : "",
+      isUnreported ? createElement("strong", {}, `${mode.unreportedText}. `) : "",
+      mode.note,
+    );
     renderChildren(
       "legend",
       createElement("strong", {}, mode.label),
@@ -100,7 +116,7 @@ export class EventMap {
       ...(isObserved
         ? BACKGROUND_AREA_STYLE
         : { color: findClass(mode.classes, mode.getAreaValue(area)).color, opacity: AREA_OPACITY }),
-      label: describeArea(area, isHypothetical),
+      label: describeArea(area, mode.field ? mode : RESIDENT_MODE, isHypothetical),
     }));
     this.#pointLayer.setGroups(isObserved ? this.#groupNodesByAmplitude() : [], this.#network.nodeSpacing);
   }
@@ -129,9 +145,14 @@ function findClass(classes, value) {
   return classes.find(({ limit }) => value < limit);
 }
 
-function describeArea({ warning_s, intensity }, isHypothetical) {
+function createWarningMode(label, field, unreportedText, note) {
+  const getAreaValue = (area) => (area.is_in_alarm_area ? (area[field] ?? NOT_REPORTED) : OUTSIDE_ALARM_AREA);
+  return { label, field, unreportedText, note, getAreaValue, classes: WARNING_CLASSES };
+}
+
+function describeArea(area, { field, unreportedText }, isHypothetical) {
   const prefix = isHypothetical ? "Not warned (shadow mode); would have had " : "";
-  const failure = warning_s === null ? "No alert reported" : "No warning";
-  const warning = warning_s > 0 ? `${prefix}${warning_s.toFixed(1)} s of warning` : failure;
-  return `${warning}, predicted intensity ${intensity.toFixed(1)}`;
+  const failure = !area.is_in_alarm_area ? "Outside the alarm area" : area[field] === null ? unreportedText : "No warning";
+  const warning = area[field] > 0 ? `${prefix}${area[field].toFixed(1)} s of warning` : failure;
+  return `${warning}, predicted intensity ${area.intensity.toFixed(1)}`;
 }

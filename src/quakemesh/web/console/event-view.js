@@ -14,6 +14,7 @@ import { createBadge } from "./event-list.js";
 import { EventMap } from "./event-map.js";
 import {
   classifyEvent,
+  compareNames,
   formatCount,
   formatMagnitude,
   formatPosition,
@@ -100,7 +101,7 @@ function renderSummary(event, evidenceNodes) {
   };
   if (event.linked_event_ids.length) descriptions["Merged IDs"] = event.linked_event_ids.join(", ");
   if (evidenceNodes.length)
-    descriptions["Quorum sites"] = [...new Set(evidenceNodes.map((node) => node.site_id))].sort().join(", ");
+    descriptions["Quorum sites"] = [...new Set(evidenceNodes.map((node) => node.site_id))].sort(compareNames).join(", ");
   const title = createElement("h2", {}, formatMagnitude(event), createBadge(event));
   const notes = event.shadow_mode ? [createNote("The network was in shadow mode, so nobody was warned.")] : [];
   renderChildren("event-summary", title, ...notes, createDescriptionList(descriptions));

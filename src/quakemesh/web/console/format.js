@@ -12,6 +12,9 @@ export function formatCount(count) {
   return count.toLocaleString("en-US");
 }
 
+/** Orders "node-2" before "node-10". */
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+
 export function formatQuantity(count, noun) {
   return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 }

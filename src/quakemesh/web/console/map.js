@@ -59,11 +59,19 @@ export class AreaLayer extends L.LayerGroup {
         fillColor: color,
         fillOpacity: opacity,
       };
-      this.addLayer(
-        L.rectangle(corners, style).bindTooltip(() => createElement("span", {}, label), { sticky: true }),
-      );
+      const cell = L.rectangle(corners, style).bindTooltip(() => createElement("span", {}, label), { sticky: true });
+      this.addLayer(cell.on("mouseover mousemove click", () => moveIntoMap(cell.getTooltip().getElement())));
     }
   }
+}
+
+/** Leaflet only chooses a tooltip's side of the pointer. */
+function moveIntoMap(tooltip) {
+  if (!tooltip) return;
+  tooltip.style.translate = "";
+  const [box, frame] = [tooltip, getElement("map")].map((element) => element.getBoundingClientRect());
+  const getShiftPx = (start, end) => Math.max(frame[start] - box[start], Math.min(0, frame[end] - box[end]));
+  tooltip.style.translate = `${getShiftPx("left", "right")}px ${getShiftPx("top", "bottom")}px`;
 }
 
 function getAreaCorners(grid, { latitude, longitude }) {

@@ -2,7 +2,7 @@
 
 import { fetchJson, pollTask } from "./api.js";
 import { createElement, createNote, createSwatch, getElement, renderChildren } from "./dom.js";
-import { formatCount, formatQuantity } from "./format.js";
+import { compareNames, formatCount, formatQuantity } from "./format.js";
 import { openNodePopup } from "./node-popup.js";
 import { PointLayer } from "./point-layer.js";
 import { PROBLEM_STYLES } from "./problem-styles.js";
@@ -103,8 +103,9 @@ export class NodePanel {
     const problem = this.#selectedProblem;
     if (!query && !problem) return renderChildren("node-list");
     const isMatch = (node) =>
-      node.is_sensor && `${node.node_id}\n${node.site_id}`.toLowerCase().includes(query);
+      (node.is_sensor || node.is_gateway) && `${node.node_id}\n${describeSite(node)}`.toLowerCase().includes(query);
     const matches = (problem ? network.getNodes(this.#problems[problem]) : network.nodes).filter(isMatch);
+    matches.sort((a, b) => compareNames(a.node_id, b.node_id));
     const rows = matches.slice(0, this.#rowCountMax).map((node) => this.#createRow(node));
     const footer = [createNote(`Showing ${formatCount(rows.length)} of ${formatCount(matches.length)}.`)];
     if (rows.length < matches.length)
@@ -122,7 +123,7 @@ export class NodePanel {
       "button",
       { onclick: () => openNodePopup(this.#view, node.node_id) },
       node.node_id,
-      createElement("span", {}, node.site_id),
+      createElement("span", {}, describeSite(node)),
     );
   }
 
@@ -149,6 +150,8 @@ export class NodePanel {
     if (nearest) openNodePopup(this.#view, nearest.node_id);
   }
 }
+
+const describeSite = (node) => (node.is_gateway ? `gateway, ${node.site_id}` : node.site_id);
 
 function createLinkButton(label, onclick) {
   return createElement("button", { className: "link", onclick }, label);

@@ -24,7 +24,8 @@ export function openNodePopup({ map, network }, nodeId) {
 
   async function refreshDetails() {
     const details = await fetchJson(`console/nodes/${nodeIndex}`, { signal: controller.signal });
-    const content = createContent(...describeProblems(details), describeNode(network.nodes[nodeIndex], details));
+    const node = network.nodes[nodeIndex];
+    const content = createContent(...describeProblems(details), (node.is_gateway ? describeGateway : describeNode)(node, details));
     if (!content.isEqualNode(popup.getContent())) popup.setLatLng(getPosition()).setContent(content);
     // A later refresh must not undo the operator's own panning.
     popup.options.autoPan = false;
@@ -38,6 +39,17 @@ function describeProblems({ problems, is_revoked }) {
   return problems.map((problem) => {
     const { label, advice } = PROBLEM_STYLES[problem];
     return createNote(`${label}. ${advice}`);
+  });
+}
+
+function describeGateway(node, { contact_time, health }) {
+  const test = health?.silent_test;
+  return createDescriptionList({
+    Role: "gateway",
+    Site: node.site_id,
+    "Last report": contact_time ? formatTime(contact_time) : "never",
+    Committee: { true: "reachable", false: "unreachable" }[health?.is_committee_reachable] ?? "unknown",
+    "Silent test": test ? `${formatTime(test.time_ms / 1000)}: ${test.failure ?? "passed"}` : "none yet",
   });
 }
 

@@ -1,10 +1,11 @@
 // Whether the network could warn now: its coverage, partitions and sirens, and the gateways' silent tests.
 
 import { createElement, createSwatch, getElement, renderChildren } from "./dom.js";
-import { formatCount, formatQuantity, formatTime } from "./format.js";
+import { compareNames, formatCount, formatQuantity, formatTime } from "./format.js";
 
-// A gateway reports at least once a minute.
-const GATEWAY_TIMEOUT_S = 180;
+// A gateway reports every 5 s.
+const GATEWAY_TIMEOUT_S = 18;
+const STATE_ORDER = ["failed", "warning", "ok"];
 const USUAL_OFFLINE_SHARE_MAX = 0.1;
 const FAILED_SIREN_SHARE_MAX = 0.25;
 const STATE_COLORS = { ok: "#40c057", warning: "#f59f00", failed: "#ff5252" };
@@ -49,7 +50,9 @@ function describeSirens({ problems, working_siren_count }) {
 }
 
 function describeGateways({ gateways, working_siren_count }, now) {
-  if (gateways.length) return gateways.map((gateway) => describeSilentTest(gateway, now));
+  const checks = gateways.map((gateway) => describeGateway(gateway, now));
+  checks.sort((a, b) => STATE_ORDER.indexOf(a[0]) - STATE_ORDER.indexOf(b[0]) || compareNames(a[1], b[1]));
+  if (checks.length) return checks;
   return working_siren_count
     ? [["warning", `No gateway: only ${formatQuantity(working_siren_count, "siren")} can warn.`]]
     : [["failed", "No gateway, and no node reports a working siren."]];
@@ -67,10 +70,13 @@ function describePartitions(partitions, offlineCount, nodeCount) {
   });
 }
 
-function describeSilentTest({ node_id, contact_time, silent_test }, now) {
-  if (!silent_test) return ["failed", `${node_id}: no silent test reported yet.`];
+function describeGateway({ node_id, contact_time, silent_test, is_committee_reachable, has_sensor_quorum }, now) {
+  if (!silent_test && is_committee_reachable === null) return ["failed", `${node_id}: no silent test reported yet.`];
   if (now - contact_time > GATEWAY_TIMEOUT_S)
     return ["failed", `${node_id}: no report since ${formatTime(contact_time)}.`];
+  if (is_committee_reachable === false) return ["failed", `${node_id}: cannot reach the committee.`];
+  if (!has_sensor_quorum) return ["failed", `${node_id}: too few working sensors answer it.`];
+  if (!silent_test) return ["warning", `${node_id}: running, and its first silent test is due.`];
   const timeOfDay = formatTime(silent_test.time_ms / 1000).replace(/^\S+ /, "");
   return silent_test.failure === null
     ? ["ok", `${node_id}: silent test passed, ${timeOfDay}.`]
