@@ -143,7 +143,11 @@ class ScriptedCity:
 
     def _acknowledge_datagram(self, member, payload, _source):
         if (header := wire.decode_header(payload)).needs_ack:
-            ack = Ack(header.counter, round((START_TIME + self.network.now) * 1000))
+            ack = Ack(
+                header.counter,
+                round((START_TIME + self.network.now) * 1000),
+                roster_version=self.roster.version,
+            )
             send = partial(self._send_message, member, header.sender, ack)
             self.network.schedule_call(self.network.now + self._ack_delay_s, send)
 

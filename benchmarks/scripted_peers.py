@@ -110,7 +110,11 @@ class ScriptedPeers:
             return
         message = wire.decode_message(payload)
         if header.needs_ack:
-            self._send_message(receiver, header.sender, Ack(header.counter, round(time.time() * 1000)))
+            self._send_message(
+                receiver,
+                header.sender,
+                Ack(header.counter, round(time.time() * 1000), roster_version=self._roster.version),
+            )
         if isinstance(message, Announcement) and message.role is Role.AGGREGATOR:
             self._relay_certificate(receiver, message.certificate)
 

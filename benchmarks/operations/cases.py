@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import itertools
+import json
+import logging
 import signal
 import time
 from functools import partial
@@ -16,10 +18,11 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX
 
 _SWARM_DURATION_S = 440.0
 _PARTITION_DURATION_S = 360.0
-_UPGRADE_INTERVAL_S = 15.0
 _OPERATION_GAP_S_MAX = 9.0
 _REPLACEMENT_TIMEOUT_S = 330.0
 _TOLERATED_FAILURE_COUNT = 2
+
+_logger = logging.getLogger(__name__)
 
 
 async def run_smoke_test(pilot):
@@ -111,21 +114,27 @@ async def go_live(pilot):
     await pilot.wait_for_quakes(2)
 
 
+def _can_warn(gateway):
+    return json.loads(gateway.fetch_text("/health"))["can_warn"]
+
+
 async def upgrade_release(pilot):
-    """The pilot was deployed with the previous release. Follow docs/deploy.md."""
-    nodes = choose_nodes(pilot, len(pilot.list_machines("node")))
-    groups = [
-        [pilot.registrar, pilot.catalog],
-        *([gateway] for gateway in pilot.list_machines("gateway")),
-        *(nodes[index : index + 2] for index in range(0, len(nodes), 2)),
-        pilot.list_machines("subscribe"),
-    ]
-    for index, group in enumerate(groups):
-        await restart_machines(pilot, group, signal.SIGTERM)
-        await asyncio.sleep(_UPGRADE_INTERVAL_S)
-        if index == len(groups) // 2:
-            await procedures.change_settings(pilot)
-            await procedures.send_drill(pilot)
+    """The pilot was deployed with a release of the previous protocol version. Follow docs/upgrades.md."""
+    gateways = pilot.list_machines("gateway")
+    await restart_machines(pilot, [pilot.registrar, pilot.catalog], signal.SIGTERM)
+    await procedures.change_settings(pilot)
+    await pilot.wait_for_quakes(2)
+    async with kill_machines(pilot, [pilot.catalog], signal.SIGTERM):
+        await pilot.wait_for_quakes(2)  # The nodes keep these picks through their upgrade.
+        async with pilot.quiet_period:
+            await asyncio.sleep(PICK_AGE_S_MAX)
+            start_time = time.time()
+            await restart_machines(pilot, pilot.list_machines("node", "gateway", "subscribe"), signal.SIGTERM)
+            for gateway in gateways:
+                await wait_until(partial(_can_warn, gateway), f"can_warn of {gateway.name}")
+            _logger.info("the network could not warn for %.1f s", time.time() - start_time)
+        await pilot.wait_for_quakes(2)
+    await procedures.send_drill(pilot)
     await pilot.run_command("network", "publish")
     pilot.upgrade_time = time.time()
     await procedures.enroll_nodes(pilot)

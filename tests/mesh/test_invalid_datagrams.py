@@ -57,7 +57,7 @@ UNAUTHENTICATED_DATAGRAMS = {
     "oversized with a valid tag": [encode_datagram(SENDER, RECEIVER, [0, bytes(1380)])],
     "key of another member": [encode_datagram(SENDER, RECEIVER, ANNOUNCEMENT, key=derive_key(3))],
     "unknown member": [encode_datagram(index, RECEIVER, ANNOUNCEMENT) for index in (12, 2**32 - 1)],
-    "revoked member": [encode_datagram(REVOKED_MEMBER, RECEIVER, ANNOUNCEMENT)],
+    "forged revoked member": [encode_datagram(REVOKED_MEMBER, RECEIVER, ANNOUNCEMENT, key=derive_key(99))],
     "for another receiver": [encode_datagram(SENDER, 3, ANNOUNCEMENT)],
     "reflected": [encode_datagram(RECEIVER, SENDER, ANNOUNCEMENT)],
 }
@@ -75,7 +75,8 @@ def receive_datagram(node, payload, source=SENDER_ADDRESS):
 
 
 def is_ping_answered(node, counter, sender=SENDER):
-    return bool(receive_datagram(node, encode_datagram(sender, RECEIVER, Ping(), counter)).datagrams)
+    datagrams = receive_datagram(node, encode_datagram(sender, RECEIVER, Ping(), counter)).datagrams
+    return any(datagram.message_type != "RevocationNotice" for datagram in datagrams)
 
 
 @pytest.mark.parametrize("name", UNAUTHENTICATED_DATAGRAMS)
@@ -85,6 +86,16 @@ def test_unauthenticated_datagrams_have_no_effect(node, name):
     for payload in payloads:
         assert receive_datagram(node, payload) == Effects()
     assert node.counters["dropped.unauthenticated"] == len(payloads)
+    assert len(receive_datagram(node, DATAGRAM).deliveries) == 1
+
+
+def test_revoked_member_causes_only_a_few_notices(node):
+    payload = encode_datagram(REVOKED_MEMBER, RECEIVER, ANNOUNCEMENT)
+    results = [receive_datagram(node, payload, OTHER_ADDRESS) for _ in range(1000)]
+    assert all(effects == Effects(effects.datagrams) for effects in results)
+    datagrams = [datagram for effects in results for datagram in effects.datagrams]
+    assert [datagram.message_type for datagram in datagrams] == ["RevocationNotice"] * 16
+    assert node.counters["dropped.unauthenticated"] == 1000
     assert len(receive_datagram(node, DATAGRAM).deliveries) == 1
 
 
