@@ -39,20 +39,18 @@ def load_recordings(cache_directory, split, sizes, worker_count):
         return list(executor.map(partial(load_recording, cache_directory), list_keys(split, sizes)))
 
 
-def fit_variant(recordings, needless_weight, variant):
-    index, radius_share = variant
-    return RuleTable(recordings, index, radius_share).fit_rule(needless_weight, radius_share=radius_share)
+def fit_variant(recordings, needless_weight, field_rule_index):
+    return RuleTable(recordings, field_rule_index).fit_rule(needless_weight)
 
 
 @app.command("fit")
 def fit_rule(sizes: Sizes, cache_directory: Cache, worker_count: Workers = 4, needless_weight: float = 1.0):
     """Print the best rule for each reduction of the levels, with its cost."""
     recordings = load_recordings(cache_directory, "train", sizes, worker_count)
-    variants = [(index, share) for index in range(len(FIELD_RULES)) for share in (0.0, 0.6)]
     with ProcessPoolExecutor(worker_count) as executor:
-        results = executor.map(partial(fit_variant, recordings, needless_weight), variants)
-        for (index, _), (cost_s, rule) in zip(variants, results, strict=True):
-            print(f"{cost_s:.3f} s: {FIELD_RULES[index]}, {rule}")
+        results = executor.map(partial(fit_variant, recordings, needless_weight), range(len(FIELD_RULES)))
+        for field_rule, (cost_s, rule) in zip(FIELD_RULES, results, strict=True):
+            print(f"{cost_s:.3f} s: {field_rule}, {rule}")
 
 
 @app.command("ablate")

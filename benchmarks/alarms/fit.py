@@ -25,7 +25,7 @@ BOUNDS = {
 
 # The costs of an alarm after the S wave, and of a needless one, in seconds of delay.
 _LATE_COST_S = 6.0
-_NEEDLESS_COSTS_S = {"M2.5 to M3.5": 20.0, "M3.5 to M5": 3.0, "real": 1.5}
+_NEEDLESS_COSTS_S = {"M2.5 to M3.5": 20.0, "M3.5 to M5": 4.5, "real": 1.5}
 _DELAY_WEIGHTS = {"M6+": 0.45, "M5 to M6": 0.15, "real": 0.3, "outside": 0.1}
 _DELAY_S_MAX = 6.0
 _DISTANCES_KM = np.concatenate([[0.0], np.geomspace(1.0, 200.0, 40)])
@@ -40,11 +40,9 @@ _ALARMED_DISTANCE_COUNTS = (
 class RuleTable:
     """The recordings in a form that gives all alarm times of a rule in milliseconds."""
 
-    def __init__(self, recordings, field_rule_index, radius_share=DEFAULT_RULE.radius_share):
+    def __init__(self, recordings, field_rule_index):
         self.residents = Residents([item.truth for item in recordings])
-        tables = [
-            _build_level_table(item.truth, item.peaks[field_rule_index], radius_share) for item in recordings
-        ]
+        tables = [_build_level_table(item.truth, item.peaks[field_rule_index]) for item in recordings]
         self._level_times = np.ascontiguousarray(np.transpose(tables, (2, 3, 0, 1)))
         sources = [item.sources for item in recordings]
         self._sources = np.concatenate(sources)
@@ -120,14 +118,14 @@ class RuleTable:
         return result.fun, build_rule(result.x)
 
 
-def _build_level_table(truth, peaks, radius_share):
+def _build_level_table(truth, peaks):
     """Return the first time of each of `_LEVELS` within each of `_DISTANCES_KM` of each resident."""
     table = np.full((len(truth.latitudes), len(_DISTANCES_KM) + 1, len(_LEVELS) + 1), np.inf, np.float16)
     times, latitudes, longitudes, radii_km, levels = peaks.T
     distances_km = compute_distance_km(
         truth.latitudes[:, None], truth.longitudes[:, None], latitudes, longitudes
     )
-    rows = _DISTANCES_KM.searchsorted(distances_km - radius_share * radii_km)
+    rows = _DISTANCES_KM.searchsorted(distances_km - DEFAULT_RULE.radius_share * radii_km)
     indexes = np.arange(len(table))[:, None], rows, _LEVELS.searchsorted(1.03 * levels, side="right") - 1
     np.minimum.at(table, indexes, times.astype(np.float16))
     return np.minimum.accumulate(table[:, :-1, ::-1], axis=2)[:, :, ::-1]

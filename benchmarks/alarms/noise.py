@@ -6,7 +6,7 @@ import numpy as np
 
 from benchmarks.decision.cases import generate_cases
 from quakemesh.mesh.roles.shaking_monitor import ShakingMonitor
-from quakemesh.seismology.alarm_field import ShakingField
+from quakemesh.seismology.alarm_field import PEAK_LEVEL_MIN, STRONG_AMPLITUDE_M_S2, ShakingField
 from quakemesh.seismology.alarm_rule import DEFAULT_RULE
 from quakemesh.seismology.quorum import select_quorum
 
@@ -33,9 +33,10 @@ def _find_outcomes(case):
         now = case.start_time + elapsed_s
         while pending and pending[-1].received_time <= now:
             field.add_observation(pending.pop().observation)
-        peaks = field.find_peaks(now, DEFAULT_RULE.level_min)
+        peaks = field.find_peaks(now, PEAK_LEVEL_MIN)
         detection = monitor.review_field(field, [], [], now).detection
         has_quorum = detection is not None and select_quorum(case.stations, detection.observations)
-        results = (peaks, any(peak.is_strong for peak in peaks), has_quorum)
+        is_alarming = any(DEFAULT_RULE.level_gain * peak.level >= STRONG_AMPLITUDE_M_S2 for peak in peaks)
+        results = (is_alarming, any(peak.is_strong for peak in peaks), has_quorum)
         outcomes.update(name for name, result in zip(NOISE_OUTCOMES[1:], results, strict=True) if result)
     return outcomes

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from quakemesh.protocol.observations import pack_observation, unpack_observation
 from quakemesh.replay.engine import ReceivedPick, replay_picks
 from quakemesh.seismology.alarm_area import compute_area_intensity
-from quakemesh.seismology.alarm_field import ShakingField
-from quakemesh.seismology.alarm_rule import DEFAULT_RULE, forecast_shaking_area
+from quakemesh.seismology.alarm_field import PEAK_LEVEL_MIN, ShakingField
+from quakemesh.seismology.alarm_rule import forecast_shaking_area
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.seismology.types import Observation, PhaseHint
 from tests.seismology.networks import ORIGIN_TIME, PROJECTION, build_stations, draw_stations, observe_wave
@@ -27,7 +27,7 @@ def add_shaking(field, nodes, amplitude, time=ORIGIN_TIME, recent_share=1.0):
 
 
 def find_peaks(field, elapsed_s=1.1):
-    return field.find_peaks(ORIGIN_TIME + elapsed_s, DEFAULT_RULE.level_min)
+    return field.find_peaks(ORIGIN_TIME + elapsed_s, PEAK_LEVEL_MIN)
 
 
 def list_nearest_nodes(stations, count):

@@ -31,6 +31,9 @@ from quakemesh.seismology.types import (
 ALARM_INTENSITY, STRONG_AMPLITUDE_M_S2 = 4.0, 0.27
 """The default threshold of an alarm, and the horizontal peak that it stands for."""
 
+PEAK_LEVEL_MIN = 0.09
+"""Most sites of a neighborhood exceed this level when their median reaches `STRONG_AMPLITUDE_M_S2`."""
+
 _ANCHOR_SPACING_KM = 2.0
 _ANCHOR_COUNT_MAX = 256
 _SITE_COUNT_MAX = 96

@@ -15,6 +15,7 @@ from numpy.typing import ArrayLike
 
 from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, AlarmArea, build_zone
 from quakemesh.seismology.alarm_field import STRONG_AMPLITUDE_M_S2, get_level
+from quakemesh.seismology.alarm_source import estimate_nearby_magnitude
 from quakemesh.seismology.geometry import compute_distance_km, compute_median
 from quakemesh.seismology.ground_motion import S_HORIZONTAL_SOIL, compute_intensity, compute_peak_acceleration
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
@@ -28,7 +29,9 @@ _SMALL_MAGNITUDE = 3.0
 _MARGIN_UNCERTAINTY_MAX = 1.0
 # The latest picks are still weak, so the strongest quarter speaks for a passing wave.
 _SUPPORTING_SITE_SHARE = 0.25
-# A level that growth has raised shows how far a quake reaches, but not that it exceeds intensity VI.
+# A level that growth has raised shows how far a quake reaches, but not that it exceeds intensity VI, or this
+# magnitude.
+_GROWTH_MAGNITUDE_MAX = 6.0
 _GROWTH_FORECAST_M_S2_MAX = 1.2
 _FORECAST_PER_PEAK_AMPLITUDE = 2.0
 # The rounding of a zone's center, and a margin for the step between its distances.
@@ -47,22 +50,19 @@ class AlarmRule(NamedTuple):
     """
 
     lower_sigma_count: float = 0.35
-    pivot_magnitude: float = 3.96
+    pivot_magnitude: float = 3.71
     gain: float = 2.67
     upper_sigma_count: float = 1.94
-    support_gain: float = 3.0
-    level_gain: float = 2.9
+    support_gain: float = 4.52
+    level_gain: float = 1.12
     radius_share: float = 0.3
-    depth_km: float = 4.3
-    decay_exponent: float = 1.43
-
-    @property
-    def level_min(self) -> float:
-        """The lowest level that alarms anybody at the default threshold."""
-        return STRONG_AMPLITUDE_M_S2 / max(self.level_gain, 2.0)
+    depth_km: float = 15.98
+    decay_exponent: float = 1.55
 
 
 DEFAULT_RULE = AlarmRule()
+# The stored alerts of protocol 1 have no area, and alarmed by this rule.
+_STORED_RULE = AlarmRule(0.35, 3.96, 2.67, 1.94)
 
 
 class Support(NamedTuple):
@@ -101,7 +101,8 @@ def measure_support(
 
 def forecast_source_area(solution: Solution, supports: Iterable[Support] | None = None) -> AlarmArea:
     """Return the zone around the epicenter. The best of `supports`, if given, limits the magnitude."""
-    magnitude = float(compute_alarm_magnitude(solution.magnitude, solution.magnitude_uncertainty))
+    rule = _STORED_RULE if supports is None else DEFAULT_RULE
+    magnitude = float(compute_alarm_magnitude(solution.magnitude, solution.magnitude_uncertainty, rule))
     if supports is not None:
         limits = (_compute_supported_magnitude(support, solution.depth_km) for support in supports)
         magnitude = min(magnitude, max(limits, default=0.0))
@@ -133,6 +134,10 @@ def forecast_shaking_area(peak: ShakingPeak) -> AlarmArea:
     accelerations = np.minimum(
         compute_level_forecast(peak.level, peak.radius_km, ZONE_DISTANCES_KM),
         max(_GROWTH_FORECAST_M_S2_MAX, _FORECAST_PER_PEAK_AMPLITUDE * peak.peak_amplitude),
+    )
+    magnitude = max(_GROWTH_MAGNITUDE_MAX, estimate_nearby_magnitude(peak))
+    accelerations = accelerations.clip(
+        max=compute_peak_acceleration(S_HORIZONTAL_SOIL, magnitude, ZONE_DISTANCES_KM)
     )
     if peak.is_strong:
         inner = slice(ZONE_DISTANCES_KM.searchsorted(peak.radius_km + _STRONG_MARGIN_KM) + 1)

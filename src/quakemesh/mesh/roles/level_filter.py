@@ -6,7 +6,10 @@ from quakemesh.mesh.local_member import LocalMember
 from quakemesh.mesh.roles.shaking_events import get_latest_area, list_open_alerts
 from quakemesh.seismology.alarm_area import AlarmArea
 from quakemesh.seismology.alarm_coverage import AlarmCoverage
+from quakemesh.seismology.alarm_field import STRONG_AMPLITUDE_M_S2
 from quakemesh.seismology.alarm_rule import DEFAULT_RULE
+
+_ALARMING_LEVEL = STRONG_AMPLITUDE_M_S2 / DEFAULT_RULE.level_gain
 
 
 class LevelFilter:
@@ -15,11 +18,11 @@ class LevelFilter:
         self._clock = clock
         self._events = events
         self._area: AlarmArea = b""
-        self._urgent_level = DEFAULT_RULE.level_min
+        self._urgent_level = _ALARMING_LEVEL
 
     def is_urgent(self, level: float) -> bool:
         """Return whether `level` at this member's position would widen the area of the latest live alert."""
-        if level < DEFAULT_RULE.level_min:
+        if level < _ALARMING_LEVEL:
             return False
         now = self._clock.wall
         alerts = [entry.alert for entry in self._events if entry.warning_id and entry.alert.is_live(now)]

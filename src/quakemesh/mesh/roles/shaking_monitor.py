@@ -14,8 +14,8 @@ from quakemesh.mesh.roles.shaking_events import (
 from quakemesh.protocol.alerts import Alert
 from quakemesh.protocol.messages import SHAKING_PEAK_COUNT_MAX
 from quakemesh.seismology.alarm_coverage import AlarmCoverage, Gain
-from quakemesh.seismology.alarm_field import STRONG_AMPLITUDE_M_S2, ShakingField
-from quakemesh.seismology.alarm_rule import DEFAULT_RULE, forecast_shaking_area
+from quakemesh.seismology.alarm_field import PEAK_LEVEL_MIN, STRONG_AMPLITUDE_M_S2, ShakingField
+from quakemesh.seismology.alarm_rule import forecast_shaking_area
 from quakemesh.seismology.alarm_source import estimate_nearby_source
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.seismology.types import PICK_AGE_S_MAX, Detection, Observation, ShakingPeak, StationTable
@@ -54,7 +54,7 @@ class ShakingMonitor:
     ) -> ShakingReview:
         """`alerts` has the current version of each known event, and `detections` are the detector's."""
         review = self._review_peaks(field, alerts, detections, now)
-        ready_time = field.find_ready_time(now, DEFAULT_RULE.level_min)
+        ready_time = field.find_ready_time(now, PEAK_LEVEL_MIN)
         return review._replace(next_time=min(review.next_time, ready_time))
 
     def _review_peaks(
@@ -69,7 +69,7 @@ class ShakingMonitor:
         if self._reviewed_time <= now < self._reviewed_time + interval_s:
             return ShakingReview(next_time=self._reviewed_time + interval_s)
         areas = [area, *(alert.get_alarm_area() for alert in open_alerts if alert.is_live(now))]
-        if peaks := field.find_peaks(now, DEFAULT_RULE.level_min, SHAKING_PEAK_COUNT_MAX, areas):
+        if peaks := field.find_peaks(now, PEAK_LEVEL_MIN, SHAKING_PEAK_COUNT_MAX, areas):
             self._reviewed_time = now
         # An operator's cancellation is final for the shaking that preceded it.
         cancelled_times = [alert.issued_time for alert in alerts if alert.status == "cancelled"]
