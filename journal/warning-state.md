@@ -19,12 +19,12 @@ it survives a reboot and a clock step.
 | When has an alarm ended, so that it may repeat? | 30 s between the signed issue times, and one unit of intensity. | A local timer differs between two gateways, and is lost at a reboot. The evidence's time misses a second quake that begins just inside the 30 s. |
 | Who compares unlinked IDs? | The first table on the path. Later ones compare only with their stored warnings. | Comparing at each stage lets a second wrong match join what the first kept apart. |
 | CAP references after missed versions | Sign the first version: at most 15 bytes. | The whole list needs about 7 bytes a version, and the largest datagram had 30 to spare. |
-| Shadow mode | The leader signs it. A voter refuses a live shadow alert that its own roster calls real. | Without the refusal, a leader that has missed the end of shadow mode silences the whole network; the test shows it. If the whole committee has missed it, nodes with the new roster stay silent too, which they did not before. Letting them overrule the flag would bring back the alarms of members that missed a later return to shadow mode. |
+| Shadow mode | The leader signs it. A voter refuses a live shadow alert that its own roster calls real. | Without the refusal, a leader that has missed the end of shadow mode silences the whole network; the test shows it. The flag alone silenced nodes that knew better than the whole committee, as a reviewer (a model) showed. So the leader also signs its roster's version, and only a later roster overrules it: an earlier one may have missed a return to shadow mode. |
 
 ## The siren
 
 The desired state is computed from the certificates and their ages, so a reboot no longer restarts a wait. Two former expected failures were pairs of cases
-with the same files and messages and opposite expectations, and remain limits: without a record, a real alert counts as sounded and a false one as not,
+with the same files and messages and opposite expectations, and remain expected failures: without a record, a real alert counts as sounded and a false one as not,
 so that a real alarm never ends early. Letting an unrecorded false alert take the siren over was tried, and a reviewer (a model) showed that it stops a real
 alarm at a node that had only been off. The cancellation of an earlier boot's alarm waits for
 the mesh's catch-up instead of a fixed 2 s.

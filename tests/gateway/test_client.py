@@ -15,6 +15,7 @@ from quakemesh.gateway.sources import build_keys_update
 from quakemesh.gateway.subscription import Subscription
 from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.redaction import redact_certificate
+from quakemesh.warning.state import AlertVersion, WarningState
 from support.gateway.network import LATITUDE, LONGITUDE, Client, Network, build_past_delivery
 from support.ports import find_free_port
 from support.protocol.signing import sign_certificate
@@ -207,15 +208,16 @@ async def test_restarted_client_repeats_a_live_version_and_yields_no_lower_or_ex
         await cancel_task(client.task)
 
 
-async def test_client_drops_a_shadow_alert_that_a_gateway_passes_on(
-    network, gateway, connect_client, monkeypatch
+async def test_client_sounds_for_a_shadow_alert_that_its_gateway_has_released(
+    network, gateway, connect_client
 ):
-    monkeypatch.setattr(FeedState, "merge_update", lambda _state, update: update)
-    client = await connect_client(gateway.url)
-    gateway.publish(network.issue_alert("trial", is_shadow=True))
-    await asyncio.sleep(0.05)
-    gateway.publish(drill := network.issue_alert("drill", drill=True))
-    assert await client.wait_for_alerts(1) == list_public_certificates(drill)
+    client = await connect_client(gateway.url, position=(LATITUDE, LONGITUDE))
+    gateway.publish(delivery := network.issue_alert(is_shadow=True))
+    gateway.publish(
+        WarningState("a", (AlertVersion(delivery.certificate, delivery.deadline, is_released=True),))
+    )
+    await client.wait_for_alerts(1)
+    assert client.alerts[0].alarm == "sound"
 
 
 async def test_client_with_a_position_is_told_when_to_sound_and_to_cancel(network, gateway, connect_client):

@@ -45,11 +45,19 @@ async def test_explanation_of_an_unknown_event_is_refused(network, gateway):
 async def test_each_event_keeps_its_own_explanation(network, gateway, connect_client):
     signed = [network.explain_alert("a", en="Thunder."), network.explain_alert("b", age_s=5, en="A blast.")]
     for item in signed:
+        gateway.publish(item)  # It overtakes its warning.
         gateway.publish(network.issue_alert(item.explanation.event_id, drill=True))
-        gateway.publish(item)
     explanations = []
     await connect_client(gateway.url, on_explanation=explanations.append)
     await wait_until(lambda: explanations == [item.explanation for item in signed])
+
+
+async def test_output_sends_an_explanation_that_overtook_its_warning(network, start_gateway, start_receiver):
+    webhook = await start_receiver()
+    gateway = await start_gateway(webhook=(WebhookConfig(webhook.url, WEBHOOK_SECRET),))
+    gateway.publish(network.explain_alert(en="Thunder."))
+    gateway.publish(network.issue_alert(status="cancelled"))
+    assert any(b"Thunder." in request.body for request in await webhook.wait_for_requests(2))
 
 
 async def test_renewal_replaces_only_an_explanation_that_was_published(network, gateway, connect_client):

@@ -66,7 +66,10 @@ def test_siren_follows_a_move_and_does_not_repeat_a_warning(siren):
     raise_alarm(siren)
     siren.siren.set_station(replace(SCHOOL, latitude=SCHOOL.latitude + 3))
     raise_alarm(siren, "south")
-    assert siren.commands == ["sound a"]
+    siren.run_for(100)
+    siren.siren.set_station(SCHOOL)
+    raise_alarm(siren, "later")
+    assert siren.commands == ["sound a", "sound later"]
 
 
 @pytest.mark.parametrize("event_id", ["a", "duplicate"])
@@ -228,9 +231,24 @@ def test_later_false_alarm_takes_the_siren_over_from_a_finished_command(siren, r
     assert siren.is_on == (is_player_running and not restart)
 
 
-@pytest.mark.parametrize("has_sounded", [False, True])
-def test_false_alert_without_a_record_does_not_stop_a_real_alarm(siren, has_sounded):
-    """A failed write and an alert that the node missed leave the same file, so the real alarm prevails."""
+LOOKS_LIKE_A_MISSED_ALERT = pytest.mark.xfail(
+    reason="no record tells them apart", strict=True, raises=AssertionError
+)
+
+
+@pytest.mark.parametrize("has_sounded", [True, pytest.param(False, marks=LOOKS_LIKE_A_MISSED_ALERT)])
+def test_unrecorded_real_alert_defers_a_drills_cancellation_only_if_it_sounded(siren, has_sounded):
+    real = raise_alarm(siren, "real") if has_sounded else siren.issue_version("real")
+    siren.run_for(50)
+    siren.restart(has_disk=False)
+    siren.receive_versions(real)
+    raise_alarm(siren, drill=True)
+    raise_alarm(siren, status="cancelled")
+    assert siren.is_on == has_sounded
+
+
+@pytest.mark.parametrize("has_sounded", [False, pytest.param(True, marks=LOOKS_LIKE_A_MISSED_ALERT)])
+def test_unrecorded_alert_takes_the_siren_from_a_real_alarm_only_if_it_sounded(siren, has_sounded):
     real = raise_alarm(siren, "real")
     content = siren.save_history()
     siren.run_for(90)
@@ -239,7 +257,7 @@ def test_false_alert_without_a_record_does_not_stop_a_real_alarm(siren, has_soun
     siren.load_history(content)
     siren.receive_versions(real)
     raise_alarm(siren, status="cancelled")
-    assert siren.is_on
+    assert siren.is_on != has_sounded
     siren.run_for(310)
     assert not siren.is_on
 

@@ -152,7 +152,9 @@ def build_largest_messages():
     epoch = alerts.Epoch(2**32 - 1, (node,) * alerts.COMMITTEE_SIZE)
     alert = alerts.Alert(event_id, integer, "cancelled", time_ms, solution, evidence, links, event_id)
     alert = msgspec.structs.replace(alert, alarm_area=bytes(SIGNED_ZONE_COUNT_MAX * ZONE_BYTES))
-    alert = msgspec.structs.replace(alert, first_issue=alerts.Issue(integer, 2**32 - 1))
+    alert = msgspec.structs.replace(
+        alert, first_issue=alerts.Issue(integer, 2**32 - 1), shadow_roster_version=integer
+    )
     records = (
         messages.EventRecord(ballot, event_id, integer, solution, True),
     ) * messages.EVENT_RECORD_COUNT_MAX

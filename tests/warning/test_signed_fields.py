@@ -4,6 +4,7 @@ import pytest
 
 from quakemesh.protocol.roster import Roster, build_roster
 from quakemesh.protocol.roster_header import RosterTimeline
+from quakemesh.warning.policy import AppliedState, Position, plan_actions
 from support.mesh.harness import FIRST_P_S, ScriptedCluster
 
 
@@ -93,26 +94,50 @@ def test_leader_that_missed_the_end_of_shadow_mode_silences_no_warning():
     assert not get_alert(cluster, cluster.gateways[0]).is_shadow
 
 
-@pytest.mark.parametrize(
-    "is_exchange_blocked",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                reason="only the committee's rosters decide the mode", strict=True, raises=AssertionError
-            ),
-        ),
-    ],
-)
-def test_committee_that_missed_the_end_of_shadow_mode_silences_no_warning(is_exchange_blocked):
+def record_states(cluster, member):
+    """Return a list that receives the states that the member's siren or gateway would get."""
+
+    def finish_input():
+        states.extend((effects := finish()).warnings)
+        return effects
+
+    node = cluster.get_node(member)
+    states, finish, node._finish_input = [], node._finish_input, finish_input
+    return states
+
+
+@pytest.mark.parametrize("publication_s", [3, FIRST_P_S + 6], ids=["before the alert", "after it"])
+def test_committee_that_missed_the_end_of_shadow_mode_silences_no_member_that_knows_it(publication_s):
     cluster = ScriptedCluster(node_count=20)
-    if is_exchange_blocked:
-        cluster.block_roster_exchange()
+    cluster.block_roster_exchange()
     cluster.run_until(2)
+    states = record_states(cluster, member := cluster.ordinary_nodes[0])
     publish_modes(cluster, cluster.members, (100,))
-    cluster.run_until(3)
-    publish_modes(cluster, cluster.ordinary_nodes, (100, 1))
+    cluster.start_sensors()
+    cluster.run_until(publication_s)
+    publish_modes(cluster, [member], (100 + publication_s - 2, publication_s - 2))
+    cluster.run_until(FIRST_P_S + 7)
+    alert = get_alert(cluster, member)
+    position = Position(alert.solution.latitude, alert.solution.longitude)
+    assert alert.is_shadow
+    assert (
+        plan_actions(states[-1], AppliedState(), position, cluster.read_clock().monotonic)[0].kind == "sound"
+    )
+
+
+@pytest.mark.parametrize("case", ["missed the return to shadow mode", "went live after the quake"])
+def test_roster_that_proves_nothing_releases_no_shadow_alert(case):
+    cluster = ScriptedCluster(node_count=20)
+    cluster.block_roster_exchange()
+    cluster.run_until(2)
+    states = record_states(cluster, member := cluster.ordinary_nodes[0])
+    publish_modes(cluster, cluster.members, (300, 200))
+    is_outdated = case == "missed the return to shadow mode"
+    publish_modes(
+        cluster, [item for item in cluster.members if item != member or not is_outdated], (300, 200, 100)
+    )
     cluster.start_sensors()
     cluster.run_until(FIRST_P_S + 6)
-    assert not get_alert(cluster, cluster.ordinary_nodes[0]).is_shadow
+    if not is_outdated:
+        publish_modes(cluster, [member], (300, 200, 100, 0))
+    assert states and all(state.is_shadow for state in states)

@@ -20,7 +20,9 @@ EXPLANATIONS = [
     for issued_time_ms, text in ((1, "Thunder."), (1, "A truck."), (2, "Thunder."), (3, "A blast."))
 ]
 
-versions = st.builds(AlertVersion, st.sampled_from(CERTIFICATES), st.sampled_from([-math.inf, 10.0, 10.1]))
+versions = st.builds(
+    AlertVersion, st.sampled_from(CERTIFICATES), st.sampled_from([-math.inf, 10.0, 10.1]), st.booleans()
+)
 states = st.builds(
     WarningState,
     st.sampled_from("abc"),
@@ -45,7 +47,9 @@ def test_merge_keeps_the_newest_version_of_each_id(a, b):
     merged = merge_states(a, b)
     for version in (*a.versions, *b.versions):
         (newest,) = (item for item in merged.versions if item.alert.event_id == version.alert.event_id)
-        assert (newest.alert.version, newest.deadline) >= (version.alert.version, version.deadline)
+        assert newest.alert.version >= version.alert.version
+        if (newest.alert.version, newest.is_released) == (version.alert.version, version.is_released):
+            assert newest.deadline >= version.deadline
 
 
 def test_only_a_later_explanation_with_new_texts_is_planned():

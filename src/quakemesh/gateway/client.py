@@ -69,7 +69,6 @@ class ReportPlanner:
             for action in reports
             if (action.version.alert.version, action.is_live)
             > (stored.reports.get(action.version.alert.event_id, (-1,))[0], False)
-            and not state.is_shadow
         ]
 
     def take_alarm_action(

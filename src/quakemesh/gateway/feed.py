@@ -147,7 +147,7 @@ class FeedState:
         match update:
             case SignedExplanation():
                 known = self.warnings.get_state(update.explanation.event_id)
-                is_new = known is not None and update.replaces(known.explanation)
+                is_new = update.replaces(None if known is None else known.explanation)
                 return self.warnings.add_explanation(update, now) if is_new else None
             case WarningState() if not update.is_shadow or any(
                 map(self.warnings.get_state, update.event_ids)

@@ -123,8 +123,11 @@ class MeshSource(Source):
             publish(StatusUpdate(can_warn, clock_offset_s or 0.0, roster.is_shadow_mode, coverage))
             while self._warnings:
                 state, now = self._warnings.pop(0), endpoint.read_clock().wall
-                is_stored_shadow = all(is_shadow_alert(roster, item.alert, now) for item in state.versions)
-                publish(ShadowWarning(state) if is_stored_shadow and not state.is_shadow else state)
+                is_stored_shadow = all(
+                    item.alert.alarm_area is None and is_shadow_alert(roster, item.alert, now)
+                    for item in state.versions
+                )
+                publish(ShadowWarning(state) if is_stored_shadow else state)
                 if any(item.is_live(get_uptime_s()) for item in state.versions):
                     self.receipt_times_ms.setdefault(
                         state.warning_id, round(1000 * (now + (clock_offset_s or 0.0)))

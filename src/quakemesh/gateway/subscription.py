@@ -152,9 +152,6 @@ class Subscription:
             if isinstance(item, SignedExplanation):
                 self._on_update(item)
             elif (state := self._warnings.add_version(item[0], get_uptime_s())) is not None:
-                # An explanation can overtake its event.
-                for signed in filter(None, map(self._explanations.get, state.event_ids)):
-                    state = self._warnings.add_explanation(signed, get_uptime_s()) or state
                 return state, item[1]
 
     def extend_replay(self, start_time: float) -> None:
@@ -301,11 +298,13 @@ class Subscription:
     async def _accept_certificate(self, url: str, certificate: Certificate, is_expired: bool) -> None:
         await self._load_epoch(url, certificate.epoch)
         self._trust.verify_certificate(certificate)
-        version = AlertVersion(certificate, self.clock.compute_deadline(certificate.alert))
+        # A gateway passes a shadow alert on only if its roster has released it.
+        deadline = self.clock.compute_deadline(certificate.alert)
+        version = AlertVersion(certificate, deadline, is_released=certificate.alert.is_shadow)
         if is_expired and version.is_live(get_uptime_s()):
             if not self._is_relay:
                 return  # A version is yielded once, and another gateway can still prove this one live.
-            version = AlertVersion(certificate)
+            version = msgspec.structs.replace(version, deadline=-math.inf)
         await self._queue.put((version, time.time()))
 
     async def _load_keys(self, url: str, heartbeat: api.Heartbeat) -> None:

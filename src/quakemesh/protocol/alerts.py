@@ -57,6 +57,8 @@ class Alert(msgspec.Struct, frozen=True, array_like=True):
     clock_step_count: SafeInteger = 0
     first_issue: Issue | None = None
     """This ID's first version, which every later CAP message references. None in that version."""
+    shadow_roster_version: SafeInteger = 0
+    """The version of the roster from which the leader took `is_shadow`. A later roster overrules that."""
     extension: bytes = b""
     """The fields of later releases, which this one signs, verifies and forwards without reading them."""
 

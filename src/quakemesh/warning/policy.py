@@ -54,7 +54,7 @@ class Position(NamedTuple):
         return _compute_intensity(version.alert.get_alarm_area(), self)
 
     def is_reached(self, version: AlertVersion) -> bool:
-        return not version.alert.is_shadow and self.compute_intensity(version) >= self.alarm_intensity
+        return not version.is_shadow and self.compute_intensity(version) >= self.alarm_intensity
 
 
 class AppliedAlarm(msgspec.Struct, frozen=True, array_like=True):

@@ -16,10 +16,16 @@ class AlertVersion(msgspec.Struct, frozen=True):
 
     certificate: Certificate
     deadline: float = -math.inf
+    is_released: bool = False
+    """A later roster than the committee's has overruled `Alert.is_shadow`."""
 
     @property
     def alert(self) -> Alert:
         return self.certificate.alert
+
+    @property
+    def is_shadow(self) -> bool:
+        return self.alert.is_shadow and not self.is_released
 
     def is_live(self, now: float) -> bool:
         return self.alert.status == "active" and now <= self.deadline
@@ -42,7 +48,7 @@ class WarningState(msgspec.Struct, frozen=True):
 
     @property
     def is_shadow(self) -> bool:
-        return all(item.alert.is_shadow for item in self.versions)
+        return all(item.is_shadow for item in self.versions)
 
     @property
     def is_cancelled(self) -> bool:
@@ -72,7 +78,7 @@ class WarningState(msgspec.Struct, frozen=True):
 
     def clear_deadlines(self) -> Self:
         """Return the state to store. A deadline has no meaning for another process."""
-        versions = tuple(AlertVersion(item.certificate) for item in self.versions)
+        versions = tuple(msgspec.structs.replace(item, deadline=-math.inf) for item in self.versions)
         return msgspec.structs.replace(self, versions=versions)
 
 
@@ -88,9 +94,16 @@ def merge_states(first: WarningState, second: WarningState) -> WarningState:
     )
 
 
-def _rank_version(item: AlertVersion) -> tuple[str, int, float, bytes]:
+def _rank_version(item: AlertVersion) -> tuple[str, int, bool, float, bytes]:
     """The encoding only orders two certificates of one version, which can have different signers."""
-    return item.alert.event_id, item.alert.version, item.deadline, msgspec.msgpack.encode(item.certificate)
+    alert = item.alert
+    return (
+        alert.event_id,
+        alert.version,
+        item.is_released,
+        item.deadline,
+        msgspec.msgpack.encode(item.certificate),
+    )
 
 
 def _is_duplicate(first: Alert, second: Alert) -> bool:

@@ -39,6 +39,7 @@ class WarningTable:
     def __init__(self) -> None:
         self._states: dict[str, WarningState] = {}
         self._warning_ids: dict[str, str] = {}
+        self._early_explanations: LRUCache[str, SignedExplanation] = LRUCache(WARNING_COUNT_MAX)
 
     def __iter__(self) -> Iterator[WarningState]:
         """The state that changed last comes last."""
@@ -52,9 +53,12 @@ class WarningTable:
         return self._merge_state(WarningState(version.alert.event_id, (version,)), self, now)
 
     def add_explanation(self, explanation: SignedExplanation, now: float) -> WarningState | None:
-        """The explanation of an unknown event is dropped."""
-        state = self.get_state(explanation.explanation.event_id)
-        return state and self.add_state(replace(state, explanation=explanation), now)
+        """The explanation of an unknown event is merged with that event's first version."""
+        if (state := self.get_state(event_id := explanation.explanation.event_id)) is not None:
+            return self.add_state(replace(state, explanation=explanation), now)
+        if explanation.replaces(self._early_explanations.get(event_id)):
+            self._early_explanations[event_id] = explanation
+        return None
 
     def add_state(self, state: WarningState, now: float) -> WarningState | None:
         """Merge a state of another table, which has compared it with all but this table's stored warnings."""
@@ -68,7 +72,10 @@ class WarningTable:
         known = [self._states[warning_id] for warning_id in warning_ids]
         if known := known or _find_same_quake(state.latest.alert, candidates):
             state = replace(state, warning_id=known[0].warning_id)
-        merged = functools.reduce(merge_states, known, state)
+        early = filter(None, (self._early_explanations.pop(item, None) for item in state.event_ids))
+        merged = functools.reduce(
+            merge_states, [*known, *(replace(state, explanation=item) for item in early)], state
+        )
         if len(known) == 1 and _summarize_state(merged, now) == _summarize_state(known[0], now):
             return None
         self.set_state(merged, now)
@@ -149,7 +156,7 @@ def _summarize_state(state: WarningState, now: float) -> object:
         (item.alert.event_id, item.alert.version, now <= item.deadline, item.deadline > -math.inf)
         for item in state.versions
     ]
-    return versions, state.explanation
+    return versions, [item.is_released for item in state.versions], state.explanation
 
 
 def _rank_state(state: WarningState, now: float) -> tuple[bool, float]:

@@ -46,6 +46,7 @@ class EventPlanner:
         self._areas = AreaPlanner(stations)
         self.may_merge = True
         self.began_in_shadow_mode: Callable[[Alert, float], bool] = lambda _alert, _now: False
+        self.get_roster_version: Callable[[], int] = lambda: 0
         self._events = KnownEvents()
         self._reports = ReportTable()
         self._refined_times: LRUCache[str, float] = LRUCache(_REFINED_EVENT_COUNT_MAX)
@@ -167,7 +168,9 @@ class EventPlanner:
         alerts: dict[str, Alert] = {}
         for draft in drafts:
             if draft.event_id not in busy_event_ids and draft.event_id not in alerts:
-                draft = replace(draft, is_shadow=self.began_in_shadow_mode(draft, now))
+                is_shadow = self.began_in_shadow_mode(draft, now)
+                roster_version = self.get_roster_version() if is_shadow else 0
+                draft = replace(draft, is_shadow=is_shadow, shadow_roster_version=roster_version)
                 alerts[draft.event_id] = self._events.assign_version(draft, now, issuer_id, records)
         return list(alerts.values())
 

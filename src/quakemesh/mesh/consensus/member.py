@@ -73,6 +73,7 @@ class CommitteeMember(RoleMachine):
         self._planner.began_in_shadow_mode = lambda alert, now: began_in_shadow_mode(
             member.roster, alert, now
         )
+        self._planner.get_roster_version = lambda: member.roster.version
         witnesses = Witnesses(member, activation.clock, channel, detector, events)
         self._endorsements = EndorsementTable(member, activation.clock, detector, probes, routes, witnesses)
         self._driver = Driver(

@@ -14,6 +14,7 @@ from quakemesh.mesh.phase import PhaseTracker
 from quakemesh.mesh.timers import Scheduler
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.messages import Announcement, Role
+from quakemesh.protocol.shadow_mode import is_released
 from quakemesh.warning.policy import select_stream_reports
 from quakemesh.warning.state import AlertVersion
 from quakemesh.warning.tables import AppliedTable, WarningTable
@@ -55,6 +56,17 @@ class Deliverer:
         ) is not None:
             self._effects.pending.warnings.append(state)
 
+    def release_shadow_alerts(self) -> None:
+        """Call it after a change of the roster."""
+        for entry in self._events:
+            if (
+                entry.is_trusted
+                and entry.has_authority
+                and not entry.is_delivery_pending
+                and is_released(self._member.roster, entry.alert)
+            ):
+                self._report_version(AlertVersion(entry.certificate, entry.deadline, is_released=True))
+
     def deliver_again(self, entry: TableEntry) -> None:
         entry.relayed_roles.clear()
         self.deliver_entry(entry)
@@ -89,7 +101,8 @@ class Deliverer:
         if deadline < self._clock.monotonic + CLOCK_TOLERANCE_S and not self.has_delivered(alert.event_id):
             # The picks may be older than these clocks say.
             deadline -= CLOCK_TOLERANCE_S
-        entry.warning_id = self._report_version(AlertVersion(entry.certificate, deadline))
+        version = AlertVersion(entry.certificate, deadline, is_released(self._member.roster, alert))
+        entry.warning_id = self._report_version(version)
         # The cited nodes keep a copy too, so that the alert outlives the loss of its whole committee.
         # An order has no signer in the mesh, and may follow the loss of the committee.
         is_relayed_order = entry.certificate.is_order and self._member.has_upper_role

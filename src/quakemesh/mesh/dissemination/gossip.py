@@ -187,6 +187,7 @@ class Gossip:
                 # The majority that answered may have included a member that is now revoked.
                 entry.announced_time = self._clock.monotonic
                 self._emergency_trust.consult_committee(entry)
+        self._deliverer.release_shadow_alerts()
 
     def handle_epoch_changed(self) -> None:
         """Members that lack a live alert now refuse it from a retired epoch, so it must be issued again."""
