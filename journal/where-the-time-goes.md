@@ -80,3 +80,9 @@ wave until 90% of the sounding versions were certified. Disk waits were 2% of th
 5. The mesh sent 177 datagrams for each node and quake, the quiet intervals included. 56% were acknowledgements, pings and heartbeats.
 
 The run failed `durable` and `no_missed_quake`, for the reasons above. It passed `quorum`, `timely`, `one_event` and `no_false_alert`. 7.3% were alarmed after their S wave.
+
+## Run 2: the alarm from the observed shaking
+
+**The question.** The new rule's neighborhoods of 96 sites, its urgent reports and its suppression only take their final form at the city's density, which one machine
+cannot run in real time. Does it remove the decision's wait there, without overloading associators or gateways? The machines, scenario and seed are those of run 1.
+A rehearsal with 1,580 nodes at the same load per core alarmed after p50 1.92 s and p99 2.20 s, in one quake.
