@@ -114,6 +114,17 @@ async def go_live(pilot):
     await pilot.wait_for_quakes(2)
 
 
+async def order_without_committee(pilot):
+    """The whole committee is killed, and later a majority of it is cut off."""
+    await pilot.wait_for_quakes(1)
+    for create_fault, count in ((kill_machines, 5), (partition_network, 3)):
+        async with create_fault(pilot, (await pilot.find_committee())[:count]):
+            await procedures.cancel_alert(pilot)
+            await procedures.send_drill(pilot)
+            await pilot.wait_for_quakes(2)
+        await pilot.wait_for_quakes(1)
+
+
 def _can_warn(gateway):
     return json.loads(gateway.fetch_text("/health"))["can_warn"]
 
@@ -154,10 +165,10 @@ async def _restart_nodes(pilot):
     await restart_machines(pilot, [node for node in pilot.list_machines("node") if node.process])
 
 
-_ORDERS = (procedures.send_drill, procedures.cancel_alert)
 _ENROLLMENTS = (procedures.enroll_nodes, procedures.register_node, procedures.replace_node)
 _OPERATIONS = (
-    *_ORDERS,
+    procedures.send_drill,
+    procedures.cancel_alert,
     *_ENROLLMENTS,
     procedures.move_node,
     procedures.change_address,
@@ -200,11 +211,9 @@ async def _draw_fault(pilot, operation):
         withhold_roster(pilot, pilot.list_machines(rng.choice(["node", "gateway"]))),
         stop_machines(pilot, survivors[:failure_count]),
         stop_machines(pilot, [rng.choice(pilot.list_machines("gateway"))]),
+        stop_machines(pilot, choose_nodes(pilot, 6)),
     ]
-    # An order needs the committee's majority, and a new node would bridge a partition.
-    if operation not in _ORDERS:
-        faults.append(stop_machines(pilot, choose_nodes(pilot, 6)))
-    if operation not in _ORDERS + _ENROLLMENTS:
+    if operation not in _ENROLLMENTS:  # A new node would bridge a partition.
         faults.append(partition_network(pilot, choose_nodes(pilot, rng.choice([3, 8, 12]))))
     return rng.choice(faults)
 
@@ -216,6 +225,7 @@ CASES = {
     "restore-after-revocation": restore_after_revocation,
     "reset-healthy-committee": reset_healthy_committee,
     "reset-lost-committee": reset_lost_committee,
+    "orders-without-committee": order_without_committee,
     "enroll-before-switch": enroll_before_switch,
     "restart-before-switch": restart_before_switch,
     "move-witness": move_witness,
