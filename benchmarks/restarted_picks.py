@@ -7,7 +7,7 @@ Each seed runs twice in virtual time: with and without the report of saved picks
 
 import argparse
 import random
-from collections import Counter, deque
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
@@ -46,11 +46,10 @@ def run_seed(seed: int) -> OutcomeCounts:
     start_s = kill.at_s + (kill.duration_s or 0) + 1e-6
     for reports_picks in (False, True):
         cluster = VirtualCluster(plan)
+        cluster.reboot_share = 0.0 if reports_picks else 1.0
         cluster.schedule_fault(Fault(kill, [killed]))
         for node, node_outputs in enumerate(outputs):
             cluster.schedule_picker_outputs(node, node_outputs)
-            if not reports_picks:
-                cluster.hosts[node].saved_picks = deque(maxlen=0)
         for node in killed:  # A real node is no witness until its picker has warmed up.
             for time_s, is_sensing in ((start_s, False), (start_s + WARM_UP_S, True)):
                 node_input = partial(set_sensing, is_sensing)

@@ -38,3 +38,14 @@ The log line and the bookkeeping of an alert run after the datagrams that forwar
 
 The console colored a node without a complete recording by the amplitude at its pick's onset, which showed sites that had lost their
 power in an M6.9 as "Under 0.03 m/s²". Such a node is now gray.
+
+The median node's CPU time in the first 3 s of an M6.5, with 250 processes on three cores of a busy machine (seed 41001, four runs each, three of them alternating):
+
+| Commit | ms |
+|---|---|
+| 47aefc2, which saved on the 30 s timer | 17.4, 15.6, 14.5, 15.0 |
+| 07bd3b8 | 19.4, 18.1, 20.2, 19.8 |
+| With this change | 16.2, 14.5, 16.9, 15.8 |
+
+That is level with 47aefc2, not below it. The cores were saturated, so the alarms' times in these runs are not comparable. The worker threads take about 1.4 ms
+in both, and most of the rest is the mesh. The changes were not measured one by one.

@@ -43,6 +43,7 @@ def test_saved_picks_of_unknown_or_excessive_age_are_not_reported(outage_s, step
     """The nodes pick while they are offline. Their clocks stand still during the outage, or keep running."""
     kill_s = FIRST_P_S + 5
     cluster = ScriptedCluster(kill_s + outage_s + 8, node_count=14)
+    cluster.reboot_share = 0
     cluster.add_fault(OfflineFault(at_s=3, duration_s=kill_s), cluster.nodes)
     cluster.add_fault(KillFault(at_s=kill_s, duration_s=outage_s), cluster.nodes)
     cluster.add_fault(ClockFault(at_s=kill_s + 1, offset_s=step_s), cluster.members)
@@ -56,6 +57,7 @@ def test_saved_picks_of_unknown_or_excessive_age_are_not_reported(outage_s, step
 
 def test_restarted_node_reports_its_pick_only_with_the_latest_update():
     cluster = ScriptedCluster(FIRST_P_S + 12)
+    cluster.reboot_share = 0
     (node,) = cluster.select_neighbors(1)
     kill_s, reports = cluster.get_pick_time_s(node) + 1.5, []
     outputs = [item for item in cluster.get_picker_outputs(node) if item.emitted_s < kill_s]
@@ -69,10 +71,28 @@ def test_restarted_node_reports_its_pick_only_with_the_latest_update():
     assert {report.duration_s for report in reports} == {1.0}
 
 
+@pytest.mark.parametrize(
+    ("reboot_share", "kill_delay_s", "is_reported"), [(0, 0.2, True), (0, 0.01, False), (1, 0.2, False)]
+)
+def test_virtual_node_loses_its_pick_in_a_power_cut_or_before_the_write(
+    reboot_share, kill_delay_s, is_reported
+):
+    cluster, datagrams = ScriptedCluster(FIRST_P_S + 12), []
+    cluster.reboot_share, (node,) = reboot_share, cluster.select_neighbors(1)
+    output = cluster.get_picker_outputs(node)[0]
+    cluster.schedule_picker_outputs(node, [output])
+    cluster.add_fault(KillFault(at_s=output.emitted_s + kill_delay_s, duration_s=1), [node])
+    cluster.run_until(output.emitted_s + 0.5)
+    cluster.hosts[node].send_hooks.append(datagrams.append)
+    cluster.run_for(2)
+    assert any(item.message_type == "PickReport" for item in datagrams) == is_reported
+
+
 @pytest.mark.parametrize("is_first_node_killed", [False, True])
 def test_pick_saved_before_a_restart_completes_a_quorum(is_first_node_killed):
     """All role holders restart between the first of four picks and the delivery of the other three."""
     cluster = ScriptedCluster(25, node_count=20)
+    cluster.reboot_share = 0
     first_node, *later_nodes = cluster.select_neighbors(4)
     silent_nodes = [node for node in cluster.nodes if node not in (first_node, *later_nodes)]
     kill_s = cluster.get_picker_outputs(first_node)[0].emitted_s + 0.2

@@ -103,7 +103,7 @@ async def test_copies_are_bounded_for_each_node_and_written_after_the_delay_or_o
 ):
     monkeypatch.setattr(pick_copies, "SAVE_DELAY_S", 600)
     monkeypatch.setattr(pick_copies, "NODE_COUNT_MAX", 2)
-    network, copies = Network(tmp_path), PickCopies(tmp_path)
+    network, copies = Network(tmp_path), PickCopies(PickCopyFiles(tmp_path))
     picks = [network.build_pick(index) for index in (1, 1, 1, 2)]
     for pick in (picks[0], *picks, replace(picks[0], node_index=10_000)):
         copies.add_pick(pick, network.roster, 0)
@@ -117,7 +117,7 @@ async def test_copies_are_bounded_for_each_node_and_written_after_the_delay_or_o
 
 async def test_copies_wait_while_the_catalog_is_busy(tmp_path):
     PickCopyFiles(tmp_path).append_picks([pick := Network(tmp_path).build_pick(1)], DAY_S)
-    copies = PickCopies(tmp_path, Mock(side_effect=[True, False]))
+    copies = PickCopies(PickCopyFiles(tmp_path), Mock(side_effect=[True, False]))
     assert [(await copies.read_batch(1000)).picks for _ in range(2)] == [(), (pick,)]
 
 
@@ -128,7 +128,9 @@ async def test_faulty_disk_of_the_copies_does_not_stop_the_nodes_own_uploads(tmp
     monkeypatch.setattr(PickCopyFiles, "read_batch", read_batch)
     monkeypatch.setattr(pick_copies, "_DISK_TIMEOUT_S", 0.05)
     async with Network(tmp_path).serve_catalog() as network:
-        node = start_node(network.create_uploader(0), tmp_path / "node", copies=PickCopies(tmp_path))
+        node = start_node(
+            network.create_uploader(0), tmp_path / "node", copies=PickCopies(PickCopyFiles(tmp_path))
+        )
         async with node as recorder:
             recorder.save_pick(network.build_pick(0))
             await recorder.advance_cursor()

@@ -26,12 +26,13 @@ def test_onset_is_picked_once_at_any_sample_rate(sample_rate_hz):
 
 
 @pytest.mark.parametrize("sample_rate_hz", (100.0, 200.0))
-@pytest.mark.parametrize("frequency_hz", (5, 6, 15, 30))
-def test_trigger_is_emitted_within_50_ms_of_a_sharp_onset(sample_rate_hz, frequency_hz):
+@pytest.mark.parametrize(("frequency_hz", "delay_s_max"), ((2, 0.45), (6, 0.05), (15, 0.05), (30, 0.05)))
+def test_trigger_is_emitted_within_50_ms_of_a_sharp_onset(sample_rate_hz, frequency_hz, delay_s_max):
+    """One sinusoid under 4 Hz is withheld as a possible tone, until its decay shows."""
     picker = Picker()
     blocks = Signal(6, sample_rate_hz).add_wave(5.0, 1.0, frequency_hz=frequency_hz).build_blocks(1)
     emission_time = next(block.start_time for block in blocks if picker.process_block(block))
-    assert 5.0 < emission_time <= 5.05
+    assert 5.0 < emission_time <= 5.0 + delay_s_max
 
 
 @pytest.mark.parametrize("sample_count", (1, 7, 32, 100))

@@ -49,7 +49,7 @@ def test_smallest_city_has_four_sites():
 
 
 def test_unknown_layout_is_rejected():
-    with pytest.raises(InputError, match="citywide or district"):
+    with pytest.raises(InputError, match="citywide, district or towns"):
         generate_city(10, "village", seed=1)
 
 

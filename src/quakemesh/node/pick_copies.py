@@ -10,7 +10,6 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
-from pathlib import Path
 from typing import Any, TypeVar
 
 from cachetools import FIFOCache
@@ -41,10 +40,10 @@ logger = logging.getLogger(__name__)
 class PickCopies:
     """No method raises, or waits over `_DISK_TIMEOUT_S`, when the disk fails."""
 
-    def __init__(self, data_directory: Path, is_catalog_busy: Callable[[], bool] = lambda: False) -> None:
+    def __init__(self, files: PickCopyFiles, is_catalog_busy: Callable[[], bool] = lambda: False) -> None:
         """Copies wait while `is_catalog_busy`: one that precedes its original doubles that pick's cost."""
         self._is_catalog_busy = is_catalog_busy
-        self._files = PickCopyFiles(data_directory)
+        self._files = files
         self._file_lock = asyncio.Lock()
         self._call: asyncio.Task[Any] | None = None
         self._recent: FIFOCache[Pick, None] = FIFOCache(_RECENT_COUNT)

@@ -18,6 +18,7 @@ from quakemesh.node.activity_log import ActivityLog
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.forwarder import UploadSchedule, run_forwarder
 from quakemesh.node.pick_copies import PickCopies
+from quakemesh.node.pick_copy_files import PickCopyFiles
 from quakemesh.node.pick_log import PickLog
 from quakemesh.node.recorder import Recorder, open_recorder
 from quakemesh.node.revoked_backlog import save_upload_identity
@@ -41,7 +42,13 @@ class NodeRuntime:
     endpoint: MeshEndpoint
     sensing: Sensing
 
-    def __init__(self, config: NodeConfig, environment: Environment, recorder: Recorder) -> None:
+    def __init__(
+        self,
+        config: NodeConfig,
+        environment: Environment,
+        recorder: Recorder,
+        open_copy_files: Callable[[Path], PickCopyFiles] = PickCopyFiles,
+    ) -> None:
         self.config = config
         self.recorder = recorder
         self._observer = environment.observer
@@ -52,7 +59,7 @@ class NodeRuntime:
         self._upload_slot = UploadSlot()
         self.activity_log = ActivityLog(config.data_directory)
         self.waveforms = WaveformService(config.data_directory)
-        self.pick_copies = PickCopies(config.data_directory, self.is_catalog_busy)
+        self.pick_copies = PickCopies(open_copy_files(config.data_directory), self.is_catalog_busy)
         self.save_schedule = SaveSchedule(self._request_saves)
 
     def attach_endpoint(self, endpoint: MeshEndpoint, siren: Siren | None) -> None:
@@ -172,6 +179,7 @@ async def run_node(
     environment: Environment = _DEFAULT_ENVIRONMENT,
     services: Sequence[NodeService] = (),
     open_pick_log: Callable[[Path], PickLog] = PickLog,
+    open_copy_files: Callable[[Path], PickCopyFiles] = PickCopyFiles,
 ) -> None:
     """Run a node, and each of `services` beside it, until cancelled. The end of `blocks` does not stop it."""
     async with contextlib.AsyncExitStack() as stack:
@@ -186,7 +194,7 @@ async def run_node(
         )
         if history_task is not None:
             await history_task
-        runtime = NodeRuntime(config, environment, recorder)
+        runtime = NodeRuntime(config, environment, recorder, open_copy_files)
         endpoint = await stack.enter_async_context(
             open_endpoint(config.mesh, environment, runtime.handle_effects, recorder.epoch_changes)
         )

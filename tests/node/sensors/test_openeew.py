@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import selectors
 import shutil
 import socket
 import struct
@@ -19,11 +20,18 @@ from quakemesh.node.sensors.openeew import OpenEewDecoder
 from support.ports import find_free_port
 from support.waiting import TIMEOUT_S, wait_for_port, wait_until
 from tests.node.sensors.collector import collect_blocks
-from tests.node.test_siren_sequences import VirtualSelector
 
 CONFIG = OpenEewConfig("127.0.0.1", "a1b2")
 AXES = {"x": [100, 200], "y": [300, 400], "z": [500, 600]}
 MOSQUITTO = shutil.which("mosquitto") or shutil.which("mosquitto", path="/usr/sbin")
+
+
+class VirtualSelector(selectors.SelectSelector):
+    now = 0.0
+
+    def select(self, timeout=None):
+        self.now += timeout
+        return []
 
 
 def encode_message(**fields):

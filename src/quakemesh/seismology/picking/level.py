@@ -20,6 +20,8 @@ _P_VERTICAL_RATIO_MIN = 0.8
 # An RMS of 0.08 m/s² has peaks of about half of intensity IV.
 _SLOW_GROWTH_STA_MIN = 0.08**2
 _SLOW_GROWTH_STA_RATIO = 1.7
+# The noise of an ADXL345 alone reaches both limits. This ratio to the quietest window is about the STA/LTA's.
+_QUIET_STA_RATIO = 2.5
 # An earlier pick is still fresh enough as evidence. Repeated picks give the sites more chances to coincide.
 _FIRST_SLOW_PICK_DELAY_S, _SLOW_PICK_INTERVAL_S = 12.0, 2.5
 _SLOW_GROWTH_WINDOW_S = 12.0
@@ -70,7 +72,7 @@ class SlowGrowthTrigger:
 
     def __init__(self) -> None:
         self._sta_peaks: deque[tuple[float, float]] = deque()
-        self._picked_sta = math.inf
+        self._picked_sta = self._quiet_sta = math.inf
         self._due_s = _FIRST_SLOW_PICK_DELAY_S
         self._settled_s = 0.0
 
@@ -88,7 +90,9 @@ class SlowGrowthTrigger:
         is_settling = elapsed_s < self._settled_s or elapsed_s < _SLOW_GROWTH_WINDOW_S
         self._picked_sta = window_peak if is_settling else min(self._picked_sta, window_peak)
         sta_min = max(_SLOW_GROWTH_STA_MIN, _SLOW_GROWTH_STA_RATIO * self._picked_sta, window_peak)
-        if elapsed_s < self._due_s or sta_peak < sta_min:
+        if elapsed_s >= _SLOW_GROWTH_WINDOW_S:
+            self._quiet_sta = min(self._quiet_sta, window_peak)
+        if elapsed_s < self._due_s or sta_peak < max(sta_min, _QUIET_STA_RATIO * self._quiet_sta):
             return False
         self._due_s, self._picked_sta = elapsed_s + _SLOW_PICK_INTERVAL_S, sta_peak
         return True

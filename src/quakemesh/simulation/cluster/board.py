@@ -4,12 +4,14 @@ import errno
 import os
 import sqlite3
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, cast
 
+from quakemesh.node.pick_copy_files import CopyBatch, PickCopyFiles
 from quakemesh.node.pick_log import PickLog
+from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.upload import Receipt
 from quakemesh.simulation.cluster.shared_state import SharedState
 
@@ -78,6 +80,23 @@ class FaultyPickLog(PickLog):
             self._on_uploaded()
 
 
+class FaultyCopyFiles(PickCopyFiles):
+    """An aggregator's copies of picks, on the same disk as its `FaultyPickLog`."""
+
+    def __init__(self, member: int, state: SharedState, data_directory: Path) -> None:
+        super().__init__(data_directory)
+        self._member, self._state = member, state
+
+    def append_picks(self, picks: Sequence[Pick], now: float) -> int:
+        _begin_write(self._member, self._state)
+        time.sleep(self._state.fsync_delays_s.item(self._member))
+        return super().append_picks(picks, now)
+
+    def read_batch(self, byte_count_max: int) -> CopyBatch:
+        _access_disk(self._member, self._state)
+        return super().read_batch(byte_count_max)
+
+
 @dataclass
 class _FaultyConnection:
     """Every statement accesses the disk, and every `with` block is one synced write."""
@@ -92,15 +111,19 @@ class _FaultyConnection:
         return getattr(self.connection, name)
 
     def __enter__(self) -> sqlite3.Connection:
-        _access_disk(self.member, self.state)
-        if self.state.disk_faults["full"].item(self.member):
-            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        _begin_write(self.member, self.state)
         return self.connection.__enter__()
 
     def __exit__(self, *exception_info: Any) -> None:
         # The delay precedes the commit, so a kill during it loses the write, as a power loss would.
         time.sleep(self.state.fsync_delays_s.item(self.member))
         self.connection.__exit__(*exception_info)
+
+
+def _begin_write(member: int, state: SharedState) -> None:
+    _access_disk(member, state)
+    if state.disk_faults["full"].item(member):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
 
 def _access_disk(member: int, state: SharedState) -> None:

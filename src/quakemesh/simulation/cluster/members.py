@@ -8,6 +8,7 @@ import contextlib
 import encodings.idna  # noqa: F401 - otherwise every child imports it at its first upload.
 import logging
 import time
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -25,6 +26,7 @@ from quakemesh.seismology.types import Trigger
 from quakemesh.service import run_service
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.addresses import format_url
+from quakemesh.simulation.cluster.board import FaultyCopyFiles
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.instrumentation import Instrumentation
 from quakemesh.simulation.cluster.priorities import apply_niceness
@@ -124,7 +126,13 @@ async def _run_node(host: Host, member: int) -> None:
     await sensor.prefetch_blocks()
     await host.state.boot_allowed.wait()
     environment = Tracer(host, member, sensor).wrap_environment(instrumentation.build_environment())
-    await run_node(config, sensor.stream_blocks(), environment, open_pick_log=instrumentation.open_pick_log)
+    await run_node(
+        config,
+        sensor.stream_blocks(),
+        environment,
+        open_pick_log=instrumentation.open_pick_log,
+        open_copy_files=partial(FaultyCopyFiles, member, host.state),
+    )
 
 
 def _write_backlog(host: Host, member: int, spec: OfflineFault, instrumentation: Instrumentation) -> None:

@@ -4,6 +4,7 @@ There is no disk, catalog or HTTP here. Gateways are the last receivers.
 """
 
 import math
+import random
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -72,6 +73,8 @@ class VirtualCluster:
             for member in range(len(self._members))
         ]
         self.reported_outputs: defaultdict[int, list[PickerOutput]] = defaultdict(list)
+        self.reboot_share = 0.5
+        """The share of kills that are power cuts, after which a node reports no saved pick."""
         self._kill_counts: Counter[int] = Counter()
         for host, offset_s in zip(self.hosts, plan.world.clock_offsets_s, strict=False):
             host.clock_offset_s = float(offset_s)
@@ -204,6 +207,9 @@ class VirtualCluster:
         if isinstance(spec, KillFault):
             self._kill_counts[member] += 1
             self.hosts[member].kill()
+            # One draw applies to all members of a fault, and leaves the seed's other draws as they are.
+            if random.Random(f"reboot {self.plan.settings.seed} {spec.at_s}").random() < self.reboot_share:
+                self.hosts[member].saved_picks.clear()
         elif isinstance(spec, PauseFault):
             self.hosts[member].pause()
         else:

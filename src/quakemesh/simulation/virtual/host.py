@@ -27,6 +27,7 @@ START_TIME = 1_800_000_000.0
 
 _PAUSED_INPUT_COUNT_MAX = 2000
 _WRITE_DELAY_S = 0.2
+_UNSYNCED_WRITE_DELAY_S = 0.05
 _ROSTER_INSTALLATION_S = 0.02
 
 # Hosts share a roster, and so its topology.
@@ -114,12 +115,11 @@ class VirtualHost:
         def report_output(node: MeshNode, now: Instant) -> Effects:
             if isinstance(stamped, AmplitudeUpdate):
                 if now.monotonic - self._delivery_time > HOLD_S:  # As a real node, which then writes nothing.
-                    for index, saved in enumerate(list(self.saved_picks)):
-                        self.saved_picks[index] = saved.apply_update(stamped)
+                    self._schedule_write(node, partial(self._save_update, stamped))
                 return node.report_amplitude(stamped, now)
             self._pick_count += 1
             pick, effects = node.report_trigger(stamped, self._pick_count, now)
-            self.saved_picks.append(SavedPick(pick, stamped, now))
+            self._schedule_write(node, partial(self.saved_picks.append, SavedPick(pick, stamped, now)))
             record, emitted_time = convert_pick(pick, self._get_member_id), START_TIME + now.monotonic
             self._history.picks.append(ObservedPick(record, true_time, emitted_time, emitted_time))
             return effects
@@ -170,6 +170,15 @@ class VirtualHost:
         if receiver is self.node and self.installs_peer_rosters:
             with contextlib.suppress(VerificationError):
                 self.replace_roster(_parse_roster(data, self._roster.current_key))
+
+    def _schedule_write(self, writer: MeshNode, write: Callable[[], None]) -> None:
+        """An unsynced write, which is lost if a kill precedes it."""
+        due_time = self._network.now + _UNSYNCED_WRITE_DELAY_S
+        self._network.schedule_call(due_time, lambda: write() if writer is self.node else None)
+
+    def _save_update(self, update: AmplitudeUpdate) -> None:
+        for index, saved in enumerate(list(self.saved_picks)):
+            self.saved_picks[index] = saved.apply_update(update)
 
     def _store_certificate(self, writer: MeshNode | None, certificate: Certificate) -> None:
         """A write that a kill interrupted is lost."""
