@@ -56,5 +56,5 @@ The client's first store lost its last write whenever the program failed, becaus
 
 ## Size
 
-The package, siren, gateway core, CAP and client have about as many lines as the code that they replace: 3,295 before and 3,364 after, which missed the aim of
+The package, siren, gateway core, CAP and client have more lines than the code that they replace: 3,295 before and 3,473 after, which missed the aim of
 fewer. The client's new state file and alarm action are about 130 of those.

@@ -31,4 +31,4 @@ had posted, that warning would stay in force. A gateway cannot read what the oth
 reference replaces nothing, and `/v1/cap/IDENTIFIER.xml` returns its message.
 Test: `test_cancellation_references_what_only_the_other_gateway_has_posted`.
 
-**Later:** Each version signs its ID's first, so a gateway without a file references that one, and the expected failure passes. The replay of earlier versions is deleted. A version between the first and the last that no running gateway has seen is still not referenced. See [one warning state](../warning-state.md).
+**Later:** Each version signs its ID's first, so a gateway without a file references that one, and the expected failure passes. The gateway stores its CAP messages: keeping only the newest versions lost references at each restart, as a reviewer (a model) showed. A chained gateway gets the numbers and times of the earlier versions, in place of their replay. A version between the first and the last that no running gateway has seen is still not referenced. See [one warning state](../warning-state.md).

@@ -156,3 +156,22 @@ async def test_cancellation_references_a_message_that_no_source_replays(network,
     await gateway.start()
     (cancellation,) = await fetch_messages(gateway, network.issue_alert(status="cancelled"))
     assert cancellation.get("references") == format_references(first)
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+async def test_restart_keeps_every_message_and_the_cancellation_references_all(
+    network, start_gateway, tmp_path, worker_count
+):
+    gateway = await start_gateway(history_file=tmp_path / "history", worker_count=worker_count)
+    for magnitude in (5.0, 5.5, 6.0):
+        gateway.publish(network.issue_alert(magnitude=magnitude))
+    await gateway.stop()
+    await gateway.start()
+    gateway.publish(network.issue_alert(status="cancelled"))
+
+    async def has_all_messages():
+        return len((await fetch_xml(f"{gateway.url}/v1/cap")).findall("{*}entry")) == 4
+
+    await wait_until(has_all_messages)
+    *earlier, cancellation = await fetch_messages(gateway)
+    assert cancellation["references"] == format_references(*earlier)

@@ -206,7 +206,7 @@ async def test_restarted_chained_gateway_on_a_slow_link_cancels_its_cap_messages
         webhook=(WebhookConfig(receiver.url, WEBHOOK_SECRET, "cap"),),
     )
     (request,) = await receiver.wait_for_requests(1)
-    assert b"Cancel" in request.body and request.body.count(b",a-") == 1  # The first, which is signed.
+    assert b"Cancel" in request.body and request.body.count(b",a-") == 2
 
 
 async def test_stop_writes_the_changes_that_followed_a_slow_write(
@@ -294,7 +294,10 @@ async def test_lagging_source_does_not_revive_a_stored_cancellation(network, sta
 @pytest.mark.parametrize("is_disk_slow", [False, True])
 async def test_restored_warning_still_sounds_and_keeps_its_cap_messages(network, gateway, is_disk_slow):
     first, second = network.issue_alert(), network.issue_alert()
-    restored = [build_past_delivery(delivery.certificate, "a") for delivery in (first, second)]
+    earlier = FeedState()
+    for delivery in (first, second):
+        earlier.apply_update(build_state(delivery))
+    restored = [earlier.cap_log.export_history(), build_past_delivery(second.certificate, "a")]
     async with open_stream(gateway.url) as read_alert:
         for delivery in [second, *restored] if is_disk_slow else [*restored, second]:
             gateway.publish(delivery)
@@ -302,7 +305,7 @@ async def test_restored_warning_still_sounds_and_keeps_its_cap_messages(network,
         event_type, record = await read_alert()
     assert (event_type, record["version"]) == ("alert", second.certificate.alert.version)
     async with aiohttp.request("GET", f"{gateway.url}/v1/cap") as response:
-        assert (await response.text()).count("<entry>") == (1 if is_disk_slow else 2)
+        assert (await response.text()).count("<entry>") == 2
     async with aiohttp.request("GET", f"{gateway.url}/v1/cap/a-{record['version']}.xml") as response:
         assert f",a-{first.certificate.alert.version}," in await response.text()
 

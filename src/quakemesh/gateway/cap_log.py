@@ -3,9 +3,10 @@
 import math
 from typing import NamedTuple
 
+import msgspec
 from cachetools import FIFOCache
 
-from quakemesh.protocol.alerts import Alert, Issue
+from quakemesh.protocol.alerts import Alert, EventId, Issue
 from quakemesh.warning.state import AlertVersion, WarningState
 
 _ENTRY_COUNT_MAX = 1024
@@ -26,10 +27,30 @@ class CapEntry(NamedTuple):
     is_stored: bool
 
 
+class CapHistory(msgspec.Struct, frozen=True):
+    """The `entries` of an earlier process, and the `issues` that it or an upstream gateway knows."""
+
+    entries: tuple[CapEntry, ...] = ()
+    issues: tuple[tuple[EventId, Issue], ...] = ()
+
+
 class CapLog:
     def __init__(self) -> None:
         self.entries: FIFOCache[str, CapEntry] = FIFOCache(_ENTRY_COUNT_MAX)
         """By identifier."""
+        self._issues: FIFOCache[tuple[str, Issue], None] = FIFOCache(_ENTRY_COUNT_MAX)
+
+    def export_history(self) -> CapHistory:
+        return CapHistory(tuple(self.entries.values()), tuple(self._issues))
+
+    def add_history(self, history: CapHistory) -> None:
+        """Its entries precede those that this process has added."""
+        self._issues.update(dict.fromkeys(history.issues))
+        entries = [*history.entries, *self.entries.values()]
+        self.entries.clear()
+        self.entries.update(
+            {format_identifier(item.alert.event_id, item.alert.version): item for item in entries}
+        )
 
     def add_state(self, state: WarningState, now: float) -> None:
         """`now` is an uptime."""
@@ -37,6 +58,7 @@ class CapLog:
             identifier = format_identifier(version.alert.event_id, version.alert.version)
             if identifier not in self.entries:
                 self.entries[identifier] = self._build_entry(state, version, now)
+                self._issues.setdefault((version.alert.event_id, version.alert.get_issue()), None)
 
     def get_entry(self, state: WarningState, version: AlertVersion, now: float) -> CapEntry:
         """`version` is in `state`. Its entry may have been evicted."""
@@ -48,7 +70,9 @@ class CapLog:
         earlier = [entry for entry in self.entries.values() if entry.alert.event_id in event_ids]
         # Each ID's first version is signed into the later ones, so a gateway that missed it names it too.
         issues = [(item.alert.event_id, item.alert.get_first_issue()) for item in state.versions]
-        issues += [(entry.alert.event_id, entry.alert.get_issue()) for entry in earlier]
+        issues += [
+            item for item in self._issues if item[0] != alert.event_id or item[1].version < alert.version
+        ]
         logged_ids = {alert.event_id, *(entry.alert.event_id for entry in earlier)}
         references = [item for item in dict.fromkeys(issues) if item[0] in logged_ids]
         is_current = alert.status == "active" and version in state.list_open_versions()
@@ -61,7 +85,7 @@ class CapLog:
             is_stored=version.deadline == -math.inf,
         )
         listed = [item for item in earlier if item.is_listed]
-        # A restart keeps only each ID's newest version, so the consumer's current message must be one.
+        # Without its log, a gateway knows only each ID's newest version, so the current message must be one.
         current_ids = {item.alert.event_id for item in earlier if item.is_stored or item in listed[-1:]}
         is_listed = (
             not listed or alert.event_id in current_ids or _is_news(entry, listed, version.is_live(now))

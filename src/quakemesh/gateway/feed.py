@@ -6,7 +6,7 @@ from collections.abc import Callable
 import msgspec
 
 from quakemesh.gateway.api import Coverage
-from quakemesh.gateway.cap_log import CapLog
+from quakemesh.gateway.cap_log import CapHistory, CapLog
 from quakemesh.gateway.network_clock import get_uptime_s
 from quakemesh.gateway.notices import OperatorNotice
 from quakemesh.gateway.outputs.status import OutputStatus
@@ -74,7 +74,9 @@ class ShadowWarning(msgspec.Struct, frozen=True):
     state: WarningState
 
 
-_QuietUpdate = SignedExplanation | SilentTestProof | SilentTestState | OperatorNotice | ShadowWarning
+_QuietUpdate = (
+    SignedExplanation | SilentTestProof | SilentTestState | OperatorNotice | ShadowWarning | CapHistory
+)
 Update = KeysUpdate | EpochsUpdate | StatusUpdate | LoadUpdate | OutputStatus | WarningState | _QuietUpdate
 PublishUpdate = Callable[[Update], None]
 SubmitOrder = Callable[[SignedOrder | SignedExplanation | OutputStatus], None]
@@ -135,6 +137,8 @@ class FeedState:
                 self.output_problems.pop(update.name, None)
             case OutputStatus():
                 self.output_problems[update.name] = update
+            case CapHistory():
+                self.cap_log.add_history(update)
             case ShadowWarning():
                 self.shadow_warnings.set_state(update.state, get_uptime_s())
             case WarningState():
@@ -165,6 +169,7 @@ class FeedState:
             EpochsUpdate(self.epoch_changes, self.rival_changes),
             msgspec.structs.replace(self.status, can_warn=self.can_warn),
             *self.output_problems.values(),
+            self.cap_log.export_history(),
             *self.warnings,
             *map(ShadowWarning, self.shadow_warnings),
         ]

@@ -1,11 +1,11 @@
 """The file of a gateway's warnings and explanations."""
 
-from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 
-from quakemesh.gateway.feed import FeedState, ShadowWarning
+from quakemesh.gateway.cap_log import CapHistory
+from quakemesh.gateway.feed import FeedState, PublishUpdate, ShadowWarning
 from quakemesh.member.warning_store import StoredDelivery, StoredWarnings, WarningStore
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.explanations import SignedExplanation
@@ -16,6 +16,7 @@ _WRITE_DELAY_S = 0.2
 
 class History(StoredWarnings, kw_only=True, omit_defaults=True):
     shadow_states: list[WarningState] = msgspec.field(default_factory=list)
+    cap: CapHistory = CapHistory()
 
 
 class _WithheldAlert(msgspec.Struct):
@@ -45,9 +46,10 @@ def decode_history(data: bytes) -> History:
 
 
 def create_history_store(
-    path: Path, state: FeedState, restore_update: Callable[[WarningState | ShadowWarning], None]
+    path: Path, state: FeedState, restore_update: PublishUpdate
 ) -> WarningStore[History]:
     def restore_history(history: History) -> None:
+        restore_update(history.cap)
         for warning in history.shadow_states:
             restore_update(ShadowWarning(warning))
         for warning in history.states:
@@ -57,6 +59,7 @@ def create_history_store(
         return History(
             states=[warning.clear_deadlines() for warning in state.warnings],
             shadow_states=[warning.clear_deadlines() for warning in state.shadow_warnings],
+            cap=state.cap_log.export_history(),
         )
 
     return WarningStore(path, decode_history, restore_history, build_history, _WRITE_DELAY_S)
