@@ -46,4 +46,6 @@ After a step of under 30 s, the second quake is taken for the first, whose warni
 
 ## Cost
 
-A member polls three more peers at its start and every 5 minutes. An announcement is up to 4 bytes longer.
+A member polls three more peers at its start and every 5 minutes. In one dense run of 1,000 nodes, that raised the link keys from 12 to 17 a node. An announcement is up to 4 bytes longer.
+
+The code did not shrink. The estimators and the polls have about as many lines as before, and the ages added a module of their own, which is longer than the flags and holds that it replaced.
