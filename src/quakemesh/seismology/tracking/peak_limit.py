@@ -13,6 +13,7 @@ import numpy as np
 from quakemesh.seismology.association.candidate import Candidate
 from quakemesh.seismology.association.pick_buffer import ONSET_DURATION_S, PickBuffer
 from quakemesh.seismology.ground_motion import P_VELOCITY_KM_S
+from quakemesh.seismology.picking.amplitude import UPDATE_DURATIONS_S
 from quakemesh.seismology.quorum import QUORUM_SITE_COUNT
 from quakemesh.seismology.tracking.site_records import find_end_times, is_decayed
 from quakemesh.seismology.types import BoolArray, FloatArray
@@ -57,6 +58,9 @@ class PeakLimit:
             return np.zeros(len(picks.times), dtype=np.bool_)
         end_times = find_end_times(picks, rows, self._other_arrivals).tolist()
         records = [record for record, *_ in map(picks.join_records, rows.tolist(), end_times)]
+        if statistics.median_low(item.duration_s for item in records) < UPDATE_DURATIONS_S[-1]:
+            # The first picks may be a burst just ahead of the wave, which has not shaken their sites yet.
+            return np.zeros(len(picks.times), dtype=np.bool_)
         duration_s = statistics.median_low(
             math.inf if is_decayed(item) else item.duration_s for item in records
         )

@@ -24,7 +24,7 @@ from quakemesh.seismology.tracking.source import (
     fit_phase_lines,
     repeats_moveout,
 )
-from quakemesh.seismology.tracking.track import ShakingState, Track
+from quakemesh.seismology.tracking.track import ONSET_LEAD_S_MAX, ShakingState, Track
 from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, PhaseHint, Solution
 
 _MODEL_ERROR_S = 0.15
@@ -250,7 +250,10 @@ def _may_continue_p_wave(known: Track, certified_arrivals: FloatArray | None, tr
 
     A site picks one wave once. So a second wave has the same sites, or arrives where the first has not.
     """
-    if not can_share_p_wave(known.solution, track.solution):
+    # A diffuse wave may have begun with a burst, so its P wave can have passed its onset that much later.
+    lead_s = ONSET_LEAD_S_MAX if known.is_diffuse else 0.0
+    onset_time = min(known.onset.time + lead_s, max(known.onset.time, track.onset.time))
+    if not can_share_p_wave(replace(known.solution, onset_time=onset_time), track.solution):
         return False
     is_located = (
         known.solution.site_count >= _LOCATED_SITE_COUNT

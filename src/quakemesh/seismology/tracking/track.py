@@ -60,7 +60,7 @@ _DIFFUSE_SIGMA_S = 0.33
 _RELOCATION_ROW_RATIO = 1.5
 _RELOCATION_EVIDENCE_RATIO = 1.25
 # An onset can be this early, if noise just ahead of the wave was taken for its first picks.
-_ONSET_TOLERANCE_S = 2.5
+ONSET_LEAD_S_MAX = 2.5
 _SLOWEST_P_VELOCITY_KM_S = 5.0
 _PICK_DELAY_S = 0.2
 _DECISION_S_MAX = 0.75
@@ -347,7 +347,7 @@ class Track:
         picks, sites = self._picks, self._sites
         onset_km = np.array(sites.projection.to_km(self.onset.latitude, self.onset.longitude))
         distances_km = np.hypot(*(sites.positions[:2] - onset_km[:, None]))
-        limits_s = _ONSET_TOLERANCE_S + distances_km / min(self.wave.velocity_km_s, _SLOWEST_P_VELOCITY_KM_S)
+        limits_s = ONSET_LEAD_S_MAX + distances_km / min(self.wave.velocity_km_s, _SLOWEST_P_VELOCITY_KM_S)
         is_usable: BoolArray = np.abs(picks.times - self.onset.time) < limits_s[picks.sites]
         is_usable &= (picks.claims == UNCLAIMED) | (picks.claims == self._number) | self.is_reported
         for other in other_quakes:
