@@ -85,3 +85,18 @@ Under 300 nodes a bus reaches only 1 km, so the Bus button caused one yellow dot
 
 In three running demos of 160 nodes, the bus triggered 4, 5 and 4 sites and raised no alert. The last two were also listed as rejected
 clusters. The empty list said "No cluster of 4 or more sites", but the smallest networks list a cluster of 3.
+
+## Warning time
+
+The map counted from an event's first version, which often sounds nowhere: it showed 3.3 s where residents had 2.5 s. It also showed a time with no
+gateway running. An area's alarm is now the first live version whose signed area reaches intensity IV at its center, among those of the
+ID that the receiver had, and no earlier than that receiver's first alert. Gateways report their first alerts as nodes do, so sirens and residents have separate maps.
+
+Members report only the first version that they receive. One that fails between that and the version that sounds is therefore still counted. Reporting
+each version would multiply the uploads after every quake.
+
+## A gateway's line
+
+It lagged by 90 to 200 s: a silent test every 60 s, a report every 30 s, a timeout of 180 s, and a snapshot that a large network rebuilds rarely. A gateway now
+reports every 5 s, with whether it reaches the committee and four sensors, and the console reads that row directly. In the demo, a paused gateway turned red after
+13.5 to 19.4 s, in four trials.

@@ -22,10 +22,53 @@ reload the countdown returns but stays silent until a tap, because whoever reloa
 The status had the same fault: `isConnected` outlived its connection, and each return to the page restarted the timeout. It
 now is the heartbeat of the current connection. Its age is read from the date, which also counts the device's sleep.
 
+## One policy and deadlines
+
+The page and the service worker each had an alarm rule of their own, and neither was the sirens'. `policy.js` now ports the package `warning`
+and the evaluation of the signed area. In Chromium it passes the package's vectors, and gives the Python actions for 400 random sequences of 12 lost,
+repeated and reordered versions. It leaves out `report` and `explain`, which a page does not send. The scripts grew from 1,272 to about 1,530
+lines, with the shared tabs and the second alarm.
+
+Three things stay outside the port.
+
+- Two gateways on two sides of a partition cannot relate their IDs. The second `sound` is recorded but silent, and is planned again if one
+  gateway later sends both IDs unrelated.
+- Merges are not pushed. Counting a pushed cancellation's related IDs as signed links would silence an ID which
+  the gateway later finds open and pushes. The worker only forgets their active versions.
+- A push has no age, so the worker still asks a gateway for the time when its own clock says that the push is late.
+
+An alert's `lifetime_s` becomes a deadline on a clock that never goes back and counts sleep. That alone shifts the countdown by the time in
+transit. The last heartbeat shows that delay, but also any error of the gateway's clock. An alert is sent after that heartbeat, so
+a delay longer than the time since then is ignored, and a wrong clock silences nothing. An alert that seems to have expired in transit causes a reconnection, and the replay decides.
+
 ## Coverage
 
-A list of grid cells would fit any shape, but grows with the network and shows where a small pilot's homes are. A circle rounded
-to 0.1° and 10 km fits in each heartbeat, so chained gateways need nothing new. It is too generous between two distant clusters.
+A circle rounded to 0.1° and 10 km was too generous between two towns, so heartbeats list 0.05° areas. Those came from the roster at first, and
+the page stayed ready while every sensor near it was dead.
+
+| Source of the working sensors | Verdict |
+|---|---|
+| The catalog's survey | A node counts as offline after 390 s, and a gateway must work without a catalog. |
+| The associators' liveness, passed up through the committee | New fields and state on the warning's path. |
+| The silent test, started in each area | Every tier relays it, and each relays only one test in 0.5 s. |
+| A probe that a node answers and does not pass on (chosen) | A city of 38,000 nodes in 81 areas takes 324 probes in 5 s from each mesh gateway, and 972 if all are dead. |
+
+A gateway keeps four answering sensors in each area, and tries 12 others a round while it lacks them. Four misses in a row drop a sensor.
+The old rule, a sensor within 14 km, would stay true with a whole neighborhood dead. Requiring a quorum within 7.5 km, as the console does, would be
+false in 60% of the demo's areas with no fault. An area is therefore lost if its nearest working quorum is over 8 km further away than with all sensors.
+With a third of 2,000 sensors dead and 10% of the probes lost, no area was lost in 30 rounds.
+
+In the demo with 30 nodes, the 10 within 18 km of a resident were paused twice. The page said so after 29.9 and 30.0 s, and was ready 5.0 s after they
+resumed. Publishing the result at the end of the round of the fourth miss, not the next, gave 24.2 and 25.0 s.
+
+A hung gateway left the page ready for 37.5 s. Heartbeats now come every 10 s, not 15 s, and count for 13 s. By calculation that is 6,600 writes a
+second on each of the city's 64 cores, up from 4,400, behind all alerts. The connection is kept for 25 s, because reconnections would load
+a gateway that is merely busy. With both of the demo's gateways paused, the page said "Not connected" after 7.9 to 13.1 s, in four trials.
+
+## Tabs
+
+Electing one tab to sound would be silent if that tab had lost its connection or its permission. So every tab that has the alarm starts its
+siren, says so, and stops if a higher-ranked one is sounding too. Two can overlap for the time of one message.
 
 ## History
 

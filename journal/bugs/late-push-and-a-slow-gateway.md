@@ -18,8 +18,8 @@
 - **Test:** `test_late_push_is_silent_although_the_gateway_is_slow`, `test_backup_gateway_tells_the_age_of_a_push_at_once`,
   `test_every_receiver_agrees_with_the_model`.
 
-**Open, with no fix, while none of those gateways answers.** Take a push that is 45 s late on a correct clock, and a live one after the clock has
+**A documented limit while none of those gateways answers.** Take a push that is 45 s late on a correct clock, and a live one after the clock has
 stepped 45 s forward. The message, `Date.now()` and the stored offset are equal in both. A service worker has no monotonic clock that outlasts its
 own short life, and the browser does not tell when the push service accepted the message. So any rule treats both alike. Silence would miss a real
 warning, so the alarm sounds, after at most 3 s; a shorter wait would sound late pushes behind a slow gateway.
-Expected failure: `test_late_push_is_silent_although_no_gateway_answers`.
+`test_push_that_seems_late_sounds_if_no_gateway_answers` runs both cases.

@@ -22,3 +22,5 @@ live and the page does not, and the replay decides. Ends are recorded.
 countdown, and a slow request let a fast phone's clock count as a sample. Without a connection the page now uses the
 wall clock with the last offset, and only the gateway's times are samples. It also found that no test covered the expiry
 check any more; one does again.
+
+**Since replaced:** the estimate no longer decides whether an alert sounds. See [the page's journal](../resident-page.md#one-policy-and-deadlines).

@@ -13,3 +13,6 @@ nearby. The map's text speaks of measured areas.
 **Cost:** About 10 bytes for each row of areas in every heartbeat; a city has about 13 rows, by calculation.
 
 **Test:** `test_coverage_excludes_the_gap_between_two_towns`
+
+**Second fix:** The areas came from the roster, so the page stayed ready while all nearby sensors were dead. They now come from
+[probes](../resident-page.md#coverage).

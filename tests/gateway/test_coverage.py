@@ -90,7 +90,7 @@ def test_outage_around_a_resident_loses_that_area_only_until_the_sensors_return(
     targets = run_rounds(survey, 2, lambda _node: True)
     assert classify_positions() == ["covered", "covered", "outside"]
     assert len(targets) <= 4 * len(group_sensors(roster))
-    run_rounds(survey, MISS_COUNT_MAX + 2, is_distant)
+    run_rounds(survey, MISS_COUNT_MAX + 1, is_distant)
     assert classify_positions() == ["lost", "covered", "outside"]
     run_rounds(survey, 1, lambda _node: True)
     survey.set_roster(roster, seed=1)

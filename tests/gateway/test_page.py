@@ -894,16 +894,33 @@ async def test_fast_clock_of_a_gateway_that_cannot_warn_silences_no_push(
     assert not is_silent
 
 
-@pytest.mark.xfail(
-    reason="without any gateway, a late push looks like a live one after a step of the phone's clock",
-    strict=True,
-    raises=AssertionError,
+@pytest.mark.parametrize(
+    ("age_s", "step_s"), [(45, 0), (0, 45)], ids=["late push", "live push after a clock step"]
 )
-async def test_late_push_is_silent_although_no_gateway_answers(page, network, gateway):
+async def test_push_that_seems_late_sounds_if_no_gateway_answers(page, network, gateway, age_s, step_s):
+    """The worker has the same inputs in both cases, and must not silence the live one."""
     worker = await open_service_worker(page, gateway.url)
     await gateway.stop()
-    notification = build_push_notification(network.issue_alert(age_s=45), "sound")
-    assert await deliver_push(worker, notification) == [["a", "", True]]
+    await worker.evaluate(STEP_CLOCK, step_s)
+    notification = build_push_notification(network.issue_alert(age_s=age_s), "sound")
+    ((_, _, is_silent),) = await deliver_push(worker, notification)
+    assert not is_silent
+
+
+async def test_priority_code_of_the_link_is_kept_for_later_registrations(
+    page, start_gateway, start_receiver, tmp_path
+):
+    service = await start_receiver()
+    catalog, config = create_push_setup(tmp_path, service.url)
+    gateway = await start_gateway(push=replace(config, shard_indexes=()))
+    await page.add_init_script(f"({USE_SUBSCRIPTION})({json.dumps(Device(service.url).subscription)})")
+    await set_up_page(page, f"{gateway.url}/?code=resident-code")
+    async with catalog.serve_catalog():
+        await page.get_by_role("button", name="Turn on notifications").click()
+        await expect(page.get_by_text("Notifications are on.")).to_be_visible()
+        async with page.expect_request("**/v1/push") as request:
+            await page.goto(gateway.url)
+        assert (await request.value).post_data_json["priority_code"] == "resident-code"
 
 
 async def test_second_gateways_push_leaves_the_alarm_on_the_screen(page, network, gateway):

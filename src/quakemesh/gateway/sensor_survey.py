@@ -56,9 +56,7 @@ class SensorSurvey:
         """Return the sensors to probe now. Call this every `PROBE_INTERVAL_S`."""
         targets: list[int] = []
         for area, miss_counts in self._miss_counts.items():
-            kept = self._select_quorum(
-                {n: count for n, count in miss_counts.items() if count <= MISS_COUNT_MAX}
-            )
+            kept = self._select_quorum(miss_counts)
             answering = [node for node in kept if not miss_counts[node]]
             site_count = len({self._site_indexes[node] for node in answering})
             has_quorum = len(answering) >= QUORUM_NODE_COUNT and site_count >= QUORUM_SITE_COUNT
@@ -68,15 +66,15 @@ class SensorSurvey:
         return targets
 
     def get_working_sensors(self) -> dict[Area, list[int]]:
-        """Return at most a quorum for each area."""
-        return {
-            area: sorted(self._select_quorum(counts)) for area, counts in self._miss_counts.items() if counts
-        }
+        """Return at most a quorum for each area. Call this at the end of a round."""
+        quorums = {area: sorted(self._select_quorum(counts)) for area, counts in self._miss_counts.items()}
+        return {area: nodes for area, nodes in quorums.items() if nodes}
 
     def _select_quorum(self, miss_counts: Mapping[int, int]) -> list[int]:
         """Prefer the first sensor of each site, and then those that answered last."""
         site_counts, ranks = Counter[int](), {}
-        for node in sorted(miss_counts, key=miss_counts.__getitem__):
+        working = (node for node, count in miss_counts.items() if count <= MISS_COUNT_MAX)
+        for node in sorted(working, key=miss_counts.__getitem__):
             ranks[node] = site_counts[self._site_indexes[node]] > 0
             site_counts[self._site_indexes[node]] += 1
         return sorted(ranks, key=ranks.__getitem__)[:QUORUM_NODE_COUNT]

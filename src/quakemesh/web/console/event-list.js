@@ -28,7 +28,8 @@ export function renderBanners(events) {
     );
   });
   const remainder = `${formatQuantity(events.length - banners.length, "more event")} in the list`;
-  renderChildren("banners", ...banners, events.length > banners.length ? createElement("span", { className: "banner" }, remainder) : "");
+  if (events.length > banners.length) banners.push(createElement("span", { className: "banner" }, remainder));
+  renderChildren("banners", ...banners);
 }
 
 /** Keep one page of the list current, and let the visitor choose which. */

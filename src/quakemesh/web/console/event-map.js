@@ -100,7 +100,8 @@ export class EventMap {
     );
     renderChildren("map-modes", ...buttons);
     const isHypothetical = this.#warnings.shadow_mode;
-    const isUnreported = mode.field && this.#warnings.areas.some((area) => area.is_in_alarm_area) && this.#warnings.areas.every((area) => area[mode.field] === null);
+    const alarmedAreas = this.#warnings.areas.filter((area) => area.is_in_alarm_area);
+    const isUnreported = alarmedAreas.length > 0 && alarmedAreas.every((area) => area[mode.field] === null);
     renderChildren(
       "map-note",
       isHypothetical && mode.field ? SHADOW_MODE_NOTE : "",

@@ -25,7 +25,8 @@ export function openNodePopup({ map, network }, nodeId) {
   async function refreshDetails() {
     const details = await fetchJson(`console/nodes/${nodeIndex}`, { signal: controller.signal });
     const node = network.nodes[nodeIndex];
-    const content = createContent(...describeProblems(details), (node.is_gateway ? describeGateway : describeNode)(node, details));
+    const describeMember = node.is_gateway ? describeGateway : describeNode;
+    const content = createContent(...describeProblems(details), describeMember(node, details));
     if (!content.isEqualNode(popup.getContent())) popup.setLatLng(getPosition()).setContent(content);
     // A later refresh must not undo the operator's own panning.
     popup.options.autoPan = false;

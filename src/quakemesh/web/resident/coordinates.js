@@ -3,14 +3,15 @@
 const NUMBER = String.raw`(\d+(?:[.,]\d+)?|[.,]\d+)`;
 const MINUTES_AND_SECONDS = String.raw`(?:[°º ]+${NUMBER}(?:['′’ ]+${NUMBER})?)?[°º'′’"″” ]*`;
 const COORDINATE = new RegExp(`^([a-z]*) *([-−–+]?) *${NUMBER}${MINUTES_AND_SECONDS}([a-z]*)$`);
-// Between the two halves of a pasted pair.
-const PAIR_SEPARATORS = [
-  // A comma between digits is a separator only if the numbers have points.
-  /;|, |,(?=[-−–+]|\d+\.)/,
-  /(?<=\d[^a-z]*(?:n|s|north|south|norte|sur))(?![a-z])[\s,]*/i,
-  /(?<=\d[^a-z]*)[\s,](?=[ewo])/i,
+// Between the two halves of a pasted pair. A comma between digits is a separator only if the numbers have points.
+const PAIR_SEPARATOR = /;|, |,(?=[-−–+]|\d+\.)/;
+// Pairs without that separator. A lookbehind would keep the whole page from loading in Safari before 16.4.
+const PAIRS = [
+  /^(.*\d[^a-z]*(?:n|s|north|south|norte|sur))(?![a-z])[\s,]*(.+)$/i,
+  /^(.*\d[^a-z]*)[\s,]([ewo].*)$/i,
   // Minutes can follow only whole degrees, and have no sign.
-  /(?<=[.,]\d+[°º]?)\s+|\s+(?=[-−–+])/,
+  /^(.*?[.,]\d+[°º]?)\s+(.+)$/,
+  /^(.+?)\s+([-−–+].+)$/,
 ];
 
 const LATITUDE = { degreesMax: 90, positive: ["n", "north", "norte"], negative: ["s", "south", "sur"] };
@@ -34,9 +35,13 @@ function parseCoordinate(text, { degreesMax, positive, negative }) {
 
 /** Return `latitude` and `longitude` in degrees, each null if invalid or ambiguous. The first text may hold both. */
 export function parsePosition(latitudeText, longitudeText) {
-  const parseTexts = (texts) => ({ latitude: parseCoordinate(texts[0], LATITUDE), longitude: parseCoordinate(texts[1], LONGITUDE) });
-  const pairs = longitudeText.trim() ? [] : PAIR_SEPARATORS.map((separator) => latitudeText.trim().split(separator));
-  const positions = pairs.filter((pair) => pair.length === 2).map(parseTexts);
+  const parseTexts = (texts) => ({
+    latitude: parseCoordinate(texts[0], LATITUDE),
+    longitude: parseCoordinate(texts[1], LONGITUDE),
+  });
+  if (longitudeText.trim()) return parseTexts([latitudeText, longitudeText]);
+  const halves = latitudeText.split(PAIR_SEPARATOR);
+  const candidates = PAIRS.map((pattern) => pattern.exec(latitudeText.trim())?.slice(1)).filter(Boolean);
   const isValid = ({ latitude, longitude }) => latitude !== null && longitude !== null;
-  return positions.find(isValid) ?? parseTexts(pairs[0]?.length === 2 ? pairs[0] : [latitudeText, longitudeText]);
+  return candidates.map(parseTexts).find(isValid) ?? parseTexts(halves.length === 2 ? halves : [latitudeText, ""]);
 }

@@ -12,7 +12,8 @@ const CORRECTION_DISPLAY_S = 24 * 3600;
 
 export function selectStatus(streams, position, hasSound) {
   const heartbeats = streams.filter((stream) => stream.heartbeat && !stream.isOverdue()).map(({ heartbeat }) => heartbeat);
-  if (heartbeats.length === 0) return streams.every((stream) => stream.hasFailed || stream.isOverdue()) ? "disconnected" : "connecting";
+  const isDown = (stream) => stream.hasFailed || stream.isOverdue();
+  if (heartbeats.length === 0) return streams.every(isDown) ? "disconnected" : "connecting";
   if (heartbeats.every(({ shadow_mode }) => shadow_mode)) return "shadow_mode";
   const coverages = heartbeats.filter(({ can_warn, shadow_mode }) => can_warn && !shadow_mode).map(({ coverage }) => coverage);
   if (coverages.length === 0) return "cannot_warn";
@@ -76,7 +77,8 @@ export function selectDismissedAlarms(warnings, context) {
 
 /** Return the warnings of the `notice` at the top of the page (at most two), and those of the `history`. */
 export function selectCards(warnings, { now, position, settings }) {
-  const computeIntensity = (alert) => Math.max(computeSignedIntensity(alert, position), predictShaking(alert, position).intensity);
+  const computeIntensity = (alert) =>
+    Math.max(computeSignedIntensity(alert, position), predictShaking(alert, position).intensity);
   const isFelt = ({ alerts }) => alerts.some((alert) => computeIntensity(alert) >= settings.notice_intensity);
   const relevant = warnings.filter((warning) => warning.alarmTime || warning.explanation || isFelt(warning));
   const isRecent = (warning) => getWarningTime(warning, now) < getOriginTime(warning) + NOTICE_DISPLAY_S;

@@ -69,7 +69,8 @@ async function showMessage(message, isMessageExpired) {
   const warning = mergeAlert(warnings, { ...message, deadline: isMessageExpired ? null : 0 }, message.sender_id);
   if (message.status === "cancelled") {
     // Merges are not pushed. The gateway cancels only if none of the IDs that it relates can still alarm this area.
-    warning.alerts = warning.alerts.filter(({ event_id, status }) => status !== "active" || !message.related_ids.includes(event_id));
+    const isEnded = ({ event_id, status }) => status === "active" && message.related_ids.includes(event_id);
+    warning.alerts = warning.alerts.filter((alert) => !isEnded(alert));
   }
   // The gateway has applied its threshold to the same circle.
   const position = { ...getAreaCircle((await loadPreferences())?.area), alarmIntensity: INTENSITY_MIN };

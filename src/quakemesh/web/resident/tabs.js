@@ -22,7 +22,8 @@ export function mayConnect() {
 
 /** Only a siren that is already sounding silences another, so a tab that has missed the alarm silences none. */
 export function isSirenElsewhere() {
-  const precedes = ({ rank, tabId }) => !ownClaim.isSounding || rank > ownClaim.rank || (rank === ownClaim.rank && tabId > ownClaim.tabId);
+  const precedes = ({ rank, tabId }) =>
+    !ownClaim.isSounding || rank > ownClaim.rank || (rank === ownClaim.rank && tabId > ownClaim.tabId);
   return [...claims.values()].some(
     (claim) => claim.isSounding && performance.now() - claim.timeMs < SIREN_CLAIM_LIFETIME_MS && precedes(claim),
   );

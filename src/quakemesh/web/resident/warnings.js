@@ -7,6 +7,8 @@ import * as policy from "./policy.js";
 import { computeDistanceKm } from "./shaking.js";
 
 const WARNING_COUNT_MAX = 100;
+// The highest, so that an alarm that an earlier release stored is not repeated.
+const UNKNOWN_INTENSITY = 10;
 // Gateways relate duplicate event IDs, but two gateways on different sides of a partition cannot.
 const SAME_QUAKE_INTERVAL_S = 4;
 const SAME_QUAKE_DISTANCE_KM = 30;
@@ -28,10 +30,12 @@ export function mayBeDuplicates(a, b) {
 
 /** Return a stored warning without its deadlines. Earlier releases stored no area, signed links or applied alarm. */
 export function restoreWarning(stored) {
-  const states = stored.alerts.map((alert) =>
-    policy.buildState({ alarm_area: "", linked_ids: alert.related_ids, issued_time: alert.origin_time, ...alert, deadline: null }),
-  );
-  const alarm = stored.alarmTime ? { issuedTime: stored.alarmTime, intensity: 10, isCancelled: Boolean(stored.cancelTime) } : null;
+  const states = stored.alerts.map((alert) => {
+    const defaults = { alarm_area: "", linked_ids: alert.related_ids, issued_time: alert.origin_time };
+    return policy.buildState({ ...defaults, ...alert, deadline: null });
+  });
+  const { alarmTime, cancelTime } = stored;
+  const alarm = alarmTime ? { issuedTime: alarmTime, intensity: UNKNOWN_INTENSITY, isCancelled: Boolean(cancelTime) } : null;
   const state = states.reduce(policy.mergeStates, { eventIds: stored.eventIds ?? [], alerts: [] });
   return { alarm, sources: [], ...stored, ...state };
 }
