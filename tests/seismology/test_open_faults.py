@@ -10,17 +10,14 @@ from benchmarks.alarms.scoring import replay_case
 from benchmarks.decision.evaluate import DEADLINE_S, UNTIMED_FAMILIES, run_seed
 from benchmarks.detection import cancellation
 from benchmarks.detection.forgery import is_forgery_confirmed
-from benchmarks.detection.recordings import load_ridgecrest
 from benchmarks.detection.waveform_picks import pick_blocks, sort_picks
 from benchmarks.quakes import identity, pairs
-from benchmarks.quakes.catalogs import match_events
 from benchmarks.quakes.swarms import build_waveform_case
 from quakemesh.replay.engine import ReceivedPick, replay_picks
 from quakemesh.seismology.settings import DEFAULT_SETTINGS
 from quakemesh.seismology.types import Observation
 from quakemesh.simulation.accelerograms.cases import build_quake
 from quakemesh.simulation.city import generate_city_in_area
-from support.real_data import get_data_directory
 from tests.seismology.networks import ORIGIN_TIME, draw_stations
 from tests.seismology.test_identity import add_quake, build_signals, count_event_ids
 
@@ -101,13 +98,6 @@ def test_dense_district_is_alarmed_before_the_s_wave(monkeypatch):
 def test_small_quake_under_a_dense_district_alarms_few_residents_who_feel_little(monkeypatch):
     truth, alarm_times = find_dense_alarm_times(monkeypatch, "small", 8)
     assert np.isfinite(alarm_times[truth.intensities < 3]).sum() < 0.01 * len(alarm_times)
-
-
-@mark_open_fault("a fit that takes S picks for P is confidently wrong")
-def test_twice_the_stated_uncertainty_covers_the_epicenters_of_a_sparse_network():
-    stations, picks, quakes = load_ridgecrest(get_data_directory("ridgecrest-2019-picks"))
-    events = match_events(replay_picks(stations, picks[20_000:22_000]), quakes)
-    assert np.mean([versions[-1].is_epicenter_covered for versions in events]) > 0.95
 
 
 @mark_open_fault("the first picks of ten stolen keys can form a wave before any key is muted")

@@ -5,6 +5,8 @@ import math
 import numpy as np
 import pytest
 
+from benchmarks.detection.recordings import load_ridgecrest
+from benchmarks.quakes.catalogs import match_events
 from benchmarks.quakes.examples import build_example
 from quakemesh.replay.engine import replay_picks
 from quakemesh.seismology.association.wave import WaveData
@@ -13,6 +15,7 @@ from quakemesh.seismology.tracking.location import sample_hypocenters
 from quakemesh.seismology.tracking.sampling import Gaussian, sample_posterior
 from quakemesh.seismology.tracking.source import estimate_origin, estimate_source
 from quakemesh.seismology.types import Observation
+from support.real_data import get_data_directory
 
 
 def draw_positions(site_count, side_km):
@@ -79,3 +82,9 @@ def test_real_quake_is_one_event_that_ends_near_its_magnitude(name, tolerance):
     # The Christchurch records hold an aftershock after 23 s.
     assert all(alert in versions for alert in updates if alert.issued_time < first.issued_time + 18)
     assert versions[-1].solution.magnitude == pytest.approx(case.quakes[0].quake.magnitude, abs=tolerance)
+
+
+def test_twice_the_stated_uncertainty_covers_the_epicenters_of_a_sparse_network():
+    stations, picks, quakes = load_ridgecrest(get_data_directory("ridgecrest-2019-picks"))
+    events = match_events(replay_picks(stations, picks[20_000:22_000]), quakes)
+    assert np.mean([versions[-1].is_epicenter_covered for versions in events]) > 0.95

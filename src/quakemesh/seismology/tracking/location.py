@@ -48,6 +48,8 @@ _CORRELATION_KM = 20.0
 
 # The area of a square over the summed variance of its points' coordinates.
 _AREA_PER_VARIANCE = 6.0
+# From the scatter of a clean wave on real picks to the largest that a fit allows.
+_MIXTURE_SIGMAS_S = (0.25, 0.4)
 _INFLUENCE_MAX = 2.0
 _INFLUENCE_PICK_COUNT_MIN = 8
 
@@ -227,10 +229,14 @@ def _find_influential_pick(data: WaveData, wave: Wave) -> int | None:
 
 
 def _compute_association_error_km(data: WaveData, wave: Wave) -> float:
-    """Where picks are left over, the wave may have taken others, and be off by about the station spacing."""
+    """A wave that has taken wrong picks can be off by about the station spacing.
+
+    That is likely if it leaves picks over, or if its own scatter widely, as a mixture of P and S picks does.
+    """
     rows = find_explained_picks(data, wave)
     unexplained_count = np.count_nonzero(np.delete(data.noise_intervals_s * data.is_first, rows))
     unexplained_share = unexplained_count / (unexplained_count + len(rows))
+    unexplained_share = max(unexplained_share, np.interp(wave.sigma_s, _MIXTURE_SIGMAS_S, (0.0, 1.0)) ** 2)
     spacing_km2 = _AREA_PER_VARIANCE * data.positions[:2, rows].var(axis=1).sum() / len(rows)
     return float(np.sqrt(unexplained_share * spacing_km2))
 
