@@ -45,7 +45,7 @@ def test_second_quake_at_a_possible_time_of_the_s_wave_gets_its_own_id(name, lay
 
 @pytest.mark.parametrize("node_count", [1000, 4000])
 def test_second_quake_between_p_and_s_is_alerted_in_time(node_count):
-    latency_s, extra_id_count = pairs.run_seed(node_count, "citywide", 3.0, 15.0, False, seed=4)
+    latency_s, extra_id_count, _ = pairs.run_seed(node_count, "citywide", 3.0, 15.0, False, seed=4)
     assert latency_s < 1.5
     assert extra_id_count == 0
 

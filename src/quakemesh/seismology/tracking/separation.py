@@ -262,7 +262,9 @@ def _may_continue_p_wave(known: Track, certified_arrivals: FloatArray | None, tr
     )
     # A district beside the epicenter sees separate arcs of one front, and can fit each with a near source.
     arrivals = np.minimum(known.site_arrivals, np.inf if certified_arrivals is None else certified_arrivals)
-    is_distinct = known.site_has_pick | (track.site_times < arrivals - _LEAD_S_MIN)
+    # `known` may have taken the very picks of `track`, which then show no second wave.
+    has_other_pick = known.site_has_pick & (known.site_times != track.site_times)
+    is_distinct = has_other_pick | (track.site_times < arrivals - _LEAD_S_MIN)
     return not is_located or bool(is_distinct[track.site_has_pick].mean() <= 0.5)
 
 
