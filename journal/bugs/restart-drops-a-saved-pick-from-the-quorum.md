@@ -8,6 +8,9 @@
 - **Fix:** The pick log's thread also writes the last three picks to `fresh-picks.bin`, with the host's boot ID and both clocks. The next process reports
   them again, unless the host has rebooted or its wall clock has stepped. Reading the pick log and trusting the wall clock would be wrong: a board without a
   real-time clock resumes at the time of its power cut, so a whole network's picks of any age look fresh together, and alert.
+- **False alerts:** `python -m benchmarks.restarted_picks 330000 300` restarts 50 to 100% of the nodes just after a burst of noise or a quake's onset. Restored picks without
+  their updates made 1 of 200 bursts alert (seed 330178), against none without them: the updates were what had refuted it. The latest update is now saved too, except in a
+  warning's first 4 s. On the same seeds, at a later commit, no burst alerts, and the checker finds 2 of 100 quakes missed, against 3 without saved picks. Those two, seeds 330072 and 330285, are not traced.
 - **Test:** `test_pick_saved_before_a_restart_completes_a_quorum` and `test_saved_picks_of_unknown_or_excessive_age_are_not_reported`.
 
 | Seconds from the qualifying pick | Record |
