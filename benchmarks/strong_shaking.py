@@ -13,7 +13,6 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import product
 
-from quakemesh.simulation.checker.strong_shaking import check_strong_shaking
 from quakemesh.simulation.checker.verdict import Verdict
 from quakemesh.simulation.virtual.random_faults import build_random_cluster
 from quakemesh.simulation.virtual.shaking_trials import FAMILIES, build_shaking_cluster
@@ -25,7 +24,7 @@ def run_trial(node_count: int | None, trial: tuple[int, str]) -> tuple[Verdict, 
     is_random = family == "faults"
     cluster = build_random_cluster(seed)[0] if is_random else build_shaking_cluster(family, seed, node_count)
     result = cluster.run_scenario()
-    verdict = check_strong_shaking(result.truth)
+    verdict = result.verdicts["strong_shaking"]
     if not verdict.passed:
         print(
             f"{family} {seed}: {verdict.violation_counts}: {verdict.violations[0].message}", file=sys.stderr

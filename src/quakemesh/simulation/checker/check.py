@@ -8,6 +8,7 @@ from quakemesh.simulation.checker.evidence import check_quorum, check_refusal
 from quakemesh.simulation.checker.ground_truth import GroundTruth
 from quakemesh.simulation.checker.history import History
 from quakemesh.simulation.checker.sirens import check_sirens
+from quakemesh.simulation.checker.strong_shaking import check_strong_shaking
 from quakemesh.simulation.checker.timeliness import check_timeliness
 from quakemesh.simulation.checker.uniqueness import check_uniqueness
 from quakemesh.simulation.checker.verdict import Verdict, Violation
@@ -21,8 +22,9 @@ _CHECKS = {
     "no_missed_quake": check_missed_quakes,
     "no_false_alert": check_false_alerts,
     "one_siren": check_sirens,
+    "strong_shaking": check_strong_shaking,
 }
-LOAD_DEPENDENT_KINDS = frozenset({"late_alert", "slow_warning", "slow_siren"})
+LOAD_DEPENDENT_KINDS = frozenset({"late_alert", "slow_warning", "slow_siren", "slow_alarm"})
 """The violations that a busy machine can cause in a run in real time."""
 _TRANSIENT_KINDS = frozenset(
     {
