@@ -4,6 +4,7 @@ import math
 import struct
 from collections import defaultdict
 from collections.abc import Sequence
+from itertools import product
 
 import numpy as np
 
@@ -12,6 +13,7 @@ from quakemesh.seismology.types import FloatArray, Station
 from quakemesh.simulation.checker.detection import DELIVERY_WINDOW_S, SLOW_WARNING_DELAY_S_MAX, is_warning_due
 from quakemesh.simulation.checker.geometry import (
     QUORUM_DISTANCE_KM_MAX,
+    QUORUM_NODE_COUNT,
     compute_distances_km,
     compute_positions_km,
 )
@@ -150,9 +152,24 @@ def _find_alarm_deadline(
             len({stations[node].site_id for node in group}) for group in (strong, neighbors)
         )
         if 2 * strong_count >= site_count and geometry.has_quorum(strong):
-            return time + _ALARM_DELAY_S_MAX
+            deadline = time + _ALARM_DELAY_S_MAX
+            return math.inf if _is_alert_forbidden(truth, neighbors, deadline) else deadline
         time = min((later for later in map(get_strong_time, neighbors) if later > time), default=math.inf)
     return math.inf
+
+
+def _is_alert_forbidden(truth: GroundTruth, nodes: list[int], deadline: float) -> bool:
+    """Return whether just four `nodes` are connected, and all have picked, but not as one wave."""
+    if len(nodes) > QUORUM_NODE_COUNT:
+        return False
+    times: dict[str, list[float]] = {truth.geometry.node_ids[node]: [] for node in nodes}
+    for item in truth.history.picks:
+        if item.pick.node_id in times and deadline - PICK_AGE_S_MAX < item.emitted_time <= deadline:
+            times[item.pick.node_id].append(item.pick.arrival_time)
+    return all(times.values()) and not any(
+        truth.geometry.has_quorum(nodes, dict(zip(nodes, choice, strict=True)))
+        for choice in product(*times.values())
+    )
 
 
 def _is_receiving(truth: GroundTruth, receiver_id: str, interval: tuple[float, float]) -> bool:
