@@ -42,12 +42,12 @@ def measure_alarmed_share(cluster):
     return np.mean(compute_area_intensity(area, stations.latitude[nodes], stations.longitude[nodes]) >= 4)
 
 
-def schedule_shaking(cluster, time_s, amplitude):
+def schedule_shaking(cluster, time_s, amplitude, frequency_hz=4.0):
     for node in cluster.nodes:
         arrival_s = time_s + 0.01 * node
         outputs = [PickerOutput(arrival_s + 0.05, Trigger(arrival_s, amplitude / 2, 0.8, 4.0, PhaseHint.S))]
         for duration_s in (0.25, 0.5, 1.0, 2.0, 3.0):
-            update = AmplitudeUpdate(arrival_s, duration_s, amplitude, amplitude, 4.0, amplitude / 2)
+            update = AmplitudeUpdate(arrival_s, duration_s, amplitude, amplitude, frequency_hz, amplitude / 2)
             outputs.append(PickerOutput(arrival_s + duration_s, update))
         cluster.schedule_picker_outputs(node, outputs)
 
@@ -100,13 +100,13 @@ def test_aftershock_that_the_detector_absorbs_sounds_again_after_the_first_alarm
     assert set(cluster.get_statuses(cluster.gateways[0]).values()) == {"active"}
 
 
-def test_strong_shaking_that_the_detector_refuses_gets_an_event(monkeypatch):
+@pytest.mark.parametrize(("frequency_hz", "expected_count"), [(4.0, 1), (13.0, 0)], ids=["quake", "machine"])
+def test_strong_shaking_that_the_detector_refuses_gets_an_event(monkeypatch, frequency_hz, expected_count):
     edit_detections(monkeypatch, lambda *_: [])
     cluster = build_cluster(SMALL_QUAKE)
-    schedule_shaking(cluster, FIRST_P_S, 1.5)
+    schedule_shaking(cluster, FIRST_P_S, 1.5, frequency_hz)
     cluster.run_until(FIRST_P_S + 3)
-    assert measure_alarmed_share(cluster) == 1
-    assert len(cluster.get_event_ids()) == 1
+    assert measure_alarmed_share(cluster) == len(cluster.get_event_ids()) == expected_count
 
 
 def test_shaking_before_a_cancellation_starts_no_second_event():

@@ -27,6 +27,8 @@ _INTERVAL_S = 1.0
 # thunder.
 _UNDETECTED_AMPLITUDE_M_S2_MIN = 0.6
 _LASTING_DURATION_S = 2.0
+# Strong records have a median of 4 to 7 Hz even in their first 0.5 s. Buses, machines and sirens are faster.
+_FREQUENCY_HZ_MAX = 8.0
 _PICK_SPREAD_S = 5.0
 _EVIDENCE_LIFE_S_MIN = 4.0
 
@@ -113,9 +115,13 @@ class ShakingMonitor:
 
 
 def _is_lasting(observations: Sequence[Observation]) -> bool:
-    """Return whether most nodes still shook at the alarm's level after an air wave would have passed."""
+    """Return whether most nodes still shook after an air wave would have passed, at a quake's frequency."""
     records = [item for item in observations if item.duration_s >= _LASTING_DURATION_S]
-    nodes = {item.node_index for item in records if item.recent_amplitude >= STRONG_AMPLITUDE_M_S2}
+    nodes = {
+        item.node_index
+        for item in records
+        if item.recent_amplitude >= STRONG_AMPLITUDE_M_S2 and 0 < item.frequency_hz <= _FREQUENCY_HZ_MAX
+    }
     return len(nodes) >= max(QUORUM_NODE_COUNT, len({item.node_index for item in records}) / 2)
 
 
