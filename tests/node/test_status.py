@@ -93,7 +93,7 @@ async def test_healthy_node_exits_0_and_stopped_node_exits_1(configs):
         await wait_for_problems(configs[0], [])
         exit_code, output = await asyncio.to_thread(run_status_command, configs[0])
     assert exit_code == 0
-    expected_names = ["node", "sensor", "clock", "peers", "disk", "backlog", "roster", "router"]
+    expected_names = ["node", "sensor", "clock", "peers", "disk", "backlog", "roster", "router", "protocol"]
     assert [line.split()[:2] for line in output.splitlines()] == [[name, "ok"] for name in expected_names]
     exit_code, output = run_status_command(configs[0])
     assert exit_code == 1
