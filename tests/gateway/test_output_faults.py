@@ -225,6 +225,7 @@ async def test_alarm_during_a_restart_of_the_server_is_sent_once(network, server
         gateway.publish(delivery)
     await asyncio.sleep(0.5)
     await server.start()
+    await wait_for_ids(server, 1)  # After many failed attempts, it would let a drill go first.
     assert await list_alarms_before_drills(network, server, gateways) == ["a"]
 
 

@@ -88,8 +88,10 @@ async def test_alarm_starts_at_once_and_needs_no_fork_or_thread(tmp_path, send_v
     os.register_at_fork(after_in_child=lambda: [path.touch() for path in marker_files])
     async with open_siren(tmp_path) as siren:
         monkeypatch.setattr(threading.Thread, "start", lambda _thread: pytest.fail("a thread has started"))
+        starts = []
+        siren.on_start = starts.append
         send_version(siren)
-        assert not siren.is_idle and not siren.store.path.exists()
+        assert starts == [False] and not siren.store.path.exists()
         await wait_until(siren.store.path.exists)
         monkeypatch.undo()
     marker_files.clear()
