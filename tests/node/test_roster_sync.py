@@ -156,7 +156,7 @@ async def test_damaged_file_on_an_unwritable_disk_is_replaced_in_memory(network,
 
 async def test_periodic_job_of_the_endpoint_restarts_after_an_exception(network, config, monkeypatch):
     config.roster_file.write_bytes(network.roster.data)
-    monkeypatch.setattr("quakemesh.member.endpoint._JOB_RESTART_DELAY_S", 0.01)
+    monkeypatch.setattr("quakemesh.side_jobs.RESTART_DELAY_S", 0.01)
     find_address = Mock(side_effect=[ValueError, None])
     monkeypatch.setattr("quakemesh.member.address_store._find_local_address", find_address)
     async with follow_rosters(config, None):

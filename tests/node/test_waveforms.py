@@ -1,12 +1,15 @@
 import asyncio
 import contextlib
 import errno
+import itertools
 import shutil
 import threading
 from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from quakemesh.mesh.effects import Delivery
@@ -90,6 +93,30 @@ def test_error_of_the_nominal_rate_is_no_gap(jitter_s, sample_rate_hz, block_len
                 SampleBlock(start_time, sample_rate_hz, *samples[:, index : index + block_length])
             )
     assert (buffer.build_recording("e1", 0, 90, (15, 90)).peak_acceleration is None) == is_data_missing
+
+
+@given(
+    st.lists(st.tuples(st.floats(-5, 20), st.integers(1, 400)), min_size=1, max_size=30),
+    st.sampled_from([31.25, 77, 95.5, 100, 1000]),
+    st.floats(-10, 30),
+)
+def test_any_blocks_give_a_recording_within_its_interval(blocks, sample_rate_hz, start_time):
+    """`blocks` has the gap before each block, and its length."""
+    buffer, block_time = WaveformBuffer(), 0
+    for gap_s, length in blocks:
+        buffer.add_block(SampleBlock(block_time + gap_s, sample_rate_hz, *[list(range(length))] * 3))
+        block_time += gap_s + length / sample_rate_hz
+    recording = buffer.build_recording("e1", start_time, start_time + 90, (start_time + 15, start_time + 90))
+    for segment in recording.segments if recording else ():
+        assert start_time - 0.001 <= segment.start_time < segment.end_time <= start_time + 90.1
+
+
+def test_recording_may_end_in_the_middle_of_a_block():
+    for block_length, count in itertools.product(range(100, 300, 2), range(1, 20)):
+        buffer = WaveformBuffer()
+        buffer.add_block(SampleBlock(0, 100, *[list(range(block_length))] * 3))
+        saved = (Segment(0, 100, bytes(12 * (count * block_length + block_length // 2))),)
+        assert buffer.build_recording("e1", 0, 200, (15, 90), saved).segments == saved
 
 
 def test_recording_of_a_fast_sensor_fits_an_upload_and_has_the_true_peak():
@@ -309,6 +336,13 @@ async def test_recording_is_sent_again_after_a_restore(tmp_path, monkeypatch, fa
     await wait_until(lambda: uploader.send_request.called)
     await cancel_task(task)
     uploader.send_request.assert_called_once_with(RECORDINGS, build_recording("a"))
+
+
+async def test_recording_that_cannot_be_built_does_not_stop_the_others(tmp_path):
+    buffer = fill_buffer(range(150))
+    buffer.build_recording = Mock(side_effect=[IndexError, buffer.build_recording("b", 5, 95, (20, 95))])
+    async with capture_quakes(tmp_path, buffer, 150, {"a": (15, 5), "b": (20, 5)}):
+        await wait_for_recording(tmp_path, "b", 95)
 
 
 async def test_recording_yields_to_picks(tmp_path, monkeypatch):

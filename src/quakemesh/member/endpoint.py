@@ -6,7 +6,7 @@ import logging
 import secrets
 import select
 import socket
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Annotated, Any, cast
@@ -27,10 +27,10 @@ from quakemesh.protocol.keys import read_signing_key
 from quakemesh.protocol.reachability import PROBE_PREFIX
 from quakemesh.protocol.roster import Address, Roster
 from quakemesh.protocol.roster_transfer import Block
+from quakemesh.side_jobs import run_with_restart
 
 _RECEIVE_BUFFER_BYTES = 2 * 1024 * 1024
 _TIMER_RESOLUTION_S = 0.001
-_JOB_RESTART_DELAY_S = 10.0
 
 _logger = logging.getLogger(__name__)
 
@@ -164,16 +164,6 @@ class MeshEndpoint(asyncio.DatagramProtocol):
             self._schedule_timer()
 
 
-async def _run_with_restart(run_job: Callable[[], Awaitable[None]]) -> None:
-    """Run a periodic job until cancelled. Its failure must neither end it nor stop the alerts."""
-    while True:
-        try:
-            await run_job()
-        except Exception:
-            _logger.exception("restarting a failed periodic job")
-        await asyncio.sleep(_JOB_RESTART_DELAY_S)
-
-
 def _bind_socket(address: Address) -> socket.socket:
     udp_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES)
@@ -218,7 +208,7 @@ async def open_endpoint(
         jobs.append(partial(store_epoch_changes, node.chain, config.epochs_file))
     elif config.registrar_url is not None:
         jobs.append(partial(endpoint.reachability_monitor.run_checks, config.registrar_url, bound_address[1]))
-    tasks = [asyncio.create_task(_run_with_restart(job)) for job in jobs]
+    tasks = [asyncio.create_task(run_with_restart(job)) for job in jobs]
     try:
         endpoint.start_node()
         yield endpoint

@@ -15,6 +15,7 @@ from quakemesh.node.runtime import NodeRuntime, NodeService, run_node
 from quakemesh.node.sensors.factory import open_sensor
 from quakemesh.node.status import StatusCollector, serve_status
 from quakemesh.service import run_service
+from quakemesh.side_jobs import run_with_restart
 
 DEFAULT_CONFIG_FILE = Path("node.toml")
 
@@ -51,4 +52,8 @@ async def run_configured_node(config: NodeConfig) -> None:
 
 async def _sync_roster(collector: StatusCollector, is_roster_saved: bool, runtime: NodeRuntime) -> None:
     config, record_poll = runtime.config, collector.record_roster_poll
-    await run_roster_sync(config.mesh, config.catalog_url, runtime.endpoint, record_poll, is_roster_saved)
+    await run_with_restart(
+        partial(
+            run_roster_sync, config.mesh, config.catalog_url, runtime.endpoint, record_poll, is_roster_saved
+        )
+    )

@@ -3,7 +3,8 @@
 import contextlib
 import logging
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -32,6 +33,7 @@ from quakemesh.protocol.upload import Receipt
 from quakemesh.protocol.wire import PROTOCOL_VERSION
 from quakemesh.seismology.types import AmplitudeUpdate, SampleBlock
 from quakemesh.service import open_task_group
+from quakemesh.side_jobs import log_exception, run_with_restart
 
 _DEFAULT_ENVIRONMENT = Environment()
 
@@ -123,7 +125,8 @@ class NodeRuntime:
                 self.siren.set_station(node.roster.get_member(node.node_index).station)
                 self.siren.handle_state(state)
         for delivery in effects.deliveries:
-            self._record_delivery(delivery)
+            with log_exception("cannot record an alert"):
+                self._record_delivery(delivery)
         if effects.epoch_changes:
             self.recorder.discard_epoch_changes(self.endpoint.node.chain.discarded_number)
         for change in effects.epoch_changes:
@@ -137,14 +140,16 @@ class NodeRuntime:
         self._upload_slot.handle_effects(effects)
 
     def record_block(self, block: SampleBlock) -> None:
-        self.save_schedule.add_block(block)
-        if self.config.records_waveforms:
-            correction_s, now = self.sensing.get_sample_correction_s(), self.endpoint.read_clock()
-            self.waveforms.buffer.add_block(block, correction_s, now.wall - now.monotonic)
+        with log_exception("cannot record samples"):
+            self.save_schedule.add_block(block)
+            if self.config.records_waveforms:
+                correction_s, now = self.sensing.get_sample_correction_s(), self.endpoint.read_clock()
+                self.waveforms.buffer.add_block(block, correction_s, now.wall - now.monotonic)
 
     def record_update(self, update: AmplitudeUpdate) -> None:
         if not self.save_schedule.get_hold_s():
-            self.recorder.save_update(update)
+            with log_exception("cannot save an amplitude update"):
+                self.recorder.save_update(update)
 
     def _record_delivery(self, delivery: Delivery) -> None:
         node, alert = self.endpoint.node, delivery.certificate.alert
@@ -170,6 +175,7 @@ class NodeRuntime:
         self.pick_copies.request_save()
 
 
+_Job = Callable[[], Awaitable[None]]
 NodeService = Callable[[NodeRuntime], Coroutine[Any, Any, None]]
 
 
@@ -208,28 +214,28 @@ async def run_node(
             # Before the first heartbeat, because the picker is not ready until its warm-up has ended.
             endpoint.execute_effects(endpoint.node.set_sensing(False, endpoint.read_clock()))
         endpoint.execute_effects(endpoint.node.restore_picks(recorder.fresh_picks, endpoint.read_clock()))
-        coroutines = [sensing.run_checks(), *(service(runtime) for service in services)]
-        coroutines.append(runtime.activity_log.run_writer(sensing.get_network_time))
-        coroutines.append(runtime.pick_copies.run_writer(sensing.get_network_time))
-        coroutines += [
-            runtime.waveforms.run_capture(sensing.get_network_time),
-            runtime.save_schedule.run_saves(),
+        jobs: list[_Job] = [
+            sensing.run_checks,
+            partial(runtime.activity_log.run_writer, sensing.get_network_time),
+            partial(runtime.pick_copies.run_writer, sensing.get_network_time),
+            partial(runtime.waveforms.run_capture, sensing.get_network_time),
+            runtime.save_schedule.run_saves,
         ]
+        if config.catalog_url is not None:
+            jobs += _create_upload_jobs(runtime, config.catalog_url, environment)
+        coroutines = [*(service(runtime) for service in services), *map(run_with_restart, jobs)]
         if blocks is not None:
             coroutines.append(sensing.process_samples(blocks, runtime.record_block, runtime.record_update))
-        if config.catalog_url is not None:
-            coroutines += _create_upload_coroutines(runtime, config.catalog_url, environment)
         async with open_task_group() as tasks:
             for coroutine in coroutines:
                 tasks.create_task(coroutine)
 
 
-def _create_upload_coroutines(
-    runtime: NodeRuntime, catalog_url: str, environment: Environment
-) -> list[Coroutine[Any, Any, None]]:
+def _create_upload_jobs(runtime: NodeRuntime, catalog_url: str, environment: Environment) -> list[_Job]:
     node, post = runtime.endpoint.node, environment.wrap_post(send_request)
     uploader = Uploader(catalog_url, node.node_index, node.key, lambda: node.roster.catalog_key, post)
-    forwarder = run_forwarder(
+    forwarder = partial(
+        run_forwarder,
         runtime.recorder,
         uploader,
         runtime.get_health,
@@ -241,15 +247,17 @@ def _create_upload_coroutines(
         runtime.pick_copies,
     )
     identity = node.node_index, node.roster.catalog_key
-    coroutines = [forwarder, save_upload_identity(runtime.config.data_directory, identity)]
+    jobs: list[_Job] = [forwarder, partial(save_upload_identity, runtime.config.data_directory, identity)]
     if not runtime.config.records_waveforms:
-        return coroutines
+        return jobs
 
     async def must_yield() -> bool:
         return runtime.is_catalog_busy() or bool(await runtime.recorder.poll_backlog())
 
     advance_cursor = runtime.recorder.advance_cursor
     return [
-        *coroutines,
-        runtime.waveforms.run_uploads(uploader, lambda: len(node.roster), advance_cursor, must_yield),
+        *jobs,
+        partial(
+            runtime.waveforms.run_uploads, uploader, lambda: len(node.roster), advance_cursor, must_yield
+        ),
     ]

@@ -100,7 +100,9 @@ class WaveformBuffer:
         span_s = max(_RATE_SPAN_S, self._block_duration_s_max)
         starts_s = np.cumsum([0, *(item.duration_s for item in segments)])
         offsets_s = np.array([item.start_time for item in segments]) - starts_s[:-1]
-        indexes = np.searchsorted(starts_s, np.arange(span_s / 2, starts_s[-1], span_s), side="right") - 1
+        indexes = (
+            np.searchsorted(starts_s[:-1], np.arange(span_s / 2, starts_s[-1], span_s), side="right") - 1
+        )
         if len(indexes) < 2:
             return 0.0
         rate_error = np.median(np.diff(offsets_s[indexes])) / span_s

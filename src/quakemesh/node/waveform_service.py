@@ -23,6 +23,7 @@ from quakemesh.node.recording_journal import JournalEntry
 from quakemesh.node.waveform_buffer import WaveformBuffer
 from quakemesh.protocol.waveforms import RECORDING_PARTS, RECORDINGS, Recording, Segment, split_recording
 from quakemesh.seismology.types import Solution, Station
+from quakemesh.side_jobs import log_exception
 from quakemesh.waiting import wait_for_event
 
 LEAD_S, TAIL_S = 15.0, 75.0
@@ -184,8 +185,9 @@ class WaveformService:
         for event_id, quake in list(self._quakes.items()):
             # The sensor's last samples arrive some seconds late. After a boot, the clock can be far behind.
             if not quake.is_finished and abs(now - quake.origin_time) > TAIL_S + LEAD_S:
-                if (recording := self._build_recording(event_id, quake)) is not None:
-                    unsaved[event_id] = recording
+                with log_exception("cannot finish a recording"):  # Its journal stays for the next start.
+                    if (recording := self._build_recording(event_id, quake)) is not None:
+                        unsaved[event_id] = recording
                 quake.is_finished, quake.saved_segments = True, ()
         self._is_save_due.set()
 
