@@ -255,6 +255,10 @@ def _may_continue_p_wave(known: Track, certified_arrivals: FloatArray | None, tr
     onset_time = min(known.onset.time + lead_s, max(known.onset.time, track.onset.time))
     if not can_share_p_wave(replace(known.solution, onset_time=onset_time), track.solution):
         return False
+    # The sites of a burst at its onset do pick twice, but most picks of `known` then lie on the later wave.
+    residuals_s = np.abs(known.site_times - track.site_arrivals)[known.site_has_pick]
+    if compute_median(residuals_s) < math.hypot(_MODEL_ERROR_S, track.wave.sigma_s):
+        return True
     is_located = (
         known.solution.site_count >= _LOCATED_SITE_COUNT
         and known.solution.horizontal_uncertainty_km <= _LOCATED_UNCERTAINTY_KM
@@ -262,9 +266,7 @@ def _may_continue_p_wave(known: Track, certified_arrivals: FloatArray | None, tr
     )
     # A district beside the epicenter sees separate arcs of one front, and can fit each with a near source.
     arrivals = np.minimum(known.site_arrivals, np.inf if certified_arrivals is None else certified_arrivals)
-    # `known` may have taken the very picks of `track`, which then show no second wave.
-    has_other_pick = known.site_has_pick & (known.site_times != track.site_times)
-    is_distinct = has_other_pick | (track.site_times < arrivals - _LEAD_S_MIN)
+    is_distinct = known.site_has_pick | (track.site_times < arrivals - _LEAD_S_MIN)
     return not is_located or bool(is_distinct[track.site_has_pick].mean() <= 0.5)
 
 
