@@ -354,3 +354,10 @@ def test_network_within_one_footprint_detects_a_strong_quake_from_decayed_record
             Observation(item.node_index, item.arrival_time, 0.9, 0.8, 12.0, 0.08, 4.0, 0.03)
         )
     assert len(detector.evaluate(ORIGIN_TIME + 19).detections) == 1
+
+
+def test_late_node_that_was_enrolled_after_the_detector_was_built_is_ignored():
+    stations = draw_stations(21, side_km=10)
+    detector = Detector(stations, np.arange(20))
+    detector.set_late(np.arange(21), {20})
+    assert len(stream_observations(detector, observe_wave(stations))) == 1
