@@ -230,6 +230,16 @@ def test_restarted_node_has_synchronized_once_it_holds_the_versions_of_its_repli
     assert cluster.get_node(node).list_trusted_certificates()
 
 
+def test_node_that_had_synchronized_still_has_when_a_new_version_arrives():
+    cluster = ScriptedCluster(25, links=LOSSLESS_LINKS)
+    node = cluster.ordinary_nodes[0]
+    cluster.start_sensors(set(cluster.nodes) - {node})
+    while not cluster.get_node(node).list_trusted_certificates():
+        assert cluster.network.now < 25
+        cluster.run_for(0.005)
+    assert cluster.get_node(node).has_synchronized_events
+
+
 def test_higher_version_of_signers_that_prove_revoked_does_not_hide_the_valid_one():
     cluster = ScriptedCluster(quakes=(), links=LOSSLESS_LINKS)
     keys, sender = Signers(cluster), Impostor(cluster, cluster.gateways[0])

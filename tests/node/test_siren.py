@@ -82,6 +82,18 @@ async def test_siren_sounds_without_its_history(tmp_path, damage_file, caplog, s
     assert "cannot read" in caplog.text
 
 
+async def test_finished_command_is_recorded_without_a_delay(tmp_path, send_version, monkeypatch):
+    """A node that is killed before the write sounds again."""
+    sleep = asyncio.sleep
+    monkeypatch.setattr(asyncio, "sleep", lambda delay_s: sleep(delay_s if delay_s < 0.5 else 3600))
+    async with open_siren(tmp_path) as siren:
+        send_version(siren)
+        path = siren.store.path
+        await wait_until(path.exists)
+        await wait_until(lambda: not decode_history(path.read_bytes()).starting_processes)
+        assert any(decode_history(path.read_bytes()).applied.values())
+
+
 async def test_alarm_starts_at_once_and_needs_no_fork_or_thread(tmp_path, send_version, monkeypatch):
     """A fork would wait for the pick log's thread, which can be in a page fault on an unresponsive disk."""
     marker_files = [marker_file := tmp_path / "forked"]

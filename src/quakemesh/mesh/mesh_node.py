@@ -340,6 +340,7 @@ class MeshNode:
 
     def _finish_input(self) -> Effects:
         self._drain_loopback()
+        self._gossip.update_synchronization()
         if len(self._links.outbox) >= _LONG_INPUT_DATAGRAM_COUNT:
             # The clock stands still during one input. This timer's lag shows how late the datagrams left.
             self._lag_timer.start(_LAG_TIMER_S)

@@ -27,7 +27,6 @@ from quakemesh.warning.state import AlertVersion, WarningState
 from quakemesh.warning.tables import WARNING_COUNT_MAX, AppliedTable, WarningTable
 
 _POLL_INTERVAL_S = 0.05
-_WRITE_DELAY_S = 1.0
 _START_MARGIN_S = 0.25
 """The clock that dated an alert's picks may have been this slow."""
 _CATCH_UP_S_MIN, _CATCH_UP_S_MAX = 2.0, 30.0
@@ -64,7 +63,6 @@ class Siren:
             decode_history,
             self._restore_history,
             self._build_history,
-            _WRITE_DELAY_S,
         )
         self._config = config
         self._driver = SirenDriver(config, lambda is_drill: self.on_start(is_drill))

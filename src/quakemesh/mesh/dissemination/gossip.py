@@ -112,6 +112,9 @@ class Gossip:
     def is_synchronized(self) -> bool:
         return self._repair.is_synchronized
 
+    def update_synchronization(self) -> None:
+        self._repair.update_synchronization()
+
     def start(self) -> None:
         self._start_time = self._clock.monotonic
 

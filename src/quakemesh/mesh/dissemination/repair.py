@@ -46,18 +46,17 @@ class Repair:
         self._search_times: LRUCache[tuple[int, Epoch], float] = LRUCache(_CACHE_SIZE)
         self._response_times: LRUCache[int, float] = LRUCache(_CACHE_SIZE)
         self._upstream_digests: deque[int] = deque(maxlen=REPLICA_COUNT)
-        self._is_synchronized = False
+        self.is_synchronized = False
+        """Whether this process has, at some time, held the same versions as a replica above it."""
         channel.get_event_digest, channel.on_peer_digest = (
             lambda: events.digest,
             self._upstream_digests.append,
         )
 
-    @property
-    def is_synchronized(self) -> bool:
-        """Whether this process has, at some time, held the same versions as a replica above it."""
-        is_delivered = not any(entry.is_delivery_pending for entry in self._events)
-        self._is_synchronized |= is_delivered and self._events.digest in self._upstream_digests
-        return self._is_synchronized
+    def update_synchronization(self) -> None:
+        """Call this after every input, since the next version makes the digests differ again."""
+        if not self.is_synchronized and self._events.digest in self._upstream_digests:
+            self.is_synchronized = not any(entry.is_delivery_pending for entry in self._events)
 
     def compare_digest(self, sender: int, heartbeat: Heartbeat) -> None:
         digest = (heartbeat.epoch_number, heartbeat.event_digest)
