@@ -1,6 +1,6 @@
 # Four new seeds with four faults each fail (open)
 
-**Found by:** the virtual campaign at b2bc36c. All are in `tests/mesh/failing_seeds.txt`.
+**Found by:** the virtual campaign at b2bc36c. Those that still fail are in `tests/mesh/failing_seeds.txt`.
 
 | Seed | Failure at c7abebb | At a404307 | Cause |
 |---|---|---|---|

@@ -54,9 +54,23 @@ def test_mark_of_a_second_quake_survives_an_uncertain_update():
     assert not is_same_quake(first, mark_separation(second, first.onset_time))
 
 
-def test_two_simultaneous_quakes_on_opposite_sides_of_a_city_keep_their_ids_and_epicenters():
-    _, extra_event_count, are_located = pairs.run_seed(6000, "citywide", 0.0, 30.0, True, 9_600_005)
+@pytest.fixture(scope="module")
+def simultaneous_outcome():
+    return pairs.run_seed(6000, "citywide", 0.0, 30.0, True, 9_600_005)
+
+
+def test_two_simultaneous_quakes_on_opposite_sides_of_a_city_keep_their_ids_and_epicenters(
+    simultaneous_outcome,
+):
+    _, extra_event_count, are_located = simultaneous_outcome
     assert (extra_event_count, are_located) == (0, True)
+
+
+@pytest.mark.xfail(
+    reason="two quakes share an ID until many sites have located them", raises=AssertionError, strict=True
+)
+def test_second_of_two_simultaneous_quakes_in_a_city_gets_its_own_id_in_time(simultaneous_outcome):
+    assert simultaneous_outcome[0] < 1.5
 
 
 def test_reports_of_another_quake_do_not_move_an_event():
