@@ -23,7 +23,9 @@ from paho.mqtt.reasoncodes import ReasonCode
 from quakemesh.gateway.config import MqttConfig, NtfyConfig
 from quakemesh.gateway.outputs import claims, mqtt, ntfy, ntfy_server
 from quakemesh.gateway.outputs.ntfy_server import NtfyServer, encode_claim
+from quakemesh.gateway.outputs.output import Message, Output
 from quakemesh.warning import policy
+from quakemesh.warning.state import AlertVersion, WarningState
 from support.gateway.network import LATITUDE, LONGITUDE, build_past_delivery
 from support.gateway.separate_quakes import SeparateQuakes
 from support.gateway.tcp_proxy import open_tcp_proxy
@@ -168,6 +170,18 @@ async def list_alarms_before_drills(network, server, gateways, prefix="drill"):
     return [event_id for event_id in await server.list_ids() if not re.fullmatch(r"drill\d+", event_id)]
 
 
+def test_real_alarm_that_keeps_failing_precedes_a_drill(network):
+    def build_message(**fields):
+        delivery = network.issue_alert(**fields)
+        version = AlertVersion(delivery.certificate, delivery.deadline)
+        state = WarningState(delivery.warning_id, (version,))
+        return Message.from_action(policy.Action("sound", state, version, state.warning_id, is_live=True))
+
+    real, drill = build_message(), build_message(event_id="drill", drill=True)
+    real.attempt_count = 100
+    assert max((drill, real), key=Output._rank_message) is real
+
+
 async def test_three_gateways_send_each_simultaneous_alarm_once(network, server, start_gateways):
     gateways = await start_gateways(*3 * [server.build_config()])
     event_ids = [f"drill{index}x" for index in range(3)]
@@ -225,7 +239,6 @@ async def test_alarm_during_a_restart_of_the_server_is_sent_once(network, server
         gateway.publish(delivery)
     await asyncio.sleep(0.5)
     await server.start()
-    await wait_for_ids(server, 1)  # After many failed attempts, it would let a drill go first.
     assert await list_alarms_before_drills(network, server, gateways) == ["a"]
 
 

@@ -234,6 +234,7 @@ def test_node_that_had_synchronized_still_has_when_a_new_version_arrives():
     cluster = ScriptedCluster(25, links=LOSSLESS_LINKS)
     node = cluster.ordinary_nodes[0]
     cluster.start_sensors(set(cluster.nodes) - {node})
+    cluster.run_until(3)
     while not cluster.get_node(node).list_trusted_certificates():
         assert cluster.network.now < 25
         cluster.run_for(0.005)

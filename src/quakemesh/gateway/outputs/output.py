@@ -222,11 +222,11 @@ class Output(ABC):
 
     @staticmethod
     def _rank_message(message: Message) -> tuple[int, ...]:
-        """The highest is first. One that keeps failing takes turns, but an alarm only with alarms."""
+        """The highest is first. One that keeps failing takes turns, but an alarm only with its own kind."""
         is_alert = message.notice is None
         is_real = is_alert and message.action is not None and not message.action.version.alert.drill
         turn_count = message.attempt_count // _ATTEMPTS_PER_TURN
-        return message.is_alarm, -turn_count, message.is_live, is_alert, is_real
+        return message.is_alarm, message.is_alarm and is_real, -turn_count, message.is_live, is_alert, is_real
 
     def _drop_expired_messages(self) -> None:
         now = self._state.get_time()
