@@ -1,5 +1,7 @@
 # When to wake someone
 
+This rule is now one of two forecasts, with other values. See [alarming from the observed shaking](alarm-from-shaking.md).
+
 ## Problem
 
 A tiny quake must wake nobody, yet the first magnitude of a large one is too low. The rule must be the same for sirens,
