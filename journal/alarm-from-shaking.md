@@ -97,5 +97,5 @@ would probably reduce the other columns, and is untried.
 
 - A burst at the few prompt sites of a network with late SeedLink stations started an event. Late sites now count toward the size of a majority.
 - A leader that failed after the first version delayed the alarm until its 3 s timeout, since no quake was waiting. Reported shaking now probes the committee.
-- With four peaks a report, the highest ones hid a second town for good. Positions that no area alarms now come first.
-- An area that grew in an expired version counted as alarmed. An area now grows only while its version can sound.
+- With four peaks a report, the same highest ones were sent again and again, and a third of a uniformly shaken network stayed unalarmed. Positions that no area alarms now come first.
+- Found by reading: an area that grew in an expired version would count as alarmed. An area now grows only while its version can sound.
