@@ -86,3 +86,48 @@ The run failed `durable` and `no_missed_quake`, for the reasons above. It passed
 **The question.** The new rule's neighborhoods of 96 sites, its urgent reports and its suppression only take their final form at the city's density, which one machine
 cannot run in real time. Does it remove the decision's wait there, without overloading associators or gateways? The machines, scenario and seed are those of run 1.
 A rehearsal with 1,580 nodes at the same load per core alarmed after p50 1.92 s and p99 2.20 s, in one quake.
+
+Commit `d2014c4`. All streams were open by second 18, before the first quake. The machines were new instances, so their speeds differ from run 1.
+
+| First P to the alarm at intensity V or more; six quakes | Run 1 | Run 2 | Limit |
+|---|--:|--:|--:|
+| p50 / p90 / p99, s | 2.88 / 5.08 / 6.92 | **2.87 / 3.99 / 5.50** | 0.9 / - / 2.5 |
+| Until the sounding version is certified | 2.22 / 4.49 / 5.74 | 2.11 / 3.37 / 4.95 | 0.6 / - / 2.0 |
+| Its delivery | 0.51 / 0.95 / 2.12 | 0.56 / 1.13 / 1.95 | 0.27 / - / 0.53 |
+| Alarmed after the S wave; never | 7.3%; 3.4% (not connected) | 8.0%; 0.005% | |
+| Versions for each quake | 11 to 39 | 8 to 21 | |
+| From a wave's arrival to its pick, p50 / p90, s | 0.38 / 1.31 | **0.59 / 5.50** | |
+
+| Sounding version, p50, s | M6 finite | M6.5 | M6.5 finite | M7 finite | M6 | M6.5, leader killed |
+|---|--:|--:|--:|--:|--:|--:|
+| Run 1 | 1.62 | 2.86 | 1.99 | 3.12 | 2.22 | 3.67 |
+| Run 2 | **1.77** | 2.11 | **2.28** | **3.48** | 1.76 | 2.30 |
+
+The phases, again of the last four quakes, with the shares for computing, sending, waiting for a core and waiting for input:
+
+| Phase finished, s | 50% | 90% | 99% | Last | Up to the 90%, the processes were | Why the last were last |
+|---|--:|--:|--:|--:|---|---|
+| Associators that proposed before the first alert | 0.78 (1.20) | 0.81 (1.22) | 0.81 (1.22) | 0.82 (1.22) | Associators: 26%, 2%, 8%, **65%** | No tail |
+| First alert at the nodes | 1.25 (1.64) | 2.70 (3.12) | 6.9 (10.5) | 30 (30) | Ordinary nodes: 12%, 1%, **36%**, 51% | Saturated hosts, and Wi-Fi dropouts |
+| A resident's sounding version is certified | **2.29** (3.48) | 2.79 (4.76) | 4.09 (5.99) | 15 (22) | Aggregators: 14%, 2%, 19%, **66%**. Committee: 14%, 1%, 8%, **77%** | The shaking's growth, and late reports |
+| The resident's gateway begins to deliver it | 2.57 (3.80) | 3.06 (4.91) | 4.56 (6.72) | 22 (29) | The two gateways in the mesh: 3%, 1%, 1%, 96% | Waiting for a core |
+| Residents alarmed | 3.01 (4.03) | 3.80 (5.02) | 5.13 (13.0) | 88 (137) | Chained gateways: 6%, 4%, **86%**, 5% | Of the slowest 1%, 67% were on one host of subscribers, and 17% had lost their first gateway |
+| Hosts of residents with 99% alarmed | 4.12 (5.42) | 5.43 (6.89) | 9.0 (23.9) | 10.3 (31.7) | Their cores: 50% idle | One host; not traced |
+| Sirens alarmed | 2.62 (3.57) | 3.98 (4.44) | 10.6 (12.1) | 30 (30) | As for the first alert | As for the first alert |
+
+Disk waits were 1.5% of the cores' time on the nodes' hosts. The run failed `durable` (2,679 of 311,792 picks not yet catalogued 45 s after the end, 98% of them from five starved
+hosts) and `no_missed_quake` (40 missed and 11,969 late warnings of nodes). It passed the other verdicts; `strong_shaking` was not yet among them. **Three node processes crashed** on a
+rounding error in the new measurement of a recording's gaps, which no smaller run had shown. That is fixed, and an error in such a job no longer ends a node.
+
+### The answer, and what stands in the way
+
+**The median did not move, and the run takes 3.2 and 2.2 times the limit.** Point sources gained 0.5 to 1.4 s, and finite ruptures lost 0.15 to 0.35 s. The rule's own replay at this density
+gives a decision of 1.17 s at the median, so about a second is lost outside it. Associators and the committee are not overloaded. With one run each, and with run 1's flaw, the better p99 is not established.
+
+1. **The stand-in's nodes starve, more than before.** Their hosts were 11% idle during delivery, against 16%, and the slowest tenth of the picks left over 5 s late. A level
+   needs the reports of most of a neighborhood, so it waits for starved processes, while the old rule needed only the fastest. That this explains the missing second is a guess. The test is the same run at
+   50 nodes a core, or a cheaper level measurement; virtual time with a core for each node would separate the mesh's own share.
+2. **Delivery takes 0.56 s at the median,** of which about 0.25 s precede the gateway's first write, and the gateways have no idle time. Every version is still written to every stream.
+3. **The catalog's one process** is still saturated. It now verifies picks in a child process, which this run did not have.
+
+The two runs and their rehearsals cost 249 core-hours.
