@@ -128,6 +128,6 @@ gives a decision of 1.17 s at the median, so about a second is lost outside it. 
    needs the reports of most of a neighborhood, so it waits for starved processes, while the old rule needed only the fastest. That this explains the missing second is a guess. The test is the same run at
    50 nodes a core, or a cheaper level measurement; virtual time with a core for each node would separate the mesh's own share.
 2. **Delivery takes 0.56 s at the median,** of which about 0.25 s precede the gateway's first write, and the gateways have no idle time. Every version is still written to every stream.
-3. **The catalog's one process** is still saturated. It now verifies picks in a child process, which this run did not have.
+3. **The catalog's one process** is still saturated, although it now verifies picks in a child process and recordings wait 152 s.
 
 The two runs and their rehearsals cost 249 core-hours.
