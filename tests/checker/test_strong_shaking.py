@@ -134,6 +134,17 @@ def test_only_connected_sensors_make_an_alarm_due(faults, expected):
     assert count_violations(replace(build_shaken_history(), **faults)) == expected
 
 
+@pytest.mark.parametrize(
+    ("connected_nodes", "expected"), [((3, 4, 5, 6), {}), ((3, 4, 5, 6, 7), UNALARMED)], ids=["four", "five"]
+)
+def test_only_four_nodes_whose_picks_fit_no_wave_excuse_an_alarm(connected_nodes, expected):
+    history = build_shaken_history()
+    history.partitions.append(Partition([list_other_ids(*connected_nodes)], 50.0, 300.0))
+    observed = history.picks[6]
+    history.picks[6] = replace(observed, pick=replace(observed.pick, arrival_time=104.0), emitted_time=104.1)
+    assert count_violations(history) == expected
+
+
 @pytest.mark.parametrize(("cancelled_ids", "expected"), [([], UNALARMED), (["a"], {})])
 def test_only_the_operators_cancellation_excuses_an_alarm(cancelled_ids, expected):
     history = replace(build_shaken_history(), cancelled_event_ids=cancelled_ids)
