@@ -27,6 +27,7 @@ The new code also has the picker and planner of the alarm from observed shaking.
 
 The p90 of the epicenter error in `towns` fell from 25 to 4 km. These replays took about a fifth more CPU time, the alarm's included, on loaded cores.
 `decision.evaluate --case-set coda-noise`, 40 seeds from 9,800,000, at 4abbccc: 2 of 291 noises alerted, before and after. Of 117 quakes, 22 were missed and 12 late, against 21 and 13.
+The general cases, 40 seeds from 9,810,000, at 83f4329: 8 of 732 noises alerted, and of 207 quakes 2 were missed and 8 late, before and after.
 
 ## Destroyed nodes
 
@@ -63,8 +64,8 @@ its first part, which is the worse error. The strongest part now gives the magni
 
 ## Two quakes in a city
 
-`pairs --nodes 6000 --updates --delay 0 --distance 30`, 20 new seeds: 6 did not end with both epicenters and 3 had a third ID. None did after these changes, measured before the limit of 3 s above.
-With that limit, the second ID of one of these seeds takes 1.75 s.
+`pairs --nodes 6000 --updates --delay 0 --distance 30`, 20 new seeds: 6 did not end with both epicenters and 3 had a third ID. None does now, and 18 second IDs are in time, against 16.
+All 20 were before the limit of 3 s above and the planner's later changes; which of those costs the two was not traced.
 
 | Change | Effect on the traced cases |
 |---|---|
@@ -80,7 +81,24 @@ No second ID arose in 20 quakes with 10 to 30% of 12,000 nodes dead around the e
 Two campaign seeds (1781, 92000006) gave a second ID to the P wave that followed a burst. A diffuse track's P wave may now be up to 2.5 s later than its onset, and a wave on which most of the known
 picks lie is that quake's. Discounting only the picks that both tracks share did not repair the second seed. **The rate of this class was not measured.**
 
-## Not done
+## What each rule gains
 
-The rules were not replaced by a fitted score. Of the misses of `pair` and `sequence` that had a confirmed wave, nearly all were absorbed by both `_may_continue_rupture` and `_fits_phase`, 2 to 7 s after
+`benchmarks.quakes.separation_rules`, on the cases of the first table, and on 15 seeds from 9,900,000 each of `inside`, `sequence` and `real`. Those large networks have 0.3 to 30 nodes per km².
+Each cell is missed, late and second IDs.
+
+| Disabled rule | 490 simulated cases (748 due) | 120 real (93) | 45 with 1,200 to 1,500 nodes (59) |
+|---|---|---|---|
+| None | 16, 14, 0 | 0, 1, 2 | 2, 1, 1 |
+| `needs_own_warning` | **48, 27**, 0 | The same | 3, 1, 1 |
+| `_fits_phase` | 16, 14, **9** | 0, 1, 3 | 2, 0, 1 |
+| `_may_continue_p_wave` | 15, 10, **7** | The same | The same |
+| `_may_continue_rupture` | 14, 15, 1 | The same | The same |
+| `_has_s_moveout` | The same | 0, 1, 4 | The same |
+| `_may_be_coda` | The same | 0, 1, 3 | The same |
+| Each of the other five | The same | The same | The same |
+
+No single rule causes more than 2 of the 16 misses. The other five rules are for sideways or failing sensors, bursts ahead of a quake, regional S waves and several districts, which these cases
+hardly have, or they overlap with others. So none was deleted.
+
+**A fitted score was not built.** Of the misses of `pair` and `sequence` that had a confirmed wave, most were absorbed by both `_may_continue_rupture` and `_fits_phase`, 2 to 7 s after
 the first onset, where a rupture with a weak start looks the same. A score would have to gain there, and be trained on failovers and partitions too.

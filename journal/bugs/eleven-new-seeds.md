@@ -9,7 +9,7 @@
 | 86000471, 86001975, 3086000055 | A receiver was warned 19.4, 2.9 and 8.7 s after the first | Fail |
 | 3086000060 | An unwarned node | Fails |
 | 3086000208 | A false alert | Fails |
-| 86001134 | A false alert, [since fixed](new-roster-discards-the-detector.md) | **Passes** |
+| 86001134 | A false alert, from [noise in a coda](new-roster-discards-the-detector.md) | **Passes** |
 | 86001430, 3086000125 | An unwarned node | **Pass** |
 
 The last three may be regressions of the mesh or the detector, or old faults that a change of timing exposed. The other seeds were not run at a404307, so
