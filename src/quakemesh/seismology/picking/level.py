@@ -72,6 +72,7 @@ class SlowGrowthTrigger:
 
     def __init__(self) -> None:
         self._sta_peaks: deque[tuple[float, float]] = deque()
+        """The times and peaks in the window that no later peak reaches, so the first is the highest."""
         self._picked_sta = self._quiet_sta = math.inf
         self._due_s = _FIRST_SLOW_PICK_DELAY_S
         self._settled_s = 0.0
@@ -83,10 +84,12 @@ class SlowGrowthTrigger:
 
     def add_sta_peak(self, elapsed_s: float, sta_peak: float) -> bool:
         """Return whether to pick, given the highest STA since the last call. `elapsed_s` is stream time."""
+        while self._sta_peaks and self._sta_peaks[-1][1] <= sta_peak:
+            self._sta_peaks.pop()
         self._sta_peaks.append((elapsed_s, sta_peak))
         while self._sta_peaks[0][0] < elapsed_s - _SLOW_GROWTH_WINDOW_S:
             self._sta_peaks.popleft()
-        window_peak = max(peak for _, peak in self._sta_peaks)
+        window_peak = self._sta_peaks[0][1]
         is_settling = elapsed_s < self._settled_s or elapsed_s < _SLOW_GROWTH_WINDOW_S
         self._picked_sta = window_peak if is_settling else min(self._picked_sta, window_peak)
         sta_min = max(_SLOW_GROWTH_STA_MIN, _SLOW_GROWTH_STA_RATIO * self._picked_sta, window_peak)
