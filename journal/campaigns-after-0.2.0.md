@@ -98,3 +98,14 @@ All at 589d6cd on 32 cores, except the virtual seeds, which ran at ea05696 with 
 | New seeds at b2bc36c, before the last changes | | 1,150 of 1,154; [the four failures](bugs/four-seeds-with-several-faults.md) |
 | New seeds at c7abebb or just after, before a wait was undone | | 466 of 466 |
 | New seeds at ea05696 | | 2,989 of 3,000; [the 11 failures](bugs/eleven-new-seeds.md) |
+
+## Protocol 2
+
+At `13b5362`, all 400 new seeds from 93,000,000 passed, with the verdict on strong shaking and the stricter rules on second IDs and reconnections. At 07bd3b8, 7 of 2,750 comparable seeds had failed,
+so 400 cannot show a gain. Of the 438 recorded seeds, [one alarms late](bugs/cut-off-after-the-first-version.md). On earlier commits of protocol 2, 3 of 425 new seeds failed, and each passed later.
+
+An independent check ran the production commands on 16 nodes under 30 kinds of fault, three times. All 1,276 saved picks reached the catalog once, and all 67 timed alerts left within 1.21 s. Sirens repeated
+after replaced disks, and after a kill of every process at the instant of an alert, which also gave a second ID. It found three regressions, all since fixed: CAP messages lost at a gateway's restart, a siren that
+repeated after a kill within a second of its command, and cancellations up to 22 s late after a restart. It did not cover the alarm's invariants, the page, push, NAT, checkpoints, stolen keys or PostgreSQL.
+
+Seed 91105 of `virtual_campaign.py --operations` failed with `no_quorum` on an earlier commit, and was not traced.

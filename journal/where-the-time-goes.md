@@ -131,3 +131,20 @@ gives a decision of 1.17 s at the median, so about a second is lost outside it. 
 3. **The catalog's one process** is still saturated, although it now verifies picks in a child process and recordings wait 152 s.
 
 The two runs and their rehearsals cost 249 core-hours.
+
+## One machine: 3,000 nodes and 100,000 subscribers
+
+Three quakes of M6 to M6.5 (one a finite rupture), seed 41001, 50 nodes to a process, on 32 cores that ran nothing else. The commits alternated, three runs each.
+
+| | 07bd3b8 | 4abbccc |
+|---|---|---|
+| First P to the alarm, p50, s | 2.30, 2.16, 2.16 | **2.59**, 2.04, **2.71** |
+| p99, s | 5.64, 4.42, 3.90 | 4.81, 3.07, 3.98 |
+| Alarmed after the S wave | 4,429; 13,539; 3,139 | 2,789; 854; 7,773 |
+| Slow and late warnings of nodes | 4,228; 1,231; 1,235 | 1,488; 644; 1,158 |
+| Datagrams, millions | 2.77, 2.55, 2.44 | 2.56, 2.10, 2.13 |
+| CPU time, median, s | 3,794 | **4,218** |
+
+The first figure of 07bd3b8 includes one unwarned node, and its host was contended. **No gain is shown, and every run of both fails `no_missed_quake`.** At 47aefc2, 1,125 to 1,770 were alarmed after the S wave.
+Removing the disk writes had restored a node's CPU time in a quake, and the later changes spent it again. The picker now takes 0.87 s for 40 minutes of samples with an M7, against 0.66 s: it also measures
+levels, watches for slow growth and tests for tones. In a profile of ordinary nodes during a quake's first 4 s, the picker was the largest part, at 34% of the main thread.
