@@ -148,3 +148,16 @@ Three quakes of M6 to M6.5 (one a finite rupture), seed 41001, 50 nodes to a pro
 The first figure of 07bd3b8 includes one unwarned node, and its host was contended. **No gain is shown, and every run of both fails `no_missed_quake`.** At 47aefc2, 1,125 to 1,770 were alarmed after the S wave.
 Removing the disk writes had restored a node's CPU time in a quake, and the later changes spent it again. The picker now takes 0.87 s for 40 minutes of samples with an M7, against 0.66 s: it also measures
 levels, watches for slow growth and tests for tones. In a profile of ordinary nodes during a quake's first 4 s, the picker was the largest part, at 34% of the main thread.
+
+A second comparison, of `13b5362`, **shows a regression.** The first run of 07bd3b8 and the last of `13b5362` were on a heavily contended host, and are in parentheses.
+
+| | 07bd3b8 | 13b5362 |
+|---|---|---|
+| First P to the alarm, p50, s | (2.46), 2.17, 2.27 | **2.73, 2.71,** (2.40) |
+| p99, s | (5.63), 3.86, 3.77 | 4.74, 3.66, (6.08) |
+| Alarmed after the S wave | (5,437); 8,784; 6,093 | **10,122; 11,155;** (5,229) |
+| CPU time, s | (4,661), 3,390, 3,466 | **4,247, 3,992,** (5,019) |
+
+Every run failed `no_missed_quake`, and those of `13b5362` also the new `strong_shaking`. The contended ones failed `timely` (07bd3b8) and `durable` (1,651 picks not yet catalogued) too. On both commits,
+the median pick left 1.1 to 1.9 s after its wave even without contention, so the simulated nodes are starved. Over both comparisons, the median of the six p50s rose from 2.22 to 2.65 s.
+Whether the new rule or its CPU time is the cause has not been separated. That comes first in any further work on speed.
