@@ -17,11 +17,12 @@ def acknowledge_early(recorder, pick, save_pick=Recorder.save_pick):
 Recorder.save_pick = acknowledge_early
 main()
 """
+# While the catalog runs, the picks could reach it from memory before the kill.
 SCENARIO = """
 duration_s = 12
 quakes = [{first_p_s = 5, magnitude = 5.5}]
 boards = [{disk = "full", at_s = 1}]
-faults = [{action = "kill", at_s = 11}]
+faults = [{action = "kill", at_s = 11}, {action = "kill", role = "catalog", at_s = 1, duration_s = 11}]
 """
 
 

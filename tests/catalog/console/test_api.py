@@ -187,7 +187,7 @@ async def test_warning_time_starts_at_the_version_that_sounds_and_residents_need
 
     network = Network(tmp_path)
     network.members[6] = replace(network.members[6], is_gateway=True)
-    network.write_roster()
+    network.write_roster(Epoch(0, (0, 1, 2, 3, 4)))  # The random committee could include the gateway.
     versions = [build_version("e", 1, -1), build_version("e", 2, 3), build_version("e", 4, 6)]
     async with network.serve_catalog():
         await network.upload_records(0, certificates=versions)
