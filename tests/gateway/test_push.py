@@ -513,6 +513,14 @@ async def test_loaded_recipients_are_alarmed_while_the_others_load(
         assert [request.path for request in await service.wait_for_requests(2)] == ["/0", "/1"]
 
 
+def read_if_present(path):
+    """The sender deletes and recreates a damaged file in another thread."""
+    try:
+        return path.read_bytes()
+    except FileNotFoundError:
+        return b""
+
+
 @pytest.mark.parametrize("fault", ["damaged", "stalled", "unwritable"])
 async def test_faulty_copy_loses_no_alarm(network, start_receiver, tmp_path, exit_stack, monkeypatch, fault):
     service, shard_file = await start_receiver(), tmp_path / "shard"
@@ -529,7 +537,7 @@ async def test_faulty_copy_loses_no_alarm(network, start_receiver, tmp_path, exi
     async with run_sender(config, shard_file, network.issue_alert(age_s=-TIMEOUT_S)) as push_sender:
         await service.wait_for_requests(1)
         if fault == "damaged":
-            await wait_until(lambda: shard_file.exists() and service.url.encode() in shard_file.read_bytes())
+            await wait_until(lambda: service.url.encode() in read_if_present(shard_file))
         elif fault == "unwritable":
             await wait_until(lambda: "cannot write" in (push_sender.build_status().problem or ""))
 
