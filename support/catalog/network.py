@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import time
+from collections import defaultdict
 from functools import partial
 
 import aiohttp
@@ -23,6 +24,7 @@ from quakemesh.protocol.picks import sign_pick
 from quakemesh.protocol.roster import Member, build_roster, read_roster
 from quakemesh.protocol.upload import UPLOAD_PATH, UPLOADS, Cursor, Upload
 from quakemesh.protocol.upload_encryption import decrypt_response, encrypt_request
+from quakemesh.protocol.upload_measurements import build_measurements
 from quakemesh.seismology.types import Solution, Station, Trigger
 from support.ports import find_free_port
 from support.protocol.signing import build_alert, sign_certificate, sign_epoch_change
@@ -102,15 +104,25 @@ class Network:
     def build_epoch_change(self, epoch, successor):
         return sign_epoch_change(epoch, successor, get_key=self.keys.__getitem__)
 
-    def ingest_records(self, picks=(), certificates=()):
+    def ingest_records(self, picks=(), certificates=(), measured_picks=()):
         """Commit an upload from each node of `picks`, and `certificates` from node 0, without HTTP."""
         node_picks = {0: []}
         for pick in picks:
             node_picks.setdefault(pick.node_index, []).append(pick)
+        measurements = defaultdict(list)
+        for measured in measured_picks:
+            node_picks.setdefault(measured.pick.node_index, [])
+            measurements[measured.pick.node_index].append(build_measurements(measured))
         with open_database(self.config) as database:
             cursors = {status.node_index: status.cursor for status in database.read(select_node_statuses)}
             uploads = {
-                index: Upload(cursors.get(index, Cursor()), None, items, () if index else certificates)
+                index: Upload(
+                    cursors.get(index, Cursor()),
+                    None,
+                    items,
+                    () if index else certificates,
+                    measurements=measurements[index],
+                )
                 for index, items in node_picks.items()
             }
             ingest_uploads(database, self.roster, uploads)

@@ -175,10 +175,13 @@ def _write_file(
     database: Database, roster: Roster, output_directory: Path, picks: Sequence[StoredPick]
 ) -> str:
     """Register and write a pending file. Return its name, which no other attempt shares."""
-    content = encode_csv_rows([(*PICK_COLUMNS, "node_index", "signature")]) + encode_pick_columns(
+    content = encode_csv_rows(
+        [(*PICK_COLUMNS, "node_index", "signature", "measurements")]
+    ) + encode_pick_columns(
         *build_pick_columns(picks, roster.get_node_id),
         [item.pick.node_index for item in picks],
         [item.pick.signature.hex() for item in picks],
+        [(item.measurements or b"").hex() for item in picks],
     )
     date = format_time(picks[0].received_time_ms / 1000).partition("T")[0]
     digest = hashlib.blake2b(content, digest_size=8).hexdigest()

@@ -1,7 +1,7 @@
 """Writes the files with which `quakemesh replay` repeats the decision behind an event.
 
 The associators' snapshots give the detector's own input around the decision: what arrived when, with
-amplitude updates, and who was offline. Stored picks supply the time before and after.
+amplitude updates, and who was offline. Stored picks and their measurements supply the time before and after.
 """
 
 import json
@@ -21,7 +21,7 @@ from quakemesh.catalog.event_store import EventQuery, find_event, select_certifi
 from quakemesh.catalog.events import Event, build_version_record
 from quakemesh.catalog.node_store import select_sensing_gaps
 from quakemesh.catalog.pick_blocks import estimate_pick_count
-from quakemesh.catalog.pick_store import PickQuery, select_picks
+from quakemesh.catalog.pick_store import PickQuery, StoredPick, select_picks
 from quakemesh.catalog.review.windows import (
     NOISE_HISTORY_S,
     REPLAY_LEAD_S,
@@ -36,7 +36,6 @@ from quakemesh.formats.picks_csv import PickRow, build_pick_row, write_picks_wit
 from quakemesh.formats.stations_csv import write_stations
 from quakemesh.formats.timestamps import format_time
 from quakemesh.formats.toml_file import write_toml
-from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.upload import LivenessSnapshot
 from quakemesh.seismology.tracking.solutions import get_onset
@@ -59,7 +58,7 @@ class EventRecords:
     roster: Roster
     start_time: float
     versions: list[dict[str, Any]]
-    picks: list[Pick]
+    picks: list[StoredPick]
     snapshots: list[LivenessSnapshot]
     """The first is that of the associator whose proposal became the first alert, or else the earliest."""
     offline_nodes: set[int]
@@ -84,21 +83,21 @@ def select_event_records(connection: sa.Connection, current_roster: Roster, even
     if estimate_pick_count(connection, start_time, end_time) > REPLAY_PICK_COUNT_MAX:
         start_time = onset_time - REPLAY_LEAD_S
     query = PickQuery(0, round(start_time * 1000), round(end_time * 1000), limit=None)
-    picks = [item.pick for item in select_picks(connection, query)]
+    picks = select_picks(connection, query)
     snapshots = []
     if certificates:
-        picks += certificates[0].alert.evidence
+        picks = [*(StoredPick(0, pick, 0) for pick in certificates[0].alert.evidence), *picks]
         issued_time = certificates[0].alert.issued_time
         snapshots = select_snapshots(
             connection, onset_time - _SNAPSHOT_MARGIN_S, issued_time + _SNAPSHOT_MARGIN_S
         )
         snapshots.sort(key=lambda item: item[1].origin_time != certificates[0].alert.solution.origin_time)
     gaps = select_sensing_gaps(connection, set(roster.sensor_indexes.tolist()), onset_time, onset_time)
-    picking_nodes = {pick.node_index for pick in picks if pick.arrival_time >= onset_time}
+    picking_nodes = {item.pick.node_index for item in picks if item.pick.arrival_time >= onset_time}
     offline_nodes = _merge_liveness(roster, snapshots, {gap.node_index for gap in gaps} - picking_nodes)
     versions = [build_version_record(item, current_roster) for item in certificates]
     other_events = _select_other_events(connection, event, start_time, end_time)
-    later_indexes = list_later_nodes(roster, current_roster, (pick.node_index for pick in picks))
+    later_indexes = list_later_nodes(roster, current_roster, (item.pick.node_index for item in picks))
     later_stations = {index: current_roster.get_member(index).station for index in later_indexes}
     return EventRecords(
         roster,
@@ -209,8 +208,13 @@ def _build_liveness_rows(records: EventRecords, node_ids: dict[int, str]) -> lis
     ]
 
 
+def _get_progress(observation: Observation) -> tuple[float, float]:
+    """A later update of the same pick has a greater result."""
+    return observation.duration_s, observation.level
+
+
 def _build_pick_rows(records: EventRecords, node_ids: dict[int, str]) -> list[PickRow]:
-    picks = {(pick.node_index, pick.arrival_time): pick for pick in records.picks}
+    picks = {(item.pick.node_index, item.pick.arrival_time): item for item in records.picks}
     received_times: dict[Observation, float] = {}
     decision_time = records.snapshots[0].time_ms / 1000 if records.snapshots else math.inf
     for snapshot in records.snapshots:
@@ -220,20 +224,25 @@ def _build_pick_rows(records: EventRecords, node_ids: dict[int, str]) -> list[Pi
                 received_time = decision_time + _MISSED_INPUT_DELAY_S
             if abs(received_time - snapshot.time_ms / 1000) < REPLAY_TAIL_S:
                 received_times.setdefault(item, received_time)
-    recorded_keys = {(item.node_index, item.arrival_time) for item in received_times}
+    recorded_progress = {
+        (item.node_index, item.arrival_time): _get_progress(item)
+        for item in sorted(received_times, key=_get_progress)
+    }
     delays_s = [time - item.arrival_time for item, time in received_times.items() if not item.duration_s]
     delay_s = statistics.median(delays_s or [0.0])
-    for key in sorted(picks.keys() - recorded_keys):
-        received_time = picks[key].arrival_time + delay_s
-        if 0 <= decision_time - received_time < _DECISION_INTERVAL_S:
-            received_time = decision_time + _LOST_PICK_DELAY_S
-        received_times[picks[key].to_observation()] = received_time
+    for key in sorted(picks):
+        for measured_time, item in picks[key].list_observations():
+            if key not in recorded_progress or _get_progress(item) > recorded_progress[key]:
+                received_time = measured_time + delay_s
+                if 0 <= decision_time - received_time < _DECISION_INTERVAL_S:
+                    received_time = decision_time + _LOST_PICK_DELAY_S
+                received_times.setdefault(item, received_time)
     rows = []
     for item, received_time in received_times.items():
         if item.node_index in node_ids:
             # A snapshot has no sequence numbers, so a pick that is not uploaded yet is named by its time.
-            pick = picks.get((item.node_index, item.arrival_time))
-            sequence = round(item.arrival_time * 1000) if pick is None else pick.sequence
+            stored = picks.get((item.node_index, item.arrival_time))
+            sequence = round(item.arrival_time * 1000) if stored is None else stored.pick.sequence
             rows.append(build_pick_row(node_ids[item.node_index], sequence, received_time, item))
     # The sort is stable, so the inputs of one millisecond keep the order of their snapshot.
     rows.sort(key=lambda row: row.received_time)

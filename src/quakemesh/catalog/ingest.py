@@ -32,7 +32,7 @@ from quakemesh.catalog.node_store import (
     upsert_node_statuses,
 )
 from quakemesh.catalog.pick_copies import select_new_copies
-from quakemesh.catalog.pick_store import insert_picks
+from quakemesh.catalog.pick_store import insert_measurements, insert_picks
 from quakemesh.catalog.pick_verifier import VerifyPicks, verify_picks
 from quakemesh.catalog.review.windows import queue_windows
 from quakemesh.catalog.roster_history import charge_revoked_upload, record_roster, select_revocation_time
@@ -43,6 +43,7 @@ from quakemesh.protocol.certificates import UnknownEpochError
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.upload import Cursor, LivenessSnapshot, Receipt, Record, Upload
+from quakemesh.protocol.upload_measurements import Measurements
 
 OutcomeCounts = Counter[tuple[str, str]]
 """Counts by kind ("upload", "pick_copy" or one of `RECORD_KINDS`) and outcome."""
@@ -104,6 +105,7 @@ class _Transaction:
         self._time_ms = round(self._now * 1000)
         self._committee_records = CommitteeRecords(connection, roster)
         self._picks: list[Pick] = []
+        self._measurements: list[tuple[int, Measurements]] = []
         self._sensing_gaps: list[SensingGap] = []
         self._warnings: list[ReceivedWarning] = []
         self._revised_times: list[float] = []
@@ -168,6 +170,7 @@ class _Transaction:
             self._sensing_gaps += gaps
             self._revised_times += list_revised_times(status, gaps)
             self._warnings += list_new_warnings(status, updated)
+            self._measurements += [(node_index, item) for item in upload.measurements]
             status = updated
         elif self._charge_quota(node_index, upload):
             upload = replace(
@@ -256,7 +259,10 @@ class _Transaction:
         self.counts.update(
             {("pick", outcome): count for outcome, count in dataclasses.asdict(counts).items()}
         )
-        queue_windows(self._connection, [pick.arrival_time for pick in self._picks], self._now)
+        insert_measurements(self._connection, self._measurements)
+        arrival_times = [pick.arrival_time for pick in self._picks]
+        arrival_times += [item.arrival_time_ms / 1000 for _, item in self._measurements]
+        queue_windows(self._connection, arrival_times, self._now)
 
     def _retry_certificates(self) -> None:
         trust_version = self._committee_records.trust_version

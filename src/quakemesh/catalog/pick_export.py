@@ -8,6 +8,7 @@ import numpy as np
 
 from quakemesh.catalog.pick_store import StoredPick
 from quakemesh.formats.csv_table import escape_formulas
+from quakemesh.formats.picks_csv import build_pick_row, format_pick_with_update
 
 Column = Sequence[str | float]
 
@@ -22,6 +23,16 @@ def build_pick_columns(picks: Sequence[StoredPick], get_node_id: Callable[[int],
         [item.pick.quality for item in picks],
         _format_times([item.received_time_ms for item in picks]),
     ]
+
+
+def build_update_columns(picks: Sequence[StoredPick], get_node_id: Callable[[int], str]) -> list[Column]:
+    """Return `PICK_COLUMNS_WITH_UPDATES`. `received_time` is when the node measured the row."""
+    rows = (
+        build_pick_row(get_node_id(item.pick.node_index), item.pick.sequence, *timed_observation)
+        for item in picks
+        for timed_observation in item.list_observations()
+    )
+    return list(zip(*map(format_pick_with_update, rows), strict=True))
 
 
 def encode_pick_columns(node_ids: Column, *columns: Column) -> bytes:

@@ -13,6 +13,8 @@ from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.pick_blocks import index_picks, select_id_ranges
 from quakemesh.catalog.review.windows import NOISE_HISTORY_S, REPLAY_TAIL_S, build_queued_condition
 from quakemesh.protocol.picks import Pick
+from quakemesh.protocol.upload_measurements import Measurements, unpack_rows
+from quakemesh.seismology.types import Observation
 
 PICK_PAGE_SIZE_MAX = 10_000
 
@@ -34,12 +36,23 @@ _SELECT_DUPLICATE = sa.text("""
     WHERE node_index = :node_index AND sequence = :sequence
         AND fingerprint IN (:fingerprint, :signature_prefix)
 """)
+_UPDATE_MEASUREMENTS = """
+    UPDATE picks SET measurements = ?
+    WHERE node_index = ? AND sequence = ? AND arrival_time_ms = ? AND measurements IS NULL
+"""
 
 
 class StoredPick(msgspec.Struct, frozen=True):
     pick_id: int
     pick: Pick
     received_time_ms: int
+    measurements: bytes | None = None
+
+    def list_observations(self) -> list[tuple[float, Observation]]:
+        """Return the pick and its amplitude updates, each with the time at which its node measured it."""
+        if self.measurements is None:
+            return [(self.pick.arrival_time, self.pick.to_observation())]
+        return unpack_rows(self.pick, self.measurements)
 
 
 @dataclass(frozen=True)
@@ -85,6 +98,13 @@ def insert_picks(connection: sa.Connection, picks: Sequence[Pick], received_time
     return InsertCounts(stored_count, len(picks) - stored_count - conflict_count, conflict_count)
 
 
+def insert_measurements(connection: sa.Connection, items: Sequence[tuple[int, Measurements]]) -> None:
+    """Add `items`, given with their senders' node indexes, to those of the stored picks that have none."""
+    if rows := [(item.rows, node_index, item.sequence, item.arrival_time_ms) for node_index, item in items]:
+        placeholder = "?" if connection.dialect.name == "sqlite" else "%s"
+        connection.exec_driver_sql(_UPDATE_MEASUREMENTS.replace("?", placeholder), rows)
+
+
 def get_fingerprint(pick: Pick) -> bytes:
     """Hash the measurements. The signature would differ after a change of the node's index."""
     content = f"{pick.arrival_time_ms},{pick.peak_amplitude_um_s2},{pick.quality_percent}"
@@ -108,7 +128,7 @@ def _insert_new_picks(
 def select_picks(connection: sa.Connection, query: PickQuery) -> list[StoredPick]:
     """Return the matching picks in commit order."""
     table = schema.conflicting_picks if query.conflicting else schema.picks
-    statement = sa.select(*table.c[("pick_id", "received_time_ms", *Pick.__struct_fields__)])
+    statement = sa.select(*table.c[("pick_id", "received_time_ms", "measurements", *Pick.__struct_fields__)])
     id_ranges = [range(2**62)]
     if query.start_time_ms is not None or query.end_time_ms is not None:
         start_time_ms = query.start_time_ms or 0
@@ -134,7 +154,7 @@ def select_picks(connection: sa.Connection, query: PickQuery) -> list[StoredPick
             is_in_range = table.c.pick_id.between(max(id_range.start, query.after + 1), id_range[-1])
             limit = query.limit and query.limit - len(picks)
             rows = connection.execute(statement.where(is_in_range).order_by(table.c.pick_id).limit(limit))
-            picks += [StoredPick(pick_id, Pick(*fields), time_ms) for pick_id, time_ms, *fields in rows.all()]
+            picks += [StoredPick(row[0], Pick(*row[3:]), row[1], row[2]) for row in rows.all()]
     return picks
 
 

@@ -15,6 +15,8 @@ def _build_pick_columns() -> list[sa.Column[Any]]:
         *(sa.Column(name, sa.BigInteger, nullable=False) for name in names),
         sa.Column("signature", sa.LargeBinary, nullable=False),
         sa.Column("received_time_ms", sa.BigInteger, nullable=False),
+        # Null until the pick's node has uploaded them. See `quakemesh.protocol.upload_measurements`.
+        sa.Column("measurements", sa.LargeBinary),
     ]
 
 

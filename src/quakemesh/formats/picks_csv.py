@@ -24,6 +24,7 @@ _UPDATE_COLUMN_MAXIMA = {
 }
 # In the order of PhaseHint.
 _PHASE_HINT_TEXTS = ("", "P", "S")
+PICK_COLUMNS_WITH_UPDATES = (*PICK_COLUMNS, *_UPDATE_COLUMN_MAXIMA, "phase_hint", "input_index", "level")
 
 
 class PickRow(msgspec.Struct, frozen=True):
@@ -73,11 +74,12 @@ def write_picks(path: Path, rows: Iterable[PickRow]) -> None:
 
 def write_picks_with_updates(path: Path, rows: Iterable[PickRow]) -> None:
     """Write the optional columns too. A further row of the same pick is an amplitude update."""
-    cells = (
-        (*format_pick(row), *_get_update(row), _PHASE_HINT_TEXTS[row.phase_hint], row.input_index, row.level)
-        for row in rows
-    )
-    write_table(path, (*PICK_COLUMNS, *_UPDATE_COLUMN_MAXIMA, "phase_hint", "input_index", "level"), cells)
+    write_table(path, PICK_COLUMNS_WITH_UPDATES, map(format_pick_with_update, rows))
+
+
+def format_pick_with_update(row: PickRow) -> tuple[str | float, ...]:
+    """Return the cells of `row` in the order of `PICK_COLUMNS_WITH_UPDATES`."""
+    return *format_pick(row), *_get_update(row), _PHASE_HINT_TEXTS[row.phase_hint], row.input_index, row.level
 
 
 def format_pick(row: PickRow) -> tuple[str | float, ...]:

@@ -26,6 +26,7 @@ from quakemesh.protocol.upload import (
     Receipt,
     Upload,
 )
+from quakemesh.protocol.upload_measurements import build_measurements
 from quakemesh.waiting import wait_for_event
 
 _HEALTH_CHECKS_PER_REPORT = 5
@@ -183,6 +184,7 @@ class _Session:
             ),
             batch.snapshots,
             pick_copies,
+            tuple(map(build_measurements, batch.measured_picks)),
         )
         was_answered, self._was_answered = self._was_answered, False
         self.on_receipt(receipt := await self.uploader.send_upload(upload))
@@ -247,7 +249,7 @@ class _BatchReader:
         if _get_retry_after(error) or isinstance(getattr(error, "reason", None), ConnectionRefusedError):
             return  # The size was not the cause.
         self.byte_count_max = max(_BATCH_BYTES_MIN, batch.byte_count // 2)
-        if len(batch.snapshots) == 1 and not (batch.picks or batch.certificates):
+        if len(batch.snapshots) == 1 and not (batch.picks or batch.certificates or batch.measured_picks):
             self._is_reading_ahead = True
             if self._sent_ahead_entry_id is None:
                 self._sent_ahead_entry_id, self._blocked_time = batch.last_entry_id, time.monotonic()

@@ -13,15 +13,28 @@ import msgspec
 
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.picks import Pick
-from quakemesh.protocol.upload import LivenessSnapshot, Record
+from quakemesh.protocol.upload import LivenessSnapshot, LogRecord, Record
+from quakemesh.protocol.upload_measurements import MeasuredPick, PackedRows
 
 _RECORD_TYPES: tuple[type[Record], ...] = (Pick, Certificate, EpochChange, LivenessSnapshot)
 _MARKER = b"\xc1QMR"
 _HEADER = struct.Struct("<4sHI")  # marker, content length, content CRC-32
 
 
-def encode_frame(record: Record) -> bytes:
-    content = bytes([_RECORD_TYPES.index(type(record))]) + msgspec.msgpack.encode(record)
+class _ExtendedPick(Pick, frozen=True):
+    """The stored `MeasuredPick`. After a rollback, an earlier release reads it as a duplicate of its pick."""
+
+    rows: PackedRows
+
+
+_EXTENDED_PICK_PREFIX = b"\x00\x97"  # The type index of a pick, and a MessagePack array of seven elements.
+
+
+def encode_frame(record: LogRecord) -> bytes:
+    if isinstance(record, MeasuredPick):
+        content = b"\x00" + msgspec.msgpack.encode((*msgspec.structs.astuple(record.pick), record.rows))
+    else:
+        content = bytes([_RECORD_TYPES.index(type(record))]) + msgspec.msgpack.encode(record)
     return _HEADER.pack(_MARKER, len(content), zlib.crc32(content)) + content
 
 
@@ -41,17 +54,20 @@ def is_frame_intact(frame: bytes) -> bool:
     )
 
 
-def decode_frame(frame: bytes) -> Record | None:
+def decode_frame(frame: bytes) -> LogRecord | None:
     """Return None if `frame` is damaged."""
     if not is_frame_intact(frame):
         return None
     try:
+        if frame.startswith(_EXTENDED_PICK_PREFIX, _HEADER.size):
+            extended = msgspec.msgpack.decode(frame[_HEADER.size + 1 :], type=_ExtendedPick)
+            return MeasuredPick(Pick(*msgspec.structs.astuple(extended)[:-1]), extended.rows)
         return msgspec.msgpack.decode(frame[_HEADER.size + 1 :], type=_RECORD_TYPES[frame[_HEADER.size]])
     except msgspec.ValidationError:
         return None  # A field is out of range: the catalog would refuse every upload containing it.
 
 
-def decode_frames(data: bytes) -> Iterator[Record]:
+def decode_frames(data: bytes) -> Iterator[LogRecord]:
     """Yield the record of every intact frame at any offset of `data`."""
     for offset, frame_bytes in find_frames(memoryview(data)):
         if (record := decode_frame(data[offset : offset + frame_bytes])) is not None:

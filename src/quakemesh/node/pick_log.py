@@ -24,9 +24,10 @@ from quakemesh.protocol.upload import (
     SNAPSHOT_COUNT_MAX,
     UPLOADS,
     LivenessSnapshot,
+    LogRecord,
     Receipt,
-    Record,
 )
+from quakemesh.protocol.upload_measurements import MeasuredPick
 
 LOG_FILE_NAME = "picks.sqlite"
 RETENTION_MS = 7 * 86_400_000
@@ -96,6 +97,7 @@ class Batch:
     remaining_count: int = 0
     snapshots: tuple[LivenessSnapshot, ...] = ()
     byte_count: int = 0
+    measured_picks: tuple[MeasuredPick, ...] = ()
 
 
 def is_corruption(error: Exception) -> bool:
@@ -138,7 +140,7 @@ class PickLog:
     def append_picks(self, picks: Iterable[Pick]) -> None:
         self.append_records(picks)
 
-    def append_records(self, records: Iterable[Record]) -> None:
+    def append_records(self, records: Iterable[LogRecord]) -> None:
         """Append `records` in one transaction, which is durable on return."""
         if self.write_error is not None:
             raise OSError(self.write_error)
@@ -174,7 +176,7 @@ class PickLog:
         query = (
             "SELECT position, entry_id, CAST(frame AS BLOB) FROM entries WHERE position > ? ORDER BY position"
         )
-        records: list[Record] = []
+        records: list[LogRecord] = []
         snapshots, byte_count = [], 0
         with contextlib.closing(self._connection.execute(query, (position,))) as rows:
             for row in rows:
@@ -194,6 +196,7 @@ class PickLog:
             self._select_integer("SELECT count(*) FROM entries WHERE position > ?", position),
             tuple(snapshots),
             byte_count,
+            tuple(record for record in records if isinstance(record, MeasuredPick)),
         )
 
     def count_backlog(self) -> int:
@@ -259,7 +262,7 @@ class PickLog:
                 if (record := decode_frame(frame)) is not None:
                     self._insert_record(record, int.from_bytes(digest.digest()) % 2**53)
 
-    def _insert_record(self, record: Record, entry_id: int) -> None:
+    def _insert_record(self, record: LogRecord, entry_id: int) -> None:
         if isinstance(record, EpochChange):
             row = (record.successor.number, encode_frame(record))
             self._connection.execute("INSERT OR REPLACE INTO epoch_changes VALUES (?, ?)", row)
@@ -350,7 +353,7 @@ def _copy_frames_after_crash(data_directory: Path) -> list[bytes]:
     return frames
 
 
-def _decode_stored_frame(frame: bytes | None) -> Record:
+def _decode_stored_frame(frame: bytes | None) -> LogRecord:
     record = decode_frame(frame or b"")
     if record is None:
         raise sqlite3.DatabaseError("a stored frame is invalid")

@@ -24,7 +24,8 @@ from quakemesh.node.pick_log import (
 from quakemesh.node.process_info import read_boot_id
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.picks import Pick
-from quakemesh.protocol.upload import INITIAL_RECEIPT, LivenessSnapshot, Receipt, Record
+from quakemesh.protocol.upload import INITIAL_RECEIPT, LivenessSnapshot, LogRecord, Receipt
+from quakemesh.protocol.upload_measurements import MeasuredPick
 from quakemesh.seismology.types import AmplitudeUpdate
 from quakemesh.waiting import wait_for_event
 
@@ -67,7 +68,7 @@ class Recorder:
         self._open_pick_log = open_pick_log
         self._epoch_changes: dict[int, EpochChange] = {}
         self._discarded_epoch_number = 0
-        self._unsaved: list[Record] = []
+        self._unsaved: list[LogRecord] = []
         self._writer: asyncio.Task[None] | None = None
         self._closing = asyncio.Event()
         self._executor = ThreadPoolExecutor(1, "pick-log")
@@ -108,6 +109,9 @@ class Recorder:
 
     def save_certificate(self, certificate: Certificate) -> None:
         self._queue_record(certificate)
+
+    def save_measurements(self, measured: MeasuredPick) -> None:
+        self._queue_record(measured)
 
     def save_snapshot(self, snapshot: LivenessSnapshot) -> None:
         self._queue_record(snapshot)
@@ -180,7 +184,7 @@ class Recorder:
                 await asyncio.get_running_loop().run_in_executor(self._executor, self._close_log)
         self._executor.shutdown(wait=False)
 
-    def _queue_record(self, record: Record) -> None:
+    def _queue_record(self, record: LogRecord) -> None:
         if len(self._unsaved) >= UNSAVED_RECORD_COUNT_MAX:
             self.dropped_record_count += 1
             self._has_failed = True
@@ -210,7 +214,7 @@ class Recorder:
         self._is_update_queued = False
         write_fresh_picks(self._data_directory, self._boot_id, self.fresh_picks)
 
-    def _append_records(self, log: PickLog, records: list[Record]) -> None:
+    def _append_records(self, log: PickLog, records: list[LogRecord]) -> None:
         if any(saved.pick in records for saved in self.fresh_picks):
             self._write_fresh_picks()
         log.append_records(records)

@@ -18,6 +18,7 @@ from quakemesh.mesh.effects import Delivery, Effects
 from quakemesh.node.activity_log import ActivityLog
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.forwarder import UploadSchedule, run_forwarder
+from quakemesh.node.measurement_collector import MeasurementCollector
 from quakemesh.node.pick_copies import PickCopies
 from quakemesh.node.pick_copy_files import PickCopyFiles
 from quakemesh.node.pick_log import PickLog
@@ -63,6 +64,7 @@ class NodeRuntime:
         self.waveforms = WaveformService(config.data_directory)
         self.pick_copies = PickCopies(open_copy_files(config.data_directory), self.is_catalog_busy)
         self.save_schedule = SaveSchedule(self._request_saves)
+        self.measurements = MeasurementCollector(recorder.save_measurements, self.save_schedule.get_hold_s)
 
     def attach_endpoint(self, endpoint: MeshEndpoint, siren: Siren | None) -> None:
         self.endpoint = endpoint
@@ -147,6 +149,7 @@ class NodeRuntime:
                 self.waveforms.buffer.add_block(block, correction_s, now.wall - now.monotonic)
 
     def record_update(self, update: AmplitudeUpdate) -> None:
+        self.measurements.add_update(update)
         if not self.save_schedule.get_hold_s():
             with log_exception("cannot save an amplitude update"):
                 self.recorder.save_update(update)
@@ -201,6 +204,7 @@ async def run_node(
         if history_task is not None:
             await history_task
         runtime = NodeRuntime(config, environment, recorder, open_copy_files)
+        stack.callback(runtime.measurements.close)
         endpoint = await stack.enter_async_context(
             open_endpoint(config.mesh, environment, runtime.handle_effects, recorder.epoch_changes)
         )
@@ -225,7 +229,8 @@ async def run_node(
             jobs += _create_upload_jobs(runtime, config.catalog_url, environment)
         coroutines = [*(service(runtime) for service in services), *map(run_with_restart, jobs)]
         if blocks is not None:
-            coroutines.append(sensing.process_samples(blocks, runtime.record_block, runtime.record_update))
+            callbacks = runtime.record_block, runtime.record_update, runtime.measurements.add_pick
+            coroutines.append(sensing.process_samples(blocks, *callbacks))
         async with open_task_group() as tasks:
             for coroutine in coroutines:
                 tasks.create_task(coroutine)

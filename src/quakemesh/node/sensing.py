@@ -48,6 +48,7 @@ class Sensing:
         blocks: AsyncIterator[SampleBlock],
         record_block: Callable[[SampleBlock], None],
         record_update: Callable[[AmplitudeUpdate], None] = lambda _update: None,
+        record_pick: Callable[[SavedPick], None] = lambda _pick: None,
     ) -> None:
         picker, endpoint = self._picker, self._endpoint
         async for block in blocks:
@@ -60,7 +61,7 @@ class Sensing:
                 continue
             for output in picker.process_block(block):
                 if isinstance(output, Trigger):
-                    self._emit_pick(output)
+                    record_pick(self._emit_pick(output))
                 else:
                     endpoint.execute_effects(endpoint.node.report_amplitude(output, endpoint.read_clock()))
                     record_update(output)
@@ -140,7 +141,7 @@ class Sensing:
             return int.from_bytes(hashlib.blake2b(msgspec.msgpack.encode(trigger)).digest()) % 2**53
         return self._recorder.allocate_sequence()
 
-    def _emit_pick(self, trigger: Trigger) -> None:
+    def _emit_pick(self, trigger: Trigger) -> SavedPick:
         # The pick leaves before the write, so a slow disk delays no alert. It counts as saved only after.
         sequence = self._allocate_sequence(trigger)
         now, host_error_s = self._read_clocks()
@@ -148,6 +149,7 @@ class Sensing:
         pick, effects = self._endpoint.node.report_trigger(trigger, sequence, now, is_host_time)
         self._observer.on_pick_emitted(pick)
         self._endpoint.execute_effects(effects)
-        self._recorder.save_fresh_pick(SavedPick(pick, trigger, now))
+        self._recorder.save_fresh_pick(saved := SavedPick(pick, trigger, now))
         self._pick_time = now.monotonic
         self._set_sensing(self._is_witness, is_late=True)
+        return saved

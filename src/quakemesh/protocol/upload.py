@@ -17,6 +17,7 @@ from quakemesh.protocol.catalog_requests import Endpoint
 from quakemesh.protocol.health import Health
 from quakemesh.protocol.observations import OBSERVATION_BYTES, unpack_observation
 from quakemesh.protocol.picks import NodeIndex, Pick, SafeInteger, TimeMs
+from quakemesh.protocol.upload_measurements import MeasuredPick, Measurements
 from quakemesh.seismology.types import Observation
 
 UPLOAD_PATH = "/v2/uploads"
@@ -79,6 +80,7 @@ class LivenessSnapshot(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 Record = Pick | Certificate | EpochChange | LivenessSnapshot
+LogRecord = Record | MeasuredPick
 
 
 def pack_detector_input(received_time_ms: int, record: bytes) -> bytes:
@@ -104,6 +106,8 @@ class Upload(msgspec.Struct, frozen=True, omit_defaults=True):
     snapshots: Annotated[tuple[LivenessSnapshot, ...], msgspec.Meta(max_length=SNAPSHOT_COUNT_MAX)] = ()
     pick_copies: Annotated[tuple[Pick, ...], msgspec.Meta(max_length=RECORD_COUNT_MAX)] = ()
     """Other nodes' picks that the sender received as their aggregator. They are not entries of its log."""
+    measurements: Annotated[tuple[Measurements, ...], msgspec.Meta(max_length=RECORD_COUNT_MAX)] = ()
+    """Of the sender's own picks, in this upload or an earlier one."""
 
 
 class Receipt(msgspec.Struct, frozen=True):

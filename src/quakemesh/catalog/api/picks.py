@@ -10,11 +10,18 @@ from quakemesh.catalog.api.events import require_event
 from quakemesh.catalog.api.parameters import Parameters, Timestamp, parse_parameters
 from quakemesh.catalog.context import CATALOG, Catalog
 from quakemesh.catalog.operators import require_operator
-from quakemesh.catalog.pick_export import build_pick_columns, encode_csv_rows, encode_pick_columns
+from quakemesh.catalog.pick_export import (
+    build_pick_columns,
+    build_update_columns,
+    encode_csv_rows,
+    encode_pick_columns,
+)
 from quakemesh.catalog.pick_store import PICK_PAGE_SIZE_MAX, PickQuery, select_picks
-from quakemesh.formats.picks_csv import PICK_COLUMNS
+from quakemesh.formats.picks_csv import PICK_COLUMNS, PICK_COLUMNS_WITH_UPDATES
 from quakemesh.protocol.alerts import EventId
 from quakemesh.protocol.picks import SafeInteger
+
+_UPDATE_PAGE_SIZE = 500  # A page is formatted on the event loop, and a pick has about eight rows.
 
 routes = web.RouteTableDef()
 
@@ -26,6 +33,10 @@ class _FilterParameters(Parameters, frozen=True):
     event_id: EventId | None = None
     conflicting: bool = False
     after_revocation: bool | None = None
+
+
+class _FileParameters(_FilterParameters, frozen=True):
+    include_updates: bool = False
 
 
 class _PageParameters(_FilterParameters, frozen=True):
@@ -49,15 +60,20 @@ async def list_picks(request: web.Request) -> web.Response:
 async def export_picks(request: web.Request) -> web.StreamResponse:
     """Stream every matching pick as a picks file, which `quakemesh replay` reads."""
     await require_operator(request)
-    catalog = request.app[CATALOG]
-    query = await _build_query(catalog, parse_parameters(request, _FilterParameters), 0, PICK_PAGE_SIZE_MAX)
+    catalog, parameters = request.app[CATALOG], parse_parameters(request, _FileParameters)
+    header, build_columns, page_size = (
+        (PICK_COLUMNS_WITH_UPDATES, build_update_columns, _UPDATE_PAGE_SIZE)
+        if parameters.include_updates
+        else (PICK_COLUMNS, build_pick_columns, PICK_PAGE_SIZE_MAX)
+    )
+    query = await _build_query(catalog, parameters, 0, page_size)
     response = web.StreamResponse(headers={"Content-Type": "text/csv; charset=utf-8"})
     await response.prepare(request)
-    await response.write(encode_csv_rows([PICK_COLUMNS]))
+    await response.write(encode_csv_rows([header]))
     while picks := await catalog.read(select_picks, query):
         try:
             await require_operator(request)
-            columns = build_pick_columns(picks, catalog.get_node_id)
+            columns = build_columns(picks, catalog.get_node_id)
         except web.HTTPError:
             # The status has been sent, so only a broken connection can show that the file is incomplete.
             if request.transport is not None:

@@ -53,7 +53,7 @@ def reconcile_events(
 
 
 def explains_solution(event: Event, solution: Solution) -> bool:
-    """Stored picks lack amplitude updates and polarization, so they cannot split a certified rupture."""
+    """Some stored picks lack their measurements, so the review must not split a certified rupture."""
     if is_same_quake(solution, event.alert.solution):
         return True
     unmarked, rupture_s = replace(solution, separation_ms=0), compute_rupture_s(event.solution.magnitude)
@@ -117,7 +117,7 @@ def _update_event(
         alert = replace(event.alert, status=status, solution=solution or event.alert.solution)
         updated = replace(event, alert=alert, is_provisional=is_provisional)
     else:
-        # The alert had amplitude updates and phase hints, which can outweigh any number of further sites.
+        # The alert had all amplitude updates and phase hints, which can outweigh further sites.
         uncertainty_km_max = event.alert.solution.horizontal_uncertainty_km
         is_usable = solution is not None and solution.horizontal_uncertainty_km <= uncertainty_km_max
         updated = replace(event, refined_solution=solution if is_usable else None)

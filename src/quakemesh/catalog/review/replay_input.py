@@ -51,7 +51,7 @@ class ReplayInput:
     untrusted_picks: list[StoredPick]
     """Uploaded with a key that was already revoked. Only a certificate can associate one with an event."""
     p_pick_ids: set[int]
-    """The picks on the P wave of a certified event. A stored pick has no phase hint of its own."""
+    """The picks on the P wave of a certified event. One without measurements has no phase hint."""
     certified_events: list[Event]
     gaps: list[SensingGap]
     member_indexes: set[int]

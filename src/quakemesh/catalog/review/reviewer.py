@@ -10,7 +10,6 @@ import time
 from collections.abc import Callable, Sequence
 
 import sqlalchemy as sa
-from msgspec.structs import replace
 
 from quakemesh.catalog.database import DATABASE_ERRORS, ArgumentsT, Database, ResultT
 from quakemesh.catalog.decision_store import insert_event_roster
@@ -18,6 +17,7 @@ from quakemesh.catalog.node_store import are_reports_awaited
 from quakemesh.catalog.pick_blocks import estimate_pick_count
 from quakemesh.catalog.pick_store import replace_event_picks
 from quakemesh.catalog.review.association import select_p_picks
+from quakemesh.catalog.review.detector_input import iterate_detector_input
 from quakemesh.catalog.review.overdue_reports import end_first_wait, is_first_wait_over, mark_overdue_nodes
 from quakemesh.catalog.review.reconciliation import explains_solution, reconcile_events
 from quakemesh.catalog.review.rejected_clusters import replace_rejected_clusters
@@ -34,11 +34,11 @@ from quakemesh.catalog.review.windows import (
 )
 from quakemesh.catalog.roster_archive import select_roster_version
 from quakemesh.protocol.roster import Roster
-from quakemesh.replay.engine import ReceivedPick, Replay
+from quakemesh.replay.engine import Replay
 from quakemesh.seismology.detector import Rejection
 from quakemesh.seismology.quorum import QUORUM_NODE_COUNT
 from quakemesh.seismology.tracking.events import is_same_quake
-from quakemesh.seismology.types import PhaseHint, Solution, StationTable
+from quakemesh.seismology.types import Solution, StationTable
 
 _PASS_WINDOW_COUNT_MAX = 15
 # Windows that are not settled are reviewed again and again for the console, within this share of a core.
@@ -188,22 +188,9 @@ def _replay_picks(replay_input: ReplayInput) -> tuple[list[Solution], list[Rejec
     """Return the final solution of each quake that `node_indexes` would have alerted, and the rejections."""
     node_indexes, picks = replay_input.node_indexes, replay_input.picks
     node_rows = {node_index: row for row, node_index in enumerate(node_indexes.tolist())}
-    received_picks = [
-        ReceivedPick(
-            item.pick.arrival_time,
-            item.pick.sequence,
-            replace(
-                item.pick.to_observation(),
-                node_index=node_rows[item.pick.node_index],
-                phase_hint=PhaseHint.P if item.pick_id in replay_input.p_pick_ids else PhaseHint.UNKNOWN,
-            ),
-        )
-        for item in picks
-        if item.pick.node_index in node_rows
-    ]
-    if len(received_picks) < QUORUM_NODE_COUNT:
+    if sum(item.pick.node_index in node_rows for item in picks) < QUORUM_NODE_COUNT:
         return [], []
-    received_picks.sort(key=lambda item: (item.received_time, item.observation.node_index))
+    received_picks = iterate_detector_input(picks, node_rows, replay_input.p_pick_ids)
     columns = {name: column[node_indexes] for name, column in vars(replay_input.stations).items()}
     replay = Replay(StationTable(**columns), replay_input.roster.detector_settings)
     liveness = [item._replace(node_index=node_rows[item.node_index]) for item in replay_input.liveness]
