@@ -8,6 +8,10 @@
 - **Fix:** The pick log's thread also writes the last three picks to `fresh-picks.bin`, with the host's boot ID and both clocks. The next process reports
   them again, unless the host has rebooted or its wall clock has stepped. Reading the pick log and trusting the wall clock would be wrong: a board without a
   real-time clock resumes at the time of its power cut, so a whole network's picks of any age look fresh together, and alert.
+- **After a reboot:** the age is known if the kernel's bound on the clock's error (`adjtimex`) was under 1 s at the pick, and is again. The node polls that bound for 30 s.
+  The peers' time cannot replace it: after a common power cut, every board agrees on the time of the cut, and an outage of 5 s and one of a day give identical inputs.
+  A peer's uptime does not help either, since its clock may have resumed at an earlier save. The file is synced from a pick's update at 1 s on, unless a warning has
+  come, so a dense quake pays for almost no sync. The virtual simulator's reboot stands for a host without NTP. Tests: `tests/node/test_fresh_picks.py`.
 - **False alerts:** `python -m benchmarks.restarted_picks 330000 300` restarts 50 to 100% of the nodes just after a burst of noise or a quake's onset. Restored picks without
   their updates made 1 of 200 bursts alert (seed 330178), against none without them: the updates were what had refuted it. The latest update is now saved too, except in a
   warning's first 4 s. On the same seeds, at a later commit, no burst alerts, and the checker finds 2 of 100 quakes missed, against 3 without saved picks. Those two, seeds 330072 and 330285, are not traced.

@@ -1,14 +1,10 @@
 import asyncio
-import errno
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
 
-from quakemesh.node.pick_log import PickLog
-from quakemesh.simulation.cluster.board import CpuThrottle, FaultyPickLog
+from quakemesh.simulation.cluster.board import CpuThrottle
 from quakemesh.simulation.cluster.links import Link
 from quakemesh.simulation.cluster.shared_state import SharedState
 from quakemesh.simulation.scenario import LinkSpec
@@ -49,26 +45,3 @@ def test_datagram_in_transit_is_sent_once_while_its_sender_is_blocked():
         assert sent == [datagram]
 
     asyncio.run(transmit())
-
-
-def test_disk_faults_apply_while_they_are_set(tmp_path):
-    state = SharedState(1)
-    with closing(FaultyPickLog(0, state, tmp_path)) as log:
-        state.disk_faults["full"][0] = 1
-        assert log.read_batch(None).picks == ()
-        with pytest.raises(OSError, match=f"Errno {errno.ENOSPC}"):
-            PickLog.append_records(log, [])
-        state.disk_faults["failed"][0] = 1
-        with pytest.raises(OSError, match=f"Errno {errno.EIO}"):
-            log.read_batch(None)
-
-
-def test_hung_disk_blocks_until_it_recovers(tmp_path):
-    state = SharedState(1)
-    state.disk_faults["hung"][0] = 1
-    with ThreadPoolExecutor(1) as executor:
-        future = executor.submit(lambda: FaultyPickLog(0, state, tmp_path).close())
-        done, _ = wait([future], timeout=0.3)
-        state.disk_faults["hung"][0] = 0
-        future.result()
-    assert not done

@@ -15,8 +15,6 @@ def acknowledge_early(recorder, pick, save_pick=Recorder.save_pick):
     save_pick(recorder, pick)
 
 Recorder.save_pick = acknowledge_early
-# The simulated disk fault spares the file of fresh picks, from which a restarted node would report them.
-Recorder.save_fresh_pick = lambda recorder, saved: recorder.save_pick(saved.pick)
 main()
 """
 # While the catalog runs, the picks could reach it from memory before the kill.

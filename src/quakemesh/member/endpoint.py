@@ -13,6 +13,7 @@ from typing import Annotated, Any, cast
 
 import msgspec
 
+from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.errors import InputError
 from quakemesh.http.listener import build_bind_error
 from quakemesh.member.address_store import maintain_addresses, read_peer_addresses
@@ -31,6 +32,7 @@ from quakemesh.side_jobs import run_with_restart
 
 _RECEIVE_BUFFER_BYTES = 2 * 1024 * 1024
 _TIMER_RESOLUTION_S = 0.001
+_READ_TIMEOUT_S = 2.0
 
 _logger = logging.getLogger(__name__)
 
@@ -196,7 +198,10 @@ async def open_endpoint(
     if is_gateway := node_index in roster.gateway_indexes:
         epoch_changes = read_epoch_changes(config.epochs_file)
     node = MeshNode(roster, node_index, key, secrets.randbits(64), epoch_changes)
-    node.paths.restore_addresses(read_peer_addresses(config.peers_file))
+    with contextlib.suppress(TimeoutError):  # The addresses can be found again.
+        async with asyncio.timeout(_READ_TIMEOUT_S):
+            addresses = await run_in_daemon_thread(partial(read_peer_addresses, config.peers_file))
+            node.paths.restore_addresses(addresses)
     del roster  # This frame would keep the first version mapped after its replacement.
     udp_socket = _bind_socket(address)
     transport, endpoint = await asyncio.get_running_loop().create_datagram_endpoint(

@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from quakemesh.member.host_clock import is_clock_synchronized
 from quakemesh.mesh.effects import Datagram, Delivery
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Address, Roster, read_roster
@@ -39,6 +40,7 @@ class Observer:
 class Environment:
     get_wall_time: Callable[[], float] = time.time
     get_monotonic_time: Callable[[], float] = get_uptime_s
+    is_clock_synchronized: Callable[[], bool] = is_clock_synchronized
     read_roster: Callable[[Path, str], Roster] = read_roster
     wrap_send: Callable[[SendDatagram], SendDatagram] = lambda send: send
     wrap_receive: Callable[[ReceiveDatagram], ReceiveDatagram] = lambda receive: receive

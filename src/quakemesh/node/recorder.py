@@ -10,8 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
+from msgspec.structs import replace
+
+from quakemesh.mesh.clock import Instant
 from quakemesh.mesh.saved_pick import SAVED_PICK_COUNT_MAX, SavedPick
-from quakemesh.node.fresh_picks import read_fresh_picks, write_fresh_picks
+from quakemesh.node.fresh_picks import FreshPick, read_fresh_picks, write_fresh_picks
 from quakemesh.node.pick_log import (
     BATCH_BYTES_MAX,
     LOG_ERRORS,
@@ -37,6 +40,8 @@ _SALVAGE_RETRY_INTERVAL_S = 600.0
 _REOPEN_TIME_SHARE_MAX, _REOPEN_DELAY_S_MAX = 0.05, 60.0
 _OPEN_TIMEOUT_S = 4.5
 _CLOSE_TIMEOUT_S = 5.0
+# An earlier sync would compete with the warning, after which no update is saved.
+_SYNCED_DURATION_S_MIN = 1.0
 
 _ResultT = TypeVar("_ResultT")
 _ArgumentsT = TypeVarTuple("_ArgumentsT")
@@ -59,10 +64,9 @@ class Recorder:
         """Set when a pick, certificate or snapshot becomes durable. The forwarder clears it."""
         self.stored_certificates: list[Certificate] = []
         """The latest certificates of earlier boots."""
-        self.fresh_picks: list[SavedPick] = []
-        """The latest picks since the host booted, also those of earlier processes."""
+        self._fresh_picks: list[FreshPick] = []
         self._boot_id = read_boot_id()
-        self._is_update_queued = False
+        self._is_update_queued = self._needs_sync = False
         self._data_directory = data_directory
         self._on_pick_saved = on_pick_saved
         self._open_pick_log = open_pick_log
@@ -91,21 +95,43 @@ class Recorder:
     def epoch_changes(self) -> list[EpochChange]:
         return [self._epoch_changes[number] for number in sorted(self._epoch_changes)]
 
+    @property
+    def fresh_picks(self) -> list[SavedPick]:
+        """The latest picks that are dated on this boot of the host, also those of earlier processes."""
+        return [item.saved for item in self._fresh_picks if item.is_of_boot(self._boot_id)]
+
     def save_pick(self, pick: Pick) -> None:
         """Queue `pick`. `on_pick_saved` is called on the event loop once it is durable."""
         self._queue_record(pick)
 
-    def save_fresh_pick(self, saved: SavedPick) -> None:
+    def save_fresh_pick(self, saved: SavedPick, is_clock_synchronized: bool) -> None:
         """Like `save_pick`, but the next process also finds `saved` in `fresh_picks`."""
-        self.fresh_picks = [*self.fresh_picks, saved][-SAVED_PICK_COUNT_MAX:]
+        fresh = FreshPick(saved, self._boot_id, is_clock_synchronized)
+        self._fresh_picks = [*self._fresh_picks, fresh][-SAVED_PICK_COUNT_MAX:]
         self.save_pick(saved.pick)
 
     def save_update(self, update: AmplitudeUpdate) -> None:
         """Add `update` to its pick in `fresh_picks`."""
-        self.fresh_picks = [saved.apply_update(update) for saved in self.fresh_picks]
+        self._fresh_picks = [
+            replace(item, saved=item.saved.apply_update(update)) for item in self._fresh_picks
+        ]
+        if update.duration_s >= _SYNCED_DURATION_S_MIN:
+            self._needs_sync |= any(item.was_clock_synchronized for item in self._fresh_picks)
         if not (self._is_update_queued or self._closing.is_set()):
             self._is_update_queued = True
             self._executor.submit(self._write_fresh_picks)
+
+    def recover_earlier_picks(self, now: Instant) -> list[SavedPick]:
+        """Move the datable picks of earlier boots to `fresh_picks`, and return them.
+
+        The wall clock of `now` must be synchronized.
+        """
+        recovered = []
+        for index, item in enumerate(self._fresh_picks):
+            if item.was_clock_synchronized and not item.is_of_boot(self._boot_id):
+                self._fresh_picks[index] = item = item.convert_to_boot(self._boot_id, now)
+                recovered.append(item.saved)
+        return recovered
 
     def save_certificate(self, certificate: Certificate) -> None:
         self._queue_record(certificate)
@@ -171,9 +197,7 @@ class Recorder:
                 changes = await self._call_log(PickLog.read_epoch_changes)
                 self._epoch_changes = {change.successor.number: change for change in changes}
                 self.stored_certificates = await self._call_log(PickLog.read_latest_certificates)
-                self.fresh_picks = await self._call_log(
-                    lambda _log: read_fresh_picks(self._data_directory, self._boot_id)
-                )
+                self._fresh_picks = await self._call_log(lambda _log: read_fresh_picks(self._data_directory))
 
     async def close(self) -> None:
         self._closing.set()
@@ -211,11 +235,11 @@ class Recorder:
                     self._on_pick_saved(record)
 
     def _write_fresh_picks(self) -> None:
-        self._is_update_queued = False
-        write_fresh_picks(self._data_directory, self._boot_id, self.fresh_picks)
+        must_sync, self._needs_sync, self._is_update_queued = self._needs_sync, False, False
+        write_fresh_picks(self._data_directory, self._fresh_picks, must_sync)
 
     def _append_records(self, log: PickLog, records: list[LogRecord]) -> None:
-        if any(saved.pick in records for saved in self.fresh_picks):
+        if any(item.saved.pick in records for item in self._fresh_picks):
             self._write_fresh_picks()
         log.append_records(records)
         if any(isinstance(record, EpochChange) for record in records):

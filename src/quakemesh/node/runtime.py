@@ -45,16 +45,10 @@ class NodeRuntime:
     endpoint: MeshEndpoint
     sensing: Sensing
 
-    def __init__(
-        self,
-        config: NodeConfig,
-        environment: Environment,
-        recorder: Recorder,
-        open_copy_files: Callable[[Path], PickCopyFiles] = PickCopyFiles,
-    ) -> None:
+    def __init__(self, config: NodeConfig, environment: Environment, recorder: Recorder) -> None:
         self.config = config
         self.recorder = recorder
-        self._observer = environment.observer
+        self._environment = environment
         self.siren: Siren | None = None
         self.is_revoked = False
         """From the catalog's receipts, because a revoked node cannot download the roster that says so."""
@@ -62,13 +56,13 @@ class NodeRuntime:
         self._upload_slot = UploadSlot()
         self.activity_log = ActivityLog(config.data_directory)
         self.waveforms = WaveformService(config.data_directory)
-        self.pick_copies = PickCopies(open_copy_files(config.data_directory), self.is_catalog_busy)
+        self.pick_copies = PickCopies(PickCopyFiles(config.data_directory), self.is_catalog_busy)
         self.save_schedule = SaveSchedule(self._request_saves)
         self.measurements = MeasurementCollector(recorder.save_measurements, self.save_schedule.get_hold_s)
 
     def attach_endpoint(self, endpoint: MeshEndpoint, siren: Siren | None) -> None:
         self.endpoint = endpoint
-        self.sensing = Sensing(self.config.sensor, endpoint, self.recorder, self._observer)
+        self.sensing = Sensing(self.config.sensor, endpoint, self.recorder, self._environment)
         member = endpoint.node.roster.get_member(endpoint.node.node_index)
         if member.is_gateway:
             raise InputError(
@@ -188,7 +182,6 @@ async def run_node(
     environment: Environment = _DEFAULT_ENVIRONMENT,
     services: Sequence[NodeService] = (),
     open_pick_log: Callable[[Path], PickLog] = PickLog,
-    open_copy_files: Callable[[Path], PickCopyFiles] = PickCopyFiles,
 ) -> None:
     """Run a node, and each of `services` beside it, until cancelled. The end of `blocks` does not stop it."""
     async with contextlib.AsyncExitStack() as stack:
@@ -203,7 +196,7 @@ async def run_node(
         )
         if history_task is not None:
             await history_task
-        runtime = NodeRuntime(config, environment, recorder, open_copy_files)
+        runtime = NodeRuntime(config, environment, recorder)
         stack.callback(runtime.measurements.close)
         endpoint = await stack.enter_async_context(
             open_endpoint(config.mesh, environment, runtime.handle_effects, recorder.epoch_changes)
@@ -219,6 +212,7 @@ async def run_node(
             endpoint.execute_effects(endpoint.node.set_sensing(False, endpoint.read_clock()))
         endpoint.execute_effects(endpoint.node.restore_picks(recorder.fresh_picks, endpoint.read_clock()))
         jobs: list[_Job] = [
+            sensing.report_earlier_boots_picks,
             sensing.run_checks,
             partial(runtime.activity_log.run_writer, sensing.get_network_time),
             partial(runtime.pick_copies.run_writer, sensing.get_network_time),

@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator, Callable
 import msgspec
 
 from quakemesh.member.endpoint import MeshEndpoint
-from quakemesh.member.environment import Observer
+from quakemesh.member.environment import Environment
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S, Instant
 from quakemesh.mesh.saved_pick import SavedPick
 from quakemesh.node.recorder import Recorder
@@ -23,20 +23,25 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX, AmplitudeUpdate, SampleBl
 
 _CLONE_TIMEOUT_S = 3 * HEALTH_INTERVAL_S
 _WITNESS_CHECK_INTERVAL_S = 1.0
+_SYNCHRONIZATION_POLL_INTERVAL_S = 0.5
 
 _logger = logging.getLogger(__name__)
 
 
 class Sensing:
     def __init__(
-        self, config: SensorConfig | None, endpoint: MeshEndpoint, recorder: Recorder, observer: Observer
+        self,
+        config: SensorConfig | None,
+        endpoint: MeshEndpoint,
+        recorder: Recorder,
+        environment: Environment,
     ) -> None:
         """Without `config`, an embedding program supplies the blocks, and may batch those without a pick."""
         self.monitor = SensorMonitor(config)
         self._config = config
         self._endpoint = endpoint
         self._recorder = recorder
-        self._observer = observer
+        self._environment = environment
         self.is_late = False
         self._logged_summary = {"state": self.monitor.state, "faults": ""}
         self._foreign_upload_time = self._pick_time = -math.inf
@@ -67,6 +72,18 @@ class Sensing:
                     record_update(output)
             self.monitor.record_picker_state(block, picker.is_armed)
             record_block(block)
+
+    async def report_earlier_boots_picks(self) -> None:
+        """Wait until NTP has synchronized the clock, which shows their age, or until none can be fresh."""
+        endpoint = self._endpoint
+        for _ in range(round(PICK_AGE_S_MAX / _SYNCHRONIZATION_POLL_INTERVAL_S)):
+            if self._environment.is_clock_synchronized():
+                picks = self._recorder.recover_earlier_picks(now := endpoint.read_clock())
+                # The network's time can be that of peers whose clocks stood still during the power cut.
+                picks = [item for item in picks if now.wall - item.trigger.arrival_time <= PICK_AGE_S_MAX]
+                endpoint.execute_effects(endpoint.node.restore_picks(picks, now))
+                return
+            await asyncio.sleep(_SYNCHRONIZATION_POLL_INTERVAL_S)
 
     async def run_checks(self) -> None:
         """The silence of a faulty or late station must be no evidence against a quake. A tilted one picks.
@@ -147,9 +164,10 @@ class Sensing:
         now, host_error_s = self._read_clocks()
         is_host_time = self.monitor.is_host_time(now, host_error_s)
         pick, effects = self._endpoint.node.report_trigger(trigger, sequence, now, is_host_time)
-        self._observer.on_pick_emitted(pick)
+        self._environment.observer.on_pick_emitted(pick)
         self._endpoint.execute_effects(effects)
-        self._recorder.save_fresh_pick(saved := SavedPick(pick, trigger, now))
+        saved = SavedPick(pick, trigger, now)
+        self._recorder.save_fresh_pick(saved, self._environment.is_clock_synchronized())
         self._pick_time = now.monotonic
         self._set_sensing(self._is_witness, is_late=True)
         return saved

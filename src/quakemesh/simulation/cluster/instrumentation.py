@@ -9,11 +9,13 @@ from functools import partial
 from pathlib import Path
 
 from quakemesh.member.environment import Environment, Observer, SendDatagram
+from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
 from quakemesh.mesh.effects import Datagram, Delivery
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.picks import Pick
 from quakemesh.simulation.cluster import records
-from quakemesh.simulation.cluster.board import CpuThrottle, FaultyPickLog
+from quakemesh.simulation.cluster.board import CpuThrottle
+from quakemesh.simulation.cluster.disk import FaultyDisk, FaultyPickLog
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.links import UDP_IP_HEADER_BYTES, Link
 from quakemesh.simulation.observations import convert_certificate, convert_pick
@@ -78,12 +80,13 @@ class Instrumentation(Observer):
             for fault in self._host.plan.faults
         )
         on_uploaded = self._record_upload if will_lose_disk else None
-        return FaultyPickLog(self._member, self._host.state, data_directory, on_uploaded)
+        return FaultyPickLog(FaultyDisk(self._member, self._host.state), data_directory, on_uploaded)
 
     def build_environment(self) -> Environment:
         return Environment(
             get_wall_time=self._get_wall_time,
             get_monotonic_time=self._get_monotonic_time,
+            is_clock_synchronized=lambda: abs(self._get_clock_offset_s()) <= CLOCK_TOLERANCE_S,
             read_roster=lambda _path, _network_key: self._host.roster,
             wrap_send=lambda send: partial(self._send_datagram, send),
             wrap_post=lambda post: partial(self._link.transmit_request, post, self._host.plan.catalog),

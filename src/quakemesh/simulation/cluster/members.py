@@ -8,7 +8,6 @@ import contextlib
 import encodings.idna  # noqa: F401 - otherwise every child imports it at its first upload.
 import logging
 import time
-from functools import partial
 
 import msgspec
 import numpy as np
@@ -26,7 +25,7 @@ from quakemesh.seismology.types import Trigger
 from quakemesh.service import run_service
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.addresses import format_url
-from quakemesh.simulation.cluster.board import FaultyCopyFiles
+from quakemesh.simulation.cluster.disk import KEY_FILE_NAME, FaultyDisk
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.instrumentation import Instrumentation
 from quakemesh.simulation.cluster.priorities import apply_niceness
@@ -89,7 +88,7 @@ def run_members(host: Host, members: list[int]) -> None:
 
 
 def _prepare_mesh_config(host: Host, member: int) -> MeshConfig:
-    key_file = host.get_member_directory(member) / "member.key"
+    key_file = host.get_member_directory(member) / KEY_FILE_NAME
     key_file.parent.mkdir(exist_ok=True)
     key_file.unlink(missing_ok=True)
     write_signing_key(key_file, host.plan.derive_key(member))
@@ -126,13 +125,9 @@ async def _run_node(host: Host, member: int) -> None:
     await sensor.prefetch_blocks()
     await host.state.boot_allowed.wait()
     environment = Tracer(host, member, sensor).wrap_environment(instrumentation.build_environment())
-    await run_node(
-        config,
-        sensor.stream_blocks(),
-        environment,
-        open_pick_log=instrumentation.open_pick_log,
-        open_copy_files=partial(FaultyCopyFiles, member, host.state),
-    )
+    if any(board.disk or board.fsync_ms for board in host.plan.scenario.boards):
+        FaultyDisk(member, host.state).mount(config.data_directory)
+    await run_node(config, sensor.stream_blocks(), environment, open_pick_log=instrumentation.open_pick_log)
 
 
 def _write_backlog(host: Host, member: int, spec: OfflineFault, instrumentation: Instrumentation) -> None:
