@@ -262,6 +262,33 @@ def test_unrecorded_alert_takes_the_siren_from_a_real_alarm_only_if_it_sounded(s
     assert not siren.is_on
 
 
+@pytest.mark.parametrize("is_real", [True, False])
+def test_lost_record_leaves_the_same_inputs_as_a_missed_alert(monkeypatch, is_real):
+    """So no siren can pass both cases of either test above. Even the device is in the same state."""
+    inputs = []
+    for has_sounded in (True, False):
+        siren = VirtualSiren(monkeypatch)
+        if not is_real:
+            raise_alarm(siren, "real")
+        content = siren.save_history()
+        siren.run_for(90)
+        version = siren.issue_version()
+        if has_sounded:
+            siren.receive_versions(version)
+        end_time = siren.now + 50
+        siren.run_for(5)
+        siren.now = end_time
+        siren.restart(has_disk=False)
+        siren.load_history(content)
+        assert ("sound a" in siren.commands) == has_sounded
+        if is_real:
+            raise_alarm(siren, "drill", drill=True)
+        inputs.append(
+            (content, version, siren.is_on, [item for item in siren.processes if item.poll() is None])
+        )
+    assert inputs[0] == inputs[1]
+
+
 def test_interrupted_false_alarm_has_taken_the_siren_over_from_a_real_one(siren):
     real = raise_alarm(siren, "real")
     siren.run_for(90)
