@@ -18,14 +18,15 @@ it survives a reboot and a clock step.
 | Does one cancelled ID cancel the warning? | Only the IDs linked to it, or with its origin time. | *Any* (the former sirens): a wrong match of a real quake with a false alarm silences the quake. *All* (the former page): a lost merge leaves a false alarm on. |
 | When has an alarm ended, so that it may repeat? | 30 s between the signed issue times, and one unit of intensity. | A local timer differs between two gateways, and is lost at a reboot. The evidence's time misses a second quake that begins just inside the 30 s. |
 | Who compares unlinked IDs? | The first table on the path. Later ones compare only with their stored warnings. | Comparing at each stage lets a second wrong match join what the first kept apart. |
-| CAP references after missed versions | Sign the first version: at most 15 bytes. | The whole list needs about 7 bytes a version, and the largest datagram had 30 to spare. |
+| CAP references after missed versions | Sign the first version, and one byte for each later one, in the 136 bytes that are reserved for links and almost never used. | The first alone left a middle version that only another gateway had posted. Whole numbers and times need about 7 bytes a version, and the largest datagram had 30 to spare. Passing them unsigned to chained gateways helped only those, and is deleted. |
 | Shadow mode | The leader signs it. A voter refuses a live shadow alert that its own roster calls real. | Without the refusal, a leader that has missed the end of shadow mode silences the whole network; the test shows it. The flag alone silenced nodes that knew better than the whole committee, as a reviewer (a model) showed. So the leader also signs its roster's version, and only a later roster overrules it: an earlier one may have missed a return to shadow mode. |
 
 ## The siren
 
 The desired state is computed from the certificates and their ages, so a reboot no longer restarts a wait. Two former expected failures were pairs of cases
 with the same files and messages and opposite expectations, and remain expected failures: without a record, a real alert counts as sounded and a false one as not,
-so that a real alarm never ends early. Letting an unrecorded false alert take the siren over was tried, and a reviewer (a model) showed that it stops a real
+so that a real alarm never ends early. `test_lost_record_leaves_the_same_inputs_as_a_missed_alert` shows that the file, the messages, the processes and the device's
+state are equal in both. A second copy of the record, or a write before the command, fails with the same disk, and the latter delays every alarm. Letting an unrecorded false alert take the siren over was tried, and a reviewer (a model) showed that it stops a real
 alarm at a node that had only been off. The cancellation of an earlier boot's alarm waits for
 the mesh's catch-up instead of a fixed 2 s.
 
@@ -58,3 +59,9 @@ The client's first store lost its last write whenever the program failed, becaus
 
 The package, siren, gateway core, CAP and client have more lines than the code that they replace: 3,295 before and 3,473 after, which missed the aim of
 fewer. The client's new state file and alarm action are about 130 of those.
+
+## The service worker still asks for the time
+
+Every other hop passes an alert's age. A push service does not: it takes a `TTL`, which the sender sets to the remaining lifetime, and tells the browser
+nothing about how long it held the message. Trusting the `TTL` alone would delete `push-deadline.js` (41 lines), and sound every push that waited on the phone.
+The request stays. It is made only if the phone's clock says that the alarm has expired ([the argument](bugs/late-push-and-a-slow-gateway.md)).

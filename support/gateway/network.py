@@ -27,6 +27,7 @@ from quakemesh.mesh.effects import Delivery
 from quakemesh.protocol.alerts import Alert, Epoch
 from quakemesh.protocol.epoch_chain import EPOCHS_PER_ROOT
 from quakemesh.protocol.explanations import Explanation, sign_explanation
+from quakemesh.protocol.issues import add_earlier_issues
 from quakemesh.protocol.roster import Member, Roster, build_roster
 from quakemesh.protocol.versions import compute_next_version
 from quakemesh.seismology.alarm_area import merge_areas
@@ -121,13 +122,12 @@ class Network:
             merged_into,
             drill,
         )
-        # As the committee does, each version covers the areas of the earlier ones, and names the first.
+        # As the committee does, each version covers the areas of the earlier ones, and names them.
         previous = self.newest_alerts.get(event_id)
         alert = self.newest_alerts[event_id] = msgspec.structs.replace(
-            alert,
+            add_earlier_issues(alert, previous),
             alarm_area=merge_areas(alert.get_alarm_area(), previous.alarm_area if previous else b""),
             is_shadow=is_shadow,
-            first_issue=previous and previous.get_first_issue(),
         )
         certificate = sign_certificate(alert, self.epoch, get_key=get_key)
         return Delivery(certificate, warning_id or event_id, get_uptime_s() + alert.expiry_time - now)

@@ -150,12 +150,15 @@ async def test_cancellation_references_what_only_the_other_gateway_has_posted(
     assert (await fetch_xml(f"{gateways[1].url}/v1/cap/{identifier}.xml")).findtext("{*}msgType") == "Alert"
 
 
-async def test_cancellation_references_a_message_that_no_source_replays(network, gateway):
-    (first,) = await fetch_messages(gateway, network.issue_alert())
+@pytest.mark.parametrize("version_count", [1, 2, 40])
+async def test_cancellation_references_messages_that_no_source_replays(network, gateway, version_count):
+    deliveries = [network.issue_alert(magnitude=4 + 0.1 * index) for index in range(version_count)]
+    messages = await fetch_messages(gateway, *deliveries)
+    assert len(messages) == version_count
     await gateway.stop()
     await gateway.start()
     (cancellation,) = await fetch_messages(gateway, network.issue_alert(status="cancelled"))
-    assert cancellation.get("references") == format_references(first)
+    assert cancellation.get("references") == format_references(*messages)
 
 
 @pytest.mark.parametrize("worker_count", [1, 2])

@@ -2,6 +2,7 @@
 
 import pytest
 
+from quakemesh.protocol.issues import list_earlier_issues
 from quakemesh.protocol.roster import Roster, build_roster
 from quakemesh.protocol.roster_header import RosterTimeline
 from quakemesh.warning.policy import AppliedState, Position, plan_actions
@@ -46,7 +47,7 @@ def test_member_with_an_outdated_roster_gets_the_committees_mode(change_ages_s, 
 
 
 @pytest.mark.parametrize("is_shadow", [False, True])
-def test_cancellation_keeps_the_mode_of_the_quake_and_names_its_first_version(is_shadow):
+def test_cancellation_keeps_the_mode_of_the_quake_and_names_its_earlier_versions(is_shadow):
     cluster = ScriptedCluster(node_count=20)
     gateway = cluster.gateways[0]
     cluster.run_until(2)
@@ -59,6 +60,8 @@ def test_cancellation_keeps_the_mode_of_the_quake_and_names_its_first_version(is
     cluster.run_for(3)
     alert = get_alert(cluster, gateway)
     assert (alert.status, alert.is_shadow) == ("cancelled", is_shadow)
+    versions = {receipt.alert.version for receipt in cluster.list_receipts(gateway)} - {alert.version}
+    assert len(versions) > 1 and versions <= {issue.version for issue in list_earlier_issues(alert)}
     assert alert.first_issue.version == first.version
 
 

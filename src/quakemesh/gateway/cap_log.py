@@ -6,7 +6,8 @@ from typing import NamedTuple
 import msgspec
 from cachetools import FIFOCache
 
-from quakemesh.protocol.alerts import Alert, EventId, Issue
+from quakemesh.protocol.alerts import Alert, Issue
+from quakemesh.protocol.issues import list_earlier_issues
 from quakemesh.warning.state import AlertVersion, WarningState
 
 _ENTRY_COUNT_MAX = 1024
@@ -28,24 +29,21 @@ class CapEntry(NamedTuple):
 
 
 class CapHistory(msgspec.Struct, frozen=True):
-    """The `entries` of an earlier process, and the `issues` that it or an upstream gateway knows."""
+    """The `entries` of an earlier process."""
 
     entries: tuple[CapEntry, ...] = ()
-    issues: tuple[tuple[EventId, Issue], ...] = ()
 
 
 class CapLog:
     def __init__(self) -> None:
         self.entries: FIFOCache[str, CapEntry] = FIFOCache(_ENTRY_COUNT_MAX)
         """By identifier."""
-        self._issues: FIFOCache[tuple[str, Issue], None] = FIFOCache(_ENTRY_COUNT_MAX)
 
     def export_history(self) -> CapHistory:
-        return CapHistory(tuple(self.entries.values()), tuple(self._issues))
+        return CapHistory(tuple(self.entries.values()))
 
     def add_history(self, history: CapHistory) -> None:
         """Its entries precede those that this process has added."""
-        self._issues.update(dict.fromkeys(history.issues))
         entries = [*history.entries, *self.entries.values()]
         self.entries.clear()
         self.entries.update(
@@ -58,7 +56,6 @@ class CapLog:
             identifier = format_identifier(version.alert.event_id, version.alert.version)
             if identifier not in self.entries:
                 self.entries[identifier] = self._build_entry(state, version, now)
-                self._issues.setdefault((version.alert.event_id, version.alert.get_issue()), None)
 
     def get_entry(self, state: WarningState, version: AlertVersion, now: float) -> CapEntry:
         """`version` is in `state`. Its entry may have been evicted."""
@@ -68,19 +65,19 @@ class CapLog:
     def _build_entry(self, state: WarningState, version: AlertVersion, now: float) -> CapEntry:
         alert, event_ids = version.alert, state.event_ids
         earlier = [entry for entry in self.entries.values() if entry.alert.event_id in event_ids]
-        # Each ID's first version is signed into the later ones, so a gateway that missed it names it too.
-        issues = [(item.alert.event_id, item.alert.get_first_issue()) for item in state.versions]
-        issues += [
-            item for item in self._issues if item[0] != alert.event_id or item[1].version < alert.version
-        ]
         logged_ids = {alert.event_id, *(entry.alert.event_id for entry in earlier)}
-        references = [item for item in dict.fromkeys(issues) if item[0] in logged_ids]
+        # Each version names its predecessors, so a gateway that missed them references them too.
+        alerts = [item.alert for item in earlier]
+        alerts += [item.alert for item in state.versions if item.alert.event_id in logged_ids]
+        issues = {(item.event_id, issue) for item in alerts for issue in list_earlier_issues(item)}
+        issues.update((item.alert.event_id, item.alert.get_issue()) for item in earlier)
+        references = (item for item in issues if item[0] != alert.event_id or item[1].version < alert.version)
         is_current = alert.status == "active" and version in state.list_open_versions()
         entry = CapEntry(
             alert,
             None if state.is_cancelled else alert if is_current else state.latest.alert,
             event_ids,
-            tuple(item for item in references if item != (alert.event_id, alert.get_issue())),
+            tuple(sorted(references, key=lambda item: (item[1].time_s, item[0], item[1].version))),
             is_listed=True,
             is_stored=version.deadline == -math.inf,
         )

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from quakemesh.gateway.api import Heartbeat, StreamFormat
-from quakemesh.protocol.alerts import Alert, Issue, build_alert_record
+from quakemesh.protocol.alerts import Alert, build_alert_record
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.redaction import redact_alert, redact_certificate
 from quakemesh.protocol.silent_test import SilentTestProof
@@ -34,10 +34,6 @@ def encode_heartbeat(heartbeat: Heartbeat) -> bytes:
 
 def encode_explanation(explanation: SignedExplanation) -> bytes:
     return _encode_event(b"explanation", msgspec.json.encode(explanation))
-
-
-def encode_issues(issues: list[tuple[str, Issue]]) -> bytes:
-    return _encode_event(b"issues", msgspec.json.encode(issues))
 
 
 def encode_test_proof(proof: SilentTestProof) -> bytes:

@@ -73,14 +73,12 @@ class Listener:
         fanout: Fanout,
         encode_heartbeat: EncodeFrame,
         encode_explanations: EncodeFrame,
-        encode_issues: EncodeFrame,
         stream_count_max: int,
         tls_context: ssl.SSLContext | None,
     ) -> None:
         self.fanout = fanout
         self.encode_heartbeat = encode_heartbeat
         self.encode_explanations = encode_explanations
-        self.encode_issues = encode_issues
         self.stream_count_max = stream_count_max
         self.tls_context = tls_context
         self.streams: set[Connection] = set()
@@ -199,8 +197,7 @@ class Connection(asyncio.Protocol):
             self._subscriber.encrypt = self.transport.encrypt_data
             self.transport = self.transport.tcp_transport
         alert_frames = listener.fanout.add_subscriber(self._subscriber, since_time)
-        issues = listener.encode_issues() if audience.is_relay else b""
-        frames = listener.encode_heartbeat() + issues + alert_frames + self._take_explanations()
+        frames = listener.encode_heartbeat() + alert_frames + self._take_explanations()
         self._write(self._subscriber.encrypt(_STREAM_HEAD + frames))
 
     def _take_explanations(self) -> bytes:

@@ -20,12 +20,11 @@ from yarl import URL
 
 from quakemesh.errors import InputError, VerificationError
 from quakemesh.gateway import api
-from quakemesh.gateway.cap_log import CapHistory
 from quakemesh.gateway.connector import create_connector
 from quakemesh.gateway.feed import PublishUpdate, StatusUpdate
 from quakemesh.gateway.network_clock import NetworkClock, get_uptime_s
 from quakemesh.gateway.trust import TrustStore
-from quakemesh.protocol.alerts import Certificate, Epoch, EpochChange, EventId, Issue
+from quakemesh.protocol.alerts import Certificate, Epoch, EpochChange
 from quakemesh.protocol.epoch_chain import UnknownPredecessorError
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.key_chain import NetworkKeyError
@@ -198,10 +197,6 @@ class Subscription:
                 if event_type == "status":
                     heartbeat = msgspec.json.decode(data, type=api.Heartbeat)
                     await self._handle_heartbeat(url, heartbeat, request_uptime_s)
-                elif event_type == "issues":
-                    self._on_update(
-                        CapHistory(issues=msgspec.json.decode(data, type=tuple[tuple[EventId, Issue], ...]))
-                    )
                 elif (event := _decode_event(event_type, data)) is not None:
                     if (
                         self._contradicts_clock(event)

@@ -21,7 +21,6 @@ from quakemesh.gateway.frames import (
     AlertFrames,
     encode_explanation,
     encode_heartbeat,
-    encode_issues,
     encode_test_proof,
 )
 from quakemesh.gateway.listener import REQUEST_RESERVE_COUNT, Connection, Listener
@@ -35,7 +34,6 @@ from quakemesh.warning.state import WarningState
 
 CERTIFICATE_RELOAD_INTERVAL_S = 3600.0
 
-_CANCELLABLE_AGE_S_MAX = 24 * 3600.0
 _CLOCK_STEP_S_MIN = 2.0
 _RESERVED_FILE_COUNT = 128
 _ACCEPT_RETRY_DELAY_S = 0.1
@@ -77,7 +75,6 @@ class Worker:
             self._fanout,
             self._encode_heartbeat,
             self._encode_explanations,
-            self._encode_issues,
             file_count - overhead_count,
             tls_context,
         )
@@ -191,13 +188,6 @@ class Worker:
         if status != self._announced_status or has_clock_stepped:
             self._announced_status, self._announced_clock_offset_s = status, clock_offset_s
             self._fanout.queue_background(self._encode_heartbeat)
-
-    def _encode_issues(self) -> bytes:
-        """A chained gateway references these versions in CAP, although it gets only the newest."""
-        start_time = self._state.get_time() - _CANCELLABLE_AGE_S_MAX
-        return encode_issues(
-            [item for item in self._state.cap_log.export_history().issues if item[1].time_s > start_time]
-        )
 
     def _encode_explanations(self) -> bytes:
         now, explanations = (

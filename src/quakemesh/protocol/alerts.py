@@ -59,6 +59,8 @@ class Alert(msgspec.Struct, frozen=True, array_like=True):
     """This ID's first version, which every later CAP message references. None in that version."""
     shadow_roster_version: SafeInteger = 0
     """The version of the roster from which the leader took `is_shadow`. A later roster overrules that."""
+    middle_issues: tuple[Issue | Annotated[int, msgspec.Meta(ge=0, le=127)], ...] = ()
+    """The versions between the first and this one, as `protocol.issues` encodes them."""
     extension: bytes = b""
     """The fields of later releases, which this one signs, verifies and forwards without reading them."""
 

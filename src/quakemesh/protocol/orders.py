@@ -13,6 +13,7 @@ from nacl.signing import SigningKey
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Alert, Ballot, Certificate, Epoch, EventId
 from quakemesh.protocol.certificates import ORDER_DOMAIN
+from quakemesh.protocol.issues import add_earlier_issues
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.keys import Signature, sign_value, verify_value
 from quakemesh.protocol.picks import TimeMs
@@ -84,7 +85,7 @@ def sign_drill(
 
 def sign_cancellation(key: SigningKey, key_chain: KeyChain, alert: Alert, now: float) -> Certificate:
     cancellation = replace(alert, status="cancelled", merged_into=None, alarm_area=alert.get_alarm_area())
-    return sign_next_version(key, key_chain, replace(cancellation, first_issue=alert.get_first_issue()), now)
+    return sign_next_version(key, key_chain, cancellation, now)
 
 
 def sign_next_version(key: SigningKey, key_chain: KeyChain, draft: Alert, now: float) -> Certificate:
@@ -93,6 +94,7 @@ def sign_next_version(key: SigningKey, key_chain: KeyChain, draft: Alert, now: f
     issuer_id = compute_issuer_id(epoch, Ballot(issued_time_ms, 0, 0))
     version = compute_next_version(draft.version, draft.status, issuer_id)
     alert = replace(draft, version=version, issued_time_ms=issued_time_ms)
+    alert = add_earlier_issues(alert, draft if draft.version else None)
     # The round trip turns an int in a float field into the float that a receiver will encode and verify.
     alert = msgspec.msgpack.decode(msgspec.msgpack.encode(alert), type=Alert)
     return Certificate(alert, epoch, NULL_BALLOT, (), sign_value(key, ORDER_DOMAIN, get_signed_value(alert)))

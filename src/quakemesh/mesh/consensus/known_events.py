@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from quakemesh.mesh.consensus.event_merging import KnownEvent
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.protocol.alerts import Alert, Epoch, has_regular_majority
+from quakemesh.protocol.issues import add_earlier_issues
 from quakemesh.protocol.messages import EventRecord
 from quakemesh.protocol.versions import compute_next_version, get_version_status
 from quakemesh.seismology.alarm_area import limit_area, merge_areas
@@ -59,11 +60,11 @@ class KnownEvents(dict[str, KnownEvent]):
         is_shadow = draft.is_shadow and all(
             event.alert.is_shadow or event.alert.alarm_area is None for event in related if event.is_trusted
         )
-        first_issue = known.alert.get_first_issue() if known is not None and known.is_trusted else None
-        draft = replace(draft, is_shadow=is_shadow, first_issue=first_issue)
+        draft = replace(draft, is_shadow=is_shadow)
         if known is None:
             draft = replace(draft, clock_step_count=self._count_clock_steps(draft))
-        return replace(draft, version=version, issued_time_ms=round(now * 1000), alarm_area=alarm_area)
+        alert = replace(draft, version=version, issued_time_ms=round(now * 1000), alarm_area=alarm_area)
+        return add_earlier_issues(alert, known.alert if known is not None and known.is_trusted else None)
 
     def _count_clock_steps(self, draft: Alert) -> int:
         """A quake with the time and place of one before a step back must not be taken for its duplicate."""
