@@ -96,7 +96,7 @@ class LocalMember:
         except VerificationError:
             self.counters["dropped.invalid"] += 1
             return False
-        return True
+        return not self.roster.precedes_move(pick.node_index, pick.arrival_time)
 
     def get_groups(self) -> tuple[int, int]:
         """Return `cell` and `district`, or raise VerificationError if this member is not a sensor node."""

@@ -40,7 +40,7 @@ from quakemesh.protocol.roster_header import (
 from quakemesh.protocol.topology import CELL_SIZE_MAX, DISTRICT_SIZE_MAX, Topology
 from quakemesh.protocol.upload_encryption import derive_catalog_key
 from quakemesh.seismology.settings import DEFAULT_SETTINGS, DetectorSettings
-from quakemesh.seismology.types import BoolArray, IndexArray, Station, StationTable
+from quakemesh.seismology.types import PICK_AGE_S_MAX, BoolArray, IndexArray, Station, StationTable
 
 ID_BYTES_MAX = 48
 GATEWAY_COUNT_MAX = 16
@@ -198,6 +198,13 @@ class Roster:
 
     def is_quarantined(self, node_index: int) -> bool:
         return node_index < len(self) and bool(self._records["flags"][node_index] & _QUARANTINED_FLAG)
+
+    def precedes_move(self, node_index: int, arrival_time: float) -> bool:
+        """Return whether a pick that can still be fresh was made at a former site or position of its node."""
+        return any(
+            index == node_index and 0 < move_time - arrival_time <= PICK_AGE_S_MAX
+            for index, move_time, _ in self.timeline.former_stations
+        )
 
     def get_node_id(self, node_index: int) -> str:
         return bytes(self._ids["node_id"][node_index]).decode()

@@ -9,10 +9,13 @@ from msgspec.structs import replace
 from quakemesh.administration.committee import select_new_committee
 from quakemesh.protocol.key_chain import KeyChain
 from quakemesh.protocol.roster import Member, Roster, build_roster
+from quakemesh.protocol.roster_header import RosterTimeline
+from quakemesh.seismology.types import Station
 from quakemesh.simulation.checker.check import CheckResult
 from quakemesh.simulation.checker.history import TrueQuake
 from quakemesh.simulation.plan import GATEWAY_COUNT, Plan
 from quakemesh.simulation.virtual.cluster import VirtualCluster
+from quakemesh.simulation.virtual.host import START_TIME
 from quakemesh.simulation.virtual.sensors import PickerOutput
 
 
@@ -27,6 +30,7 @@ class OperatedCluster(VirtualCluster):
         self.member_count = member_count
         self._key = plan.derive_key("network")
         self._key_chain = KeyChain(plan.network_key)
+        self._timeline: RosterTimeline | None = None
         self._offsets_s = repetition_offsets_s
         super().__init__(plan)
         self.members = _assign_gateways(self._members)
@@ -55,6 +59,7 @@ class OperatedCluster(VirtualCluster):
             max(self._key_chain.roster_versions.start, previous.version + 1),
             district_size_max=self.plan.scenario.district_size_max,
             key_chain=self._key_chain,
+            timeline=self._timeline,
         )
         roster = Roster(
             build(previous.initial_epoch, root_epochs=previous.root_epochs), self.plan.network_key
@@ -81,6 +86,13 @@ class OperatedCluster(VirtualCluster):
     def schedule_picker_outputs(self, node_index: int, outputs: list[PickerOutput]) -> None:
         for offset_s in self._offsets_s if node_index >= GATEWAY_COUNT else ():
             super().schedule_picker_outputs(node_index, [_delay_output(item, offset_s) for item in outputs])
+
+    def record_move(self, member: int, station: Station, time_s: float) -> None:
+        """Like the registrar, list the replaced station with the time of the publication."""
+        moves = self._timeline.former_stations if self._timeline else ()
+        move = (member, START_TIME + time_s, self.members[member].station)
+        self._timeline = RosterTimeline(former_stations=(*moves, move))
+        self.members[member] = replace(self.members[member], station=station)
 
     def record_revocation(self, member: int, time_s: float) -> None:
         """From `time_s` on, the member is disconnected, and nothing is expected of it."""

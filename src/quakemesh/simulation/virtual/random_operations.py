@@ -55,7 +55,7 @@ class _Organizer:
         start_s, station = first_p_s + self.rng.uniform(2, 20), cluster.members[member].station
         cluster.schedule_fault(Fault(KillFault(at_s=start_s), [[member]]))
         station = replace(station, latitude=station.latitude + _MOVE_KM / KM_PER_DEGREE)
-        cluster.members[member] = replace(cluster.members[member], station=station)
+        cluster.record_move(member, station, start_s)
         self._publish_roster(start_s)
 
     def revoke_node(self, first_p_s: float) -> None:
