@@ -22,7 +22,7 @@ from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 from quakemesh.simulation.checker.history import History
 from quakemesh.simulation.city import CITY_PROJECTION, generate_city
 from quakemesh.simulation.cluster.host import count_cores
-from quakemesh.simulation.cluster.links import UDP_IP_HEADER_BYTES
+from quakemesh.simulation.home_links import UDP_IP_HEADER_BYTES
 from quakemesh.simulation.pick_generator.batch import iterate_picks, merge_batches
 from quakemesh.simulation.pick_generator.noise import generate_background
 from quakemesh.simulation.pick_generator.quakes import Crust, generate_quake_picks

@@ -23,7 +23,7 @@ def measure_merges(
 ):
     links = LinkSpec(dropouts_per_hour=0, loss=loss)
     cluster = PartitionedCluster(quake_count, interval_s, node_count, seed=seed, links=links)
-    cluster.limit_uplinks(uplink_mbit_s * 1e6)
+    cluster.limit_uplinks(uplink_mbit_s * 1000, cluster.members)
     order_times = {}
     for delay_s in _DRILL_DELAYS_S:
         cluster.run_until(cluster.heal_s + delay_s)

@@ -11,6 +11,7 @@ from quakemesh.protocol.orders import find_current_certificate, sign_cancellatio
 from quakemesh.protocol.roster import Roster, build_roster
 from quakemesh.protocol.topology import DISTRICT_SIZE_MAX
 from quakemesh.simulation.faults import Fault
+from quakemesh.simulation.home_links import UplinkQueue
 from quakemesh.simulation.plan import Plan, RunSettings
 from quakemesh.simulation.roles import list_replica_groups
 from quakemesh.simulation.scenario import LinkSpec, QuakeSpec, Scenario
@@ -81,6 +82,9 @@ class ScriptedCluster(VirtualCluster):
             sources = set(map(build_address, peers))
             for member in members:
                 self.network.receivers[member] = partial(_filter_datagram, self.hosts[member], sources)
+
+    def limit_uplinks(self, kbit_s, members):
+        self.network.uplinks |= {member: UplinkQueue(kbit_s) for member in members}
 
     def block_roster_exchange(self):
         """Make each member keep the roster that the test gives it."""

@@ -1,8 +1,6 @@
 """A partition in which each side has issued its own ID for many quakes."""
 
 import math
-from collections import defaultdict
-from functools import partial
 
 from quakemesh.simulation.scenario import PartitionFault, PauseFault
 from quakemesh.simulation.virtual.host import START_TIME
@@ -10,7 +8,6 @@ from support.mesh.harness import ScriptedCluster
 from support.mesh.impostor import Signers
 from support.protocol.signing import sign_certificate
 
-_PACKET_HEADER_BYTES = 28
 _FIRST_QUAKE_S = 5.0
 _QUIET_S = 200.0
 _RESUMPTION_LEAD_S = 15.0
@@ -40,17 +37,6 @@ class PartitionedCluster(ScriptedCluster):
             self.members,
         )
         self.run_until(self.heal_s - _RESUMPTION_LEAD_S)
-
-    def limit_uplinks(self, bits_per_s):
-        """From now on, each member's datagrams wait in an unbounded queue."""
-        network, transmit, free_times = self.network, self.network.transmit_datagram, defaultdict(float)
-
-        def queue_datagram(sender, source, datagram):
-            duration_s = 8 * (len(datagram.payload) + _PACKET_HEADER_BYTES) / bits_per_s
-            free_times[sender] = max(free_times[sender], network.now) + duration_s
-            network.schedule_call(free_times[sender], partial(transmit, sender, source, datagram))
-
-        network.transmit_datagram = queue_datagram
 
     def measure_merge_delays(self, members):
         """Return the seconds from healing to the link, or infinity, for each ID that warned a member."""

@@ -32,9 +32,8 @@ def test_built_in_scenarios_expect_the_documented_alerts(name, node_count, layou
         for offset_s, is_active in ((0, True), (fault.spec.duration_s, False))
     ]
     truth = GroundTruth(RecordedRun(plan, 0.0, [changes]).history)
-    assert [quake.expect_alert for quake in truth.quakes] == {"noise": [], "no-quorum": [False]}.get(
-        name, [True]
-    )
+    expected = {"noise": [], "no-quorum": [False], "disaster": [True] * 8}.get(name, [True])
+    assert [quake.expect_alert for quake in truth.quakes] == expected
 
 
 def test_seed_determines_roles_and_faults():

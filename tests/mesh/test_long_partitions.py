@@ -77,7 +77,7 @@ def test_every_duplicate_of_two_days_is_merged_within_a_minute(event):
 
 def test_backlog_of_many_event_tables_is_linked_at_every_member_within_a_minute():
     cluster = PartitionedCluster(150)
-    cluster.limit_uplinks(1e6)
+    cluster.limit_uplinks(1000, cluster.members)
     cluster.run_until(cluster.heal_s + 60)
     delays_s = cluster.measure_merge_delays(cluster.members)
     assert len(delays_s) == 150 * len(cluster.members)

@@ -57,7 +57,8 @@ def test_stored_addresses_reconnect_a_pilot_without_a_relay(has_stored_addresses
     homes.run_until(20)
     homes.stop_members(homes.members)
     if not has_stored_addresses:
-        homes.stored_addresses.clear()
+        for host in homes.hosts:
+            host.stored_addresses.clear()
     for node in homes.nodes:
         homes.schedule_call(60 + homes.network.rng.uniform(0, 10), homes.start_members, [node])
     homes.start_sensors()

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 from rich.console import Console
 
 from quakemesh.cli.check import exit_with_report
@@ -16,7 +17,7 @@ from quakemesh.simulation.cluster.host import DEFAULT_SETTLE_S, HostOptions
 from quakemesh.simulation.cluster.run_files import check_run
 from quakemesh.simulation.cluster.runner import run_host
 from quakemesh.simulation.plan import Plan, RunSettings
-from quakemesh.simulation.scenario import DURATION_S_MAX, list_built_in_scenarios, load_scenario
+from quakemesh.simulation.scenario import DURATION_S_MAX, HOME_LINKS, list_built_in_scenarios, load_scenario
 
 _HOSTS_PANEL = "Several hosts"
 
@@ -62,6 +63,9 @@ SiteDelayOption = Annotated[
         help="Standard deviation of site delays, in seconds.",
     ),
 ]
+HomeLinksOption = Annotated[
+    bool, typer.Option("--home-links", help="Replaces the scenario's links with slow ones behind NAT.")
+]
 BlockOption = Annotated[
     int | None, typer.Option(min=10, max=1000, help="Sample block length. Default: sized to the cores.")
 ]
@@ -104,6 +108,7 @@ def simulate_scenario(
     duration_s: DurationOption = None,
     subscriber_count: SubscriberCountOption = 4,
     site_delay_s: SiteDelayOption = 0.0,
+    has_home_links: HomeLinksOption = False,
     block_ms: BlockOption = None,
     nodes_per_process: Annotated[int, typer.Option(min=1, max=1000, help="Lets nodes share a process.")] = 1,
     settle_s: SettleOption = DEFAULT_SETTLE_S,
@@ -119,6 +124,8 @@ def simulate_scenario(
     if host_names and (start_time is None or seed is None or data_directory is None):
         raise InputError("--hosts requires --start-time, --seed and --data")
     loaded = load_scenario(scenario, duration_s)
+    if has_home_links:
+        loaded = replace(loaded, links=HOME_LINKS)
     seed = secrets.randbelow(1_000_000) if seed is None else seed
     options = HostOptions(
         output_directory=output_directory or Path("runs") / f"{Path(scenario).stem}-{seed}",

@@ -10,7 +10,9 @@ from quakemesh.protocol.roster import Address, Member, Roster, build_roster
 from quakemesh.seismology.types import Station
 from quakemesh.simulation.checker.history import CATALOG_ID
 from quakemesh.simulation.city import Layout
-from quakemesh.simulation.faults import resolve_faults
+from quakemesh.simulation.damage import resolve_damage
+from quakemesh.simulation.faults import Fault, resolve_faults
+from quakemesh.simulation.home_links import draw_router_kinds
 from quakemesh.simulation.recorded_world import RecordedWorld
 from quakemesh.simulation.roles import list_highest_roles
 from quakemesh.simulation.scenario import PartitionFault, Scenario
@@ -70,6 +72,7 @@ class Plan:
             *(f"residents-{index + 1}" for index in range(len(self.resident_groups))),
             *(f"chained-gateway-{index + 1}" for index in range(len(self.chained_gateways))),
         ]
+        self.router_kinds = draw_router_kinds(scenario.links, self.node_count, settings.seed)
         self.network_key = bytes(self.derive_key("network").verify_key)
         self._public_keys = [bytes(self.derive_key(member).verify_key) for member in range(self.catalog)]
         self.roster = Roster(self.encode_roster(), self.network_key)
@@ -81,7 +84,18 @@ class Plan:
         ]
         center = self.world.true_quakes[0] if self.world.true_quakes else self.world.stations[0]
         self.center = (center.latitude, center.longitude)
-        self.faults = resolve_faults(scenario, self.roster, self.center, settings.seed, self.chained_gateways)
+        self.faults = self.resolve_faults(self.roster)
+
+    def resolve_faults(self, roster: Roster) -> list[Fault]:
+        """Return one fault for each of the scenario's `faults`, followed by the dropouts and the damage."""
+        scenario, seed = self.scenario, self.settings.seed
+        faults = resolve_faults(scenario, roster, self.center, seed, self.chained_gateways)
+        if scenario.damage and isinstance(self.world, SyntheticWorld):
+            faults += resolve_damage(scenario.damage, roster, self.world.compute_shaking(0)[1], seed)
+        return faults
+
+    def is_behind_nat(self, member: int) -> bool:
+        return member < len(self.router_kinds) and self.router_kinds[member] != "forwarded"
 
     def derive_key(self, name: int | str) -> SigningKey:
         """The network key seeds the rankings, so deriving it makes a seed reproduce the roles."""
@@ -97,6 +111,7 @@ class Plan:
                 self._public_keys[index],
                 addresses[index] if addresses else None,
                 index >= self.node_count,
+                is_reachable=not self.is_behind_nat(index),
             )
             for index, station in enumerate([*self.world.stations, *gateways])
         ]

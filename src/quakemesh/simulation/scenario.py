@@ -10,6 +10,7 @@ import msgspec
 
 from quakemesh.errors import InputError
 from quakemesh.formats.toml_file import read_toml
+from quakemesh.protocol.alerts import COMMITTEE_SIZE
 from quakemesh.protocol.topology import CELL_SIZE_MAX, DISTRICT_SIZE_MAX
 
 DURATION_S_MAX = 7 * 86_400
@@ -34,7 +35,11 @@ class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
 
 
 class LinkSpec(_Table, frozen=True):
-    """`jitter_ms` is the standard deviation of the round trip. Dropouts are Wi-Fi outages of one node."""
+    """`jitter_ms` is the standard deviation of the round trip. Dropouts are Wi-Fi outages of one node.
+
+    `nat_share` of the nodes accept no unsolicited datagram, and `symmetric_share` of those have a symmetric
+    router. `gateway_uplink_kbit_s` defaults to `uplink_kbit_s`.
+    """
 
     round_trip_ms: Milliseconds = 30.0
     jitter_ms: Milliseconds = 10.0
@@ -42,10 +47,16 @@ class LinkSpec(_Table, frozen=True):
     uplink_kbit_s: Annotated[float, msgspec.Meta(gt=0)] | None = None
     dropouts_per_hour: Annotated[float, msgspec.Meta(ge=0, le=3600)] = 2.0
     dropout_mean_s: PositiveSeconds = 20.0
+    gateway_uplink_kbit_s: Annotated[float, msgspec.Meta(gt=0)] | None = None
+    nat_share: Share = 0.0
+    symmetric_share: Share = 1 / 3
 
     def draw_delay_s(self, rng: random.Random) -> float:
         """Return the delay of one datagram in one direction."""
         return max(0.0, rng.gauss(self.round_trip_ms / 2, self.jitter_ms / math.sqrt(2)) / 1000)
+
+
+HOME_LINKS = LinkSpec(100.0, loss=0.02, uplink_kbit_s=1000.0, gateway_uplink_kbit_s=100_000.0, nat_share=0.9)
 
 
 class QuakeSpec(_Table, frozen=True):
@@ -199,6 +210,20 @@ class ClockFault(BaseFault, frozen=True, kw_only=True, tag="clock"):
 FaultSpec = KillFault | PauseFault | OfflineFault | PartitionFault | ClockFault
 
 
+class DamageSpec(_Table, frozen=True):
+    """Sites lose their power or their link as the S wave of the first quake reaches them.
+
+    The share of the nodes is drawn from `share_range`, and includes `committee_count` committee members. Each
+    site, gateway and the catalog returns at one of `return_times_s`, or else when the scenario ends.
+    """
+
+    share_range: tuple[Share, Share]
+    committee_count: Annotated[int, msgspec.Meta(ge=0, le=COMMITTEE_SIZE)] = 0
+    gateway_count: Annotated[int, msgspec.Meta(ge=0, le=2)] = 0
+    catalog: bool = False
+    return_times_s: tuple[Seconds, ...] = ()
+
+
 class Scenario(_Table, frozen=True):
     duration_s: PositiveSeconds
     links: LinkSpec = LinkSpec()
@@ -216,10 +241,13 @@ class Scenario(_Table, frozen=True):
     )
     """A smaller value gives a small network several districts."""
     residents: ResidentSpec = ResidentSpec()
+    damage: DamageSpec | None = None
 
     def __post_init__(self) -> None:
         if self.recording and (self.quakes or self.bursts):
             raise ValueError("`recording` cannot be combined with `quakes` or `bursts`")
+        if self.damage and not self.quakes:
+            raise ValueError("`damage` requires one of `quakes`")
         for quake in self.quakes:
             if not self.has_time_for_quake(quake.first_p_s):
                 raise ValueError(

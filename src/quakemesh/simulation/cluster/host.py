@@ -7,6 +7,7 @@ from pathlib import Path
 
 from quakemesh.protocol.roster import read_roster
 from quakemesh.simulation.cluster.addresses import DEFAULT_BASE_PORT, Addresses, format_url, list_host_members
+from quakemesh.simulation.cluster.nat import list_public_addresses
 from quakemesh.simulation.cluster.priorities import assign_niceness
 from quakemesh.simulation.cluster.records import RecordPipe
 from quakemesh.simulation.cluster.shared_state import SharedState
@@ -66,7 +67,8 @@ class Host:
         self.state.clock_offsets_s[: plan.node_count] = plan.world.clock_offsets_s
         self.fired_triggers: set[tuple[int, int]] = set()
         self.roster_file = data_directory / "roster.bin"
-        self.roster_file.write_bytes(plan.encode_roster(addresses.mesh))
+        mesh_addresses = list_public_addresses(addresses.mesh) if plan.router_kinds else addresses.mesh
+        self.roster_file.write_bytes(plan.encode_roster(mesh_addresses))
         self.roster = read_roster(self.roster_file, plan.network_key.hex())
         # Fill the topology's caches once, instead of once in every child.
         list_replica_groups(self.roster)

@@ -17,7 +17,9 @@ from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.board import CpuThrottle
 from quakemesh.simulation.cluster.disk import FaultyDisk, FaultyPickLog
 from quakemesh.simulation.cluster.host import Host
-from quakemesh.simulation.cluster.links import UDP_IP_HEADER_BYTES, Link
+from quakemesh.simulation.cluster.links import Link
+from quakemesh.simulation.cluster.nat import AddressTranslator
+from quakemesh.simulation.home_links import UDP_IP_HEADER_BYTES
 from quakemesh.simulation.observations import convert_certificate, convert_pick
 from quakemesh.simulation.scenario import KillFault, SignalFault
 from quakemesh.uptime import get_uptime_s
@@ -56,7 +58,12 @@ class Instrumentation(Observer):
     def __init__(self, host: Host, member: int) -> None:
         self._host = host
         self._member = member
-        self._link = Link(member, host.plan.scenario.links, host.state, host.plan.settings.seed)
+        is_gateway, kinds = member >= host.plan.node_count, host.plan.router_kinds
+        self._link = Link(member, host.plan.scenario.links, host.state, host.plan.settings.seed, is_gateway)
+        self._translator = None
+        if kinds and member < host.plan.catalog:
+            kind = "forwarded" if is_gateway else kinds[member]
+            self._translator = AddressTranslator(member, kind, host.addresses.mesh)
         self._throttle = CpuThrottle(member, host.state, self._link.block_until)
         self._write_record = host.pipe.write_record
         self._alarm_recorder = AlarmRecorder(host, member) if member < host.plan.node_count else None
@@ -89,6 +96,9 @@ class Instrumentation(Observer):
             is_clock_synchronized=lambda: abs(self._get_clock_offset_s()) <= CLOCK_TOLERANCE_S,
             read_roster=lambda _path, _network_key: self._host.roster,
             wrap_send=lambda send: partial(self._send_datagram, send),
+            wrap_receive=lambda receive: (
+                partial(self._translator.receive_datagram, receive) if self._translator else receive
+            ),
             wrap_post=lambda post: partial(self._link.transmit_request, post, self._host.plan.catalog),
             observer=self,
         )
@@ -140,6 +150,8 @@ class Instrumentation(Observer):
         self._sent_bytes += len(datagram.payload) + UDP_IP_HEADER_BYTES
         if message_type == "PickReport":
             self._pick_peer_counts[datagram.peer] += 1
+        if self._translator:
+            datagram = self._translator.translate_outbound(datagram)
         for index, spec in list(self._triggers.items()):
             if now < self._host.state.start_time + spec.at_s:
                 continue

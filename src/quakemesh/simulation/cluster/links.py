@@ -11,11 +11,9 @@ from functools import partial
 from quakemesh.member.environment import PostRequest, SendDatagram
 from quakemesh.mesh.effects import Datagram
 from quakemesh.simulation.cluster.shared_state import SharedState
+from quakemesh.simulation.home_links import build_uplink
 from quakemesh.simulation.scenario import LinkSpec
 
-UDP_IP_HEADER_BYTES = 28
-
-_UPLINK_QUEUE_S_MAX = 1.0
 _GROUP_INTERVAL_S = 0.002
 
 
@@ -25,18 +23,21 @@ def _send_group(send: SendDatagram, group: deque[Datagram]) -> None:
 
 
 class Link:
-    def __init__(self, member: int, spec: LinkSpec, state: SharedState, seed: int) -> None:
+    def __init__(
+        self, member: int, spec: LinkSpec, state: SharedState, seed: int, is_gateway: bool = False
+    ) -> None:
         self._member = member
         self._spec = spec
         self._state = state
         self._random = random.Random(f"link {seed} {member}")
-        self._uplink_idle_time = 0.0
+        self._uplink = build_uplink(spec, is_gateway)
         self._group: deque[Datagram] = deque()
         self._group_departure_time = 0.0
         self._due_times: dict[Callable[[], None], float] = {}
 
     def transmit_datagram(self, send: SendDatagram, datagram: Datagram, ready_in_s: float = 0.0) -> None:
-        queue_delay_s = self._reserve_uplink(len(datagram.payload) + UDP_IP_HEADER_BYTES, ready_in_s)
+        uplink, payload = self._uplink, datagram.payload
+        queue_delay_s = uplink.add_datagram(payload, time.monotonic(), ready_in_s) if uplink else ready_in_s
         if queue_delay_s is None or self._random.random() < self._spec.loss:
             return
         if not self._state.is_connected(self._member, datagram.peer):
@@ -74,15 +75,3 @@ class Link:
     def _require_delivery(self, peer: int) -> None:
         if not self._state.is_connected(self._member, peer) or self._random.random() < self._spec.loss:
             raise OSError(errno.ENETUNREACH, "the simulated link is down")
-
-    def _reserve_uplink(self, byte_count: int, ready_in_s: float) -> float | None:
-        """Return the seconds until `byte_count` bytes have left, or None if the queue is full."""
-        if self._spec.uplink_kbit_s is None:
-            return ready_in_s
-        now = time.monotonic()
-        if self._uplink_idle_time - now > _UPLINK_QUEUE_S_MAX:
-            return None
-        self._uplink_idle_time = (
-            max(self._uplink_idle_time, now + ready_in_s) + byte_count * 8 / 1000 / self._spec.uplink_kbit_s
-        )
-        return self._uplink_idle_time - now

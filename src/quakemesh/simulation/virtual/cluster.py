@@ -17,14 +17,15 @@ from quakemesh.simulation.checker.check import CheckResult, check_history
 from quakemesh.simulation.checker.history import DiskLoss, History, Outage, OutageKind, Partition
 from quakemesh.simulation.checker.uniqueness import MERGE_DELAY_S_MAX
 from quakemesh.simulation.consensus_invariants import ConsensusMonitor
-from quakemesh.simulation.faults import Fault, resolve_faults
+from quakemesh.simulation.faults import Fault
+from quakemesh.simulation.home_links import Router, build_public_host, build_uplink
 from quakemesh.simulation.plan import Plan
 from quakemesh.simulation.scenario import ClockFault, KillFault, OfflineFault, PartitionFault, PauseFault
 from quakemesh.simulation.true_shaking import add_true_shaking
 from quakemesh.simulation.virtual.charged_host import ChargedHost
 from quakemesh.simulation.virtual.cpu import CorePool, Hardware
 from quakemesh.simulation.virtual.host import START_TIME, VirtualHost
-from quakemesh.simulation.virtual.network import Anomalies, VirtualNetwork, build_address
+from quakemesh.simulation.virtual.network import Anomalies, VirtualNetwork
 from quakemesh.simulation.virtual.sensors import PICKER_WARM_UP_S, PickerOutput, compute_picker_outputs
 
 _CONVERGENCE_CHECK_INTERVAL_S = 10.0
@@ -50,8 +51,12 @@ class VirtualCluster:
         self.plan = plan
         self.network = VirtualNetwork(plan.scenario.links, anomalies, plan.settings.seed)
         self._link_failure = anomalies.link_failure
+        self.network.routers = self.build_routers()
+        for member in range(len(plan.roster)):
+            if uplink := build_uplink(plan.scenario.links, is_gateway=member >= plan.node_count):
+                self.network.uplinks[member] = uplink
         self._members = [
-            replace(plan.roster.get_member(member), address=build_address(member))
+            replace(plan.roster.get_member(member), address=self.network.get_public_address(member))
             for member in range(len(plan.roster))
         ]
         self.roster = self.build_roster(self._members, version=1)
@@ -82,12 +87,17 @@ class VirtualCluster:
         for host in self.hosts:
             host.send_hooks.append(self._consensus_monitor.record_datagram)
             self.network.schedule_call(0.0, host.start)
-        for fault in resolve_faults(plan.scenario, self.roster, plan.center, plan.settings.seed):
+        for fault in plan.resolve_faults(self.roster):
             self.schedule_fault(fault)
         for impairment in anomalies.impairments:
             kind: OutageKind = "no_outbound" if impairment.kind == "no_outbound" else "offline"
             for interval_s in impairment.list_outages_s():
                 self._record_outage(impairment.member, kind, *interval_s)
+
+    def build_routers(self) -> dict[int, Router]:
+        return {
+            node: Router(kind, build_public_host(node)) for node, kind in enumerate(self.plan.router_kinds)
+        }
 
     def build_roster(self, members: list[Member], version: int) -> Roster:
         initial_epoch = self.roster.initial_epoch if version > 1 else None
@@ -176,12 +186,17 @@ class VirtualCluster:
         self.history.partitions.append(Partition(group_ids, START_TIME + start_s, START_TIME + end_s))
 
     def _record_split_sides(self, groups: dict[int, int], start_s: float, end_s: float) -> None:
-        """Failed links split a side of a partition that lacks the members which joined its parts."""
-        if (failure := self._link_failure) is None or failure.start_s >= end_s:
-            return
+        """Failed links or routers split a side that lacks the members which joined its parts."""
         sides = defaultdict(list)
         for member in range(len(self.hosts)):
             sides[groups.get(member)].append(member)
+        # A symmetric router exchanges no datagram with another router that filters by port.
+        closed_sides = [side for side in sides.values() if all(map(self.plan.is_behind_nat, side))]
+        kinds = self.plan.router_kinds
+        if isolated := [[node] for side in closed_sides for node in side if kinds[node] == "symmetric"]:
+            self._record_partition(isolated, start_s, end_s)
+        if (failure := self._link_failure) is None or failure.start_s >= end_s:
+            return
         components = [component for side in sides.values() for component in failure.list_components(side)]
         if len(components) > len(sides):
             self._record_partition(components, max(start_s, failure.start_s), end_s)
@@ -225,6 +240,7 @@ class VirtualCluster:
             if spec.disk != "intact":
                 host.stored_changes.clear()
                 host.stored_certificates.clear()
+                host.stored_addresses.clear()
                 host.saved_picks.clear()
                 loss = DiskLoss(self.plan.member_ids[member], -math.inf, START_TIME + self.network.now)
                 self.history.disk_losses.append(loss)

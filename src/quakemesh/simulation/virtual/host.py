@@ -62,6 +62,7 @@ class VirtualHost:
         """The sum of the counters of the killed processes."""
         self.stored_changes: list[EpochChange] = []
         self.stored_certificates: dict[str, Certificate] = {}
+        self.stored_addresses: dict[int, Address] = {}
         self.saved_picks: deque[SavedPick] = deque(maxlen=SAVED_PICK_COUNT_MAX)
         self.send_hooks: list[Callable[[Datagram], None]] = []
         network.receivers[member] = self.receive_datagram
@@ -72,6 +73,9 @@ class VirtualHost:
             return
         seed = self._network.rng.getrandbits(64)
         self.node = MeshNode(self._roster, self._member, self._key, seed, self.stored_changes)
+        if self._network.routers:
+            self.node.paths.set_local_address(self._network.get_local_address(self._member))
+            self.node.paths.restore_addresses(self.stored_addresses)
         self.boot_time = self._network.now
         self.apply_input(MeshNode.start)
         if certificates := list(self.stored_certificates.values()):
@@ -81,6 +85,8 @@ class VirtualHost:
 
     def kill(self) -> None:
         self.earlier_counters.update(self.node.counters if self.node else {})
+        if self.node and self._network.routers:
+            self.stored_addresses = self.node.paths.export_addresses()
         self.node = None
         self._paused_inputs.clear()
 

@@ -8,20 +8,23 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
-from ipaddress import IPv4Address
 from typing import Literal
 
 from quakemesh.mesh.effects import Datagram
 from quakemesh.protocol.roster import Address
 from quakemesh.protocol.wire import DATAGRAM_BYTES_MAX
+from quakemesh.simulation.home_links import Router, UplinkQueue, build_public_host
 from quakemesh.simulation.scenario import LinkSpec
 
-_FIRST_HOST = IPv4Address("127.0.0.1")
 _PORT = 7460
 
 
 def build_address(member: int) -> Address:
-    return str(_FIRST_HOST + member), _PORT
+    return build_public_host(member), _PORT
+
+
+def build_lan_address(member: int) -> Address:
+    return f"192.168.0.{2 + member % 250}", 10_000 + member
 
 
 @dataclass(frozen=True)
@@ -99,6 +102,10 @@ class VirtualNetwork:
         self.offline_counts: Counter[int] = Counter()
         self.sent_counts: Counter[int] = Counter()
         """The datagrams of each second, lost ones included."""
+        self.routers: dict[int, Router] = {}
+        self.uplinks: dict[int, UplinkQueue] = {}
+        self.drop_counts: Counter[int] = Counter()
+        """The datagrams of each sender that found its uplink's queue full."""
         # Each partition maps members to a group; the unlisted members form one more group.
         self.partitions: list[dict[int, int]] = []
         self._links = links
@@ -117,10 +124,31 @@ class VirtualNetwork:
             callback()
         self.now = end_time
 
+    def get_local_address(self, member: int) -> Address:
+        return build_lan_address(member) if member in self.routers else build_address(member)
+
+    def get_public_address(self, member: int) -> Address:
+        host, port = self.get_local_address(member)
+        return self.routers[member].host if member in self.routers else host, port
+
     def transmit_datagram(self, sender: int, source: Address, datagram: Datagram) -> None:
         if len(datagram.payload) > DATAGRAM_BYTES_MAX:
             raise ValueError(f"{datagram.message_type} has {len(datagram.payload)} bytes")
         self.sent_counts[int(self.now)] += 1
+        if router := self.routers.get(sender):
+            source = build_lan_address(sender)
+            if datagram.address != build_lan_address(datagram.peer):
+                source = router.translate_outbound(source[1], datagram.address, self.now)
+        if (uplink := self.uplinks.get(sender)) is None:
+            self._propagate_datagram(sender, source, datagram)
+        elif (queue_s := uplink.add_datagram(datagram.payload, self.now)) is None:
+            self.drop_counts[sender] += 1
+        else:
+            self.schedule_call(
+                self.now + queue_s, partial(self._propagate_datagram, sender, source, datagram)
+            )
+
+    def _propagate_datagram(self, sender: int, source: Address, datagram: Datagram) -> None:
         rng, anomalies = self.rng, self._anomalies
         if rng.random() < self._links.loss or not self._is_connected(sender, datagram.peer):
             return
@@ -129,8 +157,20 @@ class VirtualNetwork:
             if rng.random() < anomalies.delayed_share:
                 delay_s += rng.uniform(0, anomalies.delay_s_max)
             self.schedule_call(
-                self.now + delay_s, partial(self.receivers[datagram.peer], datagram.payload, source)
+                self.now + delay_s,
+                partial(self._route_datagram, sender, source, datagram)
+                if self.routers
+                else partial(self.receivers[datagram.peer], datagram.payload, source),
             )
+
+    def _route_datagram(self, sender: int, source: Address, datagram: Datagram) -> None:
+        router, address = self.routers.get(datagram.peer), self.get_local_address(datagram.peer)
+        if router is None or router is self.routers.get(sender):
+            is_delivered = datagram.address == address
+        else:
+            is_delivered = router.translate_inbound(source, datagram.address, self.now) == address[1]
+        if is_delivered:
+            self.receivers[datagram.peer](datagram.payload, source)
 
     def _is_connected(self, sender: int, receiver: int) -> bool:
         for groups in self.partitions:

@@ -5,9 +5,12 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
+from msgspec.structs import replace
+
 from quakemesh.protocol.topology import DISTRICT_SIZE_MAX
 from quakemesh.simulation.plan import Plan, RunSettings
 from quakemesh.simulation.scenario import (
+    HOME_LINKS,
     ClockFault,
     FaultSpec,
     KillFault,
@@ -18,6 +21,7 @@ from quakemesh.simulation.scenario import (
     QuakeSpec,
     Role,
     Scenario,
+    load_scenario,
 )
 from quakemesh.simulation.virtual.cluster import VirtualCluster
 from quakemesh.simulation.virtual.cpu import Hardware
@@ -32,6 +36,10 @@ HARSH_SEED_MIN = 3_000_000_000
 """From this seed on, there are three or four faults, more wrong clocks and earlier aftershocks instead."""
 RECONNECTION_SEED_MIN = 4_000_000_000
 """From this seed on, no quorum is connected as the P wave arrives, and there is at most one further fault."""
+HOME_LINK_SEED_MIN = 5_000_000_000
+"""From this seed on, there are up to two faults, on home links."""
+DISASTER_SEED_MIN = 6_000_000_000
+"""From this seed on, the scenario is `disaster`, with good links if the seed is odd."""
 
 # Layout, node count, district size limit, and how often that network is drawn.
 _NETWORKS: list[tuple[Literal["citywide", "district"], int, int, int]] = [
@@ -48,6 +56,7 @@ _SENT_MESSAGES = {
     "committee": ["Accept", "Accepted", "Announcement"],
 }
 _FIRST_FAULT_S = 6.0
+_DISASTER_NODE_COUNTS = (40, 80, 200)
 
 
 @dataclass
@@ -150,24 +159,40 @@ _FAULT_KINDS: dict[str, Callable[[Trial], None]] = {
 }
 
 
+def _build_disaster_cluster(seed: int, hardware: Hardware | None) -> tuple[VirtualCluster, Trial]:
+    rng, scenario, name = random.Random(f"disaster {seed}"), load_scenario("disaster"), "disaster"
+    if seed % 2:
+        scenario, name = replace(scenario, links=LinkSpec()), "disaster on good links"
+    node_count, site_delay_s = rng.choice(_DISASTER_NODE_COUNTS), rng.choice([0.0, 0.2])
+    plan = Plan(RunSettings(scenario, node_count, "citywide", seed, site_delay_s, subscriber_count=0))
+    trial = Trial(rng, node_count, scenario.quakes[0].first_p_s, [name], list(scenario.quakes))
+    return VirtualCluster(plan, hardware=hardware), trial
+
+
 def build_random_cluster(seed: int, hardware: Hardware | None = None) -> tuple[VirtualCluster, Trial]:
     """Return a cluster with up to four kinds of fault, on links that lose, duplicate and reorder."""
+    if seed >= DISASTER_SEED_MIN:
+        return _build_disaster_cluster(seed, hardware)
     rng = random.Random(f"faults {seed}")
     weights = [network[3] for network in _NETWORKS]
     layout, node_count, district_size_max, _ = rng.choices(_NETWORKS, weights)[0]
-    has_reconnection = seed >= RECONNECTION_SEED_MIN
-    is_harsh = seed >= HARSH_SEED_MIN and not has_reconnection
+    has_home_links = seed >= HOME_LINK_SEED_MIN
+    has_reconnection = seed >= RECONNECTION_SEED_MIN and not has_home_links
+    is_harsh = HARSH_SEED_MIN <= seed < RECONNECTION_SEED_MIN
     trial = Trial(rng, node_count, first_p_s=rng.choice([12.0, 20.0, 80.0]), is_harsh=is_harsh)
     trial.quakes.append(QuakeSpec(trial.first_p_s))
     has_link_failure = LINK_FAILURE_SEED_MIN <= seed < HARSH_SEED_MIN
     kind_count = rng.randint(1, 2) + 2 * trial.is_harsh - has_link_failure - has_reconnection
+    if has_home_links:
+        kind_count = rng.choice([0, 1, 1, 1, 2, 2])
     trial.names = rng.sample(list(_FAULT_KINDS), kind_count, counts=[4, 4, 3, 3, 3, 2, 2, 1])
     for name in trial.names:
         _FAULT_KINDS[name](trial)
     if has_reconnection:
         _add_reconnection(trial)
     duration_s = trial.first_p_s + 55.0
-    links = LinkSpec(loss=rng.choice([0.01, 0.01, 0.05]))
+    links = HOME_LINKS if has_home_links else LinkSpec(loss=rng.choice([0.01, 0.01, 0.05]))
+    trial.names += ["home links"] * has_home_links
     scenario = Scenario(
         duration_s,
         links,
