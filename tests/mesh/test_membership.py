@@ -151,14 +151,7 @@ def test_member_with_a_reused_index_is_warned_by_peers_that_knew_its_former_owne
     assert cluster.sum_counters()["dropped.unauthenticated"] == 0
 
 
-LEADER_LACKS_ROSTER = pytest.mark.xfail(
-    reason="the new leader fetches the roster that appoints it, and only then prepares its ballot",
-    raises=AssertionError,
-    strict=True,
-)
-
-
-@pytest.mark.parametrize("delay_s", [-5, pytest.param(0.5, marks=LEADER_LACKS_ROSTER)])
+@pytest.mark.parametrize("delay_s", [-5, 0.5])
 def test_alert_is_in_time_when_a_lost_committee_is_reset_on_slow_links(delay_s):
     cluster = ScriptedCluster(node_count=24, links=replace(LINKS, round_trip_ms=250))
     cluster.add_fault(KillFault(at_s=3), cluster.committee[:3])

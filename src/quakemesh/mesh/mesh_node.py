@@ -315,7 +315,9 @@ class MeshNode:
                 self._roles.handle_roster_changed()
             self._reporter.resend_reports()
             self._gossip.handle_roster_changed()
-            self._roster_exchange.handle_roster_changed()
+            self._roster_exchange.handle_roster_changed(
+                self._member.has_upper_role or self._member.cell is None
+            )
             self._handle_epoch_changed()
             self._heartbeat_timer.start()
         return self._finish_input()

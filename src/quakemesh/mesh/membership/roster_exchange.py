@@ -86,14 +86,16 @@ class RosterExchange:
         if roster_version != self._table.roster.version:
             self._send_offer(peer)
 
-    def handle_roster_changed(self) -> None:
+    def handle_roster_changed(self, addresses_committee: bool) -> None:
+        """A committee that the roster appoints prepares no ballot without it, so it gets the first offers."""
         table = self._table
         self._own_blocks, self._download = RosterBlocks(table.roster), None
         self._installation_deadline = -math.inf
         self._offered_peers.clear()
         cutoff_time = table.clock.monotonic - PATH_LIFETIME_S
         peers = [link.peer for link in table.links.values() if link.direct_time > cutoff_time]
-        for peer in peers[-_OFFERED_PEER_COUNT_MAX:]:
+        committee = self._chain.current.members if addresses_committee else ()
+        for peer in (*committee, *peers[-_OFFERED_PEER_COUNT_MAX:]):
             self._send_offer(peer)
 
     def send_introductions(self, suspects: Iterable[int]) -> None:
@@ -134,7 +136,7 @@ class RosterExchange:
             self._table.counters["dropped.unauthenticated"] += 1
 
     def _send_offer(self, peer: int) -> None:
-        if peer not in self._offered_peers:
+        if peer not in self._offered_peers and peer != self._table.node_index:
             self._offered_peers[peer] = None
             self._channel.send_to_member(peer, RosterOffer.from_roster(self._table.roster))
 
