@@ -28,6 +28,8 @@ from quakemesh.warning.state import AlertVersion, WarningState, merge_states
 
 WARNING_COUNT_MAX = 128
 APPLIED_EVENT_COUNT_MAX = 4096
+LINKED_EVENT_SIZE = 0.5
+"""What a linked ID counts toward that limit. A merge adds an ID, and must not evict an unmerged one."""
 
 
 class WarningTable:
@@ -102,7 +104,9 @@ class AppliedTable:
     """`list(table)` is the stored form of every receiver. A lost record costs a repeat, never an alarm."""
 
     def __init__(self, event_count_max: int = APPLIED_EVENT_COUNT_MAX) -> None:
-        self._states: LRUCache[str, AppliedState] = LRUCache(event_count_max)
+        self._states: LRUCache[str, AppliedState] = LRUCache(
+            event_count_max, lambda state: LINKED_EVENT_SIZE if len(state.event_ids) > 1 else 1
+        )
 
     def __iter__(self) -> Iterator[AppliedState]:
         return iter({id(state): state for state in self._states.values()}.values())

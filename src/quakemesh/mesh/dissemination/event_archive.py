@@ -11,7 +11,7 @@ from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.protocol.alerts import Certificate
 from quakemesh.protocol.messages import ARCHIVE_PAGE_SIZE, InventoryEntry
 from quakemesh.seismology.tracking.solutions import get_onset
-from quakemesh.warning.tables import APPLIED_EVENT_COUNT_MAX
+from quakemesh.warning.tables import APPLIED_EVENT_COUNT_MAX, LINKED_EVENT_SIZE
 
 
 class ArchiveRecord(NamedTuple):
@@ -27,17 +27,22 @@ class ArchiveRecord(NamedTuple):
     warning_id: str | None
     encoded_certificate: bytes
 
+    @property
+    def size(self) -> float:
+        return LINKED_EVENT_SIZE if self.is_trusted and self.has_links else 1.0
+
     def decode_entry(self) -> TableEntry:
         certificate = msgspec.msgpack.decode(self.encoded_certificate, type=Certificate)
         return TableEntry(certificate, self.is_trusted, self.warning_id, has_authority=self.has_authority)
 
 
 class EventArchive:
-    """Holds as many IDs as a receiver remembers. Only the catalog merges earlier ones."""
+    """Holds as many quakes as a receiver remembers. Only the catalog merges earlier ones."""
 
     def __init__(self) -> None:
         # Keyed by `is_trusted`: anybody can sign an untrusted certificate, and must not evict a trusted one.
         self._records: dict[bool, dict[str, ArchiveRecord]] = {True: {}, False: {}}
+        self._sizes = {True: 0.0, False: 0.0}
         self.last_sequence = 0
         self.on_added: Callable[[], None] = lambda: None
 
@@ -68,7 +73,7 @@ class EventArchive:
         self.remove_superseded_entries(entry)
         alert, records = entry.alert, self._records[entry.is_trusted]
         self.last_sequence += 1
-        records[alert.event_id] = ArchiveRecord(
+        records[alert.event_id] = record = ArchiveRecord(
             self.last_sequence,
             InventoryEntry(alert.event_id, entry.is_emergency, alert.version),
             get_onset(alert.solution).time,
@@ -79,15 +84,21 @@ class EventArchive:
             entry.warning_id,
             msgspec.msgpack.encode(entry.certificate),
         )
-        if len(records) > APPLIED_EVENT_COUNT_MAX:
+        self._sizes[entry.is_trusted] += record.size
+        while self._sizes[entry.is_trusted] > APPLIED_EVENT_COUNT_MAX:
             # Merges arrive in any order. The last page stays, so that its reader can pass it.
             candidate_count = max(1, len(records) - ARCHIVE_PAGE_SIZE) if entry.is_trusted else 1
-            oldest = min(islice(records.values(), candidate_count), key=lambda record: record.onset_time)
-            del records[oldest.item.event_id]
+            self._remove_record(
+                min(islice(records.values(), candidate_count), key=lambda other: other.onset_time)
+            )
         self.on_added()
 
     def remove_superseded_entries(self, successor: TableEntry) -> None:
         alert = successor.alert
         for record in self.list_records(alert.event_id):
             if record.is_trusted <= successor.is_trusted and record.item.version <= alert.version:
-                del self._records[record.is_trusted][alert.event_id]
+                self._remove_record(record)
+
+    def _remove_record(self, record: ArchiveRecord) -> None:
+        del self._records[record.is_trusted][record.item.event_id]
+        self._sizes[record.is_trusted] -= record.size
