@@ -33,8 +33,8 @@ async def send_versions(versions, reader, writer):
     with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
         await reader.readuntil(b"\r\n\r\n")
         area = build_zone(*CENTER, [9] * len(ZONE_DISTANCES_KM))
-        alert = {"event_id": "a", "status": "active", "alarm_area": base64.b64encode(area).decode()}
-        frames = (f"event: alert\ndata: {json.dumps(alert | {'version': item})}\n\n" for item in versions)
+        alerts = (["a", item, "active", base64.b64encode(area).decode(), []] for item in versions)
+        frames = (f"event: alert\ndata: {json.dumps(alert)}\n\n" for alert in alerts)
         writer.write("".join(frames).encode())
         if versions:
             await reader.read()

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from quakemesh.gateway.api import REPLAY_DURATION_S, Area
 from quakemesh.gateway.batch import BATCH_SIZE, Audience, Subscriber
-from quakemesh.gateway.fanout import AREA_COUNT_MAX, EVENT_COUNT_MAX, Fanout
+from quakemesh.gateway.fanout import AUDIENCE_COUNT_MAX, EVENT_COUNT_MAX, Fanout
 from quakemesh.gateway.frames import AlertFrames
 from support.gateway.network import LATITUDE, LONGITUDE, Network, build_state
 from support.waiting import cancel_task, wait_until
@@ -221,9 +221,9 @@ def test_old_event_is_not_replayed(harness):
 
 
 def test_subscribers_beyond_the_area_limit_are_served(harness):
-    names = range(AREA_COUNT_MAX + 300)
+    names = range(AUDIENCE_COUNT_MAX + 300)
     for name in names:
-        harness.add_subscriber(name, -0.05 * name)
+        harness.add_subscriber(name, -0.05 * (name // 2), is_backup=name % 2 == 1)
     harness.queue_alert()
     assert sorted(harness.drain_queues()) == [(name, "a1") for name in names]
 

@@ -35,6 +35,7 @@ COMPUTE_INTENSITIES = """async (cases) => {
   const { computeAreaIntensity } = await import("./policy.js");
   return cases.map((item) => computeAreaIntensity(item.alarm_area, item));
 }"""
+UNPACK_ALERT = 'async (values) => (await import("./packed.js")).unpackAlert(values)'
 LIST_ALARMS = """async ([alert, positions]) => {
   const { recordAlert } = await import("./alarms.js");
   const settings = await (await fetch("settings.json")).json();
@@ -143,8 +144,21 @@ async def test_intensities_of_the_vectors_and_of_random_areas(page, gateway):  #
 async def test_simulated_residents_are_alarmed_where_the_page_sounds(page, network, gateway):  # noqa: F811
     await page.goto(gateway.url)
     state = build_state(network.issue_alert(magnitude=5.5))
-    data = AlertFrames(state, *state.versions).get_frame("compact", get_uptime_s()).partition(b"data: ")[2]
+    data = AlertFrames(state, *state.versions).get_frame("packed", get_uptime_s()).partition(b"data: ")[2]
     positions = np.random.default_rng(0).normal([LATITUDE, LONGITUDE], 0.4, (500, 2))
     expected = _decode_alert(data).apply_page_rule(positions).tolist()
     assert 50 < sum(expected) < 450
-    assert await page.evaluate(LIST_ALARMS, [msgspec.json.decode(data), positions.tolist()]) == expected
+    alert = await page.evaluate(UNPACK_ALERT, msgspec.json.decode(data))
+    assert await page.evaluate(LIST_ALARMS, [alert, positions.tolist()]) == expected
+
+
+@pytest.mark.parametrize("fields", [{}, {"drill": True, "status": "cancelled", "linked_event_ids": ("b",)}])
+async def test_page_unpacks_the_compact_record(page, network, gateway, fields):  # noqa: F811
+    await page.goto(gateway.url)
+    state = build_state(network.issue_alert(age_s=3.3, **fields))
+    frames, now = AlertFrames(state, *state.versions), get_uptime_s()
+    packed, compact = (frames.get_frame(name, now).partition(b"data: ")[2] for name in ("packed", "compact"))
+    expected = msgspec.json.decode(compact)
+    expected["profile"] = [row[:3] for row in expected["profile"]]
+    assert await page.evaluate(UNPACK_ALERT, msgspec.json.decode(packed)) == expected
+    assert len(packed) < len(compact) / 2

@@ -65,7 +65,8 @@ RUN_STREAM = """async (steps) => {
   stream.connect();
   for (const [type, sentS, receivedS] of steps) {
     timeMs = 1000 * receivedS;
-    const data = JSON.stringify({ time: sentS, expiry_time: sentS + 30, lifetime_s: 30 });
+    const alert = ["a", 1, "active", 0, [], [], sentS, 0, 30, 30, 0, 0, 5, "", []];
+    const data = JSON.stringify(type === "status" ? { time: sentS } : alert);
     if (type === "connect") stream.connect();
     else source.dispatchEvent(new MessageEvent(type, { data }));
   }

@@ -183,7 +183,18 @@ async def test_tls_port_drops_plain_requests_and_idle_handshakes(start_gateway, 
 
 
 @pytest.mark.parametrize(
-    "query", ["area=north", "area=1", "area=nan,0", "area=91,0", "format=xml", "backup=1", "since=-1"]
+    "query",
+    [
+        "area=north",
+        "area=1",
+        "area=nan,0",
+        "area=91,0",
+        "format=xml",
+        "backup=1",
+        "since=-1",
+        "alarm_intensity=nan",
+        "alarm_intensity=0",
+    ],
 )
 async def test_invalid_stream_query_is_refused_with_the_cause(gateway, query):
     async with aiohttp.request("GET", f"{gateway.url}/v1/alerts?{query}") as response:

@@ -22,7 +22,7 @@ HEARTBEAT_TIMEOUT_S = 13.0
 EPOCH_PAGE_SIZE = 1000
 AREA_SIZE_DEGREES = 0.05
 
-StreamFormat = Literal["json", "compact", "signed"]
+StreamFormat = Literal["json", "compact", "packed", "signed"]
 
 
 class Coverage(msgspec.Struct, frozen=True):

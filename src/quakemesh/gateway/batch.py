@@ -23,6 +23,10 @@ class Audience(NamedTuple):
     stream_format: StreamFormat = "json"
     is_backup: bool = False
     is_relay: bool = False
+    alarm_intensity: float | None = None
+    """With one, only the versions that can change an alarm at that threshold are written at once."""
+    first_domain: str | None = None
+    """Of a backup, the failure domain to which its subscriber's first stream leads."""
 
 
 @dataclass(slots=True, eq=False)

@@ -1,70 +1,89 @@
 """Decides which subscribers are written to next.
 
-Subscribers of one audience form batches. Each event has a queue of the batches that lack its newest version,
+Subscribers of one audience form batches. Each event has a queue of the batches that need its newest version,
 in order of priority, and a batch gets the version that is newest when its turn comes. So versions that wait
-are skipped, and nothing is tracked per subscriber.
+are skipped, and nothing is tracked per subscriber. A version that cannot change an audience's alarm is not
+queued: it is appended to the batch's next heartbeat, which costs no further write.
 """
 
 import asyncio
 import math
 import time
-from collections import OrderedDict
-from collections.abc import Callable
-from dataclasses import dataclass
-from typing import NamedTuple
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 
-from quakemesh.gateway.api import REPLAY_DURATION_S, StreamFormat
+from quakemesh.gateway.api import HEARTBEAT_INTERVAL_S, REPLAY_DURATION_S, StreamFormat
 from quakemesh.gateway.batch import BATCH_SIZE, Audience, Batch, Subscriber
 from quakemesh.gateway.frames import AlertFrames
-from quakemesh.gateway.priority import Forecast, Priority, Urgency
+from quakemesh.gateway.heartbeats import HeartbeatSchedule
+from quakemesh.gateway.priority import Priority, Ranking, Urgency
 from quakemesh.uptime import get_uptime_s
+from quakemesh.waiting import wait_for_event
 from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 from quakemesh.warning.state import AlertVersion
 
 EVENT_COUNT_MAX = 128
-AREA_COUNT_MAX = 2048
-"""Subscribers from further areas are served as if they had given none."""
+AUDIENCE_COUNT_MAX = 4096
+"""Subscribers of further audiences are served as if they had given no area and no threshold."""
+
+FULL_DELAY_STREAM_COUNT = 10_000
+"""With fewer streams, the two delays below shrink in proportion, since the writes then cost little."""
+NOTICE_DELAYS_S = (2.0, 4.5)
+"""From an event's first version. Most alarms of a large quake precede the notice, and so replace it."""
+REFRESH_DELAYS_S = (0.7 * HEARTBEAT_INTERVAL_S, HEARTBEAT_INTERVAL_S)
 
 EncodeFrame = Callable[[], bytes]
 
 
-class _QueuedWrite(NamedTuple):
-    priority: Priority
-    previous: Forecast | None
-
-
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Event:
-    newest: Forecast
-    queue: OrderedDict[Batch, _QueuedWrite]
+    newest: AlertFrames
+    baseline: AlertFrames | None = None
+    """The last version that is too early to repeat an alarm."""
+    outdated: dict[Batch, AlertFrames | None] = field(default_factory=dict)
+    """The batches that lack `newest`, and the version that each was sent last."""
 
-    def get_sent_version(self, batch: Batch) -> Forecast | None:
-        return self.queue[batch].previous if batch in self.queue else self.newest
+    def get_sent_version(self, batch: Batch) -> AlertFrames | None:
+        return self.outdated.get(batch, self.newest)
 
-    def get_priority(self) -> Priority:
-        return next(iter(self.queue.values())).priority
+    def take_frames(self, batch: Batch, now: float) -> bytes:
+        """Return the frames that bring `batch` up to date."""
+        previous, baseline, audience = self.outdated.pop(batch, None), self.baseline, batch.audience
+        frames = self.newest.get_frame(audience.stream_format, now)
+        # Without the rise during its alarm, a subscriber would take `newest` for a second quake.
+        if audience.alarm_intensity and previous and baseline and baseline is not self.newest:
+            is_missing = previous.alert.version < baseline.alert.version
+            return baseline.get_frame(audience.stream_format, now) + frames if is_missing else frames
+        return frames
 
 
 class Fanout:
     def __init__(
         self,
         get_wall_time: Callable[[], float],
+        encode_heartbeat: EncodeFrame = bytes,
         writes_per_s_max: float = math.inf,
         alarm_intensity: float = DEFAULT_ALARM_INTENSITY,
     ) -> None:
         self._get_wall_time = get_wall_time
+        self._encode_heartbeat = encode_heartbeat
         self._writes_per_s_max = writes_per_s_max
         self._alarm_intensity = alarm_intensity
         self._batches: dict[Audience, list[Batch]] = {}
+        self._stream_count = 0
         self._events: dict[str, _Event] = {}
-        self._background_queue: OrderedDict[tuple[Batch, EncodeFrame], None] = OrderedDict()
+        self._queues: dict[_Event, list[tuple[Priority, Batch]]] = {}
+        """None is empty, and each has its most urgent write last."""
+        self._background_queue: dict[tuple[Batch, EncodeFrame], None] = {}
+        self._heartbeats = HeartbeatSchedule()
+        self._down_domains: frozenset[str] = frozenset()
         self._has_work = asyncio.Event()
         self._has_no_alarm = asyncio.Event()
         self._has_no_alarm.set()
 
     @property
     def has_work(self) -> bool:
-        return self._has_work.is_set()
+        return bool(self._queues or self._background_queue) or self._heartbeats.next_time <= get_uptime_s()
 
     def add_subscriber(self, subscriber: Subscriber, since_time: float = math.inf) -> bytes:
         """Return the frames that the caller must write to bring `subscriber` up to date.
@@ -73,11 +92,12 @@ class Fanout:
         """
         batch = subscriber.batch = self._find_open_batch(subscriber.audience)
         batch.add_subscriber(subscriber)
+        self._stream_count += 1
         received, subscriber.received = subscriber.received, ()
         recent_time = self._get_wall_time() - REPLAY_DURATION_S
         # A subscriber that resumes keeps its start time, however long its socket was full.
         since_time = subscriber.since_time = min(subscriber.since_time, since_time, recent_time)
-        versions = (event.newest.frames for event in self._events.values())
+        versions = (event.newest for event in self._events.values())
         return b"".join(
             frames.get_frame(batch.audience.stream_format, get_uptime_s())
             for frames in sorted(versions, key=lambda frames: frames.alert.issued_time <= recent_time)
@@ -89,10 +109,15 @@ class Fanout:
         batch, subscriber.batch = subscriber.batch, None
         if batch is None:
             return
-        versions = (event.get_sent_version(batch) for event in self._events.values())
-        subscriber.received = tuple(version.frames for version in versions if version is not None)
+        subscriber.received = tuple(
+            filter(None, (item.get_sent_version(batch) for item in self._events.values()))
+        )
         batch.remove_subscriber(subscriber)
+        self._stream_count -= 1
         if batch.count_subscribers() == 0:
+            self._heartbeats.remove_batch(batch)
+            for event in self._events.values():
+                event.outdated.pop(batch, None)
             self._batches[batch.audience].remove(batch)
             if not self._batches[batch.audience]:
                 del self._batches[batch.audience]
@@ -101,73 +126,123 @@ class Fanout:
         """Return whether `version` is higher than the queued one, or has proved live."""
         if (event := self._events.get(version.alert.event_id)) is None:
             return True
-        known, now = event.newest.frames.version, get_uptime_s()
+        known, now = event.newest.version, get_uptime_s()
         return (version.alert.version, version.is_live(now)) > (known.alert.version, known.is_live(now))
 
     def queue_alert(self, frames: AlertFrames) -> None:
         event, now = self._events.get(frames.alert.event_id), get_uptime_s()
-        areas = {audience.area for audience in self._batches if audience.area is not None}
-        forecast = Forecast(frames, areas, self._alarm_intensity, now)
-        writes = {}
-        for audience, batches in self._batches.items():
-            for batch in batches:
-                previous = event.get_sent_version(batch) if event else None
-                writes[batch] = _QueuedWrite(forecast.rank_write(audience, previous), previous)
-        queue = OrderedDict(sorted(writes.items(), key=lambda item: item[1].priority))
-        self._events[frames.alert.event_id] = _Event(forecast, queue)
+        outdated = {batch: event.get_sent_version(batch) if event else None for batch in self._list_batches()}
+        event = self._events.setdefault(frames.alert.event_id, _Event(frames))
+        event.newest, event.outdated = frames, outdated
+        if not frames.may_repeat_alarm:
+            event.baseline = frames
+        self._plan_writes(event, now)
         if len(self._events) > EVENT_COUNT_MAX:
             # Hundreds of old merges follow a long partition, and must not evict a live warning.
-            versions = (event.newest.frames.version for event in self._events.values())
+            versions = (event.newest.version for event in self._events.values())
             oldest = min(versions, key=lambda version: (version.is_live(now), version.alert.issued_time))
-            del self._events[oldest.alert.event_id]
-        self._has_no_alarm.clear()
-        self._has_work.set()
+            self._queues.pop(self._events.pop(oldest.alert.event_id), None)
 
     def queue_background(self, encode_frame: EncodeFrame, stream_format: StreamFormat | None = None) -> None:
         """Queue a frame behind all alerts, for the streams in `stream_format` or for all."""
-        for audience, batches in self._batches.items():
-            if stream_format in (None, audience.stream_format):
-                self._background_queue.update({(batch, encode_frame): None for batch in batches})
+        for batch in self._list_batches():
+            if stream_format in (None, batch.audience.stream_format):
+                self._background_queue[batch, encode_frame] = None
         self._has_work.set()
+
+    def set_down_domains(self, domains: frozenset[str]) -> None:
+        """Rank the backups of streams to `domains` as first streams."""
+        self._down_domains = domains
+        for event in self._events.values():
+            if event.outdated:
+                self._plan_writes(event, get_uptime_s())
 
     async def wait_for_alarm_writes(self) -> None:
         """Return once no queued write can sound an alarm."""
         await self._has_no_alarm.wait()
 
     async def run(self) -> None:
-        while await self._has_work.wait():
+        while True:
             write_count, start_time = 0, time.monotonic()
             while write_count < BATCH_SIZE and self.has_work:
                 write_count += self.write_next_batch()
             await asyncio.sleep(start_time + write_count / self._writes_per_s_max - time.monotonic())
+            if not self.has_work:
+                self._has_work.clear()
+                await wait_for_event(self._has_work, min(self._heartbeats.next_time - get_uptime_s(), 1e6))
 
     def write_next_batch(self) -> int:
         """Write the most urgent batch, and return its size."""
-        events = (event for event in self._events.values() if event.queue)
-        event = min(events, key=_Event.get_priority, default=None)
-        if event is None or event.get_priority().urgency > Urgency.ALARM:
-            self._has_no_alarm.set()
-        if event is not None:
-            batch, _ = event.queue.popitem(last=False)
-            frame = event.newest.frames.get_frame(batch.audience.stream_format, get_uptime_s())
+        now = get_uptime_s()
+        if self._queues:
+            event, queue = min(self._queues.items(), key=lambda item: item[1][-1][0])
+            _, batch = queue.pop()
+            if not queue:
+                del self._queues[event]
+            self._update_alarm_flag()
+            frame = event.take_frames(batch, now)
+            if batch.audience.alarm_intensity and self._needs_refresh(batch.audience):
+                # The frame shows that the gateway is alive, and one later write has all further versions.
+                self._heartbeats.postpone_batch(batch, now, REFRESH_DELAYS_S)
         elif self._background_queue:
-            (batch, encode_frame), _ = self._background_queue.popitem(last=False)
-            frame = encode_frame()
+            del self._background_queue[key := next(iter(self._background_queue))]
+            batch, frame = key[0], key[1]()
+        elif (due_batch := self._heartbeats.take_due_batch(now)) is not None:
+            batch, frame = due_batch, self._encode_heartbeat() + self._take_deferred_frames(due_batch, now)
         else:
-            self._has_work.clear()
             return 0
         subscriber_count = batch.count_subscribers()
         batch.write_frame(frame)
         return subscriber_count
 
+    def _list_batches(self) -> Iterator[Batch]:
+        return (batch for batches in self._batches.values() for batch in batches)
+
+    def _plan_writes(self, event: _Event, now: float) -> None:
+        areas = (audience.area for audience in self._batches)
+        ranking = Ranking(event.newest, event.baseline, areas, self._alarm_intensity, now)
+        scale, queue = min(1.0, self._stream_count / FULL_DELAY_STREAM_COUNT), []
+        for batch, previous in event.outdated.items():
+            audience = batch.audience
+            is_backup = audience.is_backup and audience.first_domain not in self._down_domains
+            if (priority := ranking.rank_write(audience, previous, is_backup)).urgency < Urgency.DEFERRED:
+                queue.append((priority, batch))
+            elif self._needs_refresh(audience):
+                delays_s = REFRESH_DELAYS_S if previous or is_backup else NOTICE_DELAYS_S
+                self._heartbeats.advance_batch(batch, now, (scale * delays_s[0], scale * delays_s[1]))
+        self._queues.pop(event, None)
+        if queue:
+            self._queues[event] = sorted(queue, key=lambda item: item[0])[::-1]
+        self._update_alarm_flag()
+        self._has_work.set()
+
+    def _update_alarm_flag(self) -> None:
+        has_alarm = any(queue[-1][0].urgency <= Urgency.ALARM for queue in self._queues.values())
+        (self._has_no_alarm.clear if has_alarm else self._has_no_alarm.set)()
+
+    def _needs_refresh(self, audience: Audience) -> bool:
+        """A backup needs no live deferred version while the domain of its first stream delivers."""
+        return audience.first_domain is None or audience.first_domain in self._down_domains
+
+    def _take_deferred_frames(self, batch: Batch, now: float) -> bytes:
+        """Every stream gets an event's last version, at the latest when that has expired."""
+        needs_refresh = self._needs_refresh(batch.audience)
+        return b"".join(
+            event.take_frames(batch, now)
+            for event in self._events.values()
+            if batch in event.outdated and (needs_refresh or not event.newest.version.is_live(now))
+        )
+
     def _find_open_batch(self, audience: Audience) -> Batch:
         """Return a batch that has every newest version, as a subscriber does after its replay."""
-        if audience not in self._batches and len(self._batches) >= AREA_COUNT_MAX:
-            audience = audience._replace(area=None)
+        if audience not in self._batches and len(self._batches) >= AUDIENCE_COUNT_MAX:
+            audience = audience._replace(area=None, alarm_intensity=None, first_domain=None)
         batches = self._batches.setdefault(audience, [])
-        queues = [event.queue for event in self._events.values() if event.queue]
+        tables = [event.outdated for event in self._events.values() if event.outdated]
         for batch in reversed(batches):
-            if batch.count_subscribers() < BATCH_SIZE and not any(batch in queue for queue in queues):
+            if batch.count_subscribers() < BATCH_SIZE and not any(batch in table for table in tables):
                 return batch
         batches.append(Batch(audience))
+        self._heartbeats.add_batch(batches[-1], get_uptime_s())
+        self._has_work.set()
         return batches[-1]

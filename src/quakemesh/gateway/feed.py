@@ -7,7 +7,6 @@ import msgspec
 
 from quakemesh.gateway.api import Coverage
 from quakemesh.gateway.cap_log import CapHistory, CapLog
-from quakemesh.gateway.network_clock import get_uptime_s
 from quakemesh.gateway.notices import OperatorNotice
 from quakemesh.gateway.outputs.status import OutputStatus
 from quakemesh.mesh.clock import CLOCK_TOLERANCE_S
@@ -15,6 +14,7 @@ from quakemesh.protocol.alerts import EpochChange
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.orders import SignedOrder
 from quakemesh.protocol.silent_test import SilentTestProof
+from quakemesh.uptime import get_uptime_s
 from quakemesh.warning.state import WarningState
 from quakemesh.warning.tables import WarningTable
 

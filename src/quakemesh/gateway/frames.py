@@ -16,6 +16,7 @@ from quakemesh.protocol.silent_test import SilentTestProof
 from quakemesh.seismology.alarm_area import ZONE_DISTANCES_KM, list_zones
 from quakemesh.seismology.geometry import KM_PER_DEGREE, compute_distance_km
 from quakemesh.seismology.ground_motion import predict_shaking
+from quakemesh.warning.policy import ALARM_DURATION_S
 from quakemesh.warning.state import AlertVersion, WarningState
 
 _PROFILE_DISTANCES_KM = (0, 3, 6, 10, 15, 25, 40, 65, 100, 200, 400, 1000)
@@ -58,12 +59,21 @@ class AlertFrames:
     def __init__(self, state: WarningState, version: AlertVersion) -> None:
         self.version = version
         self.alert = version.alert
+        self.alarm_area = version.alert.get_alarm_area()
+        first_time_s = min(item.alert.get_first_issue().time_s for item in state.versions)
+        self.may_repeat_alarm = version.alert.issued_time - first_time_s >= ALARM_DURATION_S
         self._state = state
+        self._relations = state.event_ids, frozenset(version.alert.related_event_ids)
         self._cache: dict[StreamFormat, tuple[float, bytes]] = {}
 
     @cached_property
     def profile(self) -> list[ProfileRow]:
         return build_shaking_profile(self.alert)
+
+    def changes_relations(self, previous: "AlertFrames | None") -> bool:
+        """Return whether the version ends its ID, or relates it to other IDs than `previous` did."""
+        known = 2 * ({self.alert.event_id},) if previous is None else previous._relations
+        return self.alert.status != "active" or self._relations != known
 
     def get_frame(self, stream_format: StreamFormat, now: float) -> bytes:
         """The event type is `expired` after the deadline, so `alert` events are always live."""
@@ -87,10 +97,25 @@ class AlertFrames:
             if certificate.alert.evidence:
                 return b""  # The votes of release 0.1 sign the picks, which are private.
             data = base64.b64encode(msgspec.msgpack.encode(certificate))
+        elif stream_format == "packed":
+            data = msgspec.json.encode(_pack_record(self._compact_record, max(0.0, lifetime_s)))
         else:
             record = self._compact_record if stream_format == "compact" else self._public_record
             data = msgspec.json.encode(record | {"lifetime_s": max(0.0, lifetime_s)})
         return _encode_event(b"alert" if lifetime_s >= 0 else b"expired", data)
+
+
+def _pack_record(record: dict[str, Any], lifetime_s: float) -> list[object]:
+    """Return the compact `record` in half of its bytes, so that a slow link carries alarms twice as fast."""
+    return [
+        *(record[name] for name in ("event_id", "version", "status")),
+        int(record["drill"]),
+        *(record[name] for name in ("related_ids", "linked_ids", "issued_time")),
+        *(round(record[name] - record["issued_time"], 2) for name in ("origin_time", "expiry_time")),
+        lifetime_s,
+        *(record[name] for name in ("latitude", "longitude", "magnitude", "alarm_area")),
+        [round(10 * value) for row in record["profile"] for value in (row.s_travel_time_s, row.intensity)],
+    ]
 
 
 def _encode_event(event_type: bytes, data: bytes) -> bytes:

@@ -5,6 +5,7 @@ parser and a request object per subscriber (journal/gateway-fanout.md).
 """
 
 import asyncio
+import contextlib
 import math
 import re
 import socket
@@ -19,6 +20,7 @@ from quakemesh.gateway.api import ALERTS_PATH, Area, StreamFormat
 from quakemesh.gateway.batch import Audience, Subscriber
 from quakemesh.gateway.fanout import EncodeFrame, Fanout
 from quakemesh.gateway.tls import TlsTransport
+from quakemesh.seismology.alarm_area import INTENSITY_MAX, INTENSITY_MIN
 
 REQUEST_HEAD_BYTES_MAX = 16 * 1024
 REQUEST_HEAD_TIMEOUT_S = 10.0
@@ -48,7 +50,16 @@ def parse_stream_query(query: str) -> tuple[Audience, float]:
     since = parameters.get("since")
     if since is not None and not since.isdecimal():
         raise ValueError("since: expected a Unix time in whole seconds")
-    return Audience(area, cast(StreamFormat, stream_format), is_backup, is_relay), float(since or math.inf)
+    threshold = _parse_intensity(parameters["alarm_intensity"]) if "alarm_intensity" in parameters else None
+    audience = Audience(area, cast(StreamFormat, stream_format), is_backup, is_relay, threshold)
+    return audience, float(since or math.inf)
+
+
+def _parse_intensity(text: str) -> float:
+    with contextlib.suppress(ValueError):
+        if INTENSITY_MIN <= (intensity := float(text)) <= INTENSITY_MAX:
+            return intensity
+    raise ValueError("alarm_intensity: expected a number from 1 to 10")
 
 
 def _parse_area(text: str) -> Area:

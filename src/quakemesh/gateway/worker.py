@@ -13,7 +13,8 @@ import msgspec
 
 from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.errors import InputError
-from quakemesh.gateway.api import HEARTBEAT_INTERVAL_S, Heartbeat
+from quakemesh.gateway.api import REPLAY_DURATION_S, Heartbeat
+from quakemesh.gateway.collector import Collector
 from quakemesh.gateway.config import GatewayConfig, TlsConfig
 from quakemesh.gateway.fanout import Fanout
 from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, SubmitOrder, Update
@@ -24,12 +25,12 @@ from quakemesh.gateway.frames import (
     encode_test_proof,
 )
 from quakemesh.gateway.listener import REQUEST_RESERVE_COUNT, Connection, Listener
-from quakemesh.gateway.network_clock import get_uptime_s
 from quakemesh.gateway.routes import build_application
 from quakemesh.gateway.tls import load_tls_context
 from quakemesh.http.server import open_server
 from quakemesh.protocol.silent_test import SilentTestProof
 from quakemesh.seismology.types import PICK_AGE_S_MAX
+from quakemesh.uptime import get_uptime_s
 from quakemesh.warning.state import WarningState
 
 CERTIFICATE_RELOAD_INTERVAL_S = 3600.0
@@ -63,7 +64,10 @@ class Worker:
         self._submit_order = submit_order
         self._state = FeedState(get_wall_time)
         writes_per_s_max = config.writes_per_s_max / (config.worker_count or 1)
-        self._fanout = Fanout(self._state.get_time, writes_per_s_max, config.page.alarm_intensity)
+        self._fanout = Fanout(
+            self._state.get_time, self._encode_heartbeat, writes_per_s_max, config.page.alarm_intensity
+        )
+        self._collector = Collector(self._has_recent_warning)
         self._announced_status = self._get_status()
         self._announced_clock_offset_s = self._state.get_time() - get_uptime_s()
         self._hold_end_times: dict[str, float] = {}
@@ -109,7 +113,6 @@ class Worker:
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._accept_connections(create_http_protocol))
                     tasks.create_task(self._fanout.run())
-                    tasks.create_task(self._send_heartbeats())
                     tasks.create_task(self._check_timeouts(listener))
                     if self._config.tls is not None:
                         tasks.create_task(self._reload_certificate(self._config.tls))
@@ -128,6 +131,7 @@ class Worker:
             try:
                 client_socket, _ = await loop.sock_accept(self._server_socket)
                 await self._fanout.wait_for_alarm_writes()
+                self._collector.count_connection()
                 await loop.connect_accepted_socket(create_connection, client_socket)
             except OSError as error:
                 _logger.warning("cannot accept a connection: %s", error)
@@ -140,11 +144,6 @@ class Worker:
                 self._listener.tls_context = await run_in_daemon_thread(lambda: load_tls_context(config))
             except InputError as error:
                 _logger.error("cannot reload the TLS certificate: %s", error)
-
-    async def _send_heartbeats(self) -> None:
-        while True:
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-            self._fanout.queue_background(self._encode_heartbeat)
 
     async def _check_timeouts(self, listener: Listener) -> None:
         while True:
@@ -170,6 +169,10 @@ class Worker:
                 self._hold_end_times.pop(event_id, None)
             else:
                 self._queue_versions(state)
+
+    def _has_recent_warning(self) -> bool:
+        start_time = get_uptime_s() - REPLAY_DURATION_S
+        return any(item.deadline > start_time for state in self._state.warnings for item in state.versions)
 
     def _count_all_streams(self) -> int:
         return self._state.load.stream_count if self._state.load else self.stream_count

@@ -16,6 +16,7 @@ from collections.abc import Callable, Sequence
 
 from quakemesh.gateway.api import ALERTS_PATH, Area
 from quakemesh.protocol.roster import Address
+from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 
 _ALERT_FRAME = re.compile(rb"event: alert\ndata: (.*)")
 _CONCURRENT_CONNECT_COUNT = 50
@@ -27,7 +28,7 @@ _RETRY_DELAY_S_MAX = 8.0
 _RETRY_JITTER_RANGE = (0.1, 1.0)
 
 AlertHandler = Callable[[bytes, float], None]
-"""Takes the JSON of a compact alert, and the Unix time of the read that completed it."""
+"""Takes the JSON of a packed alert, and the Unix time of the read that completed it."""
 
 _Reads = deque[tuple[float, "_Connection", bytes]]
 
@@ -53,7 +54,8 @@ class PageStreams:
 
         `create_handler` is called for each connection.
         """
-        query = "format=compact&area={},{}&backup={}".format(*area.center, str(is_backup).lower())
+        query = f"format=packed&alarm_intensity={DEFAULT_ALARM_INTENSITY}"
+        query += "&area={},{}&backup={}".format(*area.center, str(is_backup).lower())
         index, retry_delay_s = random.randrange(len(addresses)), _RETRY_DELAY_S_MIN
         while True:
             request = f"GET {ALERTS_PATH}?{query} HTTP/1.1\r\nHost: {addresses[index][0]}\r\n\r\n".encode()

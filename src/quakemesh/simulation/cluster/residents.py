@@ -1,6 +1,7 @@
 """A group of subscribers in one process, and the chained gateway that serves it."""
 
 import asyncio
+import base64
 import datetime
 import gc
 import itertools
@@ -9,6 +10,7 @@ import time
 from collections import Counter, defaultdict
 from functools import lru_cache, partial
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -35,8 +37,8 @@ _DECODE_DELAY_S = 4.0
 _DECODE_BATCH_SIZE = 100
 
 
-class _CompactAlert(msgspec.Struct, frozen=True):
-    """The fields of a stream's `compact` format that decide where the resident page sounds."""
+class _PackedAlert(NamedTuple):
+    """The fields of a stream's `packed` format that decide where the resident page sounds."""
 
     event_id: str
     version: int
@@ -48,7 +50,10 @@ class _CompactAlert(msgspec.Struct, frozen=True):
         return (intensities >= DEFAULT_ALARM_INTENSITY) & (self.status == "active")
 
 
-_decode_alert = lru_cache(maxsize=64)(msgspec.json.Decoder(_CompactAlert).decode)
+@lru_cache(maxsize=256)
+def _decode_alert(data: bytes) -> _PackedAlert:
+    event_id, version, status, *_, alarm_area, _profile = msgspec.json.decode(data)
+    return _PackedAlert(event_id, version, status, base64.b64decode(alarm_area))
 
 
 class ResidentGroup:

@@ -39,6 +39,7 @@ const state = {
   wakeLock: null,
 };
 const handlers = {
+  alarmIntensity: settings.alarm_intensity,
   getPosition: () => state.position,
   onAlert: handleAlert,
   onExplanation: handleExplanation,

@@ -1,6 +1,7 @@
 // One gateway's event stream, with reconnection. It converts each alert's lifetime to a deadline.
 
 import { getLastStepTime, getLocalTime } from "./clock.js";
+import { unpackAlert } from "./packed.js";
 import { roundToArea } from "./shaking.js";
 import { mayConnect } from "./tabs.js";
 
@@ -34,7 +35,7 @@ export class GatewayStream {
 
   /**
    * Holds a random one of `baseUrls`, and moves to another when that fails or only the other can warn. `handlers`
-   * has getPosition(), onAlert(alert, { source, clockOffsetS, isOffsetConfirmed }), onExplanation(explanation) and
+   * has alarmIntensity, getPosition(), onAlert(alert, { source, clockOffsetS, isOffsetConfirmed }), onExplanation(explanation) and
    * onStatus().
    */
   constructor(baseUrls, isBackup, handlers) {
@@ -63,12 +64,12 @@ export class GatewayStream {
     this.heartbeat = null;
     const position = this.#handlers.getPosition();
     const area = position ? `&area=${roundToArea(position)}` : "";
-    const query = `format=compact&since=${this.#sinceTime}${area}${this.#isBackup ? "&backup=true" : ""}`;
+    const query = `format=packed&alarm_intensity=${this.#handlers.alarmIntensity}&since=${this.#sinceTime}${area}${this.#isBackup ? "&backup=true" : ""}`;
     this.#source = new EventSource(`${this.#baseUrls[this.#urlIndex]}/v1/alerts?${query}`);
     this.#eventTime = getLocalTime();
     this.#addListener("status", (heartbeat) => this.#handleHeartbeat(heartbeat));
-    this.#addListener("alert", (alert) => this.#handleLiveAlert(alert));
-    this.#addListener("expired", (alert) => this.#passAlert(alert, null, this.#reference.clockOffsetS));
+    this.#addListener("alert", (values) => this.#handleLiveAlert(unpackAlert(values)));
+    this.#addListener("expired", (values) => this.#passAlert(unpackAlert(values), null, this.#reference.clockOffsetS));
     this.#addListener("explanation", ({ explanation }) => this.#handlers.onExplanation(explanation));
     this.#source.addEventListener("error", () => this.scheduleReconnect());
     this.#setTimer(() => this.scheduleReconnect(), CONNECT_TIMEOUT_MS);
