@@ -401,7 +401,6 @@ def test_noise_in_a_quarantine_does_not_hide_a_quake_after_the_release(network, 
     assert review_events(network) == [WHOLE_EVENT]
 
 
-@pytest.mark.xfail(reason="dense noise fits a wave by chance", strict=True, raises=AssertionError)
 def test_backlog_of_a_few_very_noisy_nodes_makes_no_event(tmp_path):
     """Each of 20 nodes picks every 3.6 s, and no other node was running."""
     network, rng = Network(tmp_path, CITY.stations[:20]), np.random.default_rng(1)

@@ -17,6 +17,7 @@ from quakemesh.catalog.node_store import are_reports_awaited
 from quakemesh.catalog.pick_blocks import estimate_pick_count
 from quakemesh.catalog.pick_store import replace_event_picks
 from quakemesh.catalog.review.association import select_p_picks
+from quakemesh.catalog.review.coincidence import SIGNIFICANCE_MIN, measure_significance
 from quakemesh.catalog.review.detector_input import iterate_detector_input
 from quakemesh.catalog.review.overdue_reports import end_first_wait, is_first_wait_over, mark_overdue_nodes
 from quakemesh.catalog.review.reconciliation import explains_solution, reconcile_events
@@ -196,4 +197,11 @@ def _replay_picks(replay_input: ReplayInput) -> tuple[list[Solution], list[Rejec
     liveness = [item._replace(node_index=node_rows[item.node_index]) for item in replay_input.liveness]
     latest_alerts = {alert.event_id: alert for alert in replay.process_picks(received_picks, liveness)}
     solutions = [alert.solution for alert in latest_alerts.values() if alert.status == "active"]
-    return solutions, replay.list_rejections()
+    significant_solutions = [
+        solution
+        for solution in solutions
+        if any(explains_solution(event, solution) for event in replay_input.certified_events)
+        or measure_significance(replay_input.stations, node_indexes, solution, solutions, picks)
+        >= SIGNIFICANCE_MIN
+    ]
+    return significant_solutions, replay.list_rejections()
