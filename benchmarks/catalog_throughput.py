@@ -60,7 +60,13 @@ async def measure_uploads(network, process, requests, connection_count):
     count, start_time, start_cpu_s = len(requests), time.monotonic(), sum(process.cpu_times()[:2])
     await asyncio.gather(*(send_requests(network.config.port, requests) for _ in range(connection_count)))
     duration_s, cpu_s = time.monotonic() - start_time, sum(process.cpu_times()[:2]) - start_cpu_s
-    print(f"{count / duration_s:.0f} uploads/s, {1000 * cpu_s / count:.2f} ms each in the main process")
+    child_s = sum(
+        sum(item.cpu_times()[:2]) for item in process.children() if "review" not in item.cmdline()[-1]
+    )
+    print(
+        f"{count / duration_s:.0f} uploads/s, {1000 * cpu_s / count:.2f} ms each in the main process, "
+        f"and {1000 * child_s / count:.2f} ms in its child"
+    )
 
 
 def main(node_count: int = 20_000, connection_count: int = 2000):

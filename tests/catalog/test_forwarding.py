@@ -21,7 +21,7 @@ from quakemesh.protocol.alerts import Epoch
 from quakemesh.protocol.health import Health
 from quakemesh.protocol.upload import EPOCH_CHANGE_COUNT_MAX, Cursor, Receipt
 from support.waiting import wait_until
-from tests.catalog.nodes import deliver_picks, start_node
+from tests.catalog.nodes import FAST_SCHEDULE, deliver_picks, start_node
 
 
 @pytest.fixture
@@ -43,6 +43,35 @@ async def test_lost_duplicated_and_garbled_messages(sqlite_network, node):
     picks = [sqlite_network.build_pick(0) for _ in range(1000)]
     await deliver_picks(dataclasses.replace(node[0], post=post_with_fault), node[1], picks)
     assert await sqlite_network.fetch_pick_keys() == sqlite_network.get_pick_keys(picks)
+
+
+async def test_timeout_costs_one_further_request(sqlite_network, node):
+    (uploader, directory), requests, receipts = node, [], []
+
+    def lose_second_receipt(url, body):
+        requests.append(body)
+        response = send_request(url, body)
+        if len(requests) == 2:
+            raise TimeoutError
+        return response
+
+    uploader = dataclasses.replace(uploader, post=lose_second_receipt)
+    schedule = dataclasses.replace(FAST_SCHEDULE, health_interval_s=1e9)
+    async with start_node(uploader, directory, schedule=schedule) as recorder:
+        save_receipt = recorder.save_receipt
+
+        async def save_and_record_receipt(receipt):
+            await save_receipt(receipt)
+            receipts.append(receipt)
+
+        recorder.save_receipt = save_and_record_receipt
+        for count in (1, 2):
+            recorder.save_pick(sqlite_network.build_pick(0))
+            await wait_until(lambda count=count: len(receipts) >= count)
+        # After a stale receipt, the forwarder would upload again at once.
+        assert [receipt.is_stale for receipt in receipts] == [False, False]
+        assert await recorder.count_backlog() == 0
+    assert len(requests) == 3
 
 
 async def test_interceptor_can_neither_read_picks_nor_acknowledge_them(sqlite_network, node):

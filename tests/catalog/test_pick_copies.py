@@ -3,12 +3,12 @@ from unittest.mock import Mock
 
 from msgspec.structs import replace
 
-from quakemesh.catalog import pick_verifier
+from quakemesh.catalog import ingest
 from support.catalog.network import OPERATOR_TOKEN
 
 
 async def test_pick_is_stored_once_and_a_copy_of_a_stored_one_is_not_verified(network, monkeypatch):
-    monkeypatch.setattr(pick_verifier, "verify_pick", verify_pick := Mock(wraps=pick_verifier.verify_pick))
+    monkeypatch.setattr(ingest, "verify_pick", verify_pick := Mock(wraps=ingest.verify_pick))
     picks = [network.build_pick(0, sequence=sequence) for sequence in (1, 2**53 - 1)]
     await network.upload_records(0, picks=picks[:1])
     for aggregator in (1, 2, 3):

@@ -33,14 +33,13 @@ from quakemesh.catalog.node_store import (
 )
 from quakemesh.catalog.pick_copies import select_new_copies
 from quakemesh.catalog.pick_store import insert_measurements, insert_picks
-from quakemesh.catalog.pick_verifier import VerifyPicks, verify_picks
 from quakemesh.catalog.review.windows import queue_windows
 from quakemesh.catalog.roster_history import charge_revoked_upload, record_roster, select_revocation_time
 from quakemesh.catalog.unverified_store import RECORD_KINDS, UnverifiedRecord
 from quakemesh.errors import VerificationError
 from quakemesh.protocol.alerts import Certificate, EpochChange
 from quakemesh.protocol.certificates import UnknownEpochError
-from quakemesh.protocol.picks import Pick
+from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.protocol.roster import Roster
 from quakemesh.protocol.upload import Cursor, LivenessSnapshot, Receipt, Record, Upload
 from quakemesh.protocol.upload_measurements import Measurements
@@ -56,7 +55,6 @@ def ingest_uploads(
     roster: Roster,
     uploads: Mapping[int, Upload],
     reachable_time: float = 0.0,
-    verify: VerifyPicks = verify_picks,
 ) -> tuple[dict[int, Receipt], OutcomeCounts]:
     """Commit `uploads`, given by node index, and return their receipts.
 
@@ -65,7 +63,7 @@ def ingest_uploads(
     # Picks are verified before the write lock is taken, so several catalog processes verify in parallel.
     picks = {pick for index, upload in uploads.items() for pick in upload.picks if pick.node_index == index}
     new_copies = select_new_copies(database, uploads.values())
-    valid_picks = _select_valid_picks(roster, picks | new_copies, verify)
+    valid_picks = {pick for pick in picks | new_copies if _is_signed(roster, pick)}
     invalid_picks = {
         index: {pick for pick in upload.picks if pick.node_index != index or pick not in valid_picks}
         for index, upload in uploads.items()
@@ -79,13 +77,12 @@ def ingest_uploads(
     return database.write(apply_uploads)
 
 
-def _select_valid_picks(roster: Roster, picks: Set[Pick], verify: VerifyPicks) -> set[Pick]:
-    items = [
-        (roster.get_public_key(pick.node_index, allow_revoked=True), pick)
-        for pick in picks
-        if pick.node_index < len(roster)
-    ]
-    return {pick for (_, pick), is_valid in zip(items, verify(items), strict=True) if is_valid}
+def _is_signed(roster: Roster, pick: Pick) -> bool:
+    try:
+        verify_pick(roster.get_public_key(pick.node_index, allow_revoked=True), pick)
+    except VerificationError:
+        return False
+    return True
 
 
 class _Transaction:

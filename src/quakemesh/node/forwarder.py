@@ -23,6 +23,7 @@ from quakemesh.protocol.upload import (
     EPOCH_CHANGE_COUNT_MAX,
     HEALTH_INTERVAL_S,
     INITIAL_RECEIPT,
+    Cursor,
     Receipt,
     Upload,
 )
@@ -100,6 +101,8 @@ class _Session:
         self._receipt = INITIAL_RECEIPT
         self._upload_lock = asyncio.Lock()
         self._reported_health = Health()
+        self._unanswered_upload: object = None
+        """The content of every attempt since the last receipt, or None if they differed."""
         self._outage_start: float | None = None
         self._was_answered = self._is_catalog_restored = False
 
@@ -187,7 +190,13 @@ class _Session:
             tuple(map(build_measurements, batch.measured_picks)),
         )
         was_answered, self._was_answered = self._was_answered, False
+        content = _summarize_upload(upload)
+        is_retry = not was_answered and content == self._unanswered_upload
+        self._unanswered_upload = content if was_answered or is_retry else None
         self.on_receipt(receipt := await self.uploader.send_upload(upload))
+        if is_retry and receipt.cursor == Cursor(upload.cursor.upload_count + 1, upload.last_entry_id):
+            # An earlier attempt was applied. A further upload would add load when the catalog is slowest.
+            receipt = msgspec.structs.replace(receipt, is_stale=False)
         self._receipt = _require_progress(receipt, previous)
         if _shows_restore(receipt, previous):
             self._is_catalog_restored = True
@@ -270,6 +279,11 @@ def _select_missing_changes(recorder: Recorder, receipt: Receipt) -> tuple[Epoch
             known_numbers.add(change.successor.number)
             changes.append(change)
     return tuple(changes)
+
+
+def _summarize_upload(upload: Upload) -> object:
+    """Return the records of `upload`, and the part of its health report that must not be delayed."""
+    return msgspec.structs.replace(upload, health=None), (upload.health or Health()).summarize_state()
 
 
 def _shows_restore(receipt: Receipt, previous: Receipt) -> bool:

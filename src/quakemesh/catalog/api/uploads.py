@@ -3,7 +3,6 @@
 import asyncio
 import concurrent.futures
 import contextlib
-import logging
 import math
 import random
 import time
@@ -16,10 +15,8 @@ from prometheus_client import Counter, Gauge, Histogram
 
 from quakemesh.catalog.api.member_requests import answer_member
 from quakemesh.catalog.context import Catalog
-from quakemesh.catalog.database import DATABASE_ERRORS
-from quakemesh.catalog.ingest import ingest_uploads
-from quakemesh.catalog.node_store import select_node_statuses
-from quakemesh.catalog.pick_verifier import PickVerifier
+from quakemesh.catalog.ingest_process import GroupCommitter
+from quakemesh.catalog.status_reader import StatusReader
 from quakemesh.protocol.upload import HEALTH_INTERVAL_S, UPLOADS, Receipt, Upload
 
 # A cost is work in units of one signature verification.
@@ -36,8 +33,6 @@ _COMMIT_INTERVAL_S_PER_UPLOAD = 0.01
 _COMMIT_WAIT_S_MAX = 5.0
 
 _RETRY_AFTER_S_MAX = 8
-
-logger = logging.getLogger(__name__)
 
 
 @dataclass(slots=True)
@@ -68,7 +63,8 @@ class UploadService:
         self._senders: dict[int, _Sender] = {}
         self._queue: dict[int, Upload] = {}
         self._queued_cost = 0
-        self._verifier = PickVerifier()
+        self._committer = GroupCommitter(catalog.config, catalog.database)
+        self._status_reader = StatusReader(catalog)
         self._upload_queued = asyncio.Event()
         self._commit: concurrent.futures.Future[dict[int, Receipt]] | None = None
         self._commit_start_time = 0.0
@@ -96,7 +92,7 @@ class UploadService:
 
     async def run_commits(self) -> None:
         """Commit queued uploads until cancelled, on a thread that slow queries cannot occupy."""
-        with contextlib.closing(self._verifier), ThreadPoolExecutor(1, "ingest") as executor:
+        with contextlib.closing(self._committer), ThreadPoolExecutor(1, "ingest") as executor:
             while await self._upload_queued.wait():
                 self._upload_queued.clear()
                 uploads, self._queue, self._queued_cost = self._queue, {}, 0
@@ -128,21 +124,11 @@ class UploadService:
     def _ingest_group(self, uploads: dict[int, Upload]) -> dict[int, Receipt]:
         if abs((now := time.time()) - self._stored_time) > HEALTH_INTERVAL_S:
             self._reachable_time = now
-        try:
-            with self._commit_seconds.time():
-                receipts, counts = ingest_uploads(
-                    self._catalog.database,
-                    self._catalog.roster,
-                    uploads,
-                    self._reachable_time,
-                    self._verifier.verify_picks,
-                )
-        except Exception as error:
-            # Whatever the cause, nothing was acknowledged, so the nodes retry.
-            is_unexpected = not isinstance(error, DATABASE_ERRORS)
-            logger.error(
-                "commit failed: upload_count=%d error=%r", len(uploads), error, exc_info=is_unexpected
+        with self._commit_seconds.time():
+            receipts, counts = self._committer.commit_group(
+                self._catalog.roster, uploads, self._reachable_time
             )
+        if receipts is None:
             return {}
         self._stored_time = now
         for labels, count in counts.items():
@@ -158,16 +144,16 @@ class UploadService:
         if (receipt := sender.receipt) and upload.cursor.upload_count < receipt.cursor.upload_count:
             # Anyone can replay an upload, so it reaches neither the node's token bucket nor the write lock.
             # The cursor is read, because another process may have advanced it since `receipt`.
-            for status in await self._catalog.read(select_node_statuses, [node_index]):
-                if status.cursor != upload.cursor:
-                    self._outcomes.labels("upload", "stale").inc()
-                    return msgspec.structs.replace(
-                        receipt,
-                        cursor=status.cursor,
-                        cursor_time_ms=status.contact_time_ms or None,
-                        is_stale=True,
-                        is_revoked=catalog.roster.is_revoked(node_index),
-                    )
+            status = await self._status_reader.read_status(node_index)
+            if status is not None and status.cursor != upload.cursor:
+                self._outcomes.labels("upload", "stale").inc()
+                return msgspec.structs.replace(
+                    receipt,
+                    cursor=status.cursor,
+                    cursor_time_ms=status.contact_time_ms or None,
+                    is_stale=True,
+                    is_revoked=catalog.roster.is_revoked(node_index),
+                )
         return await self._commit_upload(node_index, sender, upload)
 
     async def _commit_upload(self, node_index: int, sender: _Sender, upload: Upload) -> Receipt:
