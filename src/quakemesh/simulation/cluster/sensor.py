@@ -20,6 +20,8 @@ _BATCH_SPREAD_S = 1.0
 _PREFETCH_S = 30.0
 # 2 MiB for each node.
 _PREFETCH_S_MAX = 900.0
+# Without an announced start time, the run waits for the synthesis.
+_AWAITED_PREFETCH_S_MAX = 300.0
 # It differs from the sample rate of the scenario, so the picker starts afresh at each change.
 _QUIET_SAMPLE_RATE_HZ = 77
 _GOLDEN_RATIO = 1.618034
@@ -32,6 +34,7 @@ class Sensor:
     def __init__(self, host: Host, node_index: int) -> None:
         self._state = host.state
         self._node_index = node_index
+        self._has_start_time = host.options.start_time is not None
         self.due_time = 0.0
         """When the last sample of the latest block was taken, on the true clock."""
         # Real sensors are not in phase, and nodes in phase would all wake at once.
@@ -40,23 +43,25 @@ class Sensor:
         batch_s = _BATCH_S_MIN + phase * _BATCH_SPREAD_S if host.batches_blocks else 0.0
         length_s = max(1, round(batch_s / host.block_s)) * host.block_s
         blocks = host.plan.world.generate_blocks(node_index, first_s, length_s, self._get_injected_times)
+        self._end_s = math.inf if host.options.is_interactive else host.plan.scenario.duration_s
         self._blocks = end_with_quiet(
-            split_at_outputs(blocks, host.block_s) if host.batches_blocks else blocks,
-            math.inf if host.options.is_interactive else host.plan.scenario.duration_s,
+            split_at_outputs(blocks, host.block_s) if host.batches_blocks else blocks, self._end_s
         )
         self._prefetch_s = _PREFETCH_S if host.batches_blocks and not host.options.is_interactive else 0.0
         self._buffer: deque[SampleBlock] = deque()
         self._fill_buffer(first_s + (1 + phase) * self._prefetch_s)
 
     async def prefetch_blocks(self) -> None:
-        """Use the wait for an announced start time to synthesize further, in turn with the other nodes."""
+        """Use the time before the start to synthesize further, in turn with the other nodes."""
+        end_s = min(self._end_s, _PREFETCH_S_MAX if self._has_start_time else _AWAITED_PREFETCH_S_MAX)
         while (
             self._prefetch_s
-            and time.time() + _PREFETCH_S < self._state.start_time < math.inf
-            and self._buffer[-1].start_time < _PREFETCH_S_MAX
+            and time.time() + _PREFETCH_S < self._state.start_time
+            and self._buffer[-1].start_time < end_s
         ):
-            self._fill_buffer(self._buffer[-1].start_time + _PREFETCH_S)
+            self._fill_buffer(min(end_s, self._buffer[-1].start_time + _PREFETCH_S))
             await asyncio.sleep(0)
+        self._state.is_sensor_prepared[self._node_index] = True
 
     async def stream_blocks(self) -> AsyncIterator[SampleBlock]:
         """Yield each block once its last sample was taken. After a pause, the missed blocks come at once."""

@@ -64,6 +64,7 @@ class SharedState:
         self.cpu_cores = _allocate_shared(member_count, 1.0)
         self.fsync_delays_s = _allocate_shared(member_count)
         self.is_sensor_stalled = _allocate_shared(member_count)
+        self.is_sensor_prepared = _allocate_shared(member_count)
         self.disk_faults: dict[DiskFault, FloatArray] = {
             fault: _allocate_shared(member_count) for fault in get_args(DiskFault)
         }

@@ -105,6 +105,7 @@ class Supervisor:
     def _boot_members(self) -> None:
         # The members boot together, so that the first do not take the last for failed.
         self.poll_until(lambda: not self.table.has_pending)
+        self.poll_until(lambda: bool(self.failures) or self._are_sensors_prepared(), _BOOT_TIMEOUT_S)
         self._wait_for_idle_cores()
         self.host.state.boot_allowed.set()
         is_ready = self.poll_until(lambda: bool(self.failures) or self._is_ready(), _BOOT_TIMEOUT_S)
@@ -132,6 +133,14 @@ class Supervisor:
         memory_share = round(psutil.virtual_memory().percent / 100, 2)
         values = (round(now, 2), round(interval_s, 2), round(self._cpu_share, 3), memory_share)
         return [records.Load(records.ALL_MEMBERS, *values)]
+
+    def _are_sensors_prepared(self) -> bool:
+        return all(
+            self.host.state.is_sensor_prepared[process.members].all()
+            for process in self.table.processes
+            if process.members[0] < self.host.plan.node_count
+            and not (process.kill_count or process.pause_count)
+        )
 
     def _is_ready(self) -> bool:
         plan = self.host.plan
