@@ -64,10 +64,9 @@ class AmplitudeTracker:
     def get_samples(self, sample_count: int) -> list[Vector]:
         """Return the latest samples, which are whitened while the coda may be the stronger part."""
         samples = self._sta_lta.get_filtered(sample_count)
-        if self._response is not None and measure_peak(samples) <= self._coda_peak:
-            return min(
-                samples, self._sta_lta.compute_whitened(self._response, sample_count), key=measure_peak
-            )
+        if self._response is not None and (peak := measure_peak(samples)) <= self._coda_peak:
+            whitened = self._sta_lta.compute_whitened(self._response, sample_count)
+            return whitened if measure_peak(whitened) < peak else samples
         return samples
 
     def stop_metering(self) -> None:
@@ -76,18 +75,22 @@ class AmplitudeTracker:
         self.due_count = self._check_count
 
     def measure_update(self, reports_decay: bool) -> AmplitudeUpdate | None:
-        has_risen = self._is_metering and self._meter.add_samples(
-            self.get_samples(self.due_count - self._metered_count)
+        meter, sample_count = self._meter, self.due_count
+        has_risen = self._is_metering and meter.add_samples(
+            self.get_samples(sample_count - self._metered_count)
         )
-        self._metered_count = self.due_count
-        update = self._measure_amplitudes(reports_decay) if self.due_count == self._check_count else None
+        self._metered_count = sample_count
+        update = self._measure_amplitudes(reports_decay) if sample_count == self._check_count else None
         self.due_count = self._check_count
-        if self._is_metering:
-            self.due_count = min(self.due_count, self._metered_count + self._meter.get_block_length())
+        if self._is_metering and (due_count := sample_count + meter.get_block_length()) < self.due_count:
+            self.due_count = due_count
         self._update = update or self._update
         if self._update is None or not (update or has_risen):
             return None
-        return replace(self._update, level=self._meter.take_level())
+        level = meter.take_level()
+        if meter.is_saturated:
+            self.stop_metering()
+        return replace(self._update, level=level)
 
     def _measure_amplitudes(self, reports_decay: bool) -> AmplitudeUpdate | None:
         duration_s, sample_count = self._duration_s, self._check_count - self._onset_count

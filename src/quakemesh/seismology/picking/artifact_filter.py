@@ -5,6 +5,8 @@ See journal/tones-and-sirens.md.
 
 import math
 from dataclasses import dataclass, field
+from itertools import chain
+from operator import sub
 
 import numpy as np
 
@@ -40,7 +42,7 @@ _PICK_COUNT_MAX = 32
 class _Pick:
     onset_count: int
     """The number of samples that precede the onset."""
-    offset: FloatArray
+    offset: tuple[float, ...]
     noise_energy: float
     follows_siren: bool
     interrupts_artifact: bool = False
@@ -114,7 +116,7 @@ class ArtifactFilter:
         sta_lta = self._sta_lta
         length = round((latest_time - trigger.arrival_time) * self._sample_rate_hz) + 1
         onset_count = sta_lta.sample_count - length
-        offset = np.subtract(sta_lta.get_raw(length + 1)[0], sta_lta.get_filtered(length + 1)[0])
+        offset = tuple(map(sub, sta_lta.get_raw(length + 1)[0], sta_lta.get_filtered(length + 1)[0]))
         pick = _Pick(onset_count, offset, sta_lta.previous_lta, onset_count < self._siren_start_count)
         if onset_count < self._drill_start_count:
             pick.muted_peak = SIREN_ACCELERATION_M_S2_MAX
@@ -210,7 +212,9 @@ class ArtifactFilter:
         self.due_count = min(self.due_count, self._sta_lta.sample_count + sample_count)
 
     def _get_samples(self, pick: _Pick, sample_count: int) -> FloatArray:
-        return np.subtract(self._sta_lta.get_raw(sample_count), pick.offset)
+        values = np.fromiter(chain.from_iterable(self._sta_lta.get_raw(sample_count)), np.float64)
+        samples: FloatArray = values.reshape(-1, 3) - np.array(pick.offset)
+        return samples
 
 
 def _measure_energy(samples: FloatArray) -> float:

@@ -3,6 +3,7 @@
 import math
 from collections import deque
 
+from quakemesh.seismology.picking.onset import measure_axis_peaks
 from quakemesh.seismology.picking.sta_lta import Vector
 
 LEVEL_STEP_RATIO = 1.4
@@ -35,31 +36,42 @@ class LevelMeter:
         self._level_min, self._level_max = level_range
         self._sample_count = 0
         self._onset_peak = self._level = self._reported_level = 0.0
+        self._growth_length = _GROWTH_S * sample_rate_hz
+        self._block_lengths = math.ceil(_BLOCK_S * sample_rate_hz), math.ceil(_LATE_BLOCK_S * sample_rate_hz)
+        self._due_level = min(level_range)
+
+    @property
+    def is_saturated(self) -> bool:
+        """Whether no further sample can change the level."""
+        return self._reported_level == self._level_max
 
     def get_block_length(self) -> int:
         """Return the number of samples after which `add_samples` is due."""
-        is_growing = self._sample_count < _GROWTH_S * self.sample_rate_hz
-        return math.ceil((_BLOCK_S if is_growing else _LATE_BLOCK_S) * self.sample_rate_hz)
+        return self._block_lengths[self._sample_count >= self._growth_length]
 
     def add_samples(self, samples: list[Vector]) -> bool:
         """Return whether the level has risen enough to be reported."""
         if not samples:
             return False
-        east, north, vertical = zip(*samples, strict=True)
         if not self._sample_count:
-            self._onset_peak = max(map(abs, vertical[: math.ceil(_ONSET_S * self.sample_rate_hz)]))
+            onset_samples = samples[: math.ceil(_ONSET_S * self.sample_rate_hz)]
+            self._onset_peak = measure_axis_peaks(onset_samples)[1]
         self._sample_count += len(samples)
-        level, horizontal_peak = max(map(abs, vertical)), max(map(abs, east + north))
-        is_p_wave = level >= _P_VERTICAL_RATIO_MIN * horizontal_peak
-        if is_p_wave and self._onset_peak and self._sample_count <= _GROWTH_S * self.sample_rate_hz:
-            level *= max(1.0, level / (_GROWTH_RATIO_MIN * self._onset_peak)) ** _GROWTH_EXPONENT
-        self._level = min(max(self._level, level, _HORIZONTAL_WEIGHT * horizontal_peak), self._level_max)
-        due_level = min(max(self._level_min, LEVEL_STEP_RATIO * self._reported_level), self._level_max)
-        return self._reported_level < due_level <= self._level
+        horizontal_peak, level = measure_axis_peaks(samples)
+        if (
+            level > _GROWTH_RATIO_MIN * self._onset_peak > 0.0
+            and level >= _P_VERTICAL_RATIO_MIN * horizontal_peak
+            and self._sample_count <= self._growth_length
+        ):
+            level *= (level / (_GROWTH_RATIO_MIN * self._onset_peak)) ** _GROWTH_EXPONENT
+        if level > self._level or _HORIZONTAL_WEIGHT * horizontal_peak > self._level:
+            self._level = min(max(level, _HORIZONTAL_WEIGHT * horizontal_peak), self._level_max)
+        return self._reported_level < self._due_level <= self._level
 
     def take_level(self) -> float:
         """Return the level, and count it as reported."""
         self._reported_level = self._level if self._level >= self._level_min else 0.0
+        self._due_level = min(max(self._level_min, LEVEL_STEP_RATIO * self._reported_level), self._level_max)
         return self._reported_level
 
 
@@ -91,11 +103,13 @@ class SlowGrowthTrigger:
             self._sta_peaks.popleft()
         window_peak = self._sta_peaks[0][1]
         is_settling = elapsed_s < self._settled_s or elapsed_s < _SLOW_GROWTH_WINDOW_S
-        self._picked_sta = window_peak if is_settling else min(self._picked_sta, window_peak)
-        sta_min = max(_SLOW_GROWTH_STA_MIN, _SLOW_GROWTH_STA_RATIO * self._picked_sta, window_peak)
-        if elapsed_s >= _SLOW_GROWTH_WINDOW_S:
-            self._quiet_sta = min(self._quiet_sta, window_peak)
-        if elapsed_s < self._due_s or sta_peak < max(sta_min, _QUIET_STA_RATIO * self._quiet_sta):
+        if is_settling or window_peak < self._picked_sta:
+            self._picked_sta = window_peak
+        if elapsed_s >= _SLOW_GROWTH_WINDOW_S and window_peak < self._quiet_sta:
+            self._quiet_sta = window_peak
+        if elapsed_s < self._due_s or sta_peak < _SLOW_GROWTH_STA_MIN or sta_peak < window_peak:
+            return False
+        if sta_peak < max(_SLOW_GROWTH_STA_RATIO * self._picked_sta, _QUIET_STA_RATIO * self._quiet_sta):
             return False
         self._due_s, self._picked_sta = elapsed_s + _SLOW_PICK_INTERVAL_S, sta_peak
         return True

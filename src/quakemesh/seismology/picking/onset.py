@@ -2,11 +2,10 @@
 
 import math
 from collections.abc import Sequence
-from itertools import accumulate, chain, pairwise
+from itertools import accumulate, pairwise, repeat
 from operator import add, mul
-from statistics import fmean, median
 
-from quakemesh.seismology.picking.sta_lta import Vector, compute_energy
+from quakemesh.seismology.picking.sta_lta import Vector, compute_energies
 from quakemesh.seismology.types import PhaseHint
 
 # A median of this many samples ignores one spike.
@@ -19,7 +18,30 @@ _P_VERTICAL_SHARE_MIN = 1 / 3
 
 def measure_peak(samples: Sequence[Vector]) -> float:
     """Return the largest absolute value on any axis: usually the vertical in P and a horizontal in S."""
-    return max(map(abs, chain.from_iterable(samples)), default=0.0)
+    return max(measure_axis_peaks(samples))
+
+
+def measure_axis_peaks(samples: Sequence[Vector]) -> tuple[float, float]:
+    """Return the largest absolute values of the horizontal axes and of the vertical one."""
+    # The comparisons take a third of the time of `max` and `abs`.
+    horizontal_high = horizontal_low = vertical_high = vertical_low = 0.0
+    for east, north, vertical in samples:
+        if east > horizontal_high:
+            horizontal_high = east
+        elif east < horizontal_low:
+            horizontal_low = east
+        if north > horizontal_high:
+            horizontal_high = north
+        elif north < horizontal_low:
+            horizontal_low = north
+        if vertical > vertical_high:
+            vertical_high = vertical
+        elif vertical < vertical_low:
+            vertical_low = vertical
+    return (
+        horizontal_high if horizontal_high >= -horizontal_low else -horizontal_low,
+        vertical_high if vertical_high >= -vertical_low else -vertical_low,
+    )
 
 
 def measure_deglitched_energy(raw_samples: Sequence[Vector], recent_count: int) -> float:
@@ -42,12 +64,13 @@ def find_onset_index(energies: Sequence[float], background_energy: float, index_
     This is the variance change point of Gaussian samples, as in an AIC picker with a known noise level.
     """
     best_index, best_likelihood = index_max, 0.0
-    energy_sums = accumulate(reversed(energies))
-    for length, energy_sum in enumerate(energy_sums, start=1):
-        index = len(energies) - length
+    index, length = len(energies), 0.0
+    for energy_sum in accumulate(reversed(energies)):
+        index, length = index - 1, length + 1.0
         ratio = energy_sum / (length * background_energy)
-        if index <= index_max and ratio > 1:
-            likelihood = length * (ratio - 1 - math.log(ratio))
+        # The first product bounds the likelihood, and saves most logarithms.
+        if index <= index_max and length * (ratio - 1.0) > best_likelihood:
+            likelihood = length * (ratio - 1.0 - math.log(ratio))
             if likelihood > best_likelihood:
                 best_index, best_likelihood = index, likelihood
     return best_index
@@ -71,7 +94,7 @@ def measure_frequency_hz(samples: Sequence[Vector], sample_rate_hz: float) -> fl
 def measure_phase_hint(samples: Sequence[Vector]) -> PhaseHint:
     vertical_energy, energy = (
         sum(vertical**2 for _, _, vertical in samples),
-        sum(map(compute_energy, samples)),
+        sum(compute_energies(samples)),
     )
     return PhaseHint.P if vertical_energy > _P_VERTICAL_SHARE_MIN * energy else PhaseHint.S
 
@@ -81,10 +104,11 @@ def _measure_residual_energy(
 ) -> float:
     energies = []
     for start, stop in pairwise([0, *step_indexes, len(raw_samples)]):
-        segment = raw_samples[start:stop]
-        level = _compute_level(segment)
-        energies += [math.dist(sample, level) ** 2 for sample in segment]
-    return fmean(sorted(energies[-recent_count:])[:-_SPIKE_COUNT_MAX])
+        if recent_samples := raw_samples[max(start, len(raw_samples) - recent_count) : stop]:
+            level = _compute_level(raw_samples[start:stop])
+            energies += [distance**2 for distance in map(math.dist, recent_samples, repeat(level))]
+    kept_energies = sorted(energies)[:-_SPIKE_COUNT_MAX]
+    return math.fsum(kept_energies) / len(kept_energies)
 
 
 def _find_isolated_jumps(samples: Sequence[Vector]) -> list[int]:
@@ -93,7 +117,8 @@ def _find_isolated_jumps(samples: Sequence[Vector]) -> list[int]:
     return [
         index - 1
         for index in range(2, len(jumps) - 2)
-        if jumps[index] > _ISOLATED_JUMP_RATIO * max(jumps[index - 2 : index] + jumps[index + 1 : index + 3])
+        if jumps[index] > _ISOLATED_JUMP_RATIO * jumps[index + 1]
+        and jumps[index] > _ISOLATED_JUMP_RATIO * max(jumps[index - 2], jumps[index - 1], jumps[index + 2])
     ]
 
 
@@ -113,5 +138,8 @@ def _find_small_step(samples: Sequence[Vector]) -> list[int]:
     return [index] if math.dist(samples[index - 1], samples[index]) >= height / 2 else []
 
 
-def _compute_level(samples: Sequence[Vector]) -> list[float]:
-    return [median(axis) for axis in zip(*samples, strict=True)]
+def _compute_level(samples: Sequence[Vector]) -> Vector:
+    """Return the median of each axis."""
+    east, north, vertical = map(sorted, zip(*samples, strict=True))
+    low, high = (len(samples) - 1) // 2, len(samples) // 2
+    return (east[low] + east[high]) / 2, (north[low] + north[high]) / 2, (vertical[low] + vertical[high]) / 2

@@ -12,7 +12,6 @@ All deadlines are sample counts, so the output does not depend on how the stream
 """
 
 import math
-from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import islice, pairwise
 from statistics import fmean
@@ -28,7 +27,7 @@ from quakemesh.seismology.picking.onset import (
     measure_phase_hint,
 )
 from quakemesh.seismology.picking.rearm import HOLDOFF_S, NOISE_FLOOR_M_S2, RetriggerThreshold
-from quakemesh.seismology.picking.sta_lta import StaLta, Vector, compute_energy
+from quakemesh.seismology.picking.sta_lta import StaLta, Vector, compute_energies
 from quakemesh.seismology.types import LEVEL_MAX, LEVEL_MIN, AmplitudeUpdate, PhaseHint, SampleBlock, Trigger
 
 STA_S = 0.1
@@ -53,6 +52,7 @@ _EARLY_RATIO_MIN, _EARLY_RATIO_MAX = 6.0, 40.0
 _QUIET_S_MIN, _QUIET_LENGTH_MIN = 0.15, 5
 # The warm-up can be a lull in a site's noise, so a higher noise floor applies to it.
 _INITIAL_NOISE_FLOOR_M_S2 = 0.002
+_STA_MIN = TRIGGER_RATIO * NOISE_FLOOR_M_S2**2
 _RETEST_INTERVAL_S = 0.01
 _DEGLITCHED_RATIO = 2.5
 # At these times (s) after a crossing, a lower ratio over all its samples confirms a weak onset. The longer
@@ -93,15 +93,18 @@ class Picker:
         return None if self._stream is None else self._stream.artifact_filter
 
     def process_block(self, block: SampleBlock) -> list[Trigger | AmplitudeUpdate]:
-        return [output for _, output in self.iterate_outputs(block)]
+        outputs = self.iterate_outputs(block)
+        return [output for _, output in outputs] if outputs else []
 
-    def iterate_outputs(self, block: SampleBlock) -> Iterator[tuple[int, Trigger | AmplitudeUpdate]]:
-        """Process `block`, and yield each output with the number of samples of `block` that it required."""
-        if self._stream is None or not math.isclose(
-            block.sample_rate_hz, self._stream.sample_rate_hz, rel_tol=_SAMPLE_RATE_TOLERANCE
+    def iterate_outputs(self, block: SampleBlock) -> list[tuple[int, Trigger | AmplitudeUpdate]]:
+        """Process `block`, and return each output with the number of samples of `block` that it required."""
+        stream, rate_hz = self._stream, block.sample_rate_hz
+        if stream is None or (
+            rate_hz != stream.sample_rate_hz
+            and not math.isclose(rate_hz, stream.sample_rate_hz, rel_tol=_SAMPLE_RATE_TOLERANCE)
         ):
-            self._stream = _StreamPicker(block.sample_rate_hz, block.start_time, self._level_range)
-        return self._stream.iterate_outputs(block)
+            stream = self._stream = _StreamPicker(rate_hz, block.start_time, self._level_range)
+        return stream.process_block(block)
 
 
 class _StreamPicker:
@@ -132,35 +135,36 @@ class _StreamPicker:
         self._initial_count = self._count_samples(WARM_UP_S)
         self._crossing: _Crossing | None = None
         self._trackers: list[AmplitudeTracker] = []
+        self._plan_run()
 
     @property
     def is_armed(self) -> bool:
-        is_ready = self._sta_lta.sample_count >= max(self._ready_count, self._initial_count)
+        is_ready = self._ready_count <= self._sta_lta.sample_count >= self._initial_count
         return is_ready and self._measure_gap_s(self._end_time) <= self._gap_s_max
 
-    def iterate_outputs(self, block: SampleBlock) -> Iterator[tuple[int, Trigger | AmplitudeUpdate]]:
-        outputs: list[Trigger | AmplitudeUpdate] = []
-        sta_lta = self._sta_lta
+    def process_block(self, block: SampleBlock) -> list[tuple[int, Trigger | AmplitudeUpdate]]:
+        """Pass runs of samples to the `StaLta`. Only a crossing or a deadline needs any further work."""
+        indexed_outputs: list[tuple[int, Trigger | AmplitudeUpdate]] = []
+        sta_lta, artifact_filter, rate_hz = self._sta_lta, self.artifact_filter, block.sample_rate_hz
         samples = zip(block.east, block.north, block.vertical, strict=True)
         index, block_length = 0, len(block.vertical)
-        self._end_time = block.start_time + block_length / block.sample_rate_hz
+        self._end_time = block.start_time + block_length / rate_hz
         while index < block_length:
-            sample_time = block.start_time + index / block.sample_rate_hz
-            if (gap_s := self._measure_gap_s(sample_time)) > self._gap_s_max:
+            sample_time = block.start_time + index / rate_hz
+            if (gap_s := self._measure_gap_s(sample_time)) > _JITTER_S_MAX:
                 self._handle_gap(gap_s)
-            elif gap_s > _JITTER_S_MAX:
-                self._bridge_gap()
-            previous_count = sta_lta.sample_count
-            run = islice(samples, self._get_due_count() - previous_count)
-            trigger_ratio = 0.0 if previous_count < self._early_count else TRIGGER_RATIO
-            index += sta_lta.consume_samples(run, trigger_ratio, *self._get_thresholds(previous_count))
-            if accepted_count := sta_lta.sample_count - previous_count:
-                self._latest_time = sample_time + (accepted_count - 1) / block.sample_rate_hz
-                self._advance_state(outputs)
-                if outputs or self.artifact_filter.due_count <= sta_lta.sample_count:
-                    outputs = self.artifact_filter.filter_outputs(outputs, self._latest_time)
-                while outputs:
-                    yield index, outputs.pop(0)
+            previous_count, due_count = sta_lta.sample_count, self._due_count
+            if artifact_filter.due_count < due_count:
+                due_count = artifact_filter.due_count
+            run_length = due_count - previous_count
+            run = samples if run_length >= block_length - index else islice(samples, run_length)
+            index += sta_lta.consume_samples(run, self._trigger_ratio, self._sta_min, self._whitened_sta_min)
+            if (sample_count := sta_lta.sample_count) > previous_count:
+                self._latest_time = sample_time + (sample_count - previous_count - 1) / rate_hz
+                if sample_count == due_count or sta_lta.is_above_threshold:
+                    for output in self._advance_state():
+                        indexed_outputs.append((index, output))  # noqa: PERF401 - usually there is none.
+        return indexed_outputs
 
     def _count_samples(self, duration_s: float) -> int:
         return max(1, round(duration_s * self.sample_rate_hz))
@@ -171,17 +175,25 @@ class _StreamPicker:
     def _measure_gap_s(self, sample_time: float) -> float:
         return abs(sample_time - self._latest_time - 1 / self.sample_rate_hz)
 
-    def _get_due_count(self) -> int:
-        if self._sta_lta.sample_count < self._early_count:
-            return self._sta_lta.sample_count + 1
-        due_count = min(self._retrigger.due_count, self.artifact_filter.due_count)
+    def _plan_run(self) -> None:
+        """Set the thresholds and the deadline of the next run, after any change of their inputs."""
+        sample_count = self._sta_lta.sample_count
+        self._sta_min, self._whitened_sta_min = self._get_thresholds(sample_count)
+        if sample_count < self._early_count:
+            self._trigger_ratio, self._due_count = 0.0, sample_count + 1
+            return
+        due_count = self._retrigger.due_count
         for tracker in self._trackers:
-            due_count = min(due_count, tracker.due_count)
-        return due_count if self._crossing is None else min(due_count, self._crossing.due_count)
+            if tracker.due_count < due_count:
+                due_count = tracker.due_count
+        if self._crossing is not None:
+            due_count = min(due_count, self._crossing.due_count)
+        self._trigger_ratio, self._due_count = TRIGGER_RATIO, due_count
 
     def _get_thresholds(self, sample_count: int) -> tuple[float, float]:
         """Return those of the STA and the whitened STA. A crossing of the STA takes precedence."""
-        sta_min = max(self._retrigger.sta_min, TRIGGER_RATIO * NOISE_FLOOR_M_S2**2)
+        if (sta_min := self._retrigger.sta_min) < _STA_MIN:
+            sta_min = _STA_MIN
         if sample_count < self._early_count:
             sta_min = max(sta_min, self._compute_early_threshold(sample_count))
         if self._crossing is None:
@@ -202,30 +214,47 @@ class _StreamPicker:
     def _get_background_energy(self, lta: float) -> float:
         return max(lta, self._retrigger.shaking_energy, NOISE_FLOOR_M_S2**2)
 
-    def _advance_state(self, outputs: list[Trigger | AmplitudeUpdate]) -> None:
+    def _advance_state(self) -> list[Trigger | AmplitudeUpdate]:
         """Handle the crossing and the deadlines that fall on the latest sample."""
-        sample_count = self._sta_lta.sample_count
-        for index, tracker in enumerate(self._trackers):
-            if tracker.due_count == sample_count and (update := tracker.measure_update(index == 0)):
-                outputs.append(update)
-        if self._sta_lta.is_above_threshold:
+        outputs: list[Trigger | AmplitudeUpdate] = []
+        sta_lta, trackers = self._sta_lta, self._trackers
+        sample_count, has_finished_tracker = sta_lta.sample_count, False
+        for tracker in trackers:
+            if tracker.due_count == sample_count:
+                if update := tracker.measure_update(tracker is trackers[0]):
+                    outputs.append(update)
+                has_finished_tracker |= tracker.is_finished
+        if sta_lta.is_above_threshold:
             self._handle_crossing()
         elif self._crossing is not None and self._crossing.due_count == sample_count:
             outputs += self._confirm_crossing(self._crossing)
         if sample_count < self._early_count:
-            self._early_ltas.append(self._sta_lta.lta)
+            self._early_ltas.append(sta_lta.lta)
         if self._retrigger.due_count == sample_count:
-            if self._crossing is None:
-                has_grown = self._slow_growth.add_sta_peak(self._get_elapsed_s(), self._sta_lta.sta_peak)
-                self._retrigger.close_interval()
-                if has_grown and sample_count >= self._ready_count:
-                    outputs.append(self._emit_slow_trigger())
-            else:
-                # The STA may hold a glitch, which must not raise the retrigger threshold.
-                self._retrigger.skip_interval()
-        if self._trackers:
-            is_shaking = self._retrigger.is_shaking
-            self._trackers = [tracker for tracker in self._trackers if is_shaking and not tracker.is_finished]
+            outputs += self._close_interval()
+        if self._trackers and (has_finished_tracker or not sta_lta.is_shaking):
+            self._trackers = [item for item in self._trackers if sta_lta.is_shaking and not item.is_finished]
+        self._plan_run()
+        if outputs or self.artifact_filter.due_count <= sample_count:
+            return self.artifact_filter.filter_outputs(outputs, self._latest_time)
+        return outputs
+
+    def _close_interval(self) -> list[Trigger]:
+        if self._crossing is not None:
+            # The STA may hold a glitch, which must not raise the retrigger threshold.
+            self._retrigger.skip_interval()
+            return []
+        has_grown = self._slow_growth.add_sta_peak(self._get_elapsed_s(), self._sta_lta.sta_peak)
+        self._retrigger.close_interval()
+        is_ready = self._sta_lta.sample_count >= self._ready_count
+        return [self._emit_slow_trigger()] if has_grown and is_ready else []
+
+    def _handle_gap(self, gap_s: float) -> None:
+        if gap_s > self._gap_s_max:
+            self._restart_after_gap(gap_s)
+        else:
+            self._bridge_gap()
+        self._plan_run()
 
     def _bridge_gap(self) -> None:
         """The whitening filter would take the discontinuity in a coda for a new source."""
@@ -233,7 +262,7 @@ class _StreamPicker:
             self._crossing = None
         self._sta_lta.whitening.follows_gap = True
 
-    def _handle_gap(self, gap_s: float) -> None:
+    def _restart_after_gap(self, gap_s: float) -> None:
         """If the ground was quiet before a short gap, one STA length shows whether it still is."""
         if self._crossing is not None:
             self._remove_glitch(self._crossing)
@@ -309,7 +338,7 @@ class _StreamPicker:
             energies = (sta_lta.whitening.compute_errors(len(history)) ** 2).tolist()
         else:
             history = sta_lta.get_filtered(search_count)
-            energies = list(map(compute_energy, history))
+            energies = compute_energies(history)
         crossing_index = len(history) - 1 - (sta_lta.sample_count - crossing.sample_count)
         return history[find_onset_index(energies, crossing.background_energy, crossing_index) :]
 

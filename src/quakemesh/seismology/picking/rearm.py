@@ -31,13 +31,8 @@ _SHAKING_S_MAX = 120.0
 _STA_PEAK_PER_MEAN = 2.0
 
 
-def _find_earlier_peak(sta_peaks: deque[float]) -> float:
-    return max(list(sta_peaks)[:-_EXCLUDED_INTERVAL_COUNT])
-
-
-def _measure_growth(sta_peaks: deque[float]) -> float:
+def _measure_growth(peaks: list[float]) -> float:
     """Return the factor by which the STA has just risen. While a rupture grows, it rises by as much again."""
-    peaks = list(sta_peaks)[:-_EXCLUDED_INTERVAL_COUNT]
     earlier_peak = max([*peaks[:-_GROWTH_INTERVAL_COUNT], NOISE_FLOOR_M_S2**2])
     return min(max(max(peaks) / earlier_peak, 1.0), _GROWTH_RATIO_MAX)
 
@@ -92,7 +87,8 @@ class RetriggerThreshold:
         sta_lta.sta_peak = 0.0
         window_peak = max(self._sta_peaks)
         # An unconstrained LTA would remember strong shaking for minutes and hide the aftershocks.
-        sta_lta.lta = min(sta_lta.lta, window_peak)
+        if window_peak < sta_lta.lta:
+            sta_lta.lta = window_peak
         if self._shaking_s is None:
             return
         self._shaking_s += _INTERVAL_S
@@ -102,8 +98,8 @@ class RetriggerThreshold:
             self.whitened_energy, sta_lta.is_shaking = math.inf, False
             sta_lta.whitening.reset()
         elif self._shaking_s >= HOLDOFF_S:
-            level = _find_earlier_peak(self._sta_peaks)
-            growth = _measure_growth(self._sta_peaks)
+            earlier_peaks = list(self._sta_peaks)[:-_EXCLUDED_INTERVAL_COUNT]
+            level, growth = max(earlier_peaks), _measure_growth(earlier_peaks)
             self.sta_min = RETRIGGER_RATIO * max(1.0, _GROWTH_S / self._shaking_s) * growth * level
             self.shaking_energy = level / _STA_PEAK_PER_MEAN
             if growth == _GROWTH_RATIO_MAX:

@@ -8,7 +8,9 @@ or a rectangular pulse is two.
 """
 
 import math
+import struct
 from collections import deque
+from functools import lru_cache
 
 import numpy as np
 
@@ -29,6 +31,11 @@ _FLOOR_ENERGY_SHARE = 1e-4
 _EPSILON = 1e-12
 
 
+@lru_cache(maxsize=2)
+def _compute_growth(sta_length: int, sample_count: int) -> FloatArray:
+    return np.asarray((1 - 1 / sta_length) ** -np.arange(sample_count), np.float64)
+
+
 class WhiteningFilter:
     """`StaLta` appends to `differences`, and updates `sta` while there are `coefficients`.
 
@@ -38,14 +45,14 @@ class WhiteningFilter:
     def __init__(self, sample_rate_hz: float) -> None:
         self.differences: deque[float] = deque(maxlen=round(_HISTORY_S * sample_rate_hz))
         self.coefficients: list[float] = []
+        self._taps = np.empty(0)
+        """The `coefficients` as an array."""
         self.follows_gap = False
         self._stride = max(1, round(_TAP_INTERVAL_S * sample_rate_hz))
         self._sample_rate_hz = sample_rate_hz
         self.sta = 0.0
         self.sta_length = max(round(_STA_S * sample_rate_hz), _STA_LENGTH_MIN)
-        self._lags = self._stride * np.arange(
-            max(round(_FILTER_S * sample_rate_hz / self._stride), _ORDER_MIN) + 1
-        )
+        self._order = max(round(_FILTER_S * sample_rate_hz / self._stride), _ORDER_MIN)
         self._excluded_count = math.ceil(_EXCLUDED_S * sample_rate_hz)
 
     def reset(self) -> None:
@@ -58,19 +65,23 @@ class WhiteningFilter:
         if 2 * len(values) < (self.differences.maxlen or 0) or len(values) < 2 * self.sta_length:
             return math.inf
         # At high sample rates, each coefficient applies to the sum of `_stride` differences.
-        sums = np.convolve(values[: -self._excluded_count], np.ones(self._stride), "valid")
-        lagged = sums[np.arange(self._lags[-1], len(sums)) - self._lags[:, None]]
-        fitted_count = lagged.shape[1]
-        if np.isnan(sums).any():
+        sums, stride, order = values[: -self._excluded_count], self._stride, self._order
+        if stride > 1:
+            sums = np.convolve(sums, np.ones(stride), "valid")
+        # Row i is delayed by i * stride. This is `sliding_window_view`, which costs as much as the fit.
+        fitted_count, size = len(sums) - order * stride, sums.itemsize
+        shape, strides = (order + 1, fitted_count), (-stride * size, size)
+        lagged = np.ndarray(shape, np.float64, sums.data, order * stride * size, strides).copy()
+        if math.isnan(sums.dot(sums)):
             lagged = lagged[:, ~np.isnan(lagged).any(axis=0)]
         if 2 * lagged.shape[1] < fitted_count:
             return math.inf
         covariance = lagged @ lagged.T / lagged.shape[1]
         floor_energy = _FLOOR_M_S2**2 + _FLOOR_ENERGY_SHARE * covariance.item(0)
         covariance.flat[:: len(lagged) + 1] += floor_energy
-        response = np.append(1.0, np.linalg.solve(covariance[1:, 1:], -covariance[0, 1:])).repeat(
-            self._stride
-        )
+        response = -covariance[0]
+        response[0], response[1:] = 1.0, np.linalg.solve(covariance[1:, 1:], response[1:])
+        self._taps = response = response.repeat(stride)
         self.coefficients = response.tolist()
         sta_peak = self._update_sta(values)[:fitted_count].max()
         return float(sta_peak + floor_energy * response @ response)
@@ -83,7 +94,7 @@ class WhiteningFilter:
 
     def compute_errors(self, sample_count: int) -> FloatArray:
         """Return up to `sample_count` of the latest prediction errors, oldest first."""
-        return np.nan_to_num(np.convolve(self._get_values(), self.coefficients, "valid")[-sample_count:])
+        return self._filter_values(self._get_values())[-sample_count:]
 
     def measure_deglitched_energy(self, sample_count: int) -> float:
         """Return the mean energy of the latest `sample_count` errors that two impulses cannot explain."""
@@ -96,12 +107,17 @@ class WhiteningFilter:
         self._update_sta(self._get_values())
 
     def _get_values(self) -> FloatArray:
-        return np.fromiter(reversed(self.differences), np.float64, len(self.differences))
+        """NumPy's own conversions take three times as long."""
+        return np.frombuffer(struct.pack(f"{len(self.differences)}d", *self.differences))[::-1].copy()
+
+    def _filter_values(self, values: FloatArray) -> FloatArray:
+        errors = np.convolve(values, self._taps, "valid")
+        return np.nan_to_num(errors) if math.isnan(errors.dot(errors)) else errors
 
     def _update_sta(self, values: FloatArray) -> FloatArray:
         """Set `sta` from `values`, and return its course."""
-        energies = np.nan_to_num(np.convolve(values, self.coefficients, "valid")) ** 2
-        growth = (1 - 1 / self.sta_length) ** -np.arange(len(energies))
+        energies = self._filter_values(values) ** 2
+        growth = _compute_growth(self.sta_length, self.differences.maxlen or 0)[: len(energies)]
         stas: FloatArray = (energies * growth).cumsum() / growth / self.sta_length
         self.sta = stas.item(-1)
         return stas
