@@ -1,11 +1,10 @@
 """Keeps an error in a member's housekeeping from ending the process, and with it the warnings."""
 
 import asyncio
-import contextlib
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 
 from quakemesh.errors import InputError
 
@@ -27,12 +26,19 @@ async def run_with_restart(run_job: Callable[[], Awaitable[None]]) -> None:
         await asyncio.sleep(RESTART_DELAY_S)
 
 
-@contextlib.contextmanager
-def log_exception(message: str) -> Iterator[None]:
+class log_exception:  # noqa: N801 - named like the context managers of `contextlib`, which cost five times more.
     """Suppress any exception, and log it at most once in `RESTART_DELAY_S` for each constant `message`."""
-    try:
-        yield
-    except Exception:
-        if time.monotonic() - _log_times.get(message, -math.inf) >= RESTART_DELAY_S:
-            _log_times[message] = time.monotonic()
-            _logger.exception(message)
+
+    def __init__(self, message: str) -> None:
+        self._message = message
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> bool:
+        if not isinstance(error, Exception):
+            return False
+        if time.monotonic() - _log_times.get(self._message, -math.inf) >= RESTART_DELAY_S:
+            _log_times[self._message] = time.monotonic()
+            _logger.error(self._message, exc_info=error)
+        return True

@@ -46,7 +46,7 @@ def run_sensing(monkeypatch):
 
         due_times = {
             sensing.run_checks(): 0.0,
-            sensing.process_samples(stream_blocks(), lambda _block: None): 0.0,
+            sensing.process_samples(stream_blocks(), lambda _block, _now: None): 0.0,
         }
         while min(due_times.values()) < end_time:
             now = due_times[task := min(due_times, key=due_times.get)]
@@ -128,7 +128,7 @@ def test_impossible_samples_are_skipped(run_sensing, marker):
 def test_late_samples_that_follow_a_wrong_host_clock_are_corrected(run_sensing, delay_s, host_error_s):
     sensing, node = run_sensing(15, STDIN, Signal(15).add_wave(10, 1.0).build_blocks(), delay_s, host_error_s)
     *_, is_host_time = node.report_trigger.call_args.args
-    assert is_host_time and sensing.get_sample_correction_s() == host_error_s
+    assert is_host_time and sensing.get_sample_correction_s(sensing._endpoint.read_clock()) == host_error_s
 
 
 def test_picks_of_a_file_have_the_same_sequences_at_each_boot(run_sensing, tmp_path):

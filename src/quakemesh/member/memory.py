@@ -6,6 +6,8 @@ import sys
 
 # From <malloc.h>.
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+# An ordinary node allocates fewer in a quake's first seconds. The default is 700 before Python 3.13.
+_YOUNG_OBJECT_COUNT_MAX = 4000
 _ALLOCATOR_SETTINGS = {
     # Otherwise the thread that downloads a roster keeps about 3 MiB in a heap of its own.
     _M_ARENA_MAX: 1,
@@ -20,6 +22,12 @@ def configure_allocator() -> None:
     if (libc := _load_glibc()) is not None:
         for parameter, value in _ALLOCATOR_SETTINGS.items():
             libc.mallopt(parameter, value)
+
+
+def configure_collector() -> None:
+    """Call this once the modules are imported. A full collection of their objects could delay a warning."""
+    gc.freeze()
+    gc.set_threshold(_YOUNG_OBJECT_COUNT_MAX)
 
 
 def release_free_memory() -> None:

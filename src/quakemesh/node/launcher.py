@@ -7,7 +7,7 @@ from pathlib import Path
 from quakemesh.formats.toml_file import read_toml
 from quakemesh.member.endpoint import RevokedKeyError
 from quakemesh.member.environment import Environment
-from quakemesh.member.memory import configure_allocator
+from quakemesh.member.memory import configure_allocator, configure_collector
 from quakemesh.member.roster_sync import ensure_roster, run_roster_sync, supply_roster
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.revoked_backlog import upload_backlog
@@ -22,6 +22,7 @@ DEFAULT_CONFIG_FILE = Path("node.toml")
 
 def launch_node(config_file: Path = DEFAULT_CONFIG_FILE) -> None:
     configure_allocator()
+    configure_collector()
     run_service(run_configured_node(read_toml(config_file, NodeConfig)))
 
 

@@ -14,9 +14,11 @@ from quakemesh.http.client import send_request
 from quakemesh.member.endpoint import MeshEndpoint, open_endpoint
 from quakemesh.member.environment import Environment
 from quakemesh.member.uploader import Uploader
+from quakemesh.mesh.clock import Instant
 from quakemesh.mesh.effects import Delivery, Effects
 from quakemesh.node.activity_log import ActivityLog
 from quakemesh.node.config import NodeConfig
+from quakemesh.node.deferred_log import DeferredLog
 from quakemesh.node.forwarder import UploadSchedule, run_forwarder
 from quakemesh.node.measurement_collector import MeasurementCollector
 from quakemesh.node.pick_copies import PickCopies
@@ -57,6 +59,7 @@ class NodeRuntime:
         self.activity_log = ActivityLog(config.data_directory)
         self.waveforms = WaveformService(config.data_directory)
         self.pick_copies = PickCopies(PickCopyFiles(config.data_directory), self.is_catalog_busy)
+        self.alert_log = DeferredLog(_logger)
         self.save_schedule = SaveSchedule(self._request_saves)
         self.measurements = MeasurementCollector(recorder.save_measurements, self.save_schedule.get_hold_s)
 
@@ -135,11 +138,11 @@ class NodeRuntime:
             self.pick_copies.add_pick(pick, self.endpoint.node.roster, self.endpoint.node.node_index)
         self._upload_slot.handle_effects(effects)
 
-    def record_block(self, block: SampleBlock) -> None:
+    def record_block(self, block: SampleBlock, now: Instant) -> None:
         with log_exception("cannot record samples"):
             self.save_schedule.add_block(block)
             if self.config.records_waveforms:
-                correction_s, now = self.sensing.get_sample_correction_s(), self.endpoint.read_clock()
+                correction_s = self.sensing.get_sample_correction_s(now)
                 self.waveforms.buffer.add_block(block, correction_s, now.wall - now.monotonic)
 
     def record_update(self, update: AmplitudeUpdate) -> None:
@@ -150,13 +153,16 @@ class NodeRuntime:
 
     def _record_delivery(self, delivery: Delivery) -> None:
         node, alert = self.endpoint.node, delivery.certificate.alert
+        # Only the updates of a warning that is already logged wait.
+        is_update = alert.status == "active" and self.save_schedule.has_warning(delivery.warning_id)
+        log_delay_s = self.save_schedule.get_hold_s() if is_update else 0.0
         self.save_schedule.handle_warning(delivery.warning_id)
         self.waveforms.handle_delivery(delivery, node.roster.get_member(node.node_index).station)
         if alert.status == "active" and not delivery.is_expired:
             self.activity_log.add_warning(delivery.warning_id, self.sensing.get_network_time())
-        _logger.info(
+        self.alert_log.add_info(
             "received an alert",
-            extra={
+            {
                 "event_id": alert.event_id,
                 "version": alert.version,
                 "status": alert.status,
@@ -164,6 +170,7 @@ class NodeRuntime:
                 "drill": alert.drill,
                 "warning_id": delivery.warning_id,
             },
+            log_delay_s,
         )
 
     def _request_saves(self) -> None:
@@ -198,6 +205,7 @@ async def run_node(
             await history_task
         runtime = NodeRuntime(config, environment, recorder)
         stack.callback(runtime.measurements.close)
+        stack.callback(runtime.alert_log.flush)
         endpoint = await stack.enter_async_context(
             open_endpoint(config.mesh, environment, runtime.handle_effects, recorder.epoch_changes)
         )

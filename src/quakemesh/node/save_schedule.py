@@ -39,8 +39,11 @@ class SaveSchedule:
         """Return the remainder of the latest warning's `HOLD_S`."""
         return max(0.0, self._warning_time + HOLD_S - time.monotonic())
 
+    def has_warning(self, warning_id: str) -> bool:
+        return warning_id in self._warning_ids
+
     def handle_warning(self, warning_id: str) -> None:
-        if warning_id in self._warning_ids:
+        if self.has_warning(warning_id):
             return
         # A series of warnings must not postpone the save without limit.
         if not (self._is_urgent or self._is_postponed):

@@ -51,14 +51,14 @@ class Sensing:
     async def process_samples(
         self,
         blocks: AsyncIterator[SampleBlock],
-        record_block: Callable[[SampleBlock], None],
+        record_block: Callable[[SampleBlock, Instant], None],
         record_update: Callable[[AmplitudeUpdate], None] = lambda _update: None,
         record_pick: Callable[[SavedPick], None] = lambda _pick: None,
     ) -> None:
         picker, endpoint = self._picker, self._endpoint
         async for block in blocks:
             state = self.monitor.state
-            self.monitor.add_block(block, endpoint.read_clock())
+            self.monitor.add_block(block, now := endpoint.read_clock())
             if self.monitor.state != state and self._config is None:
                 # The first block after an outage may be old, so the checks wait for the end of the interval.
                 self._set_sensing(True)
@@ -71,7 +71,7 @@ class Sensing:
                     endpoint.execute_effects(endpoint.node.report_amplitude(output, endpoint.read_clock()))
                     record_update(output)
             self.monitor.record_picker_state(block, picker.is_armed)
-            record_block(block)
+            record_block(block, now)
 
     async def report_earlier_boots_picks(self) -> None:
         """Wait until NTP has synchronized the clock, which shows their age, or until none can be fresh."""
@@ -127,9 +127,9 @@ class Sensing:
         now, host_error_s = self._read_clocks()
         return now.wall + host_error_s
 
-    def get_sample_correction_s(self) -> float:
+    def get_sample_correction_s(self, now: Instant) -> float:
         """Return what the mesh would add to the time of a pick."""
-        now, host_error_s = self._read_clocks()
+        host_error_s = self._endpoint.node.compute_clock_offset_s(now) or 0.0
         is_wrong = abs(host_error_s) > CLOCK_TOLERANCE_S and self.monitor.is_host_time(now, host_error_s)
         return host_error_s if is_wrong else 0.0
 

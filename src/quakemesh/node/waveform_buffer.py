@@ -3,8 +3,8 @@
 from array import array
 from collections import deque
 from collections.abc import Sequence
-from dataclasses import dataclass
-from itertools import accumulate, chain
+from dataclasses import dataclass, field
+from itertools import accumulate
 
 import numpy as np
 
@@ -30,9 +30,36 @@ class _ClockState:
     correction_s: float = 0.0
 
 
+@dataclass(slots=True)
+class _OpenSegment:
+    """A sensor can deliver 50 blocks a second, so they are only appended, and converted together."""
+
+    start_time: float
+    sample_rate_hz: float
+    clock: _ClockState
+    axes: tuple["array[float]", ...] = field(default_factory=lambda: (array("d"), array("d"), array("d")))
+
+    def can_append(self, block: SampleBlock) -> bool:
+        duration_s = len(self.axes[0]) / self.sample_rate_hz
+        return (
+            duration_s < _SEGMENT_DURATION_S
+            and block.sample_rate_hz == self.sample_rate_hz
+            and abs(block.start_time - (self.start_time + duration_s)) * self.sample_rate_hz < 0.5
+        )
+
+    def build_segment(self) -> Segment:
+        values = array("d", bytes(24 * len(self.axes[0])))
+        values[0::3], values[1::3], values[2::3] = self.axes
+        with np.errstate(over="ignore"):
+            return Segment(
+                self.start_time, self.sample_rate_hz, np.frombuffer(values).astype("<f4").tobytes()
+            )
+
+
 class WaveformBuffer:
     def __init__(self) -> None:
         self._segments: deque[tuple[Segment, _ClockState]] = deque()
+        self._open: _OpenSegment | None = None
         self._duration_s = self._block_duration_s_max = 0.0
         self._clock = _ClockState()
 
@@ -46,27 +73,35 @@ class WaveformBuffer:
         if abs(wall_minus_monotonic - self._clock.wall_minus_monotonic) > CLOCK_TOLERANCE_S:
             self._clock = _ClockState(wall_minus_monotonic)
         self._clock.correction_s = correction_s
-        # A sensor can deliver 50 blocks a second, and NumPy's overhead would exceed their conversion.
-        data = array("f", chain(*zip(block.east, block.north, block.vertical, strict=True))).tobytes()
-        segment = Segment(block.start_time, block.sample_rate_hz, data)
-        self._duration_s += segment.duration_s
-        self._block_duration_s_max = max(self._block_duration_s_max, segment.duration_s)
-        if self._segments and _can_extend(self._segments[-1][0], segment):
-            # Also across a step, because this block's time was read before it.
-            last, clock = self._segments[-1]
-            self._segments[-1] = Segment(last.start_time, last.sample_rate_hz, last.data + data), clock
-        else:
-            self._segments.append((segment, self._clock))
-        while self._duration_s - self._segments[0][0].duration_s > _DURATION_S:
-            self._duration_s -= self._segments.popleft()[0].duration_s
+        if not len(block.east) == len(block.north) == len(block.vertical):
+            raise ValueError("the axes of a block differ in length")
+        if not (duration_s := len(block.east) / block.sample_rate_hz):
+            return
+        # It is extended also across a step, because this block's time was read before that.
+        if (segment := self._open) is None or not segment.can_append(block):
+            if segment is not None:
+                self._segments.append((segment.build_segment(), segment.clock))
+            segment = self._open = _OpenSegment(block.start_time, block.sample_rate_hz, self._clock)
+            while self._segments and self._duration_s - self._segments[0][0].duration_s > _DURATION_S:
+                self._duration_s -= self._segments.popleft()[0].duration_s
+        east, north, vertical = segment.axes
+        east.extend(block.east)
+        north.extend(block.north)
+        vertical.extend(block.vertical)
+        self._duration_s += duration_s
+        if duration_s > self._block_duration_s_max:
+            self._block_duration_s_max = duration_s
 
     def select_segments(self, start_time: float, end_time: float) -> list[Segment]:
         """Return the samples of the interval, in the network's time."""
+        segments = [*self._segments]
+        if self._open is not None:
+            segments.append((self._open.build_segment(), self._open.clock))
         parts = (
             Segment(item.start_time + clock.correction_s, item.sample_rate_hz, item.data).select_interval(
                 start_time, end_time
             )
-            for item, clock in self._segments
+            for item, clock in segments
             if item.end_time + clock.correction_s > start_time
         )
         return [part for part in parts if part.data]
@@ -107,11 +142,3 @@ class WaveformBuffer:
             return 0.0
         rate_error = np.median(np.diff(offsets_s[indexes])) / span_s
         return float(starts_s[-1] * np.clip(rate_error, -SAMPLE_RATE_TOLERANCE, SAMPLE_RATE_TOLERANCE))
-
-
-def _can_extend(segment: Segment, successor: Segment) -> bool:
-    return (
-        segment.duration_s < _SEGMENT_DURATION_S
-        and segment.sample_rate_hz == successor.sample_rate_hz
-        and abs(successor.start_time - segment.end_time) * segment.sample_rate_hz < 0.5
-    )

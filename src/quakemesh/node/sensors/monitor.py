@@ -2,6 +2,7 @@
 
 import math
 import statistics
+from array import array
 from collections import deque
 from dataclasses import dataclass
 
@@ -71,7 +72,7 @@ class SensorMonitor:
         self._rest_states: deque[RestState] = deque(maxlen=_REST_STATE_COUNT_MAX)
         # The sample time minus the monotonic time of receipt, for the promptest block of each interval.
         self._clock_offset_s = self._previous_clock_offset_s = -math.inf
-        self._signal_time = -math.inf
+        self._signal_time = self._end_time = -math.inf
         self._delay_sums: deque[_DelaySum] = deque(maxlen=_DELAY_SUM_COUNT)
         self._armed_share, self._is_armed = 1.0, False
 
@@ -81,15 +82,20 @@ class SensorMonitor:
         return self.rest_state is not None and self.rest_state.gravity_ratio > _USABLE_GRAVITY_RATIO_MAX
 
     def add_block(self, block: SampleBlock, now: Instant) -> None:
-        if not block.vertical:
+        if not (vertical := block.vertical):
             return
         previous, self._previous_block = self._previous_block or block, block
         # A working sensor always has noise; a disconnected one often repeats a constant.
-        if len(set(filter(math.isfinite, (previous.vertical[-1], *block.vertical)))) > 1:
+        if 0.0 < abs(vertical[-1] - previous.vertical[-1]) < math.inf or (
+            len(set(filter(math.isfinite, (previous.vertical[-1], *vertical)))) > 1
+        ):
             self._has_new_signal, self.state, self._signal_time = True, "ok", now.monotonic
-        if _get_end_time(block) < _get_end_time(previous):
+        end_time = block.start_time + (len(vertical) - 1) / block.sample_rate_hz
+        if end_time < self._end_time:
             self._clock_offset_s = self._previous_clock_offset_s = -math.inf
-        self._clock_offset_s = max(self._clock_offset_s, _get_end_time(block) - now.monotonic)
+        self._end_time = end_time
+        if end_time - now.monotonic > self._clock_offset_s:
+            self._clock_offset_s = end_time - now.monotonic
         self._average_delay(block, now)
         if self._rest_blocks is not None:
             if block.sample_rate_hz != previous.sample_rate_hz:
@@ -99,7 +105,10 @@ class SensorMonitor:
 
     def record_picker_state(self, block: SampleBlock, is_armed: bool) -> None:
         self._is_armed = is_armed
-        self._armed_share += (is_armed - self._armed_share) * min(1.0, _get_duration_s(block) / _AVERAGING_S)
+        if self._armed_share != is_armed:
+            self._armed_share += (is_armed - self._armed_share) * min(
+                1.0, _get_duration_s(block) / _AVERAGING_S
+            )
 
     def check_silence(self, now: Instant) -> None:
         """Notice a dead SeedLink feed before the end of its long interval."""
@@ -162,7 +171,7 @@ class SensorMonitor:
         sums = self._delay_sums
         if not sums or now.monotonic - sums[-1].start_time >= _DELAY_SUM_S:
             sums.append(_DelaySum(now.monotonic))
-        middle_time, block_s = (block.start_time + _get_end_time(block)) / 2, _get_duration_s(block)
+        middle_time, block_s = (block.start_time + self._end_time) / 2, _get_duration_s(block)
         sums[-1].duration_s += block_s
         sums[-1].weighted_delay += block_s * (self._clock_offset_s - (middle_time - now.monotonic))
 
@@ -174,7 +183,11 @@ class SensorMonitor:
         if sum(len(block.vertical) for block in blocks) < _REST_SAMPLE_COUNT:
             return
         self._rest_blocks = None
-        samples = np.hstack([[block.east, block.north, block.vertical] for block in blocks])
+        axes = array("d"), array("d"), array("d")
+        for block in blocks:
+            for axis, values in zip(axes, (block.east, block.north, block.vertical), strict=True):
+                axis.extend(values)
+        samples = np.frombuffer(b"".join(axes)).reshape(3, -1)
         samples = select_valid_samples(samples.T).T
         if self._has_new_signal and 2 * samples.shape[1] >= _REST_SAMPLE_COUNT:
             self._rest_states.append(RestState.from_samples(samples))
@@ -186,10 +199,6 @@ class SensorMonitor:
                 and state.gravity_ratio <= _USABLE_GRAVITY_RATIO_MAX
             )
             self.rest_state = None if may_be_shaking else state
-
-
-def _get_end_time(block: SampleBlock) -> float:
-    return block.start_time + (len(block.vertical) - 1) / block.sample_rate_hz
 
 
 def _get_duration_s(block: SampleBlock) -> float:

@@ -163,7 +163,7 @@ class _StreamPicker:
                 self._latest_time = sample_time + (sample_count - previous_count - 1) / rate_hz
                 if sample_count == due_count or sta_lta.is_above_threshold:
                     for output in self._advance_state():
-                        indexed_outputs.append((index, output))  # noqa: PERF401 - usually there is none.
+                        indexed_outputs.append((index, output))
         return indexed_outputs
 
     def _count_samples(self, duration_s: float) -> int:

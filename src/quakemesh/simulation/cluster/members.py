@@ -14,6 +14,7 @@ import numpy as np
 
 from quakemesh.catalog.client import fetch_events
 from quakemesh.member.endpoint import MeshConfig
+from quakemesh.member.memory import configure_collector
 from quakemesh.node.config import NodeConfig
 from quakemesh.node.pick_log import PickLog
 from quakemesh.node.runtime import run_node
@@ -76,8 +77,10 @@ def run_members(host: Host, members: list[int]) -> None:
     run_member = runners.get(plan.roles[members[0]], _run_node)
 
     apply_niceness(host.niceness[members[0]])
-    if members[0] < plan.node_count and time.time() < host.state.start_time:
-        warm_up_process(host, members[0])
+    if members[0] < plan.node_count:
+        configure_collector()
+        if time.time() < host.state.start_time:
+            warm_up_process(host, members[0])
 
     async def run_all() -> None:
         async with asyncio.TaskGroup() as tasks:
