@@ -90,9 +90,11 @@ class Instrumentation(Observer):
         return FaultyPickLog(FaultyDisk(self._member, self._host.state), data_directory, on_uploaded)
 
     def build_environment(self) -> Environment:
+        can_be_slow = any(board.cpu_cores < 1 for board in self._host.plan.scenario.boards)
+        offsets_s, member = self._host.state.clock_offsets_s.data, self._member
         return Environment(
-            get_wall_time=self._get_wall_time,
-            get_monotonic_time=self._get_monotonic_time,
+            get_wall_time=self._get_wall_time if can_be_slow else lambda: time.time() + offsets_s[member],
+            get_monotonic_time=self._get_monotonic_time if can_be_slow else time.monotonic,
             is_clock_synchronized=lambda: abs(self._get_clock_offset_s()) <= CLOCK_TOLERANCE_S,
             read_roster=lambda _path, _network_key: self._host.roster,
             wrap_send=lambda send: partial(self._send_datagram, send),
