@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import replace
+from functools import lru_cache
 from typing import TypeVar
 
 import msgspec
@@ -84,7 +85,7 @@ def compute_durations_s(magnitude: float, distance_km: _Distance) -> tuple[float
 def build_quake_packets(city: City, node_index: int, quake: Quake, seed: int) -> list[WavePacket]:
     """Return the P wave, the S wave and the late coda of `quake` at one node."""
     quake_key = hash(msgspec.structs.astuple(quake))
-    source_term = create_rng(seed, Stream.QUAKE_SOURCE, quake_key).normal(0.0, _SOURCE_LOG10_SIGMA)
+    source_term = _draw_source_term(seed, quake_key)
     rng = create_rng(seed, Stream.QUAKE_PATH, quake_key, node_index)
     shared_term = source_term + rng.normal(0.0, _PATH_LOG10_SIGMA)
     p_gain, s_gain = city.amplification[node_index] * 10 ** rng.normal(shared_term, _PHASE_LOG10_SIGMA, 2)
@@ -127,8 +128,18 @@ def build_quake_packets(city: City, node_index: int, quake: Quake, seed: int) ->
     return [p_wave, s_wave, coda]
 
 
+@lru_cache(maxsize=16)
+def _draw_source_term(seed: int, quake_key: int) -> float:
+    return create_rng(seed, Stream.QUAKE_SOURCE, quake_key).normal(0.0, _SOURCE_LOG10_SIGMA)
+
+
+@lru_cache(maxsize=16)
+def _project_epicenter(city: City, quake: Quake) -> tuple[FloatArray, FloatArray]:
+    return city.projection.to_km(quake.latitude, quake.longitude)
+
+
 def _compute_epicentral_km(city: City, quake: Quake, nodes: int | slice) -> FloatArray:
-    east_km, north_km = city.projection.to_km(quake.latitude, quake.longitude)
+    east_km, north_km = _project_epicenter(city, quake)
     distance_km: FloatArray = np.hypot(city.east_km[nodes] - east_km, city.north_km[nodes] - north_km)
     return distance_km
 

@@ -53,6 +53,11 @@ class RecordedWorld:
         trace = np.hstack([(block.east, block.north) for block in blocks])
         return _list_sample_times(blocks), trace - trace.mean(axis=1, keepdims=True)
 
+    def iterate_ground_motion(
+        self, quake_index: int, node_index: int, _acceleration_min: float
+    ) -> Iterator[tuple[FloatArray, FloatArray]]:
+        yield self.compute_ground_motion(quake_index, node_index)
+
     def generate_blocks(
         self, node_index: int, start_s: float, block_s: float, _get_injected_times: GetInjectedTimes
     ) -> Iterator[SampleBlock]:

@@ -2,7 +2,8 @@
 
 import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
+from functools import partial, reduce
 
 import msgspec
 import numpy as np
@@ -12,6 +13,7 @@ from quakemesh.simulation.accelerogram_quake import AccelerogramQuake
 from quakemesh.simulation.checker.history import TrueQuake
 from quakemesh.simulation.city import City, Layout, generate_city
 from quakemesh.simulation.noise import Burst, draw_burst, draw_bursts
+from quakemesh.simulation.process_map import map_indexes
 from quakemesh.simulation.quake import (
     Quake,
     build_quake_packets,
@@ -20,12 +22,24 @@ from quakemesh.simulation.quake import (
     draw_quake,
 )
 from quakemesh.simulation.scenario import QuakeSpec, Scenario
-from quakemesh.simulation.waveforms import SAMPLE_RATE_HZ, GetInjectedTimes, Signal, WaveformGenerator
+from quakemesh.simulation.waveforms import SAMPLE_RATE_HZ, GetInjectedTimes, WaveformGenerator
+
+_PART_SAMPLE_COUNT = 200
 
 
 def compute_horizontal_peaks(city: City, quake: Quake, seed: int) -> FloatArray:
-    node_packets = (build_quake_packets(city, node, quake, seed) for node in range(len(city.stations)))
-    return np.array([max(packet.horizontal_peak for packet in packets) for packets in node_packets])
+    return np.array(map_indexes(partial(_compute_horizontal_peak, city, quake, seed), len(city.stations)))
+
+
+def _compute_horizontal_peak(city: City, quake: Quake, seed: int, node_index: int) -> float:
+    return max(packet.horizontal_peak for packet in build_quake_packets(city, node_index, quake, seed))
+
+
+def _split_interval(start_time: float, end_time: float) -> Iterator[FloatArray]:
+    """Yield the sample times in consecutive parts."""
+    times = np.arange(math.ceil(start_time * SAMPLE_RATE_HZ), end_time * SAMPLE_RATE_HZ) / SAMPLE_RATE_HZ
+    for start in range(0, len(times), _PART_SAMPLE_COUNT):
+        yield times[start : start + _PART_SAMPLE_COUNT]
 
 
 class SyntheticWorld:
@@ -77,21 +91,29 @@ class SyntheticWorld:
             self._city, quake
         )
 
-    def compute_ground_motion(self, quake_index: int, node_index: int) -> tuple[FloatArray, FloatArray]:
-        """Return the sample times of one quake at one node, to past its peak, and the rows east and north."""
+    def iterate_ground_motion(
+        self, quake_index: int, node_index: int, acceleration_min: float
+    ) -> Iterator[tuple[FloatArray, FloatArray]]:
+        """Yield parts of one quake at one node, to past its peak: the times, and the rows east and north.
+
+        A part that cannot reach `acceleration_min` may be omitted.
+        """
         quake = self._quakes[quake_index]
-        signals: Sequence[Signal]
         if isinstance(quake, AccelerogramQuake):
-            signals = [quake.get_accelerogram(node_index)]
-            end_time = signals[0].end_time
-        else:
-            signals = packets = build_quake_packets(self._city, node_index, quake, self._seed)
-            end_time = max(item.start_time + item.rise_s + item.hold_s for item in packets)
-        sample_indexes = np.arange(
-            math.ceil(signals[0].start_time * SAMPLE_RATE_HZ), end_time * SAMPLE_RATE_HZ
-        )
-        times = sample_indexes / SAMPLE_RATE_HZ
-        return times, np.sum([signal.compute_acceleration(times)[:2] for signal in signals], axis=0)
+            accelerogram = quake.get_accelerogram(node_index)
+            if quake.peak_accelerations[node_index] >= acceleration_min:
+                for times in _split_interval(accelerogram.start_time, accelerogram.end_time):
+                    yield times, accelerogram.compute_acceleration(times)[:2]
+            return
+        packets = build_quake_packets(self._city, node_index, quake, self._seed)
+        end_time = max(item.start_time + item.rise_s + item.hold_s for item in packets)
+        for times in _split_interval(packets[0].start_time, end_time):
+            first_time, last_time = times.item(0), times.item(-1)
+            if sum(item.bound_horizontal_peak(first_time, last_time) for item in packets) >= acceleration_min:
+                rows = [
+                    item.compute_acceleration(times)[:2] for item in packets if item.start_time < last_time
+                ]
+                yield times, reduce(np.add, rows)
 
     def generate_blocks(
         self, node_index: int, start_s: float, block_s: float, get_injected_times: GetInjectedTimes

@@ -50,6 +50,13 @@ class WavePacket:
         acceleration: FloatArray = tones.sum(axis=0) * tone_amplitude * envelope
         return acceleration
 
+    def bound_horizontal_peak(self, start_time: float, end_time: float) -> float:
+        """Return the acceleration of the interval's highest envelope with all tones in phase."""
+        growth = math.pow(max(0.0, end_time - self.start_time) / self.rise_s, _RISE_EXPONENT)
+        decay_s = max(0.0, start_time - self.start_time - self.rise_s - self.hold_s)
+        envelope = min(growth, math.exp(-decay_s / self.decay_s))
+        return envelope * self.horizontal_peak / _CREST_FACTOR * math.sqrt(2 * _TONE_COUNT)
+
     @cached_property
     def _carrier(self) -> tuple[FloatArray, FloatArray, FloatArray]:
         rng = np.random.default_rng(self.carrier_seed)
