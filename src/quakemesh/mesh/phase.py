@@ -21,7 +21,8 @@ class Phase(Enum):
     WARNED = auto()
     """A warning has just started. The picks that follow mostly refine it, and can be batched.
 
-    A small network has no load to shed, so it stays ready for the next quake instead.
+    A small network has no load to shed, so it stays ready for the next quake instead. A failover suspends
+    this phase, since the new replicas must detect the quake before they can widen its alarm.
     """
 
 
@@ -29,11 +30,13 @@ class PhaseTracker:
     def __init__(self, clock: Clock, is_network_small: Callable[[], bool]) -> None:
         self._clock = clock
         self._is_network_small = is_network_small
-        self._pick_time = self._warning_time = self._evidence_time = -math.inf
+        self._pick_time = self._warning_time = self._evidence_time = self._failover_time = -math.inf
 
     @property
     def current(self) -> Phase:
         now = self._clock.monotonic
+        if now - self._failover_time < _DETECTING_DURATION_S:
+            return Phase.DETECTING
         if now - self._warning_time < _WARNED_DURATION_S:
             return Phase.WARNED
         return Phase.DETECTING if now - self._pick_time < _DETECTING_DURATION_S else Phase.QUIET
@@ -53,6 +56,10 @@ class PhaseTracker:
 
     def record_pick(self) -> None:
         self._pick_time = self._clock.monotonic
+
+    def record_failover(self) -> None:
+        if self.current is Phase.WARNED:
+            self._failover_time = self._clock.monotonic
 
     def record_warning(self, alert: Alert) -> None:
         if not self._is_network_small():

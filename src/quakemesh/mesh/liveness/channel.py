@@ -183,7 +183,8 @@ class Channel:
         self._links.send_message(peer, ack, needs_ack=False, via=self._links.received_via)
 
     def _transmit(self, peer: int, key: Hashable, message: Message, attempt: int = 1) -> None:
-        departure_time, path = self._clock.monotonic + self._links.get_queue_s(), self._get_path(peer)
+        queue_s = max(self._links.get_queue_s(), self._detector.health.peer_queue_s)
+        departure_time, path = self._clock.monotonic + queue_s, self._get_path(peer)
         if self._links.is_relayed(peer):
             departure_time += self._detector.health.base_round_trip_s
         transmission = _Transmission(key, message, self._clock.monotonic, departure_time, attempt)

@@ -105,7 +105,7 @@ class LocalHealth:
         self._base_round_trip = _BaseRoundTrip(clock)
         self._lag_penalty = _Penalty(clock)
         self._network_penalty = _Penalty(clock)
-        self._resume_time = -math.inf
+        self._resume_time = self._peer_queue_end_time = -math.inf
         self._pause_s = 0.0
         self._datagram_cost_s = _DATAGRAM_COST_S_MIN
         self._sender_times: OrderedDict[int, float] = OrderedDict()
@@ -146,6 +146,11 @@ class LocalHealth:
     def base_round_trip_s(self) -> float:
         """The round trip of a direct path without a queue."""
         return self._base_round_trip.value_s or TIMEOUT_S_MIN / ATTEMPT_COUNT / _QUEUE_MARGIN
+
+    @property
+    def peer_queue_s(self) -> float:
+        """How long an answer is expected to wait on its sender's uplink."""
+        return max(0.0, self._peer_queue_end_time - self._clock.monotonic)
 
     @property
     def answer_delay_s(self) -> float:
@@ -210,8 +215,8 @@ class LocalHealth:
             self._network_penalty.raise_to(compute_penalty_s(min(median_s, round_trip_s) - base_s))
 
     def expect_queue(self, queue_s: float) -> None:
-        """The peers' uplinks are about to fill. Prompt answers soon undo this if they are fast."""
-        self._network_penalty.raise_to(ATTEMPT_COUNT * queue_s)
+        """The peers' uplinks may be full for the next `queue_s`."""
+        self._peer_queue_end_time = self._clock.monotonic + queue_s
 
     def add_datagram_cost(self, duration_s: float) -> None:
         """Move the estimate one step towards `duration_s`, so that it settles at the median."""

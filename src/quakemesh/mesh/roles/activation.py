@@ -130,6 +130,8 @@ class RoleActivation:
             return
         # A second check, once lost probes have been repeated, soon stops a role that started needlessly.
         self._recheck_timer.start(self._health.timeout_s)
+        if not self._health.is_congested:
+            self._phase.record_failover()
         self._member.active_roles.add(self.route.role)
         self._member.counters[_COUNTER_NAMES[self.route.role]] += 1
         while self._waiting_timers:

@@ -20,6 +20,7 @@ from quakemesh.mesh.roles.role import RoleMachine
 from quakemesh.mesh.roles.route import Route
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.roles.summary_pacer import SummaryPacer
+from quakemesh.mesh.roles.widening_monitor import WideningMonitor
 from quakemesh.protocol.messages import Heartbeat, PickReport, Poll, Role, Summary
 from quakemesh.protocol.observations import pack_report
 from quakemesh.protocol.picks import Pick
@@ -105,6 +106,15 @@ class Aggregator(RoleMachine):
         self._poll_time = self._fragment_poll_time = -math.inf
         self._pacer = SummaryPacer(activation.clock, detector, phase)
         self._summary_timer = activation.create_timer(self._send_summary)
+        self._widening = WideningMonitor(
+            activation.create_timer,
+            detector,
+            probes,
+            phase,
+            self._levels.is_urgent,
+            self._list_district_routes,
+            self._summary_timer.start,
+        )
         self._sample_timer = activation.create_timer(self._sample_members)
         self._heartbeat_timer = activation.create_timer(self._send_heartbeats)
         self._heartbeat_timer.start()
@@ -145,6 +155,7 @@ class Aggregator(RoleMachine):
         slowdown = self._detector.health.slowdown
         if has_risen and self._can_widen_alarm(report.level):
             self._pacer.add_weight(_AMPLITUDE_WEIGHT)
+            self._widening.record_level(report.level)
             is_warned = self._phase.current is Phase.WARNED
             self._summary_timer.start_throttled(
                 (_LEVEL_INTERVAL_S if is_warned else _PICK_INTERVAL_S) * slowdown
@@ -187,6 +198,7 @@ class Aggregator(RoleMachine):
             route.start_monitoring()
 
     def handle_results(self) -> None:
+        self._widening.handle_results()
         overdue_count = sum(map(self._detector.is_overdue, self._detector.late_peers & self._picks.keys()))
         if self.activation.is_active and overdue_count >= (1 if self._member.is_network_small else 2):
             self._check_members(_POLL_SILENCE_S_MIN)
