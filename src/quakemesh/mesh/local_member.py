@@ -11,6 +11,7 @@ from quakemesh.protocol.messages import Heartbeat, Role
 from quakemesh.protocol.picks import Pick, verify_pick
 from quakemesh.protocol.roster import Roster
 from quakemesh.seismology.geometry import compute_distance_km
+from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 
 HEARTBEAT_INTERVAL_S = 20.0
 """With its jitter, this stays within the lifetime of a router's UDP mapping."""
@@ -36,7 +37,7 @@ class LocalMember:
     def __init__(self, roster: Roster, node_index: int, key: SigningKey, clock: Clock) -> None:
         self.node_index = node_index
         self.key = key
-        self.roster = roster
+        self._adopt_roster(roster)
         self.chain = EpochChain(roster)
         self.counters: Counter[str] = Counter()
         self.active_roles: set[Role] = set()
@@ -44,26 +45,13 @@ class LocalMember:
         self.is_late = False
         self.is_revoked_by_catalog = False
         self._has_revocation_notice = False
-        self.is_cell_dense = _is_cell_dense(roster, node_index)
+        self.alarm_intensity = DEFAULT_ALARM_INTENSITY
         self._clock = clock
         self._replaced_rosters: list[tuple[float, int]] = []
 
     @property
-    def cell(self) -> int | None:
-        return self.roster.topology.get_cell(self.node_index)
-
-    @property
-    def district(self) -> int | None:
-        return self.roster.topology.get_district(self.node_index)
-
-    @property
     def has_upper_role(self) -> bool:
         return not self.active_roles <= {Role.AGGREGATOR}
-
-    @property
-    def is_network_small(self) -> bool:
-        """If so, every pick matters and a storm overloads nobody."""
-        return len(self.roster) <= _SMALL_NETWORK_SIZE
 
     @property
     def has_recent_roster_change(self) -> bool:
@@ -82,8 +70,7 @@ class LocalMember:
         cutoff = self._clock.monotonic - _ROSTER_SPREAD_S
         self._replaced_rosters = [(time, size) for time, size in self._replaced_rosters if time > cutoff]
         self._replaced_rosters.append((self._clock.monotonic, len(self.roster)))
-        self.roster = roster
-        self.is_cell_dense = _is_cell_dense(roster, self.node_index)
+        self._adopt_roster(roster)
 
     def is_new_member(self, node_index: int) -> bool:
         """Return whether some receivers may lack the key of `node_index`, and so reject its picks."""
@@ -106,4 +93,23 @@ class LocalMember:
 
     def build_heartbeat(self, event_digest: int, role: Role, is_urgent: bool = False) -> Heartbeat:
         is_working = self.is_sensing or self.is_late
-        return Heartbeat(role, self.chain.current.number, event_digest, is_working, is_urgent, self.is_late)
+        return Heartbeat(
+            role,
+            self.chain.current.number,
+            event_digest,
+            is_working,
+            is_urgent,
+            self.is_late,
+            self.alarm_intensity,
+        )
+
+    def _adopt_roster(self, roster: Roster) -> None:
+        self.roster = roster
+        self.cell = roster.topology.get_cell(self.node_index)
+        self.district = roster.topology.get_district(self.node_index)
+        self.cell_members: list[int] = (
+            [] if self.cell is None else roster.topology.cell_members[self.cell].tolist()
+        )
+        self.is_cell_dense = _is_cell_dense(roster, self.node_index)
+        self.is_network_small = len(roster) <= _SMALL_NETWORK_SIZE
+        """If so, every pick matters and a storm overloads nobody."""

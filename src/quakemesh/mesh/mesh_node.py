@@ -290,6 +290,10 @@ class MeshNode:
             self._heartbeat_timer.start_throttled(1.0)
         return self._finish_input()
 
+    def set_alarm_intensity(self, alarm_intensity: float) -> None:
+        """Call it before the first heartbeat, which passes the siren's threshold to the aggregators."""
+        self._member.alarm_intensity = alarm_intensity
+
     def set_revoked(self, is_revoked: bool) -> None:
         """Revoked nodes keep their last roster, so their picks would otherwise form a quorum of their own."""
         self._member.is_revoked_by_catalog = is_revoked
@@ -374,6 +378,8 @@ class MeshNode:
         try:
             match message:
                 case messages.Announcement() | messages.Inventory() | messages.EpochUpdate():
+                    self._gossip.handle_message(sender, message)
+                case messages.DeliveryReport():
                     self._gossip.handle_message(sender, message)
                 case messages.ArchiveNotice() | messages.ArchiveQuery() | messages.ArchivePage():
                     self._gossip.handle_message(sender, message)

@@ -82,6 +82,8 @@ class Heartbeat(_Record, frozen=True, tag=2):
     is_urgent: bool = False
     is_late: bool = False
     """Its picks count, but cannot be awaited."""
+    alarm_intensity: _Measurement = 4.0
+    """The threshold of the sender's siren, which decides the versions that it gets at once."""
 
 
 class PickReport(_Record, frozen=True, tag=3):
@@ -248,6 +250,14 @@ class Announcement(_Record, frozen=True, tag=15):
     is_untrusted: bool = False
 
 
+class DeliveryReport(_Record, frozen=True, tag=40):
+    """Between the aggregators of a cell: `members` have acknowledged `version` of a regular epoch."""
+
+    event_id: EventId
+    version: SafeInteger
+    members: Annotated[tuple[NodeIndex, ...], Meta(max_length=CELL_SIZE_MAX)]
+
+
 class InventoryEntry(_Record, frozen=True, order=True):
     event_id: EventId
     is_emergency: bool
@@ -313,7 +323,9 @@ class SilentTestReply(_Record, frozen=True, tag=31):
 LeaderRequest = Prepare | Lead | Accept | AcceptReconfiguration
 LeaderReply = Promise | ReconfigurationAccepted | Reject | Endorsement
 CommitteeMessage = LeaderRequest | LeaderReply | Proposal | ShakingReport | Accepted
-GossipMessage = Announcement | Inventory | EpochUpdate | ArchiveNotice | ArchiveQuery | ArchivePage
+GossipMessage = (
+    Announcement | DeliveryReport | Inventory | EpochUpdate | ArchiveNotice | ArchiveQuery | ArchivePage
+)
 TestMessage = SilentTest | SilentTestReply
 Message = (
     Ping | Ack | Heartbeat | PickReport | Summary | Poll | CommitteeMessage | GossipMessage | TestMessage

@@ -1,36 +1,48 @@
 """The last hop of a certificate, from an aggregator to its cell. Most announcements take this hop.
 
-Each aggregator sends a warning, a merge and a cancellation to every member, but an update of the estimate
-only to one third of them. The thirds rotate, so a failed aggregator costs a member one update in three.
+A version is *urgent* for a member if it is the event's first, or can start that member's alarm. Any other
+update of the estimate is a *refinement*, which each aggregator sends to one third of the members. The thirds
+rotate, so a failed aggregator costs a member one refinement in three.
 """
 
-import math
-from collections.abc import Iterable
-from functools import partial
-from itertools import filterfalse
+from collections import deque
+from dataclasses import dataclass, field
 
 from cachetools import FIFOCache
 
+from quakemesh.mesh.dissemination.absent_members import AbsentMembers
 from quakemesh.mesh.dissemination.announcements import announce_entry
 from quakemesh.mesh.dissemination.event_table import EventTable
+from quakemesh.mesh.dissemination.member_alarms import MemberAlarms
+from quakemesh.mesh.dissemination.shared_delivery import EVENT_COUNT_MAX, SharedDelivery
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.local_member import LocalMember
-from quakemesh.mesh.roles.candidates import RESULT_AGE_S_MAX
 from quakemesh.mesh.roles.routing import Routes
 from quakemesh.mesh.timers import Scheduler
-from quakemesh.protocol.messages import Role
+from quakemesh.protocol.alerts import Alert
+from quakemesh.protocol.messages import Heartbeat, Role
 from quakemesh.protocol.topology import REPLICA_COUNT
 from quakemesh.protocol.versions import get_revision
 
-_EVENT_COUNT_MAX = 8
-_REPETITION_DELAY_S = 0.5
-_REPEATED_MAGNITUDE_RISE = 0.5
-DIGEST_INTERVAL_S = 2.0
-"""Load does not lengthen this: an interval that begins at the peak of a quake could outlast its alert."""
-_DIGEST_COUNT_MAX = 4
+# In a large network, a refinement waits for this multiple of the time since the event's first version.
+_HOLD_AGE_RATIO = 2.0
+_HOLD_S_MIN, _HOLD_S_MAX = 2.0, 10.0
+_HELD_DIGEST_COUNT_MAX = 32
+
+
+@dataclass(slots=True)
+class _Event:
+    entry: TableEntry
+    first_alert: Alert
+    first_time: float
+    is_live: bool = False
+    """Whether `entry` was live when it was relayed."""
+    intensities: dict[int, float] = field(default_factory=dict)
+    outdated_members: set[int] = field(default_factory=set)
+    """Those for which `entry` is a refinement that has not been sent."""
 
 
 class CellRelay:
@@ -46,117 +58,93 @@ class CellRelay:
     ) -> None:
         self._member = member
         self._clock = scheduler.clock
-        self._scheduler = scheduler
         self._channel = channel
-        self._detector = detector
-        self._probes = probes
-        self._events = events
+        self._health = detector.health
+        self._table = events
         self._routes = routes
-        self._entries: FIFOCache[str, TableEntry] = FIFOCache(_EVENT_COUNT_MAX)
-        # The members that may have missed a live alert, in the order in which they get the next digest.
-        self._absent_members: list[int] = []
-        self._sent_times: dict[int, float] = {}
-        self._digest_timer = scheduler.create_timer(self._send_digests_to_absent_members)
+        self._events: FIFOCache[str, _Event] = FIFOCache(EVENT_COUNT_MAX)
+        self._alarms = MemberAlarms(member)
+        self.absent_members = AbsentMembers(
+            member, scheduler, channel, detector, probes, events, routes, self._has_live_alert
+        )
+        self.shared_delivery = SharedDelivery(
+            member, scheduler, channel, detector.health, routes, self.absent_members
+        )
+        self._relayed_digest = 0
+        # A member with one of these digests lacks only refinements that are still to be sent.
+        self._held_digests: deque[int] = deque(maxlen=_HELD_DIGEST_COUNT_MAX)
+        self._refinement_timer = scheduler.create_timer(self._send_refinements)
 
-    def relay_entry(self, entry: TableEntry, cell: int) -> None:
-        alert = entry.alert
-        previous, self._entries[alert.event_id] = self._entries.get(alert.event_id), entry
-        if previous is None or not (_is_plain_version(previous) and _is_plain_version(entry)):
-            self._send_to_all_members(entry, cell)
-            return
-        self._send_update(entry, get_revision(alert.version))
-        if alert.solution.magnitude - previous.alert.solution.magnitude >= _REPEATED_MAGNITUDE_RISE:
-            # A much larger magnitude starts the sirens that the previous one left silent.
-            repeat_update = partial(self._send_update, entry, get_revision(alert.version) + 1)
-            self._scheduler.create_timer(repeat_update).start(_REPETITION_DELAY_S)
+    def relay_entry(self, entry: TableEntry) -> None:
+        alert, now = entry.alert, self._clock.monotonic
+        event = self._events.setdefault(alert.event_id, _Event(entry, alert, now))
+        is_update = event.entry is not entry and _is_plain_version(event.entry) and _is_plain_version(entry)
+        urgent_members = self._select_urgent_members(event, entry)
+        event.entry, event.is_live = entry, entry.can_start_warning(self._clock)
+        other_members = set(self._member.cell_members).difference(urgent_members)
+        if urgent_members:
+            self._send_urgent_entry(entry, urgent_members)
+        if is_update and not urgent_members:
+            self._held_digests.append(self._relayed_digest)
+        else:
+            self._held_digests.clear()
+        self._relayed_digest = self._table.digest
+        event.outdated_members = other_members if is_update else set()
+        if not is_update:
+            announce_entry(self._channel, sorted(other_members), Role.MEMBER, entry, needs_ack=False)
+        elif self._member.is_network_small:
+            self._send_refinements()
+        elif other_members:
+            hold_s = _HOLD_AGE_RATIO * (now - event.first_time)
+            self._refinement_timer.start(min(max(hold_s, _HOLD_S_MIN), _HOLD_S_MAX))
 
-    def handle_suspects_changed(self) -> None:
-        """Send the digest to members that have answered again, so that they request what they missed."""
-        if not self._has_live_alert():
-            self._absent_members.clear()
-            return
-        self._update_absent_members(self._detector.suspects.intersection(self._list_members()))
-
-    def _is_absent(self, member: int) -> bool:
-        """A suspicion is not enough to tell, since a pause or a dropout of this node discards it."""
-        return not self._detector.has_answered_since(member, self._sent_times.get(member, -math.inf))
-
-    def _update_absent_members(self, candidates: Iterable[int]) -> None:
-        self._send_digests(list(filterfalse(self._is_absent, self._absent_members)))
-        new_members = sorted(filter(self._is_absent, set(candidates).difference(self._absent_members)))
-        self._absent_members = [*filter(self._is_absent, self._absent_members), *new_members]
-        self._probe_through_members(new_members)
-
-    def _probe_through_members(self, absent_members: list[int]) -> None:
-        """A member without a pick sends nothing, and so notices no failed link to an aggregator."""
-        aggregators = self._list_aggregators()
-        if (
-            absent_members
-            and self._member.node_index in aggregators
-            and not self._detector.health.is_congested
-        ):
-            # The other aggregators have tried their own links.
-            answering = filterfalse(self._is_absent, self._list_members())
-            relays = [
-                peer for peer in answering if peer not in aggregators
-            ] or self._member.chain.current.members
-            self._probes.request_indirect_results(absent_members, relays, RESULT_AGE_S_MAX)
-
-    def _list_members(self) -> list[int]:
-        cell = self._member.cell
-        return [] if cell is None else self._member.roster.topology.cell_members[cell].tolist()
-
-    def _list_aggregators(self) -> list[int]:
-        cell = self._member.cell
-        return [] if cell is None else self._routes.get_cell_route(cell).get_replicas()
+    def handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> bool:
+        """Return whether `sender` lacks only refinements, and so needs no repair."""
+        if heartbeat.role is not Role.AGGREGATOR:
+            return False
+        self._alarms.set_threshold(sender, heartbeat.alarm_intensity)
+        is_same_epoch = heartbeat.epoch_number == self._member.chain.current.number
+        is_table_relayed = self._table.digest == self._relayed_digest
+        return is_same_epoch and is_table_relayed and heartbeat.event_digest in self._held_digests
 
     def _has_live_alert(self) -> bool:
-        return any(entry.can_start_warning(self._clock) for entry in self._entries.values())
+        return any(event.entry.can_start_warning(self._clock) for event in self._events.values())
 
-    def _send_to_all_members(self, entry: TableEntry, cell: int) -> None:
-        """Each aggregator begins with another third of the members."""
-        members = self._list_members()
-        position = self._routes.get_cell_route(cell).get_own_position()
-        start = position * len(members) // REPLICA_COUNT
-        needs_ack = entry.is_first_delivery and entry.can_start_warning(self._clock)
-        if needs_ack:
-            self._sent_times = dict.fromkeys(members, self._clock.monotonic)
-        announce_entry(self._channel, members[start:] + members[:start], Role.MEMBER, entry, needs_ack)
-        self._digest_timer.start(DIGEST_INTERVAL_S * (position + 1) / REPLICA_COUNT)
-
-    def _list_share(self, rotation: int) -> list[int]:
-        """Return this aggregator's third of the members, or nothing if it is a standby."""
-        aggregators = self._list_aggregators()
-        # The acknowledgements of the first version have shown whether the better candidates answer.
-        if self._member.node_index not in aggregators:
+    def _select_urgent_members(self, event: _Event, entry: TableEntry) -> list[int]:
+        if not entry.can_start_warning(self._clock):
             return []
-        start = (aggregators.index(self._member.node_index) + rotation) % len(aggregators)
-        return self._list_members()[start :: len(aggregators)]
+        alert, first = entry.alert, event.first_alert
+        # With later evidence, a version can repeat an alarm, or reach a member for which the others expired.
+        is_renewed = (alert.expiry_time, alert.is_shadow) != (first.expiry_time, first.is_shadow)
+        if is_renewed or not event.is_live:
+            event.intensities.clear()
+        members = self._alarms.select_members(alert, event.intensities)
+        return members if event.is_live else self._member.cell_members
 
-    def _send_update(self, entry: TableEntry, rotation: int) -> None:
-        if (members := self._list_share(rotation)) and self._entries.get(entry.alert.event_id) is entry:
-            # Any live update can be the first version that sounds at a member.
-            needs_ack = entry.can_start_warning(self._clock) and not self._detector.health.is_congested
-            if needs_ack:
-                self._sent_times |= dict.fromkeys(members, self._clock.monotonic)
-            announce_entry(self._channel, members, Role.MEMBER, entry, needs_ack)
+    def _send_urgent_entry(self, entry: TableEntry, members: list[int]) -> None:
+        if _is_plain_version(entry) and not self._member.is_network_small:
+            self.shared_delivery.send_entry(entry, set(members))
+            return
+        # Each aggregator begins with another third of the members.
+        position = self._routes.get_own_route(Role.AGGREGATOR).get_own_position()
+        start = position * len(members) // REPLICA_COUNT
+        self.absent_members.expect_answers(members)
+        announce_entry(self._channel, members[start:] + members[:start], Role.MEMBER, entry)
 
-    def _send_digests_to_absent_members(self) -> None:
-        """A node does not notice the end of a dropout, and its next heartbeat may be too late."""
-        if self._has_live_alert():
-            self._digest_timer.start(DIGEST_INTERVAL_S)
-            self._update_absent_members(filterfalse(self._detector.is_awaited, self._list_members()))
-            absent = self._absent_members
-            # However many are absent, the shares of the aggregators reach each one in every interval.
-            own_share = set(self._list_share(rotation=0)).intersection(absent)
-            self._send_digests(sorted(own_share.union(absent[:_DIGEST_COUNT_MAX])))
-            self._probe_through_members(absent[:_DIGEST_COUNT_MAX])
-            self._absent_members = absent[_DIGEST_COUNT_MAX:] + absent[:_DIGEST_COUNT_MAX]
-
-    def _send_digests(self, members: list[int]) -> None:
-        if members and self._member.node_index in self._list_aggregators():
-            for member in members:
-                self._channel.send(member, self._member.build_heartbeat(self._events.digest, Role.MEMBER))
+    def _send_refinements(self) -> None:
+        is_network_small, is_congested = self._member.is_network_small, self._health.is_congested
+        if is_congested and not is_network_small and self._has_live_alert():
+            self._refinement_timer.start(_HOLD_S_MIN)
+            return
+        self._held_digests.clear()
+        for event in self._events.values():
+            if event.outdated_members:
+                share = self._routes.list_cell_share(rotation=get_revision(event.entry.alert.version))
+                members = [peer for peer in share if peer in event.outdated_members]
+                event.outdated_members = set()
+                if needs_ack := is_network_small and event.is_live and not is_congested:
+                    self.absent_members.expect_answers(members)
+                announce_entry(self._channel, members, Role.MEMBER, event.entry, needs_ack)
 
 
 def _is_plain_version(entry: TableEntry) -> bool:

@@ -89,21 +89,25 @@ class Deadlines:
 
     def review_entries(self) -> None:
         """Ask the peers for the age of each alert that is expired here, but live by the network time."""
-        self._step_timer.start(_QUERY_COUNT * _QUERY_INTERVAL_S)
+        if any(map(self._has_stepped_back, self._events)):
+            self._step_timer.start(_QUERY_COUNT * _QUERY_INTERVAL_S)
         if any(map(self._is_disputed, self._events)):
             self._remaining_query_count = _QUERY_COUNT
             self._query_timer.start_throttled(_QUERY_INTERVAL_S)
 
     def _mark_reused_times(self) -> None:
-        for entry in self._events:
-            lifetime_s = entry.deadline - self._clock.monotonic
-            wall_lifetime_s = entry.alert.expiry_time - self._clock.wall
-            if wall_lifetime_s > 0 and PICK_AGE_S_MAX < wall_lifetime_s - lifetime_s < math.inf:
-                if lifetime_s > 0:
-                    self._step_timer.start(lifetime_s + _DELAY_S_MAX)
-                elif not entry.has_reused_time:
-                    entry.has_reused_time = True
-                    self._on_events_changed()
+        for entry in filter(self._has_stepped_back, self._events):
+            if (lifetime_s := entry.deadline - self._clock.monotonic) > 0:
+                self._step_timer.start(lifetime_s + _DELAY_S_MAX)
+            elif not entry.has_reused_time:
+                entry.has_reused_time = True
+                self._on_events_changed()
+
+    def _has_stepped_back(self, entry: TableEntry) -> bool:
+        """Return whether the network time lags the age of `entry` by over an alert's life."""
+        wall_lifetime_s = entry.alert.expiry_time - self._clock.wall
+        step_s = wall_lifetime_s - (entry.deadline - self._clock.monotonic)
+        return wall_lifetime_s > 0 and PICK_AGE_S_MAX < step_s < math.inf
 
     def _get_known_deadline(self, alert: Alert) -> float:
         entries = (entry for entry in self._events if entry.alert.event_id == alert.event_id)

@@ -131,6 +131,10 @@ class Deliverer:
 
     def _handle_acknowledgement(self, peer: int, announcement: Announcement) -> None:
         """A signer delivers a new ID once a node outside the regular committee holds it."""
+        if not announcement.certificate.epoch.emergency:
+            self._relay.cell_relay.shared_delivery.handle_acknowledgement(
+                peer, announcement.certificate.alert
+            )
         entry = self._events.find_entry(announcement.certificate)
         if entry is not None and entry.is_delivery_pending and peer not in self._member.chain.current.members:
             self._delivery_timer.start()

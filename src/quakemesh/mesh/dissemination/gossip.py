@@ -37,6 +37,7 @@ from quakemesh.protocol.messages import (
     ArchiveNotice,
     ArchivePage,
     ArchiveQuery,
+    DeliveryReport,
     EpochUpdate,
     GossipMessage,
     Heartbeat,
@@ -122,6 +123,8 @@ class Gossip:
         match message:
             case Announcement():
                 self._handle_announcement(sender, message)
+            case DeliveryReport():
+                self._relay.cell_relay.shared_delivery.handle_report(sender, message)
             case ArchiveQuery():
                 self._archive_server.handle_query(sender, message)
                 # A node without an archive must still fetch what its descendants need.
@@ -145,7 +148,8 @@ class Gossip:
         self._events.remove_old_entries(self._clock.wall)
 
     def compare_digest(self, sender: int, heartbeat: Heartbeat) -> None:
-        self._repair.compare_digest(sender, heartbeat)
+        if not self._relay.cell_relay.handle_heartbeat(sender, heartbeat):
+            self._repair.compare_digest(sender, heartbeat)
 
     def restore_certificates(self, certificates: Sequence[Certificate]) -> None:
         """Add the certificates of an earlier boot, so that an ID outlives a crash of all its holders.
@@ -205,7 +209,7 @@ class Gossip:
         self._emergency_trust.handle_results()
 
     def handle_suspects_changed(self) -> None:
-        self._relay.handle_suspects_changed()
+        self._relay.cell_relay.absent_members.handle_suspects_changed()
         self._emergency_trust.handle_suspects_changed()
 
     def handle_clock_corrected(self) -> None:

@@ -9,8 +9,9 @@ The three replicas of a role form three separate paths, because a home uplink ne
 import math
 from collections.abc import Iterable
 
+from quakemesh.mesh.dissemination.absent_members import DIGEST_INTERVAL_S
 from quakemesh.mesh.dissemination.announcements import announce_entry, build_announcement
-from quakemesh.mesh.dissemination.cell_relay import DIGEST_INTERVAL_S, CellRelay
+from quakemesh.mesh.dissemination.cell_relay import CellRelay
 from quakemesh.mesh.dissemination.event_table import EventTable
 from quakemesh.mesh.dissemination.table_entry import TableEntry
 from quakemesh.mesh.liveness.channel import Channel
@@ -47,7 +48,7 @@ class Relay:
         self._sent_time = -math.inf
         self._absent_cells: set[int] = set()
         self._digest_timer = scheduler.create_timer(self._send_digests_to_absent_cells)
-        self._cell_relay = CellRelay(member, scheduler, channel, detector, probes, events, routes)
+        self.cell_relay = CellRelay(member, scheduler, channel, detector, probes, events, routes)
 
     def relay_entry(self, entry: TableEntry) -> None:
         """Relay `entry` once in each role in which that was requested."""
@@ -61,14 +62,11 @@ class Relay:
         if Role.ASSOCIATOR in roles:
             self._relay_from_district(entry, district)
         if Role.AGGREGATOR in roles:
-            self._cell_relay.relay_entry(entry, cell)
+            self.cell_relay.relay_entry(entry)
         is_leaf = roles == {Role.MEMBER} and not self._member.active_roles
         if is_leaf and entry.is_trusted and entry.can_start_warning(self._clock):
             # Each aggregator now sends its cell a burst, behind which its acknowledgements wait.
             self._detector.health.expect_queue(_CELL_BURST_S)
-
-    def handle_suspects_changed(self) -> None:
-        self._cell_relay.handle_suspects_changed()
 
     def _relay_from_committee(self, entry: TableEntry, own_district: int) -> None:
         roster = self._member.roster

@@ -117,6 +117,10 @@ class Channel:
         now = self._clock.monotonic
         self._send_datagram(peer, self._get_path(peer), _Transmission(Ping, _PING, now, now), relay)
 
+    def get_departure_time(self) -> float:
+        """Return when the queues on slow uplinks will have passed a request of now, or its answer."""
+        return self._clock.monotonic + max(self._links.get_queue_s(), self._detector.health.peer_queue_s)
+
     def has_relay(self, peer: int) -> bool:
         return self._get_path(peer).relay is not None
 
@@ -183,8 +187,7 @@ class Channel:
         self._links.send_message(peer, ack, needs_ack=False, via=self._links.received_via)
 
     def _transmit(self, peer: int, key: Hashable, message: Message, attempt: int = 1) -> None:
-        queue_s = max(self._links.get_queue_s(), self._detector.health.peer_queue_s)
-        departure_time, path = self._clock.monotonic + queue_s, self._get_path(peer)
+        departure_time, path = self.get_departure_time(), self._get_path(peer)
         if self._links.is_relayed(peer):
             departure_time += self._detector.health.base_round_trip_s
         transmission = _Transmission(key, message, self._clock.monotonic, departure_time, attempt)

@@ -39,6 +39,17 @@ class Routes:
             route.is_replica(peer) for route in (self.get_committee_route(), *map(self.get_own_route, roles))
         )
 
+    def list_own_aggregators(self) -> list[int]:
+        return [] if self._member.cell is None else self.get_cell_route(self._member.cell).get_replicas()
+
+    def list_cell_share(self, rotation: int) -> list[int]:
+        """Return this aggregator's third of its cell's members, or nothing if it is a standby."""
+        aggregators = self.list_own_aggregators()
+        if self._member.node_index not in aggregators:
+            return []
+        start = (aggregators.index(self._member.node_index) + rotation) % len(aggregators)
+        return self._member.cell_members[start :: len(aggregators)]
+
     def list_upstream_replicas(self) -> list[int]:
         """Return the other members that answer this one's heartbeats, at every tier that it addresses."""
         member, routes = self._member, []
