@@ -130,14 +130,7 @@ def test_certificate_older_than_a_full_table_does_not_displace_a_recent_one():
     assert event_ids == {f"event{index}" for index in range(24)}
 
 
-STORES_NO_VERSION = pytest.mark.xfail(
-    reason="only signers and cited nodes store the versions that they receive",
-    raises=AssertionError,
-    strict=True,
-)
-
-
-@pytest.mark.parametrize("is_cited", [True, pytest.param(False, marks=STORES_NO_VERSION)])
+@pytest.mark.parametrize("is_cited", [True, False])
 def test_restarted_node_delivers_no_version_below_its_last_one(is_cited):
     cluster = ScriptedCluster(quakes=(), links=LOSSLESS_LINKS)
     keys, sender = Signers(cluster), Impostor(cluster, cluster.gateways[0])

@@ -5,7 +5,7 @@ Every input takes the current time and returns the effects to execute. After eac
 """
 
 import random
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 
 from nacl.signing import SigningKey
@@ -43,6 +43,7 @@ from quakemesh.protocol.messages import Role
 from quakemesh.protocol.picks import Pick
 from quakemesh.protocol.roster import Address, Roster
 from quakemesh.seismology.types import AmplitudeUpdate, Trigger
+from quakemesh.warning.state import WarningState
 
 _GATEWAY_HEARTBEAT_INTERVAL_S = 0.5
 _FIRST_HEARTBEAT_DELAY_S_MAX = 2.0
@@ -225,6 +226,12 @@ class MeshNode:
         """Offer the peers the `certificates_to_upload` of earlier boots, which nobody else may have."""
         self._begin_input(now)
         self._gossip.restore_certificates(certificates)
+        return self._finish_input()
+
+    def restore_warnings(self, states: Iterable[WarningState], now: Instant) -> Effects:
+        """Deliver no version below those of `states`, which an earlier boot's siren has stored."""
+        self._begin_input(now)
+        self._gossip.restore_versions(version.certificate for state in states for version in state.versions)
         return self._finish_input()
 
     def restore_picks(self, saved_picks: Sequence[SavedPick], now: Instant) -> Effects:

@@ -75,6 +75,10 @@ class NodeRuntime:
             self.siren, siren.is_catching_up = siren, lambda: not endpoint.node.has_synchronized_events
             siren.set_station(member.station)
             siren.on_start = self.sensing.handle_siren_start
+            endpoint.node.set_alarm_intensity(siren.alarm_intensity)
+            endpoint.execute_effects(
+                endpoint.node.restore_warnings(siren.list_states(), endpoint.read_clock())
+            )
         _logger.info(
             "node started",
             extra={"node_id": member.station.node_id, "roster_version": endpoint.node.roster.version},

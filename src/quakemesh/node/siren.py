@@ -83,6 +83,13 @@ class Siren:
     def is_idle(self) -> bool:
         return self._driver.is_idle and not self._cancellations
 
+    @property
+    def alarm_intensity(self) -> float:
+        return self._config.alarm_intensity
+
+    def list_states(self) -> list[WarningState]:
+        return list(self._warnings)
+
     def set_station(self, station: Station) -> None:
         self._position = Position(station.latitude, station.longitude, self._config.alarm_intensity)
 

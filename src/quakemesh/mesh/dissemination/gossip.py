@@ -3,7 +3,7 @@
 import contextlib
 import math
 import random
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from quakemesh.errors import VerificationError
 from quakemesh.mesh.clock_monitor import ClockMonitor
@@ -151,14 +151,17 @@ class Gossip:
         if not self._relay.cell_relay.handle_heartbeat(sender, heartbeat):
             self._repair.compare_digest(sender, heartbeat)
 
+    def restore_versions(self, certificates: Iterable[Certificate]) -> None:
+        for certificate in certificates:
+            self._deliverer.restore_version(certificate)
+
     def restore_certificates(self, certificates: Sequence[Certificate]) -> None:
         """Add the certificates of an earlier boot, so that an ID outlives a crash of all its holders.
 
         They start no warning, since the clock may have stopped. So peers first get time to supply a live one.
         One that a slow clock dates in the future waits until that is corrected.
         """
-        for certificate in certificates:
-            self._deliverer.restore_version(certificate)
+        self.restore_versions(certificates)
         pending = list(certificates)
 
         def announce_certificate() -> None:

@@ -91,7 +91,9 @@ class Candidates:
         return all(self._detector.has_answered_since(replica, start_time) for replica in self.get_replicas())
 
     def have_replicas_sent(self, age_s_max: float) -> bool:
-        return all(self._detector.get_silence_s(replica) <= age_s_max for replica in self.get_replicas())
+        """Return whether most replicas have. The third aggregator sends a member no copy of a warning."""
+        replicas = self.get_replicas()
+        return 2 * sum(self._detector.get_silence_s(peer) <= age_s_max for peer in replicas) > len(replicas)
 
     def list_best_answering(self, age_s_max: float) -> list[int]:
         """Return the replicas as they would be among the candidates that answered within `age_s_max`."""

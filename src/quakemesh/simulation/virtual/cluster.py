@@ -240,6 +240,7 @@ class VirtualCluster:
             if spec.disk != "intact":
                 host.stored_changes.clear()
                 host.stored_certificates.clear()
+                host.stored_warnings.clear()
                 host.stored_addresses.clear()
                 host.saved_picks.clear()
                 loss = DiskLoss(self.plan.member_ids[member], -math.inf, START_TIME + self.network.now)

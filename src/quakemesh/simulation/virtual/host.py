@@ -21,6 +21,8 @@ from quakemesh.seismology.types import AmplitudeUpdate, Trigger
 from quakemesh.simulation.checker.history import History, ObservedPick, Receipt, ReceiverKind
 from quakemesh.simulation.observations import convert_certificate, convert_pick
 from quakemesh.simulation.virtual.network import VirtualNetwork, build_address
+from quakemesh.warning.policy import Position
+from quakemesh.warning.state import WarningState
 
 START_TIME = 1_800_000_000.0
 """The Unix time at which every virtual run starts."""
@@ -63,6 +65,8 @@ class VirtualHost:
         self.stored_changes: list[EpochChange] = []
         self.stored_certificates: dict[str, Certificate] = {}
         self.stored_addresses: dict[int, Address] = {}
+        self.stored_warnings: dict[str, WarningState] = {}
+        """A real node's siren stores only those that have alarmed it."""
         self.saved_picks: deque[SavedPick] = deque(maxlen=SAVED_PICK_COUNT_MAX)
         self.send_hooks: list[Callable[[Datagram], None]] = []
         network.receivers[member] = self.receive_datagram
@@ -78,6 +82,8 @@ class VirtualHost:
             self.node.paths.restore_addresses(self.stored_addresses)
         self.boot_time = self._network.now
         self.apply_input(MeshNode.start)
+        if states := list(filter(self._has_alarmed, self.stored_warnings.values())):
+            self.apply_input(lambda node, now: node.restore_warnings(states, now))
         if certificates := list(self.stored_certificates.values()):
             self.apply_input(lambda node, now: node.restore_certificates(certificates, now))
         if picks := list(self.saved_picks):
@@ -191,12 +197,23 @@ class VirtualHost:
         if writer is self.node:
             self.stored_certificates[certificate.alert.event_id] = certificate
 
+    def _has_alarmed(self, state: WarningState) -> bool:
+        station = self._roster.get_member(self._member).station
+        return any(map(Position(station.latitude, station.longitude).is_reached, state.versions))
+
+    def _store_warnings(self, writer: MeshNode | None, states: list[WarningState]) -> None:
+        if writer is self.node:
+            self.stored_warnings |= {state.warning_id: state for state in states}
+
     def _record_effects(self, effects: Effects) -> None:
         changes = {item.successor.number: item for item in (*self.stored_changes, *effects.epoch_changes)}
         self.stored_changes = [changes[number] for number in sorted(changes)]
         for certificate in effects.certificates_to_upload:
             store = partial(self._store_certificate, self.node, certificate)
             self._network.schedule_call(self._network.now + _WRITE_DELAY_S, store)
+        if effects.warnings and self._kind == "node":
+            store_warnings = partial(self._store_warnings, self.node, effects.warnings)
+            self._network.schedule_call(self._network.now + _WRITE_DELAY_S, store_warnings)
         for delivery in effects.deliveries:
             self._delivery_time = self._network.now
             alert = convert_certificate(delivery.certificate, self._get_member_id)
