@@ -132,6 +132,7 @@ class MeshNode:
         self._results_timer = scheduler.create_timer(self._handle_results)
         self._suspects_timer = scheduler.create_timer(self._handle_suspects_changed)
         self._heartbeat_timer = scheduler.create_timer(self._send_heartbeat)
+        self._periodic_timer = scheduler.create_timer(self._send_periodic_heartbeat)
         self._lag_timer = scheduler.create_timer(lambda: None)
         self._discard_timer = scheduler.create_timer(self._discard_old_picks)
         self._path_timer: Timer = scheduler.create_timer(
@@ -411,13 +412,23 @@ class MeshNode:
         except VerificationError:
             self._channel.penalize_peer(sender)
 
+    def _send_periodic_heartbeat(self) -> None:
+        cell = self._member.cell
+        if cell is not None and (delay_s := self._routes.get_cell_route(cell).get_heartbeat_delay_s()):
+            self._periodic_timer.start(delay_s)
+        else:
+            self._send_heartbeat()
+
     def _send_heartbeat(self) -> None:
+        # The periodic heartbeats count as runs of the throttled timer.
+        self._heartbeat_timer.last_run_time = self._clock.monotonic
+        self._periodic_timer.cancel()
         self._gossip.archive_old_events()
         if self._member.cell is None:
-            self._heartbeat_timer.start(self._scheduler.add_jitter(_GATEWAY_HEARTBEAT_INTERVAL_S))
+            self._periodic_timer.start(self._scheduler.add_jitter(_GATEWAY_HEARTBEAT_INTERVAL_S))
             self._routes.get_committee_route().send_heartbeat()
         else:
-            self._heartbeat_timer.start(self._scheduler.add_jitter(HEARTBEAT_INTERVAL_S))
+            self._periodic_timer.start(self._scheduler.add_jitter(HEARTBEAT_INTERVAL_S))
             self._routes.get_cell_route(self._member.cell).send_heartbeat()
         self._roles.request_regular_membership()
         self._roles.stop_idle_roles()

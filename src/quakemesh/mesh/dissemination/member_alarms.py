@@ -29,7 +29,8 @@ class MemberAlarms:
             peer
             for peer in self._member.cell_members
             if peer != self._member.node_index
-            and intensities.get(peer, 0.0) < max(DEFAULT_ALARM_INTENSITY, self._thresholds.get(peer, math.inf))
+            and intensities.get(peer, 0.0)
+            < max(DEFAULT_ALARM_INTENSITY, self._thresholds.get(peer, math.inf))
         ]
         if not members:
             return []

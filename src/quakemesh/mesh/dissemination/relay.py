@@ -96,7 +96,8 @@ class Relay:
                 # A standby that sends summaries already works, so the sirens need not wait for a timeout.
                 senders = route.list_best_senders(_SENDER_SILENCE_S_MAX)[position : position + 1]
                 for standby in set(senders).difference(route.get_replicas()):
-                    self._channel.send(standby, announcement)
+                    if self._detector.health.is_active_sender(standby):
+                        self._channel.send(standby, announcement)
 
     def _send_digests_to_absent_cells(self) -> None:
         """A cell that was cut off as a whole has no aggregator that knows of the alert."""
@@ -110,12 +111,17 @@ class Relay:
         digest = self._member.build_heartbeat(self._events.digest, Role.MEMBER)
         for cell in self._member.roster.topology.district_cells[district]:
             aggregators = self._routes.get_cell_route(cell).default_replicas
-            if not any(self._detector.has_answered_since(node, self._sent_time) for node in aggregators):
+            if not any(map(self._may_have_alert, aggregators)):
                 self._absent_cells.add(cell)
             # A cell that has just returned may have answered only a poll.
             if cell in self._absent_cells or cell in previous_cells:
                 for aggregator in aggregators:
                     self._channel.send(aggregator, digest)
+
+    def _may_have_alert(self, aggregator: int) -> bool:
+        detector = self._detector
+        is_in_time = detector.is_awaited(aggregator) and not detector.is_overdue(aggregator)
+        return is_in_time or detector.has_answered_since(aggregator, self._sent_time)
 
     def _announce_to_districts(
         self, districts: Iterable[int], entry: TableEntry, position: int | None = None

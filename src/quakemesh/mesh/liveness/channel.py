@@ -33,6 +33,8 @@ class _Transmission:
     departure_time: float
     """When the datagram leaves a slow uplink, plus a relay's extra round trip. Timeouts count from here."""
     attempt: int = 1
+    is_deferred: bool = False
+    """It has been missed, and was not retransmitted."""
     successor: Message | None = None
     """A newer message with the same key."""
 
@@ -120,6 +122,9 @@ class Channel:
     def get_departure_time(self) -> float:
         """Return when the queues on slow uplinks will have passed a request of now, or its answer."""
         return self._clock.monotonic + max(self._links.get_queue_s(), self._detector.health.peer_queue_s)
+
+    def get_sent_time(self, peer: int) -> float:
+        return self._clock.monotonic if peer == self._member.node_index else self._links.get_sent_time(peer)
 
     def has_relay(self, peer: int) -> bool:
         return self._get_path(peer).relay is not None
@@ -311,12 +316,17 @@ class Channel:
             is_useful = (
                 not detector.is_overdue(peer) or detector.get_silence_s(peer) < detector.health.timeout_s
             )
+        elif detector.health.is_congested and not (missed.is_deferred or self._member.is_network_small):
+            # A queue is then more likely than a loss, so only every second miss causes a retransmission.
+            is_useful = False
         else:
             is_useful = not detector.is_suspected(peer) or (missed.attempt == 1 and missed.key is not Ping)
         # No probe is sent to a peer that is awaited, so only this answer can clear a returning suspect.
         has_returned = detector.get_silence_s(peer) < now - missed.sent_time
         if not (is_useful or (has_returned and isinstance(missed.message, Announcement))):
-            self._pending[peer][missed.key] = replace(missed, sent_time=now, departure_time=now)
+            self._pending[peer][missed.key] = replace(
+                missed, sent_time=now, departure_time=now, is_deferred=True
+            )
         elif missed.successor is not None:
             self._transmit(peer, missed.key, missed.successor, attempt=2)
         else:

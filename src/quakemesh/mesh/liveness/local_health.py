@@ -194,6 +194,9 @@ class LocalHealth:
         self._sender_times[peer] = self._clock.monotonic
         self._sender_times.move_to_end(peer)
 
+    def is_active_sender(self, peer: int) -> bool:
+        return self._clock.monotonic - self._sender_times.get(peer, -math.inf) <= _ACTIVITY_WINDOW_S
+
     def count_active_senders(self) -> int:
         times = self._sender_times
         while times and self._clock.monotonic - next(iter(times.values())) > _ACTIVITY_WINDOW_S:

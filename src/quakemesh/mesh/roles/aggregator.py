@@ -265,6 +265,9 @@ class Aggregator(RoleMachine):
             probes.request_sample(suspects, _POLL_SAMPLE_SIZE, SUSPECT_PROBE_INTERVAL_S)
 
     def _send_heartbeats(self) -> None:
+        if delay_s := min(route.get_heartbeat_delay_s() for route in self._list_district_routes()):
+            self._heartbeat_timer.start(delay_s)
+            return
         age_s = self._clock.monotonic - self._start_time
         interval_s = _SECOND_HEARTBEAT_DELAY_S if age_s < TIMEOUT_S_MIN else HEARTBEAT_INTERVAL_S
         self._heartbeat_timer.start(self.activation.add_jitter(interval_s))

@@ -13,7 +13,7 @@ from quakemesh.mesh.liveness.channel import Channel
 from quakemesh.mesh.liveness.failure_detector import FailureDetector
 from quakemesh.mesh.liveness.probe_scheduler import ProbeScheduler
 from quakemesh.mesh.liveness.quorum_monitor import QuorumMonitor
-from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, LocalMember
+from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, IDLE_TIMEOUT_S, LocalMember
 from quakemesh.mesh.phase import Phase, PhaseTracker
 from quakemesh.mesh.roles.candidates import RESULT_AGE_S_MAX, Candidates
 from quakemesh.mesh.roles.summary_pacer import SummaryPacer
@@ -30,6 +30,7 @@ _COMMITTEE_TARGET_COUNT = 10
 _MONITOR_INTERVALS_S = {Role.AGGREGATOR: 0.15, Role.ASSOCIATOR: 0.1, Role.COMMITTEE: 0.1}
 _MONITOR_DURATION_S = 1.5
 _BUSY_PROBE_RATIO = 2
+_HEARTBEAT_GAP_S_MAX = 0.95 * IDLE_TIMEOUT_S
 _PUBLICATION_COUNT_MAX = 32
 _PUBLICATION_LIFETIME_S = 3.0
 
@@ -67,7 +68,7 @@ class Route(Candidates):
         self._events = events
         self._publications: dict[Hashable, _Publication] = {}
         self._search_time: float | None = None
-        self._monitor_end_time = -math.inf
+        self._monitor_end_time = self._heartbeat_time = -math.inf
         self._pacing_timer = scheduler.create_timer(self.update_targets)
         self._monitor_timer = scheduler.create_timer(self._monitor_replicas)
         self.is_settled = True
@@ -126,7 +127,16 @@ class Route(Candidates):
             key: item for key, item in self._publications.items() if item.created_time >= cutoff_time
         }
 
+    def get_heartbeat_delay_s(self) -> float:
+        """Return how long a periodic heartbeat can yield to a quake, whose messages reach every replica."""
+        if self._member.is_network_small or self._phase.current is Phase.QUIET:
+            return 0.0
+        sent_time = min(map(self._channel.get_sent_time, self.get_replicas()), default=-math.inf)
+        due_time = min(sent_time + HEARTBEAT_INTERVAL_S, self._heartbeat_time + _HEARTBEAT_GAP_S_MAX)
+        return max(0.0, due_time - self._clock.monotonic)
+
     def send_heartbeat(self, is_urgent: bool = False) -> None:
+        self._heartbeat_time = self._clock.monotonic
         self.publish(Heartbeat, self._member.build_heartbeat(self._events.digest, self.role, is_urgent))
         self.recheck_suspects()
 

@@ -49,6 +49,8 @@ class Link:
     windows: dict[int, tuple[int, int]] = field(default_factory=dict)
     unconfirmed_address: Address | None = None
     """A new source. Source addresses can be forged, so `address` stays in use until this one answers."""
+    sent_time: float = -math.inf
+    """When a message was last sent."""
     direct_time: float = -math.inf
     """When a datagram last arrived directly."""
     relay: int | None = None

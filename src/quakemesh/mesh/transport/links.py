@@ -77,6 +77,7 @@ class Links:
         if (link := table.open_link(peer)) is None:
             return None
         link.counter = counter = link.counter + 1
+        link.sent_time = self._clock.monotonic
         payload = wire.encode_datagram(link.key, wire.Header(table.node_index, counter, needs_ack), message)
         if via is not None:
             self._relay.send_request(frames.RelayRequest(peer, payload, True, is_redundant), [via])
@@ -122,6 +123,9 @@ class Links:
     def is_heard_directly(self, peer: int) -> bool:
         link = self.table.links.get(peer)
         return link is not None and self._clock.monotonic - link.direct_time < _DIRECT_SILENCE_S_MAX
+
+    def get_sent_time(self, peer: int) -> float:
+        return link.sent_time if (link := self.table.links.get(peer)) else -math.inf
 
     def get_queue_s(self) -> float:
         """Return how long a datagram would now wait on a slow uplink."""
