@@ -175,13 +175,6 @@ def main() -> None:
     parser.add_argument("--operations", action="store_true", help="roster changes, swarms, long partitions")
     parser.add_argument("--nodes-per-core", type=float, help="charge CPU time, on cores that nodes share")
     parser.add_argument("--slowdown", type=float, default=1.0, help="multiplies the charged CPU time")
-    parser.add_argument(
-        "--allow-slow-alarm",
-        type=int,
-        nargs="+",
-        default=[],
-        help="seeds whose `slow_alarm` is an open fault",
-    )
     files = parser.add_mutually_exclusive_group()
     files.add_argument("--output", type=Path, default=os.devnull, help="write one JSON line for each seed")
     files.add_argument("--results", type=Path, nargs="+", help="run nothing, and read these output files")
@@ -196,13 +189,7 @@ def main() -> None:
         mode = Mode(arguments.dense_nodes, hardware, arguments.operations)
         outcomes = run_seeds(seeds, mode, arguments.workers, arguments.output)
     print_table(outcomes)
-    sys.exit(
-        any(
-            not (outcome.seed in arguments.allow_slow_alarm and violation.startswith("slow_alarm:"))
-            for outcome in outcomes
-            for violation in outcome.violations
-        )
-    )
+    sys.exit(any(outcome.violations for outcome in outcomes))
 
 
 if __name__ == "__main__":

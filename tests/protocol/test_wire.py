@@ -183,6 +183,7 @@ def build_largest_messages():
         messages.Announcement(
             messages.Role.MEMBER, alerts.Certificate(alert, epoch, ballot, votes), is_untrusted=True
         ),
+        messages.DeliveryReport(event_id, integer, (2**32 - 1,) * 48),
         messages.Inventory(integer, table.list_inventory(), True),
         messages.ArchivePage(time_ms, integer, integer, table.list_inventory()[: messages.ARCHIVE_PAGE_SIZE]),
         messages.EpochUpdate((alerts.EpochChange(epoch, ballot, votes),) * messages.EPOCH_CHANGE_COUNT_MAX),

@@ -25,7 +25,6 @@ from quakemesh.mesh.local_member import HEARTBEAT_INTERVAL_S, IDLE_TIMEOUT_S, Lo
 from quakemesh.mesh.membership.protocol_monitor import ProtocolMonitor
 from quakemesh.mesh.membership.roster_exchange import RosterExchange
 from quakemesh.mesh.phase import PhaseTracker
-from quakemesh.mesh.roles.level_filter import LevelFilter
 from quakemesh.mesh.roles.reporter import Reporter
 from quakemesh.mesh.roles.role_table import RoleTable
 from quakemesh.mesh.roles.route import Route
@@ -89,16 +88,16 @@ class MeshNode:
             member, scheduler, channel, detector, probes, quorum, phase, events, effects, rng, routes
         )
         self._reporter = Reporter(member, clock, detector.health, phase, events, routes)
-        self._level = 0.0
         self._widening = WideningMonitor(
             scheduler.create_timer,
             detector,
             probes,
             phase,
-            LevelFilter(member, clock, events).is_urgent,
+            self._reporter.is_level_urgent,
             lambda: [] if member.cell is None else [routes.get_cell_route(member.cell)],
             self._reporter.resend_reports,
         )
+        self._reporter.on_urgent_level = self._widening.record_level
         self.silent_test = SilentTestOrigin(member, channel, rng)
         self._test_relay = SilentTestRelay(member, clock, channel, routes, self._roles.can_vote)
         self._roster_exchange = RosterExchange(
@@ -285,9 +284,6 @@ class MeshNode:
     def report_amplitude(self, update: AmplitudeUpdate, now: Instant) -> Effects:
         self._begin_input(now)
         self._reporter.report_amplitude(update)
-        if update.level > self._level:
-            self._widening.record_level(update.level)
-        self._level = update.level
         return self._finish_input()
 
     def set_sensing(self, is_sensing: bool, now: Instant, is_late: bool = False) -> Effects:

@@ -1,5 +1,6 @@
 """The part that every sensor node runs: it signs picks and sends them to the cell's aggregators."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
@@ -51,6 +52,8 @@ class Reporter:
         self._levels = LevelFilter(member, clock, events)
         # Keyed by the picker's arrival time, which lacks the clock correction.
         self._open_picks: FIFOCache[float, _OpenPick] = FIFOCache(_OPEN_PICK_COUNT_MAX)
+        self.is_level_urgent = self._levels.is_urgent
+        self.on_urgent_level: Callable[[float], None] = lambda level: None
 
     def report_trigger(self, trigger: Trigger, sequence: int, is_host_time: bool) -> Pick:
         arrival_time = trigger.arrival_time + (self._clock.correction_s if is_host_time else 0.0)
@@ -87,6 +90,7 @@ class Reporter:
             return
         if is_urgent:
             open_pick.sent_level = level
+            self.on_urgent_level(level)
         if not is_repeated and not self._phase.is_refinement(report):
             # The acknowledgement detects aggregators that failed after the pick.
             self._send_report(report, needs_ack=not self._health.is_congested)

@@ -41,10 +41,9 @@ class WideningMonitor:
         self._is_checking = False
 
     def record_level(self, level: float) -> None:
-        """Call it when the reported level has risen to `level`."""
-        if self._is_urgent(level):
-            self._level, self._delay_s = level, 0.0
-            self._timer.start(_FIRST_CHECK_DELAY_S * self._detector.health.slowdown)
+        """Call it when the urgent `level` has been reported."""
+        self._level, self._delay_s = level, 0.0
+        self._timer.start(_FIRST_CHECK_DELAY_S * self._detector.health.slowdown)
 
     def handle_results(self) -> None:
         if not self._is_checking:
