@@ -144,7 +144,7 @@ class NodeRuntime:
 
     def record_block(self, block: SampleBlock, now: Instant) -> None:
         with log_exception("cannot record samples"):
-            self.save_schedule.add_block(block)
+            self.save_schedule.add_block(block, lambda: self.endpoint.read_clock().monotonic - now.monotonic)
             if self.config.records_waveforms:
                 correction_s = self.sensing.get_sample_correction_s(now)
                 self.waveforms.buffer.add_block(block, correction_s, now.wall - now.monotonic)

@@ -51,7 +51,8 @@ class SaveSchedule:
             self._is_postponed = True
         self._warning_ids[warning_id], self._warning_time = None, time.monotonic()
 
-    def add_block(self, block: SampleBlock) -> None:
+    def add_block(self, block: SampleBlock, get_age_s: Callable[[], float] = float) -> None:
+        """`get_age_s` returns the time since the receipt of `block`."""
         if self._due_time == math.inf or self._is_urgent or not block.east:
             return
         for limits, samples in zip(self._ranges, (block.east, block.north), strict=True):
@@ -60,7 +61,7 @@ class SaveSchedule:
                 limits[:] = min(limits[0], low), max(limits[1], high)
                 self._is_urgent |= limits[1] - limits[0] >= 2 * STRONG_ACCELERATION_M_S2
         if self._is_urgent:
-            self._schedule_save(min(STRONG_SAVE_DELAY_S, self._due_time - time.monotonic()))
+            self._schedule_save(min(STRONG_SAVE_DELAY_S - get_age_s(), self._due_time - time.monotonic()))
 
     async def run_saves(self) -> None:
         while True:

@@ -23,6 +23,8 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX, AmplitudeUpdate, SampleBl
 
 _CLONE_TIMEOUT_S = 3 * HEALTH_INTERVAL_S
 _WITNESS_CHECK_INTERVAL_S = 1.0
+# After a wake-up, the processor's caches are cold, and the first block costs ten times as much as the next.
+_DEFERRED_S_MAX, _DEFERRED_COUNT_MAX = 0.25, 64
 _SYNCHRONIZATION_POLL_INTERVAL_S = 0.5
 
 _logger = logging.getLogger(__name__)
@@ -47,6 +49,9 @@ class Sensing:
         self._foreign_upload_time = self._pick_time = -math.inf
         self._is_witness = False
         self._picker = Picker()
+        self._deferred_blocks: list[tuple[SampleBlock, Instant, bool]] = []
+        """Each with its time of receipt, and whether the picker was armed."""
+        self._record_block: Callable[[SampleBlock, Instant], None] = lambda _block, _now: None
 
     async def process_samples(
         self,
@@ -55,23 +60,27 @@ class Sensing:
         record_update: Callable[[AmplitudeUpdate], None] = lambda _update: None,
         record_pick: Callable[[SavedPick], None] = lambda _pick: None,
     ) -> None:
-        picker, endpoint = self._picker, self._endpoint
-        async for block in blocks:
-            state = self.monitor.state
-            self.monitor.add_block(block, now := endpoint.read_clock())
-            if self.monitor.state != state and self._config is None:
-                # The first block after an outage may be old, so the checks wait for the end of the interval.
-                self._set_sensing(True)
-            if self.monitor.exaggerates_shaking:
-                continue
-            for output in picker.process_block(block):
-                if isinstance(output, Trigger):
-                    record_pick(self._emit_pick(output))
-                else:
-                    endpoint.execute_effects(endpoint.node.report_amplitude(output, endpoint.read_clock()))
-                    record_update(output)
-            self.monitor.record_picker_state(block, picker.is_armed)
-            record_block(block, now)
+        """Only the picker sees a short block at once. See journal/node-cost.md."""
+        picker, monitor, deferred = self._picker, self.monitor, self._deferred_blocks
+        self._record_block = record_block
+        try:
+            async for block in blocks:
+                now = self._endpoint.read_clock()
+                outputs = [] if monitor.exaggerates_shaking else picker.process_block(block)
+                if not outputs and self._can_defer(block, now):
+                    deferred.append((block, now, picker.is_armed))
+                    continue
+                self._handle_deferred_blocks()
+                if self._monitor_block(block, now, picker.is_armed):
+                    for output in outputs:
+                        if isinstance(output, Trigger):
+                            record_pick(self._emit_pick(output))
+                        else:
+                            self._emit_update(output)
+                            record_update(output)
+                    record_block(block, now)
+        finally:
+            self._handle_deferred_blocks()
 
     async def report_earlier_boots_picks(self) -> None:
         """Wait until NTP has synchronized the clock, which shows their age, or until none can be fresh."""
@@ -94,6 +103,7 @@ class Sensing:
         check_count = 1 if self._config is None else math.ceil(interval_s / _WITNESS_CHECK_INTERVAL_S)
         for check_number in itertools.count(1):
             await asyncio.sleep(interval_s / check_count)
+            self._handle_deferred_blocks()
             if check_number % check_count == 0:
                 self.monitor.close_interval()
             self.monitor.check_silence(self._endpoint.read_clock())
@@ -141,6 +151,34 @@ class Sensing:
             _logger.error("another machine uploads with this node's key")
         self._foreign_upload_time = self._endpoint.read_clock().monotonic
 
+    def _can_defer(self, block: SampleBlock, now: Instant) -> bool:
+        """Return whether the next block is expected within `_DEFERRED_S_MAX` of the oldest deferred one."""
+        deferred = self._deferred_blocks
+        age_s = now.monotonic - deferred[0][1].monotonic if deferred else 0.0
+        return (
+            age_s + len(block.vertical) / block.sample_rate_hz < _DEFERRED_S_MAX
+            and len(deferred) < _DEFERRED_COUNT_MAX
+            and self.monitor.state == "ok"
+        )
+
+    def _handle_deferred_blocks(self) -> None:
+        for block, now, is_armed in self._deferred_blocks:
+            if self._monitor_block(block, now, is_armed):
+                self._record_block(block, now)
+        self._deferred_blocks.clear()
+
+    def _monitor_block(self, block: SampleBlock, now: Instant, is_armed: bool) -> bool:
+        """Return whether the sensor is usable."""
+        state = self.monitor.state
+        self.monitor.add_block(block, now)
+        if self.monitor.state != state and self._config is None:
+            # The first block after an outage may be old, so the checks wait for the end of the interval.
+            self._set_sensing(True)
+        if self.monitor.exaggerates_shaking:
+            return False
+        self.monitor.record_picker_state(block, is_armed)
+        return True
+
     def _read_clocks(self) -> tuple[Instant, float]:
         """Return the host's time, and how far it is behind the peers'."""
         now = self._endpoint.read_clock()
@@ -157,6 +195,10 @@ class Sensing:
         if isinstance(self._config, MiniseedConfig):
             return int.from_bytes(hashlib.blake2b(msgspec.msgpack.encode(trigger)).digest()) % 2**53
         return self._recorder.allocate_sequence()
+
+    def _emit_update(self, update: AmplitudeUpdate) -> None:
+        endpoint = self._endpoint
+        endpoint.execute_effects(endpoint.node.report_amplitude(update, endpoint.read_clock()))
 
     def _emit_pick(self, trigger: Trigger) -> SavedPick:
         # The pick leaves before the write, so a slow disk delays no alert. It counts as saved only after.

@@ -60,6 +60,8 @@ class SensorMonitor:
     def __init__(self, config: SensorConfig | None) -> None:
         self.state: SensorState = "absent"
         self.rest_state: RestState | None = None
+        self.exaggerates_shaking = False
+        """Whether gravity proves a gain so high that a weak quake would look like a strong one."""
         self.interval_s, self._delay_s_max = (
             (_SEEDLINK_INTERVAL_S, _SEEDLINK_DELAY_S_MAX)
             if isinstance(config, SeedLinkConfig)
@@ -75,11 +77,6 @@ class SensorMonitor:
         self._signal_time = self._end_time = -math.inf
         self._delay_sums: deque[_DelaySum] = deque(maxlen=_DELAY_SUM_COUNT)
         self._armed_share, self._is_armed = 1.0, False
-
-    @property
-    def exaggerates_shaking(self) -> bool:
-        """Whether gravity proves a gain so high that a weak quake would look like a strong one."""
-        return self.rest_state is not None and self.rest_state.gravity_ratio > _USABLE_GRAVITY_RATIO_MAX
 
     def add_block(self, block: SampleBlock, now: Instant) -> None:
         if not (vertical := block.vertical):
@@ -134,7 +131,7 @@ class SensorMonitor:
         if self._has_new_signal:
             self._previous_clock_offset_s, self._clock_offset_s = self._clock_offset_s, -math.inf
         elif self.state == "ok":
-            self.state, self.rest_state = "stalled", None
+            self.state, self.rest_state, self.exaggerates_shaking = "stalled", None, False
             self._rest_states.clear()
         self._has_new_signal, self._rest_blocks = False, []
 
@@ -193,10 +190,11 @@ class SensorMonitor:
             self._rest_states.append(RestState.from_samples(samples))
             states = sorted(self._rest_states, key=lambda state: max(state.noise))
             state = states[int(len(states) * _REST_QUANTILE)]
+            self.exaggerates_shaking = state.gravity_ratio > _USABLE_GRAVITY_RATIO_MAX
             may_be_shaking = (
                 len(states) * self.interval_s <= _SHAKING_DURATION_S_MAX
                 and max(state.noise) > NOISE_M_S2_MAX
-                and state.gravity_ratio <= _USABLE_GRAVITY_RATIO_MAX
+                and not self.exaggerates_shaking
             )
             self.rest_state = None if may_be_shaking else state
 
