@@ -52,14 +52,18 @@ def is_accelerometer_channel(channel: str) -> bool:
     return len(channel) == 3 and channel[1] in _ACCELEROMETER_CODES and channel[2] in "ENZ123"
 
 
+def expand_sensitivity(counts_per_m_s2: Sensitivity) -> Sequence[float]:
+    """Return that of each axis."""
+    return (counts_per_m_s2,) * 3 if isinstance(counts_per_m_s2, int | float) else counts_per_m_s2
+
+
 def build_block(
     start_time: float, sample_rate_hz: float, counts: Sequence[Sequence[float]], counts_per_m_s2: Sensitivity
 ) -> SampleBlock:
     """Convert the east, north and vertical `counts` to m/s²."""
-    sensitivities = (counts_per_m_s2,) * 3 if isinstance(counts_per_m_s2, int | float) else counts_per_m_s2
     east, north, vertical = (
         [count / sensitivity for count in axis]
-        for axis, sensitivity in zip(counts, sensitivities, strict=True)
+        for axis, sensitivity in zip(counts, expand_sensitivity(counts_per_m_s2), strict=True)
     )
     return SampleBlock(start_time, sample_rate_hz, east, north, vertical)
 

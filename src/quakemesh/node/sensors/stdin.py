@@ -7,7 +7,6 @@ import glob
 import io
 import math
 import os
-import select
 import signal
 import subprocess
 import sys
@@ -17,7 +16,7 @@ from functools import partial
 
 from quakemesh.daemon_thread import run_in_daemon_thread
 from quakemesh.formats.timestamps import parse_time
-from quakemesh.node.sensors.channels import build_block
+from quakemesh.node.sensors.channels import expand_sensitivity
 from quakemesh.node.sensors.config import StdinConfig
 from quakemesh.node.sensors.feed import (
     UNIX_TIME_MAX,
@@ -34,7 +33,7 @@ _READ_SIZE = 65536
 _COMMAND_TIMEOUT_S = 60.0
 _KILL_TIMEOUT_S = 2.0
 
-_Row = tuple[float | None, list[float]]
+_Row = tuple[float | None, float, float, float]
 
 
 class LineDecoder:
@@ -42,36 +41,43 @@ class LineDecoder:
 
     def __init__(self, config: StdinConfig) -> None:
         self._config = config
+        self._sensitivities = expand_sensitivity(config.counts_per_m_s2)
         self._partial_line = b""
         self._line_number = 0
         self._clock = SampleClock()
         self._timestamp, self._repeat_count = math.nan, 0
         self._warning_log = WarningLog("standard input")
 
-    def decode_blocks(self, data: bytes, received_time: float) -> Iterator[SampleBlock]:
-        sample_rate_hz = self._config.sample_rate_hz
-        rows = list(self._parse_rows(data))
-        runs: list[tuple[float, list[list[float]]]] = []
-        expected_time = math.inf
+    def decode_blocks(self, data: bytes, received_time: float) -> list[SampleBlock]:
+        """This runs up to 100 times a second with cold caches, so it uses few kinds of operation."""
+        sample_rate_hz, rows = self._config.sample_rate_hz, self._parse_rows(data)
+        east_scale, north_scale, vertical_scale = self._sensitivities
+        blocks: list[SampleBlock] = []
         first_time: float | None = math.nan
-        if any(timestamp is None for timestamp, _ in rows):
-            first_time = self._clock.assign_start_time(received_time, len(rows), sample_rate_hz)
+        for row in rows:
+            if row[0] is None:
+                first_time = self._clock.assign_start_time(received_time, len(rows), sample_rate_hz)
+                break
         if first_time is None:
-            return
-        for index, (timestamp, counts) in enumerate(rows):
+            return blocks
+        expected_time = math.inf
+        for index, (timestamp, east_count, north_count, vertical_count) in enumerate(rows):
             sample_time = (
                 first_time + index / sample_rate_hz
                 if timestamp is None
                 else self._refine_timestamp(timestamp)
             )
             if abs(sample_time - expected_time) > 0.5 / sample_rate_hz:
-                runs.append((sample_time, []))
+                east: list[float] = []
+                north: list[float] = []
+                vertical: list[float] = []
+                blocks.append(SampleBlock(sample_time, sample_rate_hz, east, north, vertical))
                 expected_time = sample_time
-            runs[-1][1].append(counts)
+            east.append(east_count / east_scale)
+            north.append(north_count / north_scale)
+            vertical.append(vertical_count / vertical_scale)
             expected_time += 1 / sample_rate_hz
-        for start_time, samples in runs:
-            axes = list(zip(*samples, strict=True))
-            yield build_block(start_time, sample_rate_hz, axes, self._config.counts_per_m_s2)
+        return blocks
 
     def _refine_timestamp(self, timestamp: float) -> float:
         """Spread the samples that share a time in whole seconds over that second."""
@@ -79,16 +85,17 @@ class LineDecoder:
         self._timestamp, self._repeat_count = timestamp, self._repeat_count + 1 if is_repeated else 0
         return timestamp + min(1.0, self._repeat_count / self._config.sample_rate_hz)
 
-    def _parse_rows(self, data: bytes) -> Iterator[_Row]:
-        *lines, partial_line = (self._partial_line + data).split(b"\n")
-        self._partial_line = partial_line[: LINE_LENGTH_MAX + 1]
+    def _parse_rows(self, data: bytes) -> list[_Row]:
+        lines, rows = (self._partial_line + data).split(b"\n"), []
+        self._partial_line = lines.pop()[: LINE_LENGTH_MAX + 1]
         for line in lines:
             self._line_number += 1
             try:
                 if line.strip():
-                    yield _parse_line(line)
+                    rows.append(_parse_line(line))
             except ValueError as error:
                 self._warning_log.log_warning(f"skipped line {self._line_number}: {error}")
+        return rows
 
 
 async def stream_stdin(config: StdinConfig) -> BlockStream:
@@ -142,18 +149,24 @@ def _kill_session(session_id: int) -> None:
 @contextlib.contextmanager
 def _watch_descriptor(file_descriptor: int) -> Iterator[Callable[[], Awaitable[bytes]]]:
     """Yield a function that returns the next bytes of `file_descriptor`, which are empty at its end."""
-    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+    loop = asyncio.get_running_loop()
+    result: asyncio.Future[bytes] = loop.create_future()
+    result.cancel()
 
-    async def read_pipe() -> bytes:
-        while True:
-            await is_readable.wait()
-            is_readable.clear()
-            # After a spurious wake-up, the read would block the event loop.
-            if select.select([file_descriptor], [], [], 0)[0]:
-                return os.read(file_descriptor, _READ_SIZE)
+    def request_bytes() -> asyncio.Future[bytes]:
+        nonlocal result
+        return (result := loop.create_future())
+
+    def read_pipe() -> None:
+        # Only here is the descriptor known to be readable. Elsewhere, a read could block the event loop.
+        if not result.done():
+            try:
+                result.set_result(os.read(file_descriptor, _READ_SIZE))
+            except OSError as error:
+                result.set_exception(error)
 
     try:
-        loop.add_reader(file_descriptor, is_readable.set)
+        loop.add_reader(file_descriptor, read_pipe)
     except OSError:
         # An event loop refuses a regular file, which is always readable.
         yield partial(run_in_daemon_thread, partial(os.read, file_descriptor, _READ_SIZE))
@@ -161,7 +174,7 @@ def _watch_descriptor(file_descriptor: int) -> Iterator[Callable[[], Awaitable[b
     # uvloop has made the descriptor non-blocking, and a terminal shares that flag with the log and the shell.
     os.set_blocking(file_descriptor, True)
     try:
-        yield read_pipe
+        yield request_bytes
     finally:
         loop.remove_reader(file_descriptor)
 
@@ -170,14 +183,13 @@ def _parse_line(line: bytes) -> _Row:
     if len(line) > LINE_LENGTH_MAX:
         raise ValueError(f"longer than {LINE_LENGTH_MAX} bytes")
     text = line.removeprefix(codecs.BOM_UTF8).decode().strip()
-    separator = ";" if ";" in text else "," if "," in text else None
-    fields = [field.replace(",", ".") for field in text.split(separator)]
+    fields = text.replace(",", ".").split(";") if ";" in text else text.split("," if "," in text else None)
     if len(fields) not in (3, 4):
         raise ValueError(f"expected [time] east north vertical, got {text!r}")
-    counts = [float(field) for field in fields[-3:]]
+    east, north, vertical = float(fields[-3]), float(fields[-2]), float(fields[-1])
     if len(fields) == 3:
-        return None, counts
+        return None, east, north, vertical
     sample_time = parse_time(fields[0]) if ":" in fields[0] else float(fields[0])
     if not 0 <= sample_time < UNIX_TIME_MAX:
         raise ValueError(f"time {fields[0]!r} is not from 0 to {UNIX_TIME_MAX} Unix seconds")
-    return sample_time, counts
+    return sample_time, east, north, vertical
