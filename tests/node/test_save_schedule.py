@@ -36,6 +36,16 @@ async def test_only_strong_shaking_is_saved_during_the_hold(monkeypatch, samples
             assert save.call_count == round_number * is_saved
 
 
+async def test_delay_of_a_strong_save_counts_from_the_receipt_of_the_block(monkeypatch):
+    monkeypatch.setattr(save_schedule, "HOLD_S", 600)
+    monkeypatch.setattr(save_schedule, "STRONG_SAVE_DELAY_S", 500)
+    schedule = SaveSchedule(save := Mock())
+    schedule.handle_warning("a")
+    schedule.add_block(SampleBlock(0, 100, [0, 0], [-1, 1], [9.8, 9.8]), lambda: 500)
+    async with run_tasks(schedule.run_saves()):
+        await wait_until(lambda: save.called)
+
+
 async def test_nothing_is_saved_without_a_warning(monkeypatch):
     monkeypatch.setattr(save_schedule, "STRONG_SAVE_DELAY_S", 0)
     add_samples(schedule := SaveSchedule(save := Mock()), -5, 5)

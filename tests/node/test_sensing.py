@@ -27,7 +27,7 @@ class VirtualSleep:
 def run_sensing(monkeypatch):
     monkeypatch.setattr("quakemesh.node.sensing.asyncio", SimpleNamespace(sleep=VirtualSleep))
 
-    def run_until(end_time, config, blocks, delay_s=0.0, host_error_s=0.0):
+    def run_until(end_time, config, blocks, delay_s=0.0, host_error_s=0.0, record_block=lambda *_: None):
         """Return the `Sensing` and its mock mesh node. Each block arrives `delay_s` after its end."""
         now, node = 0.0, Mock(**{"report_trigger.return_value": (None, None)})
         node.compute_clock_offset_s.return_value = host_error_s
@@ -46,7 +46,7 @@ def run_sensing(monkeypatch):
 
         due_times = {
             sensing.run_checks(): 0.0,
-            sensing.process_samples(stream_blocks(), lambda _block, _now: None): 0.0,
+            sensing.process_samples(stream_blocks(), lambda *item: record_block(*item, now)): 0.0,
         }
         while min(due_times.values()) < end_time:
             now = due_times[task := min(due_times, key=due_times.get)]
@@ -140,3 +140,14 @@ def test_picks_of_a_file_have_the_same_sequences_at_each_boot(run_sensing, tmp_p
 
 def test_late_node_is_no_witness_20_s_after_its_own_pick(run_sensing):
     assert not is_witness(run_sensing(30, SEEDLINK, Signal(40).add_wave(7, 1.0).build_blocks(100), 3.0)[1])
+
+
+@pytest.mark.parametrize("block_length", [1, 2, 10, 25, 100])
+def test_every_block_is_recorded_in_order_within_a_quarter_second(run_sensing, block_length):
+    blocks, recorded = Signal(15).add_wave(10, 1.0).build_blocks(block_length), []
+    run_sensing(17, STDIN, blocks, record_block=lambda *item: recorded.append(item))
+    assert [block for block, *_ in recorded] == blocks
+    delays_s = [now - received.monotonic for _, received, now in recorded]
+    # The last blocks have no successor, and wait for the next check.
+    assert max(delays_s[: -(25 // block_length) - 1]) <= 0.25 and max(delays_s) <= 1
+    assert any(delays_s) == (block_length < 25)
