@@ -15,6 +15,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import chain, islice
 from pathlib import Path
+from types import SimpleNamespace
 
 from quakemesh.errors import InputError, report_file_errors
 from quakemesh.formats.timestamps import parse_time
@@ -138,6 +139,13 @@ def write_table(path: Path, columns: Sequence[str], rows: Iterable[Sequence[str 
         writer = csv.writer(file, lineterminator="\n")
         writer.writerow(columns)
         writer.writerows(map(escape_formulas, rows))
+
+
+def format_rows(rows: Iterable[Sequence[str | float]]) -> list[str]:
+    """Return each row as `write_table` writes it, without the line's end."""
+    lines: list[str] = []
+    csv.writer(SimpleNamespace(write=lines.append), lineterminator="\n").writerows(map(escape_formulas, rows))
+    return [line[:-1] for line in lines]
 
 
 def escape_formulas(cells: Sequence[str | float]) -> list[str | float]:

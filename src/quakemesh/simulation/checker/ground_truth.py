@@ -214,6 +214,8 @@ class GroundTruth:
                 for item in qualified
                 if item.time <= time
             }
+            if () in qualified_sides:  # Without a partition, that is every node's side.
+                continue
             live_times = {
                 node: pick_time
                 for node, pick_time in pick_times.items()

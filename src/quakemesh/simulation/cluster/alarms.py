@@ -2,13 +2,13 @@
 
 import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
-from quakemesh.formats.csv_table import write_table
+from quakemesh.formats.csv_table import format_rows, write_table
 from quakemesh.formats.timestamps import format_time
 from quakemesh.seismology.ground_motion import compute_intensity
 from quakemesh.seismology.types import PICK_AGE_S_MAX, FloatArray, IndexArray
@@ -157,16 +157,18 @@ def summarize_alarms(quakes: Sequence[QuakeAlarms]) -> dict[str, Any]:
 
 
 def write_alarms(path: Path, plan: Plan, quakes: Sequence[QuakeAlarms]) -> None:
-    receivers = [_describe_receiver(plan, receiver) for receiver in _list_receivers(plan).tolist()]
-
-    def list_rows(quake_index: int, alarms: QuakeAlarms) -> Iterator[tuple[str | float, ...]]:
-        times = map(_format_times, (alarms.s_arrival_times, alarms.alarm_times))
-        for receiver, *values in zip(receivers, alarms.intensities.tolist(), *times, strict=True):
-            yield quake_index, *receiver, *values
-
-    write_table(
-        path, _COLUMNS, itertools.chain.from_iterable(itertools.starmap(list_rows, enumerate(quakes)))
-    )
+    """A city has millions of rows, so each receiver's cells are formatted once. The others need no quotes."""
+    receivers = format_rows(_describe_receiver(plan, receiver) for receiver in _list_receivers(plan).tolist())
+    write_table(path, _COLUMNS, [])
+    with path.open("a", encoding="utf-8", newline="") as file:
+        for quake_index, alarms in enumerate(quakes):
+            times = map(_format_times, (alarms.s_arrival_times, alarms.alarm_times))
+            file.writelines(
+                f"{quake_index},{receiver},{intensity},{s_time},{alarm_time}\n"
+                for receiver, intensity, s_time, alarm_time in zip(
+                    receivers, alarms.intensities.tolist(), *times, strict=True
+                )
+            )
 
 
 def _format_times(times: FloatArray) -> list[str]:
