@@ -18,18 +18,17 @@ from quakemesh.catalog.pick_store import PickQuery, select_picks
 from quakemesh.seismology.geometry import compute_distance_km
 from quakemesh.simulation.city import generate_city
 from quakemesh.simulation.noise import draw_bursts
+from quakemesh.simulation.pick_generator.batch import list_updated_picks
 from quakemesh.simulation.pick_generator.noise import generate_background, generate_burst_picks
 from quakemesh.simulation.pick_generator.quakes import Crust, generate_quake_picks
 from quakemesh.simulation.quake import draw_quake
+from support.catalog.measured_cases import build_measured_picks
 from support.catalog.network import Network
 
 
-def sign_picks(network, batch):
-    columns = (batch.node_indexes, batch.arrival_times, batch.peak_amplitudes)
-    return [
-        network.build_pick(node_index, arrival_time, peak_amplitude=peak)
-        for node_index, arrival_time, peak in zip(*(column.tolist() for column in columns), strict=True)
-    ]
+def measure_picks(rng, network, batch):
+    """Each pick has five amplitude updates."""
+    return build_measured_picks(network, list_updated_picks(rng, batch))
 
 
 def score_event(database, event, quake, p_picks):
@@ -56,10 +55,11 @@ def measure_review(directory, node_count, duration_s, seed):
     quake_picks = generate_quake_picks(rng, city, quake, Crust())
     batches = [quake_picks.later_picks, generate_background(rng, city, 0, duration_s)]
     batches += [generate_burst_picks(rng, city, burst) for burst in draw_bursts(city, duration_s, seed)]
-    p_picks = sign_picks(network, quake_picks.p_picks)
-    picks = p_picks + [pick for batch in batches for pick in sign_picks(network, batch)]
+    p_picks = measure_picks(rng, network, quake_picks.p_picks)
+    picks = p_picks + [pick for batch in batches for pick in measure_picks(rng, network, batch)]
     for start in range(0, len(picks), 10_000):
-        network.ingest_records(picks[start : start + 10_000])
+        items = picks[start : start + 10_000]
+        network.ingest_records([item.pick for item in items], measured_picks=items)
     database_bytes = (network.config.data_directory / DATABASE_FILE_NAME).stat().st_size
     start_cpu_s = time.process_time()
     network.review_picks()
@@ -68,7 +68,7 @@ def measure_review(directory, node_count, duration_s, seed):
         events = database.read(select_events, EventQuery(descending=False))
         result["event_count"] = len(events)
         if events:
-            result |= score_event(database, events[0], quake, set(p_picks))
+            result |= score_event(database, events[0], quake, {item.pick for item in p_picks})
         files = dict(archive_picks(database, network.roster, directory / "archive", time.time() + 86_400))
     result["database_bytes_per_pick"] = database_bytes / len(picks)
     result["archive_bytes_per_pick"] = sum(path.stat().st_size for path in files) / sum(files.values())

@@ -26,7 +26,7 @@ from quakemesh.seismology.residuals.arrivals import (
     find_misplaced_stations,
     measure_residuals,
 )
-from quakemesh.seismology.types import Observation, Solution, Station, StationTable
+from quakemesh.seismology.types import LEVEL_MAX, Observation, Solution, Station, StationTable
 from quakemesh.simulation.accelerograms.records import read_samples
 from support.real_data import get_data_directory, read_csv_rows
 
@@ -62,7 +62,11 @@ def draw_faults(rng, stations):
 def apply_fault(faults, pick):
     _, clock_error_s, gain = FAULTS[faults[pick.node_index]]
     return replace(
-        pick, arrival_time=pick.arrival_time + clock_error_s, peak_amplitude=gain * pick.peak_amplitude
+        pick,
+        arrival_time=pick.arrival_time + clock_error_s,
+        peak_amplitude=gain * pick.peak_amplitude,
+        recent_amplitude=gain * pick.recent_amplitude,
+        level=min(gain * pick.level, LEVEL_MAX),
     )
 
 
@@ -73,17 +77,14 @@ def generate_network(seed):
     split = "test" if seed >= FIRST_SEED else "train"
     for index in range(max(QUAKE_COUNTS)):
         case = generate_quake_case(("real", "inside")[index % 2], split, 100 * seed + index, city, 12.0)
-        # The catalog has no amplitude updates.
-        picks = [
-            pick._replace(observation=apply_fault(faults, pick.observation))
-            for pick in case.picks
-            if not pick.observation.duration_s
-        ]
+        picks = [pick._replace(observation=apply_fault(faults, pick.observation)) for pick in case.picks]
         if solutions := [alert.solution for alert in replay_picks(stations, picks)]:
             peaks = np.hypot(case.quakes[0].peak_accelerations, NOISE_PEAK_PER_RMS * city.sensor_noise)
             peaks *= [FAULTS[fault][2] for fault in faults]
             solution = max(solutions, key=lambda item: item.site_count)
-            quakes.append((solution, [item for *_, item in picks], dict(enumerate(peaks))))
+            quakes.append(
+                (solution, [item for *_, item in picks if not item.duration_s], dict(enumerate(peaks)))
+            )
     return faults, stations, quakes
 
 

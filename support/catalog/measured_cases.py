@@ -21,9 +21,9 @@ def build_measured_picks(network, received_picks):
     for received_time, sequence, observation in received_picks:
         outputs[observation.node_index, sequence].append((received_time, observation))
     measured_picks = []
-    for (node_index, sequence), ((_, onset), *updates) in outputs.items():
+    for (node_index, _), ((_, onset), *updates) in outputs.items():
         trigger = replace(onset, arrival_time=ORIGIN_TIME + onset.arrival_time)
-        pick = sign_pick(network.keys[node_index], node_index, sequence, trigger)
+        pick = sign_pick(network.keys[node_index], node_index, next(network.sequences), trigger)
         measured_picks.append(build_measured_pick(pick, trigger, updates))
     return measured_picks
 

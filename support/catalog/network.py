@@ -57,7 +57,7 @@ class Network:
         add_catalog_key(directory, self.signing_key)
         self.roster = None
         self.write_roster()
-        self._sequences = itertools.count(1)
+        self.sequences = itertools.count(1)
         self._cursors = {}
 
     @property
@@ -86,7 +86,7 @@ class Network:
         await wait_until(is_reloaded)
 
     def build_pick(self, node_index, arrival_time=ORIGIN_TIME, sequence=None, peak_amplitude=0.25):
-        sequence = next(self._sequences) if sequence is None else sequence
+        sequence = next(self.sequences) if sequence is None else sequence
         trigger = Trigger(arrival_time, peak_amplitude, 0.9)
         return sign_pick(self.keys[node_index], node_index, sequence, trigger)
 
@@ -184,7 +184,7 @@ class Network:
 
     def encode_records(self, node_index, **records):
         """Return the node's next upload. `records` are fields of `Upload`."""
-        upload = Upload(self._cursors.get(node_index, Cursor()), next(self._sequences), **records)
+        upload = Upload(self._cursors.get(node_index, Cursor()), next(self.sequences), **records)
         return UPLOADS.encode_request(self.keys[node_index], node_index, upload)
 
     async def post_upload(self, plaintext):

@@ -13,7 +13,7 @@ from quakemesh.catalog.database import insert_rows
 from quakemesh.catalog.pick_blocks import index_picks, select_id_ranges
 from quakemesh.catalog.review.windows import NOISE_HISTORY_S, REPLAY_TAIL_S, build_queued_condition
 from quakemesh.protocol.picks import Pick
-from quakemesh.protocol.upload_measurements import Measurements, unpack_rows
+from quakemesh.protocol.upload_measurements import ROW_BYTES, ROW_COUNT_MAX, Measurements, unpack_rows
 from quakemesh.seismology.types import Observation
 
 PICK_PAGE_SIZE_MAX = 10_000
@@ -48,11 +48,15 @@ class StoredPick(msgspec.Struct, frozen=True):
     received_time_ms: int
     measurements: bytes | None = None
 
-    def list_observations(self) -> list[tuple[float, Observation]]:
+    def get_onset(self) -> Observation:
+        """Return the pick as it was emitted, with its phase hint if that is stored."""
+        return self.list_observations(row_count_max=1)[0][1]
+
+    def list_observations(self, row_count_max: int = ROW_COUNT_MAX) -> list[tuple[float, Observation]]:
         """Return the pick and its amplitude updates, each with the time at which its node measured it."""
         if self.measurements is None:
             return [(self.pick.arrival_time, self.pick.to_observation())]
-        return unpack_rows(self.pick, self.measurements)
+        return unpack_rows(self.pick, self.measurements[: row_count_max * ROW_BYTES])
 
 
 @dataclass(frozen=True)

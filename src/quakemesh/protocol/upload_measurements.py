@@ -23,8 +23,9 @@ from quakemesh.seismology.types import PICK_AGE_S_MAX, Observation
 ROW_COUNT_MAX = 48
 
 _ROW = struct.Struct(f">H{OBSERVATION_BYTES - PICK_KEY_BYTES}s")  # delay_ms, measured fields
+ROW_BYTES = _ROW.size
 
-PackedRows = Annotated[bytes, msgspec.Meta(min_length=_ROW.size, max_length=ROW_COUNT_MAX * _ROW.size)]
+PackedRows = Annotated[bytes, msgspec.Meta(min_length=ROW_BYTES, max_length=ROW_COUNT_MAX * ROW_BYTES)]
 
 
 class MeasuredPick(msgspec.Struct, frozen=True):
@@ -42,8 +43,8 @@ class Measurements(msgspec.Struct, frozen=True, array_like=True, gc=False):
     rows: PackedRows
 
     def __post_init__(self) -> None:
-        if len(self.rows) % _ROW.size:
-            raise ValueError(f"the length of rows is not a multiple of {_ROW.size}")
+        if len(self.rows) % ROW_BYTES:
+            raise ValueError(f"the length of rows is not a multiple of {ROW_BYTES}")
 
 
 def build_measurements(measured: MeasuredPick) -> Measurements:

@@ -94,7 +94,7 @@ def _select_residuals(
         connection,
         PickQuery(0, round(start_time * 1000), round(end_time * 1000), limit=None, after_revocation=False),
     )
-    picks = [item.pick.to_observation() for item in stored_picks if item.pick.node_index in node_indexes]
+    picks = [item.get_onset() for item in stored_picks if item.pick.node_index in node_indexes]
     peaks = {index: peak for index, peak in select_peaks(connection, event).items() if index in node_indexes}
     return measure_residuals(current, event.solution, picks), measure_log_ratios(
         current, event.solution, peaks
