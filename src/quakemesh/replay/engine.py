@@ -72,7 +72,14 @@ def replay_picks(stations: StationTable, picks: Iterable[ReceivedPick]) -> Itera
 
 
 class Replay:
-    def __init__(self, stations: StationTable, settings: DetectorSettings = DEFAULT_SETTINGS) -> None:
+    def __init__(
+        self,
+        stations: StationTable,
+        settings: DetectorSettings = DEFAULT_SETTINGS,
+        shaking_interval_s: float = _REVIEW_INTERVAL_S,
+    ) -> None:
+        """A longer `shaking_interval_s` saves CPU time, and delays the growth of the alarm areas."""
+        self._shaking_interval_s = shaking_interval_s
         self._stations = stations
         topology = Topology(stations, np.arange(len(stations.site_index)))
         self._districts: list[_District] = []
@@ -162,7 +169,7 @@ class Replay:
                 self._schedule_evaluation(index, now)
 
     def _schedule_review(self, index: int, now: float) -> None:
-        due_time = self._districts[index].reviewed_time + _REVIEW_INTERVAL_S
+        due_time = self._districts[index].reviewed_time + self._shaking_interval_s
         self._start_timer(len(self._districts) + index, max(now, due_time))
 
     def _get_evaluation_interval_s(self, now: float) -> float:

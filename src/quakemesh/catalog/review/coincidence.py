@@ -1,7 +1,7 @@
 """Tests whether the false triggers around a quake explain its P picks by chance.
 
 A detector learns the false-trigger rates from earlier picks only, so it underrates them when a replay or the
-noise begins. The review also has the later picks. See journal/bugs/noisy-backlog-becomes-events.md.
+noise begins. The review also has the later picks. See journal/bugs/dense-backlog-becomes-events.md.
 """
 
 import math

@@ -45,6 +45,8 @@ _PASS_WINDOW_COUNT_MAX = 15
 # Windows that are not settled are reviewed again and again for the console, within this share of a core.
 _PREVIEW_CPU_SHARE_MAX = 0.1
 _RETRY_DELAY_S = 600.0
+# The review uses no alarm area, whose search would otherwise take two thirds of its time in a large quake.
+_SHAKING_INTERVAL_S = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -193,7 +195,7 @@ def _replay_picks(replay_input: ReplayInput) -> tuple[list[Solution], list[Rejec
         return [], []
     received_picks = iterate_detector_input(picks, node_rows, replay_input.p_pick_ids)
     columns = {name: column[node_indexes] for name, column in vars(replay_input.stations).items()}
-    replay = Replay(StationTable(**columns), replay_input.roster.detector_settings)
+    replay = Replay(StationTable(**columns), replay_input.roster.detector_settings, _SHAKING_INTERVAL_S)
     liveness = [item._replace(node_index=node_rows[item.node_index]) for item in replay_input.liveness]
     latest_alerts = {alert.event_id: alert for alert in replay.process_picks(received_picks, liveness)}
     solutions = [alert.solution for alert in latest_alerts.values() if alert.status == "active"]
