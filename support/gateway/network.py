@@ -102,6 +102,8 @@ class Network:
         is_shadow=False,
         merged_into=None,
         linked_event_ids=(),
+        alarm_area=None,
+        clock_step_count=0,
         **solution_fields,
     ):
         """Return the `Delivery` of the next version of `event_id`, whose picks are `age_s` old."""
@@ -121,6 +123,8 @@ class Network:
             linked_event_ids,
             merged_into,
             drill,
+            alarm_area=alarm_area,
+            clock_step_count=clock_step_count,
         )
         # As the committee does, each version covers the areas of the earlier ones, and names them.
         previous = self.newest_alerts.get(event_id)
@@ -147,12 +151,17 @@ class Gateway(Source, Observer):
 
     async def start(self):
         self._ready = asyncio.get_running_loop().create_future()
-        self._task = asyncio.create_task(serve_source(self.config, self, Environment(observer=self)))
+        self.must_drain, environment = asyncio.Event(), Environment(observer=self)
+        self._task = asyncio.create_task(serve_source(self.config, self, environment, self.must_drain))
         done, _ = await asyncio.wait([self._ready, self._task], return_when=asyncio.FIRST_COMPLETED)
         done.pop().result()
 
     async def stop(self):
         await cancel_task(self._task)
+
+    @property
+    def has_stopped(self):
+        return self._task.done()
 
     async def wait_for_storage(self, text, sent_count):
         """Wait until `history_file` contains `text`, and the outputs have stored `sent_count` messages."""

@@ -5,6 +5,7 @@ import base64
 import contextlib
 import gc
 import json
+from collections import deque
 from functools import partial
 from types import SimpleNamespace
 
@@ -15,6 +16,7 @@ from quakemesh.simulation.checker.verdict import Verdict
 from quakemesh.simulation.cluster import records, residents
 from quakemesh.simulation.cluster.alarms import check_group_versions
 from quakemesh.simulation.cluster.compaction import unpack_columns
+from quakemesh.simulation.cluster.page_connection import PageConnection
 from quakemesh.simulation.cluster.record_files import RECORDS_FILE_NAME, read_records
 from quakemesh.simulation.plan import VERIFYING_SUBSCRIBER_COUNT_MAX, Plan, RunSettings
 from quakemesh.simulation.scenario import ResidentSpec, Scenario
@@ -35,8 +37,8 @@ async def send_versions(versions, reader, writer):
         area = build_zone(*CENTER, [9] * len(ZONE_DISTANCES_KM))
         alerts = (["a", item, "active", base64.b64encode(area).decode(), []] for item in versions)
         frames = (f"event: alert\ndata: {json.dumps(alert)}\n\n" for alert in alerts)
-        writer.write("".join(frames).encode())
         if versions:
+            writer.write("".join(["HTTP/1.1 200 OK\r\n\r\n", *frames]).encode())
             await reader.read()
 
 
@@ -86,3 +88,18 @@ async def test_versions_must_increase_on_each_stream(alarm_group, versions, is_v
     verdict = Verdict()
     check_group_versions(await alarm_group(versions, versions), verdict)
     assert ("version_regression" in verdict.violation_counts) == is_violation
+
+
+async def test_replay_of_a_new_connection_is_decoded_after_earlier_reads():
+    reads, received = deque(), []
+    async with contextlib.AsyncExitStack() as stack:
+        server = await asyncio.start_server(partial(send_versions, [7]), "127.0.0.1")
+        stack.callback(server.close)
+        connection = PageConnection(None, reads, lambda data, _time: received.append(json.loads(data)[1]))
+        stack.callback(connection.close)
+        response = await connection.send_request(server.sockets[0].getsockname(), b"GET /\r\n\r\n")
+        connection.start_reading(response, lambda: None)
+    assert not received
+    for read_time, _, data in reads:
+        connection.decode_data(data, read_time)
+    assert received == [7]

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import json
+import signal
 import subprocess
 import sys
 import time
@@ -11,6 +13,7 @@ import psutil
 import pytest
 
 from quakemesh.gateway import worker_pool
+from quakemesh.gateway.subscription import read_events
 from quakemesh.protocol.redaction import redact_certificate
 from support.gateway.network import WEBHOOK_SECRET, open_stream
 from support.ports import find_free_port
@@ -150,3 +153,16 @@ def test_configuration_without_a_source_exits_2(tmp_path):
     result = subprocess.run([*COMMAND, config_file], capture_output=True, text=True)
     assert result.returncode == 2
     assert f"{config_file}: expected exactly one of the tables [mesh] and [upstream]" in result.stderr
+
+
+async def test_signal_drains_and_then_stops_the_gateway(chained_gateway, connect_client):
+    async def is_draining():
+        async with aiohttp.request("GET", f"{url}/v1/alerts") as response:
+            return json.loads((await anext(read_events(response.content)))[1])["drain_s"] is not None
+
+    url, process = chained_gateway
+    await connect_client(url)
+    assert not await is_draining()
+    process.send_signal(signal.SIGUSR1)
+    await wait_until(is_draining)
+    await wait_until(lambda: has_exited(process))

@@ -12,6 +12,7 @@ from quakemesh.gateway.api import REPLAY_DURATION_S, Area
 from quakemesh.gateway.batch import BATCH_SIZE, Audience, Subscriber
 from quakemesh.gateway.fanout import AUDIENCE_COUNT_MAX, EVENT_COUNT_MAX, Fanout
 from quakemesh.gateway.frames import AlertFrames
+from quakemesh.gateway.pacing import Pacer
 from support.gateway.network import LATITUDE, LONGITUDE, Network, build_state
 from support.waiting import cancel_task, wait_until
 
@@ -95,7 +96,7 @@ def test_what_a_socket_refuses_goes_to_the_write_function(harness):
 
 
 async def test_write_rate_is_limited():
-    fanout, write_times = Fanout(time.time, writes_per_s_max=10 * BATCH_SIZE), []
+    fanout, write_times = Fanout(time.time, pacer=Pacer(writes_per_s_max=10 * BATCH_SIZE)), []
     for _ in range(3 * BATCH_SIZE):
         fanout.add_subscriber(
             Subscriber(Audience(), next(INVALID_DESCRIPTORS), lambda _: write_times.append(time.monotonic()))

@@ -51,6 +51,7 @@ RUN_SEQUENCES = """async (sequences) => {
 }"""
 RUN_STREAM = """async (steps) => {
   const { GatewayStream } = await import("./stream.js");
+  const { GatewayChoice } = await import("./gateways.js");
   const { getLocalTime } = await import("./clock.js");
   let [source, timeMs] = [null, 0];
   const [originals, errorsS] = [[window.EventSource, Date.now, performance.now], []];
@@ -61,7 +62,8 @@ RUN_STREAM = """async (steps) => {
   const [wallTimeMs, uptimeMs] = [Date.now(), performance.now()];
   [Date.now, performance.now] = [() => wallTimeMs + timeMs, () => uptimeMs + timeMs];
   const onAlert = (_, { clockOffsetS }) => errorsS.push(getLocalTime() + clockOffsetS - timeMs / 1000);
-  const stream = new GatewayStream(["."], false, { getPosition() {}, onStatus() {}, onAlert });
+  const handlers = { getPosition() {}, listKnownAlerts: () => [], onStatus() {}, onAlert };
+  const stream = new GatewayStream(new GatewayChoice([{ url: ".", domain: null }]), 0, handlers);
   stream.connect();
   for (const [type, sentS, receivedS] of steps) {
     timeMs = 1000 * receivedS;

@@ -1,6 +1,8 @@
 """`quakemesh gateway`."""
 
+import asyncio
 import os
+import signal
 import sys
 from pathlib import Path
 from typing import Annotated
@@ -21,7 +23,7 @@ def register_commands(app: typer.Typer) -> None:
 def start_gateway(
     config_file: Annotated[Path, typer.Option("--config", help="The TOML file.")] = Path("gateway.toml"),
 ) -> None:
-    """Run a gateway, which delivers alerts to subscribers."""
+    """Run a gateway, which delivers alerts to subscribers. SIGUSR1 moves its pages away and stops it."""
     config = read_toml(config_file, GatewayConfig)
     # Only Linux balances connections over sockets that share a port.
     if config.worker_count is None and sys.platform == "linux":
@@ -31,4 +33,10 @@ def start_gateway(
         name = f"{config_file.stem}.{upstream.network_key[:8].lower()}.history.msgpack"
         upstream = msgspec.structs.replace(upstream, history_file=config_file.parent / name)
         config = msgspec.structs.replace(config, upstream=upstream)
-    run_service(run_gateway(config))
+    run_service(_run_until_drained(config))
+
+
+async def _run_until_drained(config: GatewayConfig) -> None:
+    must_drain = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, must_drain.set)
+    await run_gateway(config, must_drain=must_drain)

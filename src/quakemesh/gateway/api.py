@@ -49,6 +49,8 @@ class Heartbeat(msgspec.Struct, frozen=True):
     epoch_number: SafeInteger
     shadow_mode: bool = False
     coverage: Coverage | None = None
+    drain_s: int | None = None
+    """The gateway is about to stop. A page replaces its stream at a random time within this many seconds."""
 
 
 class Area(NamedTuple):
@@ -67,3 +69,11 @@ class Area(NamedTuple):
     def center(self) -> tuple[float, float]:
         latitude, longitude = (round(index * AREA_SIZE_DEGREES, 2) for index in self)
         return latitude, longitude
+
+
+def compute_version_key(event_id: str, version: int) -> str:
+    """Return the hash by which a reconnecting page names a version that it has."""
+    key = 0
+    for code in f"{event_id}.{version}".encode():
+        key = (key * 65599 + code) % 2**32
+    return f"{key:x}"

@@ -50,12 +50,33 @@ class TlsConfig(Table, frozen=True):
     key_file: Path
 
 
+class DomainConfig(Table, frozen=True):
+    """Gateways that one failure can stop together, such as those of one site."""
+
+    name: Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_-]{1,32}\Z")]
+    urls: Annotated[tuple[HttpUrl, ...], msgspec.Meta(min_length=1)]
+
+
 class PageConfig(Table, frozen=True):
     """The resident's page shows a silent notice from `notice_intensity` and sounds from `alarm_intensity`."""
 
     notice_intensity: Intensity = 2.0
     alarm_intensity: Intensity = DEFAULT_ALARM_INTENSITY
     backup_urls: tuple[HttpUrl, ...] = ()
+    domain: Annotated[tuple[DomainConfig, ...], msgspec.Meta(max_length=8)] = ()
+
+    def __post_init__(self) -> None:
+        if self.domain and self.backup_urls:
+            raise ValueError("expected either backup_urls or [[page.domain]] tables, not both")
+        urls = {url.rstrip("/") for url in self.peer_urls}
+        if len({item.name for item in self.domain}) < len(self.domain):
+            raise ValueError("[[page.domain]]: expected a different name in each table")
+        if self.domain and len(urls) < len(self.peer_urls):
+            raise ValueError("[[page.domain]]: expected each URL only once")
+
+    @property
+    def peer_urls(self) -> tuple[str, ...]:
+        return (*self.backup_urls, *(url for item in self.domain for url in item.urls))
 
 
 class SilentTestConfig(Table, frozen=True):
@@ -159,9 +180,8 @@ class GatewayConfig(Table, frozen=True):
     worker_count: Annotated[int, msgspec.Meta(ge=1, le=1024)] | None = None
     worker_connection_count_max: Annotated[int, msgspec.Meta(ge=1)] = 100_000
     writes_per_s_max: Annotated[float, msgspec.Meta(ge=1000)] = math.inf
-    """For all workers together. Unlimited by default, because only the operator knows the link. Set it just
-    under the link's packet rate if that is lower than the gateway's: a dropped packet costs its subscriber
-    200 ms or more (journal/gateway-fanout.md)."""
+    """For all workers together. Unlimited by default, because the gateway measures its path. Set it where the
+    host's TCP counters do not show it, as behind a proxy on another host (journal/gateway-pacing.md)."""
     page: PageConfig = PageConfig()
     silent_test: SilentTestConfig = SilentTestConfig()
     webhook: tuple[WebhookConfig, ...] = ()

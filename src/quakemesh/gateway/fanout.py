@@ -11,11 +11,13 @@ import math
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from quakemesh.gateway.api import HEARTBEAT_INTERVAL_S, REPLAY_DURATION_S, StreamFormat
 from quakemesh.gateway.batch import BATCH_SIZE, Audience, Batch, Subscriber
 from quakemesh.gateway.frames import AlertFrames
 from quakemesh.gateway.heartbeats import HeartbeatSchedule
+from quakemesh.gateway.pacing import PROBE_FRAME, PROBE_STREAM_COUNT_MIN, Burst, Pacer
 from quakemesh.gateway.priority import Priority, Ranking, Urgency
 from quakemesh.uptime import get_uptime_s
 from quakemesh.waiting import wait_for_event
@@ -31,8 +33,22 @@ FULL_DELAY_STREAM_COUNT = 10_000
 NOTICE_DELAYS_S = (2.0, 4.5)
 """From an event's first version. Most alarms of a large quake precede the notice, and so replace it."""
 REFRESH_DELAYS_S = (0.7 * HEARTBEAT_INTERVAL_S, HEARTBEAT_INTERVAL_S)
+_IDLE_S_MIN = 0.1
+"""Heartbeats are written in groups, since a wake-up costs as much as 20 writes."""
+_PACING_CREDIT_S = 0.015
+"""A worker makes up for this long a wait for its core. A link's queue holds more."""
 
 EncodeFrame = Callable[[], bytes]
+
+
+class Replay(NamedTuple):
+    """The versions issued after `since_time`, except those whose `AlertFrames.key` is known."""
+
+    since_time: float = math.inf
+    known_keys: frozenset[str] = frozenset()
+
+
+_DEFAULT_REPLAY = Replay()
 
 
 @dataclass(slots=True, eq=False)
@@ -62,33 +78,42 @@ class Fanout:
         self,
         get_wall_time: Callable[[], float],
         encode_heartbeat: EncodeFrame = bytes,
-        writes_per_s_max: float = math.inf,
+        pacer: Pacer | None = None,
         alarm_intensity: float = DEFAULT_ALARM_INTENSITY,
     ) -> None:
         self._get_wall_time = get_wall_time
         self._encode_heartbeat = encode_heartbeat
-        self._writes_per_s_max = writes_per_s_max
+        self._pacer = pacer or Pacer()
+        self._path_free_time = 0.0
         self._alarm_intensity = alarm_intensity
         self._batches: dict[Audience, list[Batch]] = {}
         self._stream_count = 0
+        self._live_until = -math.inf
         self._events: dict[str, _Event] = {}
         self._queues: dict[_Event, list[tuple[Priority, Batch]]] = {}
         """None is empty, and each has its most urgent write last."""
         self._background_queue: dict[tuple[Batch, EncodeFrame], None] = {}
+        self._probe_queue: list[Batch] = []
         self._heartbeats = HeartbeatSchedule()
         self._down_domains: frozenset[str] = frozenset()
         self._has_work = asyncio.Event()
+        self._has_no_probe = asyncio.Event()
         self._has_no_alarm = asyncio.Event()
         self._has_no_alarm.set()
 
     @property
     def has_work(self) -> bool:
-        return bool(self._queues or self._background_queue) or self._heartbeats.next_time <= get_uptime_s()
+        has_queue = bool(self._queues or self._probe_queue or self._background_queue)
+        return has_queue or self._heartbeats.next_time <= get_uptime_s()
 
-    def add_subscriber(self, subscriber: Subscriber, since_time: float = math.inf) -> bytes:
+    @property
+    def has_live_alert(self) -> bool:
+        return get_uptime_s() <= self._live_until
+
+    def add_subscriber(self, subscriber: Subscriber, replay: Replay = _DEFAULT_REPLAY) -> bytes:
         """Return the frames that the caller must write to bring `subscriber` up to date.
 
-        Those of the last `REPLAY_DURATION_S` come first, then any older ones issued after `since_time`.
+        Those of the last `REPLAY_DURATION_S` come first, then the older ones that `replay` selects.
         """
         batch = subscriber.batch = self._find_open_batch(subscriber.audience)
         batch.add_subscriber(subscriber)
@@ -96,12 +121,15 @@ class Fanout:
         received, subscriber.received = subscriber.received, ()
         recent_time = self._get_wall_time() - REPLAY_DURATION_S
         # A subscriber that resumes keeps its start time, however long its socket was full.
-        since_time = subscriber.since_time = min(subscriber.since_time, since_time, recent_time)
-        versions = (event.newest for event in self._events.values())
+        since_time = subscriber.since_time = min(subscriber.since_time, replay.since_time, recent_time)
+        recent, older = [], []
+        for frames in (event.newest for event in self._events.values() if event.newest not in received):
+            if frames.alert.issued_time > recent_time:
+                recent.append(frames)
+            elif frames.alert.issued_time > since_time and frames.key not in replay.known_keys:
+                older.append(frames)
         return b"".join(
-            frames.get_frame(batch.audience.stream_format, get_uptime_s())
-            for frames in sorted(versions, key=lambda frames: frames.alert.issued_time <= recent_time)
-            if frames not in received and frames.alert.issued_time > since_time
+            item.get_frame(batch.audience.stream_format, get_uptime_s()) for item in recent + older
         )
 
     def remove_subscriber(self, subscriber: Subscriber) -> None:
@@ -134,6 +162,10 @@ class Fanout:
         outdated = {batch: event.get_sent_version(batch) if event else None for batch in self._list_batches()}
         event = self._events.setdefault(frames.alert.event_id, _Event(frames))
         event.newest, event.outdated = frames, outdated
+        self._live_until = max(self._live_until, frames.version.deadline)
+        if self.has_live_alert:
+            self._probe_queue.clear()
+            self._has_no_probe.set()
         if not frames.may_repeat_alarm:
             event.baseline = frames
         self._plan_writes(event, now)
@@ -161,15 +193,33 @@ class Fanout:
         """Return once no queued write can sound an alarm."""
         await self._has_no_alarm.wait()
 
+    async def write_probe(self) -> Burst | None:
+        """Write a comment to as many pages as have a first stream. Return None if an alert is under way."""
+        batches = [batch for batch in self._list_batches() if batch.audience.alarm_intensity]
+        stream_count = sum(batch.count_subscribers() for batch in batches)
+        if stream_count < PROBE_STREAM_COUNT_MIN or self.has_live_alert:
+            return None
+        start_time, write_count = time.monotonic(), 0
+        for batch in sorted(batches, key=lambda batch: batch.audience.is_backup):
+            if write_count < stream_count / 2:
+                write_count += batch.count_subscribers()
+                self._probe_queue.append(batch)
+        self._has_no_probe.clear()
+        self._has_work.set()
+        await self._has_no_probe.wait()
+        duration_s = max(self._path_free_time, time.monotonic()) - start_time
+        return None if self.has_live_alert else Burst(write_count, duration_s)
+
     async def run(self) -> None:
         while True:
-            write_count, start_time = 0, time.monotonic()
-            while write_count < BATCH_SIZE and self.has_work:
+            write_count = 0
+            while write_count < BATCH_SIZE and self.has_work and self._path_free_time <= time.monotonic():
                 write_count += self.write_next_batch()
-            await asyncio.sleep(start_time + write_count / self._writes_per_s_max - time.monotonic())
+            await asyncio.sleep(max(0.0, self._path_free_time - time.monotonic()))
             if not self.has_work:
                 self._has_work.clear()
-                await wait_for_event(self._has_work, min(self._heartbeats.next_time - get_uptime_s(), 1e6))
+                idle_s = min(self._heartbeats.next_time - get_uptime_s(), HEARTBEAT_INTERVAL_S)
+                await wait_for_event(self._has_work, max(idle_s, _IDLE_S_MIN))
 
     def write_next_batch(self) -> int:
         """Write the most urgent batch, and return its size."""
@@ -184,6 +234,10 @@ class Fanout:
             if batch.audience.alarm_intensity and self._needs_refresh(batch.audience):
                 # The frame shows that the gateway is alive, and one later write has all further versions.
                 self._heartbeats.postpone_batch(batch, now, REFRESH_DELAYS_S)
+        elif self._probe_queue:
+            batch, frame = self._probe_queue.pop(), PROBE_FRAME
+            if not self._probe_queue:
+                self._has_no_probe.set()
         elif self._background_queue:
             del self._background_queue[key := next(iter(self._background_queue))]
             batch, frame = key[0], key[1]()
@@ -191,7 +245,12 @@ class Fanout:
             batch, frame = due_batch, self._encode_heartbeat() + self._take_deferred_frames(due_batch, now)
         else:
             return 0
+        return self._write_frame(batch, frame)
+
+    def _write_frame(self, batch: Batch, frame: bytes) -> int:
         subscriber_count = batch.count_subscribers()
+        start_time = max(self._path_free_time, time.monotonic() - _PACING_CREDIT_S)
+        self._path_free_time = start_time + self._pacer.compute_duration_s(frame, subscriber_count)
         batch.write_frame(frame)
         return subscriber_count
 

@@ -58,6 +58,16 @@ class LoadUpdate(msgspec.Struct, frozen=True):
     stream_count: int
 
 
+class DomainsUpdate(msgspec.Struct, frozen=True):
+    down_domains: frozenset[str]
+
+
+class DrainUpdate(msgspec.Struct, frozen=True):
+    """Pages must move to other gateways within `duration_s`."""
+
+    duration_s: int
+
+
 class SilentTestState(msgspec.Struct, frozen=True):
     """The latest test has either a `latency_s` or a `failure`. `success_time` is that of the last to pass."""
 
@@ -77,7 +87,8 @@ class ShadowWarning(msgspec.Struct, frozen=True):
 _QuietUpdate = (
     SignedExplanation | SilentTestProof | SilentTestState | OperatorNotice | ShadowWarning | CapHistory
 )
-Update = KeysUpdate | EpochsUpdate | StatusUpdate | LoadUpdate | OutputStatus | WarningState | _QuietUpdate
+_GatewayUpdate = LoadUpdate | DomainsUpdate | DrainUpdate | OutputStatus
+Update = KeysUpdate | EpochsUpdate | StatusUpdate | _GatewayUpdate | WarningState | _QuietUpdate
 PublishUpdate = Callable[[Update], None]
 SubmitOrder = Callable[[SignedOrder | SignedExplanation | OutputStatus], None]
 """The only traffic in the other direction: the operator's orders and explanations, and outputs' problems."""
@@ -89,6 +100,8 @@ class FeedState:
         self.status = StatusUpdate(can_warn=False)
         self.keys: KeysUpdate | None = None
         self.load: LoadUpdate | None = None
+        self.domains: DomainsUpdate | None = None
+        self.drain: DrainUpdate | None = None
         self.silent_test: SilentTestState | None = None
         self.epoch_changes: tuple[EpochChange, ...] = ()
         self.rival_changes: tuple[EpochChange, ...] = ()
@@ -131,6 +144,10 @@ class FeedState:
                 self.status = update
             case LoadUpdate():
                 self.load = update
+            case DomainsUpdate():
+                self.domains = update
+            case DrainUpdate():
+                self.drain = update
             case SilentTestState():
                 self.silent_test = update
             case OutputStatus(problem=None):
@@ -165,7 +182,11 @@ class FeedState:
     def build_snapshot(self) -> list[Update]:
         """Return the updates that bring an empty `FeedState` to this state."""
         return [
-            *(update for update in (self.keys, self.silent_test) if update is not None),
+            *(
+                update
+                for update in (self.keys, self.silent_test, self.domains, self.drain)
+                if update is not None
+            ),
             EpochsUpdate(self.epoch_changes, self.rival_changes),
             msgspec.structs.replace(self.status, can_warn=self.can_warn),
             *self.output_problems.values(),

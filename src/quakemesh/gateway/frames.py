@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 
-from quakemesh.gateway.api import Heartbeat, StreamFormat
+from quakemesh.gateway.api import Heartbeat, StreamFormat, compute_version_key
 from quakemesh.protocol.alerts import Alert, build_alert_record
 from quakemesh.protocol.explanations import SignedExplanation
 from quakemesh.protocol.redaction import redact_alert, redact_certificate
@@ -65,6 +65,10 @@ class AlertFrames:
         self._state = state
         self._relations = state.event_ids, frozenset(version.alert.related_event_ids)
         self._cache: dict[StreamFormat, tuple[float, bytes]] = {}
+
+    @cached_property
+    def key(self) -> str:
+        return compute_version_key(self.alert.event_id, self.alert.version)
 
     @cached_property
     def profile(self) -> list[ProfileRow]:

@@ -11,14 +11,14 @@ import re
 import socket
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from http import HTTPStatus
 from typing import cast, get_args
 from urllib.parse import parse_qsl
 
 from quakemesh.gateway.api import ALERTS_PATH, Area, StreamFormat
 from quakemesh.gateway.batch import Audience, Subscriber
-from quakemesh.gateway.fanout import EncodeFrame, Fanout
+from quakemesh.gateway.fanout import EncodeFrame, Fanout, Replay
 from quakemesh.gateway.tls import TlsTransport
 from quakemesh.seismology.alarm_area import INTENSITY_MAX, INTENSITY_MIN
 
@@ -39,8 +39,8 @@ _STREAM_HEAD = (
 )
 
 
-def parse_stream_query(query: str) -> tuple[Audience, float]:
-    """Return the audience and the start time of the replay. A ValueError's message is for the client."""
+def parse_stream_query(query: str, watched_domains: Container[str]) -> tuple[Audience, Replay]:
+    """A ValueError's message is for the client."""
     parameters = dict(parse_qsl(query))
     stream_format = parameters.get("format", "json")
     if stream_format not in get_args(StreamFormat):
@@ -52,7 +52,9 @@ def parse_stream_query(query: str) -> tuple[Audience, float]:
         raise ValueError("since: expected a Unix time in whole seconds")
     threshold = _parse_intensity(parameters["alarm_intensity"]) if "alarm_intensity" in parameters else None
     audience = Audience(area, cast(StreamFormat, stream_format), is_backup, is_relay, threshold)
-    return audience, float(since or math.inf)
+    if is_backup and (domain := parameters.get("first_domain", "")) in watched_domains:
+        audience = audience._replace(first_domain=domain)
+    return audience, Replay(float(since or math.inf), frozenset(parameters.get("known", "").split(".")))
 
 
 def _parse_intensity(text: str) -> float:
@@ -86,12 +88,14 @@ class Listener:
         encode_explanations: EncodeFrame,
         stream_count_max: int,
         tls_context: ssl.SSLContext | None,
+        watched_domains: Container[str],
     ) -> None:
         self.fanout = fanout
         self.encode_heartbeat = encode_heartbeat
         self.encode_explanations = encode_explanations
         self.stream_count_max = stream_count_max
         self.tls_context = tls_context
+        self.watched_domains = watched_domains
         self.streams: set[Connection] = set()
         self.request_deadlines: dict[Connection, float] = {}
 
@@ -194,7 +198,7 @@ class Connection(asyncio.Protocol):
             self._reject_request(HTTPStatus.SERVICE_UNAVAILABLE, "the gateway is at its connection limit")
             return
         try:
-            audience, since_time = parse_stream_query(query)
+            audience, replay = parse_stream_query(query, listener.watched_domains)
         except ValueError as error:
             self._reject_request(HTTPStatus.BAD_REQUEST, str(error))
             return
@@ -207,7 +211,7 @@ class Connection(asyncio.Protocol):
         if isinstance(self.transport, TlsTransport):
             self._subscriber.encrypt = self.transport.encrypt_data
             self.transport = self.transport.tcp_transport
-        alert_frames = listener.fanout.add_subscriber(self._subscriber, since_time)
+        alert_frames = listener.fanout.add_subscriber(self._subscriber, replay)
         frames = listener.encode_heartbeat() + alert_frames + self._take_explanations()
         self._write(self._subscriber.encrypt(_STREAM_HEAD + frames))
 

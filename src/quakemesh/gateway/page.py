@@ -34,13 +34,14 @@ def add_page_routes(application: web.Application, config: GatewayConfig, state: 
         if PurePath(path.name).suffix in _CONTENT_TYPES
     }
     settings = msgspec.structs.asdict(config.page) | {
+        "backup_urls": config.page.peer_urls,
         "files": sorted(files),
         "has_maps": bool(list_map_sources(config)),
         "locales": load_locales(),
         "push_key": VapidSigner(config.push).public_key if config.push else None,
     }
     files["settings.json"] = msgspec.json.encode(settings)
-    backup_origins = " ".join(str(URL(url).origin()) for url in config.page.backup_urls)
+    backup_origins = " ".join(str(URL(url).origin()) for url in config.page.peer_urls)
     headers = {
         "Access-Control-Allow-Origin": "*",
         "Access-Control-Expose-Headers": f"Date, {_TIME_HEADER}",

@@ -15,6 +15,7 @@ from quakemesh.gateway import api
 from quakemesh.gateway.cap import add_cap_routes
 from quakemesh.gateway.config import GatewayConfig
 from quakemesh.gateway.feed import FeedState, KeysUpdate, SubmitOrder
+from quakemesh.gateway.pacing import Pacer
 from quakemesh.gateway.page import add_page_routes
 from quakemesh.gateway.push.refusals import RefusalMonitor
 from quakemesh.gateway.push.routes import add_push_routes
@@ -37,9 +38,13 @@ _MSGPACK_TYPE = "application/vnd.msgpack"
 
 
 def build_application(
-    config: GatewayConfig, state: FeedState, count_streams: Callable[[], int], submit_order: SubmitOrder
+    config: GatewayConfig,
+    state: FeedState,
+    count_streams: Callable[[], int],
+    pacer: Pacer,
+    submit_order: SubmitOrder,
 ) -> web.Application:
-    handlers = _Handlers(state, count_streams, submit_order, is_mesh_member=config.mesh is not None)
+    handlers = _Handlers(state, count_streams, pacer, submit_order, is_mesh_member=config.mesh is not None)
     application = web.Application(
         middlewares=[_close_after_response, _allow_long_explanation], client_max_size=_REQUEST_BODY_BYTES_MAX
     )
@@ -84,11 +89,13 @@ class _Handlers:
         self,
         state: FeedState,
         count_streams: Callable[[], int],
+        pacer: Pacer,
         submit_order: SubmitOrder,
         is_mesh_member: bool,
     ) -> None:
         self._state = state
         self._count_streams = count_streams
+        self._pacer = pacer
         self._submit_order = submit_order
         self._is_mesh_member = is_mesh_member
         self._recent_orders: deque[SignedOrder] = deque(maxlen=_RECENT_ORDER_COUNT)
@@ -102,6 +109,8 @@ class _Handlers:
                 "roster_version": self._state.roster_version,
                 "epoch_number": self._state.epoch_number,
                 "stream_count": self._count_streams(),
+                "is_draining": self._state.drain is not None,
+                "down_domains": sorted(self._state.domains.down_domains if self._state.domains else ()),
                 "silent_test": msgspec.to_builtins(self._state.silent_test),
                 "output_problems": {name: item.problem for name, item in self._state.output_problems.items()},
             }
@@ -114,6 +123,7 @@ class _Handlers:
             ("can_warn", "1 while the source can warn and push is loaded.", self._can_warn_everyone()),
             ("output_problems", "Outputs that have a problem.", len(self._state.output_problems)),
             ("streams", "Open alert streams on all workers.", self._count_streams()),
+            ("path_writes_per_second", "The measured limit of one worker's path.", self._pacer.path_rate),
             ("roster_version", "The version of the roster in use.", self._state.roster_version),
             ("silent_test_success_timestamp_seconds", "When the silent test last passed.", success_time),
         ):

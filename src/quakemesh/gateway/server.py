@@ -9,6 +9,8 @@ from collections.abc import Iterator
 from quakemesh.gateway.catalog_watch import CatalogWatch
 from quakemesh.gateway.conditions import Conditions
 from quakemesh.gateway.config import GatewayConfig
+from quakemesh.gateway.domain_watch import DomainWatch
+from quakemesh.gateway.drain import drain_gateway
 from quakemesh.gateway.feed import FeedState, PublishUpdate, ShadowWarning, StatusUpdate, Update
 from quakemesh.gateway.history_file import create_history_store
 from quakemesh.gateway.outputs.group import OutputGroup
@@ -32,18 +34,27 @@ _logger = logging.getLogger(__name__)
 _DEFAULT_ENVIRONMENT = Environment()
 
 
-async def run_gateway(config: GatewayConfig, environment: Environment = _DEFAULT_ENVIRONMENT) -> None:
-    """Serve the alerts of the configured source until cancelled."""
+async def run_gateway(
+    config: GatewayConfig,
+    environment: Environment = _DEFAULT_ENVIRONMENT,
+    must_drain: asyncio.Event | None = None,
+) -> None:
+    """Serve the alerts of the configured source until cancelled, or drained after `must_drain` is set."""
     if config.mesh is not None:
-        await serve_source(config, MeshSource(config.mesh, config.catalog_url, environment), environment)
+        await serve_source(
+            config, MeshSource(config.mesh, config.catalog_url, environment), environment, must_drain
+        )
     elif config.upstream is not None:
-        await serve_source(config, UpstreamSource(config.upstream), environment)
+        await serve_source(config, UpstreamSource(config.upstream), environment, must_drain)
 
 
 async def serve_source(
-    config: GatewayConfig, source: Source, environment: Environment = _DEFAULT_ENVIRONMENT
+    config: GatewayConfig,
+    source: Source,
+    environment: Environment = _DEFAULT_ENVIRONMENT,
+    must_drain: asyncio.Event | None = None,
 ) -> None:
-    """Serve the updates of `source`, which has verified them, until cancelled."""
+    """Serve the updates of `source`, which has verified them."""
     state = FeedState(environment.get_wall_time)
     restored_updates: list[Update] = []
     is_source_ready = False
@@ -74,6 +85,8 @@ async def serve_source(
         state.apply_update(merged)
         # As a callback, so that the workers' pipes are written first.
         asyncio.get_running_loop().call_soon(output_group.publish_update, merged)
+        if isinstance(merged, WarningState):
+            domain_watch.expect_echoes(merged)
         if store is not None and isinstance(merged, WarningState | ShadowWarning):
             store.mark_changed()
 
@@ -84,6 +97,7 @@ async def serve_source(
             source.submit_order(order)
 
     _validate_key_files(config)
+    domain_watch = DomainWatch(config.page.domain, publish_update)
     output_group = OutputGroup(config, state, source.history_file, publish_update)
     store = create_history_store(source.history_file, state, restore_update) if source.history_file else None
     with _bind_sockets(config) as server_sockets:
@@ -94,14 +108,23 @@ async def serve_source(
             jobs = [StreamJob(config, server_socket.fileno()) for server_socket in server_sockets]
             workers = WorkerPool(jobs, submit_order)
         async with open_task_group() as tasks:
+            services = []
             if store is not None:
-                tasks.create_task(store.run())
+                services.append(tasks.create_task(store.run()))
                 await store.wait_until_loaded()
-            tasks.create_task(source.run(publish_update))
-            tasks.create_task(workers.run(report_ready))
-            tasks.create_task(output_group.run())
+            coroutines = [
+                source.run(publish_update),
+                workers.run(report_ready),
+                output_group.run(),
+                domain_watch.run(),
+            ]
             if isinstance(source, MeshSource):
-                tasks.create_task(_run_monitoring(config, source, publish_update))
+                coroutines.append(_run_monitoring(config, source, publish_update))
+            services += map(tasks.create_task, coroutines)
+            await (must_drain or asyncio.Event()).wait()
+            await drain_gateway(workers.stream_count / len(server_sockets), state, publish_update)
+            for service in services:
+                service.cancel()
 
 
 async def _run_monitoring(config: GatewayConfig, source: MeshSource, publish: PublishUpdate) -> None:

@@ -45,7 +45,7 @@ _DOWNLOAD_BYTES_MAX = 64 * 1024 * 1024
 _QUEUE_SIZE = 8 * WARNING_COUNT_MAX
 _UNVERIFIED_COUNT_MAX = 16
 _RECENT_TEST_COUNT = 64
-_GATEWAY_ERRORS = (
+GATEWAY_ERRORS = (
     aiohttp.ClientError,
     HttpProcessingError,
     OSError,
@@ -177,7 +177,7 @@ class Subscription:
                 if len(self._foreign_urls) == len(self._base_urls) and self._trust.roster_version < 0:
                     raise InputError(f"{url}: {error}") from error
                 reason = str(error)
-            except _GATEWAY_ERRORS as error:
+            except GATEWAY_ERRORS as error:
                 reason = str(error) or type(error).__name__
             self.errors[url] = reason
             if self._heartbeats.pop(url, None) is not None:
@@ -232,7 +232,7 @@ class Subscription:
             ):
                 _, data = await anext(read_events(response.content), ("", b""))
             self.clock.add_response(url, msgspec.json.decode(data, type=api.Heartbeat).time, request_uptime_s)
-        except _GATEWAY_ERRORS as error:
+        except GATEWAY_ERRORS as error:
             _logger.warning("%s: cannot check the time: %r", url, error)
 
     async def _handle_heartbeat(self, url: str, heartbeat: api.Heartbeat, request_uptime_s: float) -> None:
@@ -273,7 +273,7 @@ class Subscription:
                     with contextlib.suppress(ValueError):
                         await self._accept_event(url, event)
                         self._unverified.remove(event)
-            except _GATEWAY_ERRORS as error:
+            except GATEWAY_ERRORS as error:
                 _logger.warning("%s: cannot refresh the keys: %s", url, error)
 
     async def _accept_event(self, url: str, event: _SignedEvent) -> None:

@@ -17,7 +17,7 @@ from quakemesh.gateway.api import REPLAY_DURATION_S, Heartbeat
 from quakemesh.gateway.collector import Collector
 from quakemesh.gateway.config import GatewayConfig, TlsConfig
 from quakemesh.gateway.fanout import Fanout
-from quakemesh.gateway.feed import STATUS_INTERVAL_S, FeedState, SubmitOrder, Update
+from quakemesh.gateway.feed import STATUS_INTERVAL_S, DomainsUpdate, FeedState, SubmitOrder, Update
 from quakemesh.gateway.frames import (
     AlertFrames,
     encode_explanation,
@@ -25,6 +25,7 @@ from quakemesh.gateway.frames import (
     encode_test_proof,
 )
 from quakemesh.gateway.listener import REQUEST_RESERVE_COUNT, Connection, Listener
+from quakemesh.gateway.pacing import Pacer
 from quakemesh.gateway.routes import build_application
 from quakemesh.gateway.tls import load_tls_context
 from quakemesh.http.server import open_server
@@ -63,9 +64,9 @@ class Worker:
         self._server_socket = server_socket
         self._submit_order = submit_order
         self._state = FeedState(get_wall_time)
-        writes_per_s_max = config.writes_per_s_max / (config.worker_count or 1)
+        self._pacer = Pacer(config.writes_per_s_max / (config.worker_count or 1))
         self._fanout = Fanout(
-            self._state.get_time, self._encode_heartbeat, writes_per_s_max, config.page.alarm_intensity
+            self._state.get_time, self._encode_heartbeat, self._pacer, config.page.alarm_intensity
         )
         self._collector = Collector(self._has_recent_warning)
         self._announced_status = self._get_status()
@@ -81,6 +82,7 @@ class Worker:
             self._encode_explanations,
             file_count - overhead_count,
             tls_context,
+            {domain.name for domain in config.page.domain},
         )
 
     @property
@@ -96,6 +98,8 @@ class Worker:
             self._queue_versions(update)
             if update.explanation is not None and update.explanation != (known and known.explanation):
                 self._fanout.queue_background(functools.partial(encode_explanation, update.explanation))
+        elif isinstance(update, DomainsUpdate):
+            self._fanout.set_down_domains(update.down_domains)
         elif isinstance(update, SilentTestProof):
             self._fanout.queue_background(functools.partial(encode_test_proof, update), "signed")
         self._release_held_versions()
@@ -103,16 +107,21 @@ class Worker:
 
     async def run(self, on_ready: Callable[[], object]) -> None:
         """Serve until cancelled."""
-        listener = self._listener
+        listener, fanout = self._listener, self._fanout
         application = build_application(
-            self._config, self._state, self._count_all_streams, self._submit_order
+            self._config, self._state, self._count_all_streams, self._pacer, self._submit_order
         )
         async with open_server(application) as create_http_protocol:
             try:
                 on_ready()
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._accept_connections(create_http_protocol))
-                    tasks.create_task(self._fanout.run())
+                    tasks.create_task(fanout.run())
+                    tasks.create_task(
+                        self._pacer.run(
+                            self._state.get_time, fanout.write_probe, lambda: fanout.has_live_alert
+                        )
+                    )
                     tasks.create_task(self._check_timeouts(listener))
                     if self._config.tls is not None:
                         tasks.create_task(self._reload_certificate(self._config.tls))
@@ -181,8 +190,9 @@ class Worker:
         """Return a heartbeat without its time."""
         state, status = self._state, self._state.status
         versions = (state.roster_version, state.epoch_number)
+        drain_s = None if state.drain is None else state.drain.duration_s
         return Heartbeat(
-            0.0, state.can_warn, state.network_key, *versions, status.is_shadow_mode, status.coverage
+            0.0, state.can_warn, state.network_key, *versions, status.is_shadow_mode, status.coverage, drain_s
         )
 
     def _announce_status_change(self) -> None:

@@ -62,6 +62,10 @@ class WorkerPool:
         self._state = FeedState()
         self._stream_counts: dict[asyncio.StreamWriter, int] = {}
 
+    @property
+    def stream_count(self) -> int:
+        return sum(self._stream_counts.values())
+
     def publish_update(self, update: Update) -> None:
         self._state.apply_update(update)
         message = _encode_message(update)
@@ -79,7 +83,7 @@ class WorkerPool:
                 await is_ready.wait()
             on_ready()
             while True:
-                self.publish_update(LoadUpdate(sum(self._stream_counts.values())))
+                self.publish_update(LoadUpdate(self.stream_count))
                 await asyncio.sleep(STATUS_INTERVAL_S)
 
     async def _supervise_child(self, job: Job, is_ready: asyncio.Event) -> None:

@@ -44,7 +44,7 @@ class OutputGroup:
         self._history_file = history_file
         self._publish = publish
         self._monitor = OutputMonitor(self._build_path("conditions"), publish)
-        peer_urls = (*config.page.backup_urls, *(config.upstream.urls if config.upstream else ()))
+        peer_urls = (*config.page.peer_urls, *(config.upstream.urls if config.upstream else ()))
         self._corrections = CorrectionFetcher(peer_urls, state, publish)
         self._context = OutputContext(state, publish, may_explain=self._corrections.may_explain)
         self._ntfy_servers: dict[URL, NtfyServer] = {}

@@ -1,74 +1,107 @@
-"""Holds thousands of alert streams in one process, as the open pages of residents do.
+"""Holds the alert streams of thousands of pages in one process, and moves them as `stream.js` does.
 
-Real pages do not wait for each other's decryption, so a read only notes its time, and is decoded later.
-The event loop's TLS transport has 256 KiB of buffers for each connection, so this uses the sockets directly.
+A page notices a change of its gateway's status only when that read is decoded, and its timers have a
+resolution of one second. It names no known versions, since no run has any that are 15 minutes old.
 """
 
 import asyncio
 import contextlib
+import itertools
+import math
 import random
-import re
-import socket
-import ssl
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
 
 from quakemesh.gateway.api import ALERTS_PATH, Area
-from quakemesh.protocol.roster import Address
+from quakemesh.simulation.cluster.gateway_choice import Gateway, GatewayChoice
+from quakemesh.simulation.cluster.page_connection import (
+    AlertHandler,
+    PageConnection,
+    Reads,
+    Status,
+    create_tls_context,
+    parse_status,
+)
 from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 
-_ALERT_FRAME = re.compile(rb"event: alert\ndata: (.*)")
+PAGE_QUERY = f"format=packed&alarm_intensity={DEFAULT_ALARM_INTENSITY}"
+
 _CONCURRENT_CONNECT_COUNT = 50
-_READ_BYTES_MAX = 16 * 1024
+_TIMER_INTERVAL_S = 1.0
+_TIMER_BATCH_SIZE = 500
 # These are the values of the page's `stream.js`.
 _CONNECT_TIMEOUT_S = 15.0
-_RETRY_DELAY_S_MIN = 0.5
-_RETRY_DELAY_S_MAX = 8.0
-_RETRY_JITTER_RANGE = (0.1, 1.0)
+_SILENCE_TIMEOUT_S = 25.0
+_RETRY_DELAY_S_MIN, _RETRY_DELAY_S_MAX = 0.5, 8.0
+_PROBE_DELAY_S_MIN, _PROBE_DELAY_S_MAX = 4.0, 60.0
+_REPLACEMENT_TIMEOUT_S = 8.0
+_DRAIN_RETRY_DELAY_S = 1.0
+_REVIEW_INTERVAL_S = 60.0
+_RETURN_PROBABILITY = 0.1
 
-AlertHandler = Callable[[bytes, float], None]
-"""Takes the JSON of a packed alert, and the Unix time of the read that completed it."""
 
-_Reads = deque[tuple[float, "_Connection", bytes]]
+@dataclass(slots=True, eq=False)
+class _Page:
+    choice: GatewayChoice
+    area: Area
+    create_handler: Callable[[], AlertHandler]
+    streams: list["_Stream"] = field(default_factory=list)
+
+
+@dataclass(slots=True, eq=False)
+class _Stream:
+    """`status` is the one for which `due_time` was set. `task` reconnects, or opens a replacement."""
+
+    page: _Page
+    index: int
+    connection: PageConnection | None = None
+    role: str = ""
+    status: Status | None = None
+    due_time: float = math.inf
+    leave_delay_s: float = 0.0
+    task: asyncio.Task[None] | None = None
 
 
 class PageStreams:
     """`open_count` is the number of streams to which a gateway has responded. No certificate is verified."""
 
-    def __init__(self, uses_tls: bool) -> None:
+    def __init__(self, uses_tls: bool, query: str = PAGE_QUERY) -> None:
         self.open_count = 0
-        self._tls_context = _create_tls_context() if uses_tls else None
+        self._query = query
+        self._tls_context = create_tls_context() if uses_tls else None
         # Retries of a dead gateway's first streams must not hold up the backup streams.
         self._connect_limits = [asyncio.Semaphore(_CONCURRENT_CONNECT_COUNT) for _ in range(2)]
-        self._reads: _Reads = deque()
+        self._reads: Reads = deque()
+        self._streams: list[_Stream] = []
+        self._has_network_started = False
+        """Real pages do not all open in the seconds before a new network can first warn."""
 
-    async def follow_gateways(
-        self,
-        addresses: Sequence[Address],
-        area: Area,
-        is_backup: bool,
-        create_handler: Callable[[], AlertHandler],
+    @property
+    def stream_count(self) -> int:
+        return len(self._streams)
+
+    def add_page(
+        self, ranking: Sequence[Gateway], area: Area, create_handler: Callable[[], AlertHandler]
     ) -> None:
-        """Hold a random one of `addresses`, and another after each failure, until cancelled.
+        """Call it before `run`. `create_handler` is called for each connection."""
+        page = _Page(GatewayChoice(ranking), area, create_handler)
+        page.streams = [_Stream(page, index) for index in range(len(page.choice.current))]
+        self._streams += page.streams
 
-        `create_handler` is called for each connection.
-        """
-        query = f"format=packed&alarm_intensity={DEFAULT_ALARM_INTENSITY}"
-        query += "&area={},{}&backup={}".format(*area.center, str(is_backup).lower())
-        index, retry_delay_s = random.randrange(len(addresses)), _RETRY_DELAY_S_MIN
-        while True:
-            request = f"GET {ALERTS_PATH}?{query} HTTP/1.1\r\nHost: {addresses[index][0]}\r\n\r\n".encode()
-            with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-                async with self._connect_limits[is_backup], asyncio.timeout(_CONNECT_TIMEOUT_S):
-                    connection = _Connection(self._tls_context, self._reads, create_handler())
-                    stack.callback(connection.close)
-                    await connection.open_stream(addresses[index], request)
-                retry_delay_s = _RETRY_DELAY_S_MIN
-                await self._read_stream(connection)
-            index = (index + 1 + int(random.random() * (len(addresses) - 1))) % len(addresses)
-            await asyncio.sleep(retry_delay_s * random.uniform(*_RETRY_JITTER_RANGE))
-            retry_delay_s = min(2 * retry_delay_s, _RETRY_DELAY_S_MAX)
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as self._tasks:
+            for stream in self._streams:
+                stream.task = self._tasks.create_task(self._connect_stream(stream, has_failed=False))
+            starts = range(0, len(self._streams), _TIMER_BATCH_SIZE)
+            try:
+                for start in itertools.cycle(starts):
+                    await asyncio.sleep(_TIMER_INTERVAL_S / len(starts))
+                    self._run_timers(self._streams[start : start + _TIMER_BATCH_SIZE], time.time())
+            finally:
+                for stream in self._streams:
+                    self._close_stream(stream)
 
     def decode_next_read(self, end_time: float) -> bool:
         """Pass the alerts of the oldest read to their handler. Return False if none precedes `end_time`."""
@@ -78,98 +111,133 @@ class PageStreams:
         connection.decode_data(data, read_time)
         return True
 
-    async def _read_stream(self, connection: "_Connection") -> None:
-        self.open_count += 1
-        try:
-            await connection.read_until_closed()
-        finally:
+    def _run_timers(self, streams: list[_Stream], now: float) -> None:
+        for stream in streams:
+            if (connection := stream.connection) is None:
+                continue
+            if now > connection.read_time + _SILENCE_TIMEOUT_S:
+                self._reconnect_stream(stream)
+            elif connection.status != stream.status:
+                self._cancel_task(stream)
+                self._schedule_maintenance(stream, connection.status)
+            elif now >= stream.due_time:
+                stream.due_time = math.inf
+                if connection.status.drain_s is None and (
+                    connection.status.can_warn or not self._has_network_started
+                ):
+                    self._review_connection(stream, connection.status)
+                else:
+                    stream.task = self._tasks.create_task(self._leave_gateway(stream, connection.status))
+
+    def _schedule_maintenance(self, stream: _Stream, status: Status) -> None:
+        self._has_network_started |= status.can_warn
+        if status.drain_s is not None:
+            delay_s, stream.leave_delay_s = status.drain_s * random.random(), _DRAIN_RETRY_DELAY_S
+        elif status.can_warn or not self._has_network_started:
+            delay_s = _REVIEW_INTERVAL_S * (0.5 + random.random())
+        else:
+            delay_s, stream.leave_delay_s = (
+                _PROBE_DELAY_S_MIN * (0.5 + random.random()),
+                2 * _PROBE_DELAY_S_MIN,
+            )
+        stream.status, stream.due_time = status, time.time() + delay_s
+
+    def _review_connection(self, stream: _Stream, status: Status) -> None:
+        choice, index = stream.page.choice, stream.index
+        role = "" if stream.page.streams[0].connection is None else choice.format_role(index)
+        gateway = (
+            choice.find_preferred(index) if random.random() < _RETURN_PROBABILITY else choice.current[index]
+        )
+        self._schedule_maintenance(stream, status)
+        if (role, gateway) != (stream.role, choice.current[index]):
+            stream.task = self._tasks.create_task(self._replace_connection(stream, status, gateway, role))
+
+    async def _leave_gateway(self, stream: _Stream, status: Status) -> None:
+        choice = stream.page.choice
+        if (gateway := choice.find_alternative(stream.index)) is not None:
+            if status.drain_s is not None or await self._probe_gateway(gateway):
+                await self._replace_connection(stream, status, gateway, choice.format_role(stream.index))
+            else:
+                choice.record_failure(gateway)
+        if stream.due_time == math.inf:
+            stream.due_time = time.time() + stream.leave_delay_s * (0.5 + random.random())
+            stream.leave_delay_s = min(2 * stream.leave_delay_s, _PROBE_DELAY_S_MAX)
+
+    async def _probe_gateway(self, gateway: Gateway) -> bool:
+        connection = PageConnection(self._tls_context, self._reads, lambda _data, _time: None)
+        with contextlib.suppress(OSError), contextlib.closing(connection):
+            async with self._connect_limits[1], asyncio.timeout(_PROBE_DELAY_S_MIN):
+                request = _build_request("HEAD", "/settings.json", gateway)
+                return b"\r\nNetwork-Time:" in await connection.send_request(gateway.address, request)
+        return False
+
+    async def _replace_connection(self, stream: _Stream, status: Status, gateway: Gateway, role: str) -> None:
+        def is_acceptable(new: Status) -> bool:
+            is_worse = new.drain_s is not None or (
+                not new.can_warn and (status.can_warn or status.drain_s is None)
+            )
+            return not is_worse and stream.page.choice.is_allowed(stream.index, gateway)
+
+        if not await self._open_connection(stream, gateway, role, _REPLACEMENT_TIMEOUT_S, is_acceptable):
+            stream.page.choice.record_failure(gateway)
+
+    async def _connect_stream(self, stream: _Stream, has_failed: bool) -> None:
+        choice, index, retry_delay_s = stream.page.choice, stream.index, _RETRY_DELAY_S_MIN
+        while True:
+            if has_failed:
+                choice.record_failure(choice.current[index])
+                choice.current[index] = choice.find_alternative(index) or choice.current[index]
+                await asyncio.sleep(retry_delay_s * random.uniform(0.1, 1.0))
+                retry_delay_s = min(2 * retry_delay_s, _RETRY_DELAY_S_MAX)
+            if await self._open_connection(
+                stream, choice.current[index], choice.format_role(index), _CONNECT_TIMEOUT_S
+            ):
+                return
+            has_failed = True
+
+    async def _open_connection(
+        self,
+        stream: _Stream,
+        gateway: Gateway,
+        role: str,
+        timeout_s: float,
+        is_acceptable: Callable[[Status], bool] = lambda _status: True,
+    ) -> bool:
+        """Return whether the new connection has taken the stream over."""
+        page = stream.page
+        path = "{}?{}&area={},{}{}".format(ALERTS_PATH, self._query, *page.area.center, role)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            async with self._connect_limits[stream.index], asyncio.timeout(timeout_s):
+                connection = PageConnection(self._tls_context, self._reads, page.create_handler())
+                stack.callback(connection.close)
+                response = await connection.send_request(
+                    gateway.address, _build_request("GET", path, gateway)
+                )
+            if response.startswith(b"HTTP/1.1 200") and is_acceptable(parse_status(response)):
+                stack.pop_all()
+                self._close_stream(stream)
+                stream.connection, stream.role, page.choice.current[stream.index] = connection, role, gateway
+                self.open_count += 1
+                connection.start_reading(response, lambda: self._reconnect_stream(stream))
+                self._schedule_maintenance(stream, connection.status)
+                return True
+        return False
+
+    def _reconnect_stream(self, stream: _Stream) -> None:
+        self._close_stream(stream)
+        self._cancel_task(stream)
+        stream.task = self._tasks.create_task(self._connect_stream(stream, has_failed=True))
+
+    def _cancel_task(self, stream: _Stream) -> None:
+        if stream.task is not None:
+            stream.task.cancel()
+
+    def _close_stream(self, stream: _Stream) -> None:
+        if stream.connection is not None:
+            stream.connection.close()
+            stream.connection = None
             self.open_count -= 1
 
 
-class _Connection:
-    def __init__(self, tls_context: ssl.SSLContext | None, reads: _Reads, on_alert: AlertHandler) -> None:
-        self._socket = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
-        self._tls_context = tls_context
-        self._tls: ssl.SSLObject | None = None
-        self._incoming = ssl.MemoryBIO()
-        self._reads = reads
-        self._on_alert = on_alert
-        self._partial_frame = b""
-
-    async def open_stream(self, address: Address, request: bytes) -> None:
-        """Return when the response has begun."""
-        loop = asyncio.get_running_loop()
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        await loop.sock_connect(self._socket, address)
-        if self._tls_context is not None:
-            request = await self._perform_handshake(self._tls_context, request)
-        await loop.sock_sendall(self._socket, request)
-        while not (response := self._decrypt_data(await self._receive_data())):
-            pass
-        self._parse_frames(response, time.time())
-
-    async def read_until_closed(self) -> None:
-        loop, is_closed = asyncio.get_running_loop(), asyncio.Event()
-
-        def queue_read() -> None:
-            try:
-                data = self._socket.recv(_READ_BYTES_MAX)
-            except BlockingIOError:
-                return
-            except OSError:
-                data = b""
-            if data:
-                self._reads.append((time.time(), self, data))
-            else:
-                is_closed.set()
-
-        loop.add_reader(self._socket.fileno(), queue_read)
-        try:
-            await is_closed.wait()
-        finally:
-            loop.remove_reader(self._socket.fileno())
-
-    def decode_data(self, data: bytes, read_time: float) -> None:
-        self._parse_frames(self._decrypt_data(data), read_time)
-
-    def close(self) -> None:
-        self._socket.close()
-
-    async def _perform_handshake(self, context: ssl.SSLContext, request: bytes) -> bytes:
-        """Return the last records of the handshake, and those of `request`."""
-        outgoing = ssl.MemoryBIO()
-        self._tls = context.wrap_bio(self._incoming, outgoing)
-        while True:
-            with contextlib.suppress(ssl.SSLWantReadError):
-                self._tls.write(request)
-                return outgoing.read()
-            await asyncio.get_running_loop().sock_sendall(self._socket, outgoing.read())
-            self._incoming.write(await self._receive_data())
-
-    async def _receive_data(self) -> bytes:
-        if data := await asyncio.get_running_loop().sock_recv(self._socket, _READ_BYTES_MAX):
-            return data
-        raise ConnectionResetError("the gateway closed the connection before its response")
-
-    def _decrypt_data(self, data: bytes) -> bytes:
-        if self._tls is None:
-            return data
-        self._incoming.write(data)
-        plaintext = b""
-        with contextlib.suppress(ssl.SSLWantReadError):
-            while self._incoming.pending and (record := self._tls.read(_READ_BYTES_MAX)):
-                plaintext += record
-        return plaintext
-
-    def _parse_frames(self, data: bytes, read_time: float) -> None:
-        frames, _, self._partial_frame = (self._partial_frame + data).rpartition(b"\n\n")
-        for alert in _ALERT_FRAME.findall(frames):
-            self._on_alert(alert, read_time)
-
-
-def _create_tls_context() -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    # The client's key share decides the cost of a handshake. This one costs as much as X25519.
-    context.set_ecdh_curve("prime256v1")
-    return context
+def _build_request(method: str, path: str, gateway: Gateway) -> bytes:
+    return f"{method} {path} HTTP/1.1\r\nHost: {gateway.address[0]}\r\n\r\n".encode()

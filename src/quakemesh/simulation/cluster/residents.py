@@ -6,6 +6,7 @@ import datetime
 import gc
 import itertools
 import math
+import random
 import time
 from collections import Counter, defaultdict
 from functools import lru_cache, partial
@@ -19,18 +20,21 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from quakemesh.gateway.api import Area
-from quakemesh.gateway.config import GatewayConfig, TlsConfig, UpstreamConfig
+from quakemesh.gateway.config import DomainConfig, GatewayConfig, PageConfig, TlsConfig, UpstreamConfig
 from quakemesh.gateway.server import run_gateway
 from quakemesh.seismology.alarm_area import compute_area_intensity
 from quakemesh.seismology.types import BoolArray, FloatArray
 from quakemesh.simulation.cluster import records
 from quakemesh.simulation.cluster.compaction import pack_rows
+from quakemesh.simulation.cluster.gateway_choice import Gateway
 from quakemesh.simulation.cluster.host import Host
 from quakemesh.simulation.cluster.instrumentation import Instrumentation
-from quakemesh.simulation.cluster.page_streams import AlertHandler, PageStreams
+from quakemesh.simulation.cluster.page_connection import AlertHandler
+from quakemesh.simulation.cluster.page_streams import PageStreams
 from quakemesh.simulation.cluster.record_files import RECORDS_FILE_NAME
 from quakemesh.warning.policy import DEFAULT_ALARM_INTENSITY
 
+_DOMAIN_COUNT = 4
 _POLL_INTERVAL_S = 1.0
 # By then, most alarms of the quake that caused a read have been delivered.
 _DECODE_DELAY_S = 4.0
@@ -73,23 +77,17 @@ class ResidentGroup:
     async def run_clients(self) -> None:
         host, streams = self._host, self._streams
         gc.disable()  # A collection would count as latency.
-        own_address, *backup_addresses = (
-            host.addresses.gateways[gateway] for gateway in host.plan.list_chained_gateways(self._member)
-        )
-        clients = [
-            streams.follow_gateways(
-                addresses, Area.from_position(*position), is_backup, partial(self._create_handler, index)
-            )
-            for is_backup, addresses in ((False, [own_address]), (True, backup_addresses))
-            if addresses
-            for index, position in enumerate(self._positions.tolist())
-        ]
+        members = dict.fromkeys(host.plan.list_chained_gateways(self._member))
+        own_gateway, *other_gateways = (_describe_gateway(host, member) for member in members)
+        for index, position in enumerate(self._positions.tolist()):
+            # A group consists of the pages whose random ranking begins with its gateway.
+            ranking = [own_gateway, *random.sample(other_gateways, len(other_gateways))]
+            streams.add_page(ranking, Area.from_position(*position), partial(self._create_handler, index))
         try:
             async with asyncio.TaskGroup() as tasks:
-                for client in clients:
-                    tasks.create_task(client)
+                tasks.create_task(streams.run())
                 tasks.create_task(self._record_periodically())
-                while streams.open_count < len(clients):
+                while streams.open_count < streams.stream_count:
                     await asyncio.sleep(_POLL_INTERVAL_S)
                 host.pipe.write_record(records.Ready(self._member, time.time()))
         finally:
@@ -152,6 +150,19 @@ class ResidentGroup:
         )
 
 
+def _describe_gateway(host: Host, member: int) -> Gateway:
+    """Hosts get their gateways in turn, so with a multiple of four hosts, each is in one domain."""
+    return Gateway(host.addresses.gateways[member], str(member % _DOMAIN_COUNT))
+
+
+def _list_domains(host: Host) -> tuple[DomainConfig, ...]:
+    scheme, urls = "https" if host.plan.scenario.residents.tls else "http", defaultdict(list)
+    for member in host.plan.chained_gateways:
+        address, domain = _describe_gateway(host, member)
+        urls[str(domain)].append("{}://{}:{}".format(scheme, *address))
+    return tuple(DomainConfig(name, tuple(items)) for name, items in urls.items())
+
+
 async def run_chained_gateway(host: Host, member: int) -> None:
     advertised_host, port = host.addresses.gateways[member]
     spec = host.plan.scenario.residents
@@ -160,6 +171,7 @@ async def run_chained_gateway(host: Host, member: int) -> None:
         port=port,
         upstream=UpstreamConfig(tuple(host.list_gateway_urls(member)), host.plan.network_key.hex()),
         tls=_write_certificate(host.data_directory / f"gateway-{member}.pem") if spec.tls else None,
+        page=PageConfig(domain=_list_domains(host) if spec.backup_streams else ()),
     )
     if spec.writes_per_s_max is not None:
         config = msgspec.structs.replace(config, writes_per_s_max=spec.writes_per_s_max)

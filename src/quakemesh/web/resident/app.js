@@ -1,6 +1,7 @@
 import { recordAlert, recordDismissals, recordExplanation } from "./alarms.js";
 import { getLastStepTime, getLocalTime } from "./clock.js";
 import { parsePosition } from "./coordinates.js";
+import { GatewayChoice, rankGateways } from "./gateways.js";
 import { subscribeToPush, unsubscribeFromPush } from "./push.js";
 import { selectAlarm, selectCards, selectDismissedAlarms, selectStatus } from "./selectors.js";
 import { audioContext, enableSound, startSiren, stopSiren } from "./siren.js";
@@ -41,14 +42,14 @@ const state = {
 const handlers = {
   alarmIntensity: settings.alarm_intensity,
   getPosition: () => state.position,
+  listKnownAlerts: () => state.warnings.flatMap(({ alerts }) => alerts),
+  isFirstStreamDown: () => streams[0].heartbeat === null,
   onAlert: handleAlert,
   onExplanation: handleExplanation,
   onStatus: renderPage,
 };
-const streams = [new GatewayStream(["."], false, handlers)];
-// All gateways can then share one list.
-const backupUrls = settings.backup_urls.filter((url) => new URL(url).href !== new URL(".", location).href);
-if (backupUrls.length > 0) streams.push(new GatewayStream(backupUrls, true, handlers));
+const choice = new GatewayChoice(rankGateways(settings, new URL(".", location).href));
+const streams = choice.current.map((_, index) => new GatewayStream(choice, index, handlers));
 
 async function fetchSettings() {
   while (true) {

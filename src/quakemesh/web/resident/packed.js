@@ -11,3 +11,9 @@ export function unpackAlert(values) {
   const identity = { event_id, version, status, drill: Boolean(drill), related_ids, linked_ids };
   return { ...identity, issued_time, origin_time, expiry_time, lifetime_s, latitude, longitude, magnitude, alarm_area, profile };
 }
+
+/** Return the hash by which `known` names a version. */
+export function computeVersionKey({ event_id, version }) {
+  const addCharacter = (key, character) => (key * 65599 + character.charCodeAt(0)) % 2 ** 32;
+  return [...`${event_id}.${version}`].reduce(addCharacter, 0).toString(16);
+}

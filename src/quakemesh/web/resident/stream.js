@@ -1,7 +1,7 @@
-// One gateway's event stream, with reconnection. It converts each alert's lifetime to a deadline.
+// One of the page's event streams, which moves between gateways. It converts each alert's lifetime to a deadline.
 
 import { getLastStepTime, getLocalTime } from "./clock.js";
-import { unpackAlert } from "./packed.js";
+import { computeVersionKey, unpackAlert } from "./packed.js";
 import { roundToArea } from "./shaking.js";
 import { mayConnect } from "./tabs.js";
 
@@ -14,8 +14,14 @@ const RETRY_DELAY_MS_MAX = 8000;
 // The wait doubles, because all pages ask at once when the whole network cannot warn.
 const PROBE_DELAY_MS_MIN = 4000;
 const PROBE_DELAY_MS_MAX = 60_000;
-// `since` selects by the time of issue, and a gateway that was cut off gets a version while the mesh still holds it.
-const VERSION_DELAY_S_MAX = 24 * 3600;
+const REPLACEMENT_TIMEOUT_MS = 8000;
+const DRAIN_RETRY_DELAY_MS = 1000;
+// A stream corrects its role at each review. At some, it also returns to its preferred gateway, which evens the load.
+const REVIEW_INTERVAL_MS = 60_000;
+const RETURN_PROBABILITY = 0.1;
+const KNOWN_VERSION_COUNT_MAX = 192;
+
+const isDraining = (heartbeat) => (heartbeat.drain_s ?? null) !== null;
 
 export class GatewayStream {
   /** The latest `status` event of the current connection, or null. */
@@ -24,25 +30,29 @@ export class GatewayStream {
   #eventTime = 0;
   /** The local `time` of a recent heartbeat, and its `clockOffsetS`, which any delay has lowered. */
   #reference = null;
-  #sinceTime = 0;
-  #baseUrls;
-  #urlIndex;
-  #isBackup;
+  #choice;
+  #index;
   #handlers;
   #source = null;
+  #role = "";
+  /** A second connection, which takes over once its gateway has answered. */
+  #replacement = null;
   #timer = null;
   #retryDelayMs = RETRY_DELAY_MS_MIN;
 
   /**
-   * Holds a random one of `baseUrls`, and moves to another when that fails or only the other can warn. `handlers`
-   * has alarmIntensity, getPosition(), onAlert(alert, { source, clockOffsetS, isOffsetConfirmed }), onExplanation(explanation) and
+   * Stream `index` of the GatewayChoice `choice`. `handlers` has alarmIntensity, getPosition(), listKnownAlerts(),
+   * isFirstStreamDown(), onAlert(alert, { source, clockOffsetS, isOffsetConfirmed }), onExplanation(explanation) and
    * onStatus().
    */
-  constructor(baseUrls, isBackup, handlers) {
-    this.#baseUrls = baseUrls.map((url) => url.replace(/\/$/, ""));
-    this.#urlIndex = Math.floor(Math.random() * baseUrls.length);
-    this.#isBackup = isBackup;
+  constructor(choice, index, handlers) {
+    this.#choice = choice;
+    this.#index = index;
     this.#handlers = handlers;
+  }
+
+  get #gateway() {
+    return this.#choice.current[this.#index];
   }
 
   /** Whether the gateway has sent nothing for so long that it may hang. */
@@ -60,52 +70,107 @@ export class GatewayStream {
 
   connect() {
     if (!mayConnect()) return this.scheduleReconnect();
-    this.#source?.close();
-    this.heartbeat = null;
-    const position = this.#handlers.getPosition();
-    const area = position ? `&area=${roundToArea(position)}` : "";
-    const query = `format=packed&alarm_intensity=${this.#handlers.alarmIntensity}&since=${this.#sinceTime}${area}${this.#isBackup ? "&backup=true" : ""}`;
-    this.#source = new EventSource(`${this.#baseUrls[this.#urlIndex]}/v1/alerts?${query}`);
-    this.#eventTime = getLocalTime();
-    this.#addListener("status", (heartbeat) => this.#handleHeartbeat(heartbeat));
-    this.#addListener("alert", (values) => this.#handleLiveAlert(unpackAlert(values)));
-    this.#addListener("expired", (values) => this.#passAlert(unpackAlert(values), null, this.#reference.clockOffsetS));
-    this.#addListener("explanation", ({ explanation }) => this.#handlers.onExplanation(explanation));
-    this.#source.addEventListener("error", () => this.scheduleReconnect());
+    const role = this.#choice.formatRole(this.#index);
+    this.#adoptSource(this.#openSource(this.#gateway, role), role);
     this.#setTimer(() => this.scheduleReconnect(), CONNECT_TIMEOUT_MS);
   }
 
   // EventSource's own reconnection has no jitter, and gives up after a 503.
   scheduleReconnect() {
-    this.#source?.close();
-    this.#source = null;
-    this.heartbeat = null;
+    this.#closeSources();
     this.hasFailed = true;
-    this.#urlIndex = this.#drawOtherIndex();
+    this.#choice.recordFailure(this.#gateway);
+    this.#choice.current[this.#index] = this.#choice.findAlternative(this.#index) ?? this.#gateway;
     this.#setTimer(() => this.connect(), this.#retryDelayMs * (0.1 + 0.9 * Math.random()));
     this.#retryDelayMs = Math.min(2 * this.#retryDelayMs, RETRY_DELAY_MS_MAX);
     this.#handlers.onStatus();
   }
 
-  // Adjacent entries often share a machine, and the next one would get all of a dead gateway's pages.
-  #drawOtherIndex() {
-    const offset = 1 + Math.floor(Math.random() * (this.#baseUrls.length - 1));
-    return (this.#urlIndex + offset) % this.#baseUrls.length;
+  #openSource(gateway, role) {
+    const position = this.#handlers.getPosition();
+    const known = this.#handlers.listKnownAlerts().slice(0, KNOWN_VERSION_COUNT_MAX).map(computeVersionKey).join(".");
+    const query = `format=packed&alarm_intensity=${this.#handlers.alarmIntensity}&since=0&known=${known}`;
+    return new EventSource(`${gateway.url}/v1/alerts?${query}${position ? `&area=${roundToArea(position)}` : ""}${role}`);
   }
 
-  #scheduleProbe(delayMs) {
-    this.#setTimer(() => this.#probeOtherUrl(delayMs), delayMs * (0.5 + Math.random()));
+  #closeSources() {
+    for (const source of [this.#source, this.#replacement]) source?.close();
+    this.#source = this.#replacement = this.heartbeat = null;
   }
 
-  /** Keep the connection unless the other gateway can warn, which its `Network-Time` header shows. */
-  async #probeOtherUrl(delayMs) {
-    const [index, timer] = [this.#drawOtherIndex(), this.#timer];
-    const options = { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(PROBE_DELAY_MS_MIN) };
-    const response = await fetch(`${this.#baseUrls[index]}/settings.json`, options).catch(() => null);
-    if (this.#timer !== timer || this.heartbeat?.can_warn !== false) return;
-    if (!response?.headers.has("Network-Time")) return this.#scheduleProbe(Math.min(2 * delayMs, PROBE_DELAY_MS_MAX));
-    this.#urlIndex = index;
-    this.connect();
+  #adoptSource(source, role) {
+    this.#closeSources();
+    [this.#source, this.#role, this.#eventTime] = [source, role, getLocalTime()];
+    this.#addListener("status", (heartbeat) => this.#handleHeartbeat(heartbeat));
+    this.#addListener("alert", (values) => this.#handleLiveAlert(unpackAlert(values)));
+    this.#addListener("expired", (values) => this.#passAlert(unpackAlert(values), null, this.#reference.clockOffsetS));
+    this.#addListener("explanation", ({ explanation }) => this.#handlers.onExplanation(explanation));
+    source.addEventListener("error", () => this.scheduleReconnect());
+  }
+
+  /** Keep the connection until `gateway` has answered and is no worse. Otherwise call `onFailure`. */
+  #replaceSource(gateway, role, onFailure) {
+    const source = (this.#replacement = this.#openSource(gateway, role));
+    const fail = () => {
+      if (this.#replacement !== source) return;
+      source.close();
+      this.#replacement = null;
+      this.#choice.recordFailure(gateway);
+      onFailure();
+    };
+    const takeOver = ({ data }) => {
+      if (this.checkSilence()) return;
+      const heartbeat = JSON.parse(data);
+      const isWorse = isDraining(heartbeat) || (!heartbeat.can_warn && (this.heartbeat.can_warn || !isDraining(this.heartbeat)));
+      if (isWorse || !this.#choice.isAllowed(this.#index, gateway)) return fail();
+      [this.#replacement, this.#choice.current[this.#index]] = [null, gateway];
+      this.#adoptSource(source, role);
+      this.#handleHeartbeat(heartbeat);
+    };
+    source.addEventListener("status", takeOver, { once: true });
+    source.addEventListener("error", fail);
+    this.#setTimer(fail, REPLACEMENT_TIMEOUT_MS);
+  }
+
+  /** The timer of a connected stream does one of three things, which its gateway's status selects. */
+  #scheduleMaintenance() {
+    this.#replacement?.close();
+    this.#replacement = null;
+    if (isDraining(this.heartbeat)) {
+      this.#setTimer(() => this.#leaveGateway(DRAIN_RETRY_DELAY_MS), 1000 * this.heartbeat.drain_s * Math.random());
+    } else if (this.heartbeat.can_warn) {
+      this.#setTimer(() => this.#reviewConnection(), REVIEW_INTERVAL_MS * (0.5 + Math.random()));
+    } else {
+      this.#scheduleLeave(PROBE_DELAY_MS_MIN, 2 * PROBE_DELAY_MS_MIN);
+    }
+  }
+
+  #reviewConnection() {
+    const role = this.#handlers.isFirstStreamDown() ? "" : this.#choice.formatRole(this.#index);
+    const gateway = Math.random() < RETURN_PROBABILITY ? this.#choice.findPreferred(this.#index) : this.#gateway;
+    if (role === this.#role && gateway === this.#gateway) this.#scheduleMaintenance();
+    else this.#replaceSource(gateway, role, () => this.#scheduleMaintenance());
+  }
+
+  #scheduleLeave(delayMs, nextDelayMs) {
+    this.#setTimer(() => this.#leaveGateway(nextDelayMs), delayMs * (0.5 + Math.random()));
+  }
+
+  /** While no gateway may be able to warn, a `Network-Time` header shows at little cost that one can. */
+  async #leaveGateway(retryDelayMs) {
+    const [gateway, timer] = [this.#choice.findAlternative(this.#index), this.#timer];
+    const retry = () => this.#scheduleLeave(retryDelayMs, Math.min(2 * retryDelayMs, PROBE_DELAY_MS_MAX));
+    if (!gateway) return retry();
+    if (!isDraining(this.heartbeat)) {
+      const options = { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(PROBE_DELAY_MS_MIN) };
+      const response = await fetch(`${gateway.url}/settings.json`, options).catch(() => null);
+      if (this.#timer !== timer) return;
+      if (!response?.headers.has("Network-Time")) {
+        this.#choice.recordFailure(gateway);
+        return retry();
+      }
+    }
+    this.#replaceSource(gateway, this.#choice.formatRole(this.#index), retry);
   }
 
   #addListener(type, handleData) {
@@ -132,8 +197,7 @@ export class GatewayStream {
   #passAlert(alert, deadline, clockOffsetS) {
     // A gateway that cannot warn may not have corrected its clock yet.
     const isOffsetConfirmed = deadline !== null || this.heartbeat.can_warn;
-    const source = this.#baseUrls[this.#urlIndex];
-    this.#handlers.onAlert({ ...alert, deadline }, { source, clockOffsetS, isOffsetConfirmed });
+    this.#handlers.onAlert({ ...alert, deadline }, { source: this.#gateway.url, clockOffsetS, isOffsetConfirmed });
   }
 
   #handleHeartbeat(heartbeat) {
@@ -143,16 +207,10 @@ export class GatewayStream {
       sample.clockOffsetS < this.#reference.clockOffsetS &&
       sample.time - this.#reference.time < SILENCE_TIMEOUT_S;
     if (!isDelayed) this.#reference = sample;
-    // The replay follows a connection's first heartbeat, so a later one proves it complete.
-    if (this.heartbeat?.can_warn && heartbeat.can_warn) {
-      this.#sinceTime = Math.max(0, Math.floor(this.heartbeat.time - VERSION_DELAY_S_MAX));
-    }
-    if (heartbeat.can_warn || this.#baseUrls.length === 1) {
-      clearTimeout(this.#timer);
-    } else if (this.heartbeat?.can_warn !== false) {
-      this.#scheduleProbe(PROBE_DELAY_MS_MIN);
-    }
+    const previous = this.heartbeat;
     this.heartbeat = heartbeat;
+    const isUnchanged = previous && previous.can_warn === heartbeat.can_warn && previous.drain_s === heartbeat.drain_s;
+    if (!isUnchanged) this.#scheduleMaintenance();
     this.hasFailed = false;
     this.#retryDelayMs = RETRY_DELAY_MS_MIN;
     this.#handlers.onStatus();

@@ -6,7 +6,8 @@
 import * as policy from "./policy.js";
 import { computeDistanceKm } from "./shaking.js";
 
-const WARNING_COUNT_MAX = 100;
+// As many as a gateway has, which replays those that the page lacks at every reconnection.
+const WARNING_COUNT_MAX = 128;
 // The highest, so that an alarm that an earlier release stored is not repeated.
 const UNKNOWN_INTENSITY = 10;
 // Gateways relate duplicate event IDs, but two gateways on different sides of a partition cannot.
